@@ -110,14 +110,23 @@ mod tests {
     #[test]
     fn every_example_in_the_help_parses() {
         let cli = Cli::command();
-        let helps = cli.get_subcommands().chain([&cli]).filter_map(|command| command.get_after_help());
+        let helps = cli
+            .get_subcommands()
+            .chain([&cli])
+            .filter_map(|command| command.get_after_help());
         let helps: Vec<_> = helps.map(ToString::to_string).collect();
-        let examples: Vec<_> =
-            helps.iter().flat_map(|help| help.lines()).filter(|l| l.starts_with("  skysort ")).collect();
+        let examples: Vec<_> = helps
+            .iter()
+            .flat_map(|help| help.lines())
+            .filter(|l| l.starts_with("  skysort "))
+            .collect();
         assert!(examples.len() > 10);
         for example in examples {
             // A remark follows two spaces.
-            let words = example.trim().split(' ').take_while(|word| !["", "|", ">"].contains(word));
+            let words = example
+                .trim()
+                .split(' ')
+                .take_while(|word| !["", "|", ">"].contains(word));
             if let Err(error) = Cli::try_parse_from(words) {
                 panic!("{example}: {error}");
             }

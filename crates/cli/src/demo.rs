@@ -12,7 +12,8 @@ use tokio::process::Command;
 
 use crate::{exit, human};
 
-const CLOUD: &str = "--bucket demo --concurrency 8 --memory 64MiB --link 40MiB --kill 15% --slow 5%";
+const CLOUD: &str =
+    "--bucket demo --concurrency 8 --memory 64MiB --link 40MiB --kill 15% --slow 5%";
 const INPUT: &str = "s3://demo/raw/";
 const OUTPUT: &str = "s3://demo/sorted/";
 const SIZE: &str = "600MB";
@@ -35,21 +36,33 @@ impl Demo {
     pub async fn run(self) -> anyhow::Result<()> {
         let interrupt = exit::interrupt()?;
         let folder = tempfile::Builder::new().prefix("skysort-demo-").tempdir();
-        let folder = folder.context("cannot make a temporary folder; set TMPDIR to one with 2 GB free")?;
-        let dir = folder.path().to_str().context("TMPDIR is not valid Unicode")?;
+        let folder =
+            folder.context("cannot make a temporary folder; set TMPDIR to one with 2 GB free")?;
+        let dir = folder
+            .path()
+            .to_str()
+            .context("TMPDIR is not valid Unicode")?;
         let arguments: Vec<_> = ["--dir", dir].into_iter().chain(CLOUD.split(' ')).collect();
         let options: Options = from_arguments(arguments.iter().copied())?;
         let functions = &options.conditions.functions;
         let all_memory = human::bytes(functions.memory_bytes * u64::from(functions.concurrency));
-        println!("A stand-in for S3 and Lambda runs on this machine, and kills or slows workers at random.");
-        println!("The data is larger than all their memory ({all_memory}), and 30% of its records share one key.");
+        println!(
+            "A stand-in for S3 and Lambda runs on this machine, and kills or slows workers at random."
+        );
+        println!(
+            "The data is larger than all their memory ({all_memory}), and 30% of its records share one key."
+        );
         announce("local-cloud", &arguments);
 
         let cloud = Cloud::start(options, std::env::current_exe()?).await?;
-        let result = interrupt.run_until_cancelled(self.script(&cloud.env())).await;
+        let result = interrupt
+            .run_until_cancelled(self.script(&cloud.env()))
+            .await;
         cloud.stop().await;
         // Ctrl-C also reaches the running command, whose failure is then no news.
-        result.filter(|_| !interrupt.is_cancelled()).ok_or(Error::Interrupted)?
+        result
+            .filter(|_| !interrupt.is_cancelled())
+            .ok_or(Error::Interrupted)?
     }
 
     async fn script(&self, env: &BTreeMap<String, String>) -> anyhow::Result<()> {
@@ -60,7 +73,9 @@ impl Demo {
         if let Some(file) = &self.report {
             run(env, "report", &[OUTPUT, "--out", file]).await?;
         }
-        println!("\nThe demo passed. The prices above are AWS's for the same use; nothing was spent.");
+        println!(
+            "\nThe demo passed. The prices above are AWS's for the same use; nothing was spent."
+        );
         Ok(())
     }
 }
@@ -69,10 +84,23 @@ impl Demo {
 async fn run(env: &BTreeMap<String, String>, name: &str, arguments: &[&str]) -> anyhow::Result<()> {
     announce(name, arguments);
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg(name).args(arguments).stdin(Stdio::null()).kill_on_drop(true).env_clear().envs(env);
-    command.envs(["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"].map(|variable| (variable, "/dev/null")));
-    command.envs(std::env::vars_os().filter(|(variable, _)| variable == "TERM" || variable == "NO_COLOR"));
-    ensure!(command.status().await?.success(), "the demo stopped at `skysort {name}`");
+    command
+        .arg(name)
+        .args(arguments)
+        .stdin(Stdio::null())
+        .kill_on_drop(true)
+        .env_clear()
+        .envs(env);
+    command.envs(
+        ["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"].map(|variable| (variable, "/dev/null")),
+    );
+    command.envs(
+        std::env::vars_os().filter(|(variable, _)| variable == "TERM" || variable == "NO_COLOR"),
+    );
+    ensure!(
+        command.status().await?.success(),
+        "the demo stopped at `skysort {name}`"
+    );
     Ok(())
 }
 

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anstream::{eprintln, println};
 use clap::Args;
-use skysort_deploy::{Access, Architecture, Deployer, FunctionName, Location, Plan, Policy, Request};
+use skysort_deploy::{
+    Access, Architecture, Deployer, FunctionName, Location, Plan, Policy, Request,
+};
 use skysort_engine::aws;
 use skysort_engine::http::Tuning;
 
@@ -75,10 +77,16 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         architecture: arguments.arch,
         worker_binary: arguments.worker_binary,
     };
-    let Target { function, dry_run, aws } = arguments.target;
+    let Target {
+        function,
+        dry_run,
+        aws,
+    } = arguments.target;
     let config = aws::load(&aws.into()).await?;
     let deployer = Deployer::connect(&config, function).await?;
-    let plan = deployer.plan_deploy(&request, &aws::s3_client(&config, Tuning::default())).await?;
+    let plan = deployer
+        .plan_deploy(&request, &aws::s3_client(&config, Tuning::default()))
+        .await?;
     match &plan.policy {
         Some(Policy::Needed(policy)) => {
             println!("The role is not skysort's to change. It needs this policy:\n{policy}")
@@ -90,12 +98,29 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
 }
 
 /// Removes the function and its role.
-pub async fn undeploy(Target { function, dry_run, aws }: Target) -> anyhow::Result<()> {
+pub async fn undeploy(
+    Target {
+        function,
+        dry_run,
+        aws,
+    }: Target,
+) -> anyhow::Result<()> {
     let deployer = Deployer::connect(&aws::load(&aws.into()).await?, function).await?;
-    carry_out(&deployer, deployer.plan_undeploy().await?, dry_run, "is gone").await
+    carry_out(
+        &deployer,
+        deployer.plan_undeploy().await?,
+        dry_run,
+        "is gone",
+    )
+    .await
 }
 
-async fn carry_out(deployer: &Deployer, plan: Plan, dry_run: bool, result: &str) -> anyhow::Result<()> {
+async fn carry_out(
+    deployer: &Deployer,
+    plan: Plan,
+    dry_run: bool,
+    result: &str,
+) -> anyhow::Result<()> {
     if dry_run && !plan.steps.is_empty() {
         println!("For the function {deployer}, this would:");
         plan.steps.iter().for_each(|step| println!("- {step}"));
@@ -107,10 +132,15 @@ async fn carry_out(deployer: &Deployer, plan: Plan, dry_run: bool, result: &str)
 }
 
 fn parse_memory_mib(text: &str) -> Result<i32, &'static str> {
-    let mib = parse_size::parse_size(text).ok().and_then(|bytes| i32::try_from(bytes.div_ceil(1 << 20)).ok());
-    mib.filter(|mib| (128..=10_240).contains(mib)).ok_or("expected a size from 128MiB to 10GiB")
+    let mib = parse_size::parse_size(text)
+        .ok()
+        .and_then(|bytes| i32::try_from(bytes.div_ceil(1 << 20)).ok());
+    mib.filter(|mib| (128..=10_240).contains(mib))
+        .ok_or("expected a size from 128MiB to 10GiB")
 }
 
 fn parse_arn(text: &str) -> Result<String, &'static str> {
-    text.starts_with("arn:").then(|| text.to_owned()).ok_or("expected a whole ARN, which starts with arn:")
+    text.starts_with("arn:")
+        .then(|| text.to_owned())
+        .ok_or("expected a whole ARN, which starts with arn:")
 }

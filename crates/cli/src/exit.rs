@@ -19,14 +19,19 @@ const ECHO: Duration = Duration::from_millis(250);
 
 /// Says what went wrong, if anything, and gives the exit code.
 pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = result else { return ExitCode::SUCCESS };
+    let Err(error) = result else {
+        return ExitCode::SUCCESS;
+    };
     let code = match error.downcast_ref() {
         Some(Error::Interrupted) => return INTERRUPTED.into(),
         Some(Error::Usage(_)) => WRONG_USAGE,
         _ => FAILURE,
     };
     let style = *clap::builder::Styles::styled().get_error();
-    eprintln!("{style}error:{style:#} {}", human::printable(&format!("{error:#}")));
+    eprintln!(
+        "{style}error:{style:#} {}",
+        human::printable(&format!("{error:#}"))
+    );
     code.into()
 }
 
@@ -48,7 +53,10 @@ pub fn interrupt() -> io::Result<CancellationToken> {
 
 /// Listens from now on, not from the first poll.
 fn next_signal() -> io::Result<impl Future<Output = ()>> {
-    let (mut sigint, mut sigterm) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (mut sigint, mut sigterm) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
     Ok(async move {
         tokio::select! {
             _ = sigint.recv() => {}

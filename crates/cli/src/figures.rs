@@ -49,13 +49,29 @@ pub struct Sweep {
 impl Bill {
     /// The bill for `usage`. Work on local files is free.
     pub fn new(usage: &Usage, on_s3: bool) -> Self {
-        let Usage { requests, throttled, invocations, gb_seconds } = *usage;
-        Self { requests, throttled, invocations, gb_seconds, dollars: if on_s3 { usage.dollars() } else { 0.0 }, on_s3 }
+        let Usage {
+            requests,
+            throttled,
+            invocations,
+            gb_seconds,
+        } = *usage;
+        Self {
+            requests,
+            throttled,
+            invocations,
+            gb_seconds,
+            dollars: if on_s3 { usage.dollars() } else { 0.0 },
+            on_s3,
+        }
     }
 
     /// The end of a sentence about the work: `, for $15.20`, or nothing if it is free.
     pub fn price_clause(&self) -> String {
-        if self.on_s3 { format!(", for {}", human::dollars(self.dollars)) } else { String::new() }
+        if self.on_s3 {
+            format!(", for {}", human::dollars(self.dollars))
+        } else {
+            String::new()
+        }
     }
 }
 
@@ -64,28 +80,47 @@ impl fmt::Display for Bill {
         if !self.on_s3 {
             return f.write_str("nothing: the files are local");
         }
-        let [get, put, list] = [self.requests.get, self.requests.put, self.requests.list].map(HumanCount);
-        let (dollars, gb_seconds) = (human::dollars(self.dollars), HumanCount(self.gb_seconds.ceil() as u64));
-        write!(f, "{dollars} at list prices: {gb_seconds} GB-seconds, {get} GET, {put} PUT, {list} LIST")
+        let [get, put, list] =
+            [self.requests.get, self.requests.put, self.requests.list].map(HumanCount);
+        let (dollars, gb_seconds) = (
+            human::dollars(self.dollars),
+            HumanCount(self.gb_seconds.ceil() as u64),
+        );
+        write!(
+            f,
+            "{dollars} at list prices: {gb_seconds} GB-seconds, {get} GET, {put} PUT, {list} LIST"
+        )
     }
 }
 
 /// Prints `figures` as one line of JSON.
 pub fn print_json(figures: &impl Serialize) {
-    anstream::println!("{}", serde_json::to_string(figures).expect("figures serialize"));
+    anstream::println!(
+        "{}",
+        serde_json::to_string(figures).expect("figures serialize")
+    );
 }
 
 /// A plan in a few words.
 pub fn plan_headline(plan: &Plan) -> String {
-    let (passes, workers) = (human::count(plan.passes(), "pass"), human::count(plan.workers, "worker"));
-    format!("{passes} on {workers} of {}", human::memory(plan.memory_bytes))
+    let (passes, workers) = (
+        human::count(plan.passes(), "pass"),
+        human::count(plan.workers, "worker"),
+    );
+    format!(
+        "{passes} on {workers} of {}",
+        human::memory(plan.memory_bytes)
+    )
 }
 
 /// What each pass of `plan` does to `bytes` of input.
 pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
     let made = |count: u32, last| {
         let things = human::count(count, if last { "file" } else { "run" });
-        format!("{things} of {}", human::bytes(bytes / u64::from(count.max(1))))
+        format!(
+            "{things} of {}",
+            human::bytes(bytes / u64::from(count.max(1)))
+        )
     };
     let mut runs = plan.runs;
     let mut passes = vec![format!("sort into {}", made(runs, plan.merges.is_empty()))];
@@ -94,7 +129,11 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
         runs = runs.div_ceil(merge.fan_in.max(1));
         passes.push(match passes.len() == plan.merges.len() {
             true => {
-                format!("merge {} into files of about {}", human::count(fan_in, "run"), human::bytes(merge.cell_bytes))
+                format!(
+                    "merge {} into files of about {}",
+                    human::count(fan_in, "run"),
+                    human::bytes(merge.cell_bytes)
+                )
             }
             false => format!("merge {fan_in} runs at a time into {}", made(runs, false)),
         });
@@ -104,5 +143,9 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
 
 /// The name of a sort's pass, which is numbered from 0.
 pub fn pass_name(pass: usize) -> String {
-    format!("pass {} {}", pass + 1, if pass == 0 { "sort" } else { "merge" })
+    format!(
+        "pass {} {}",
+        pass + 1,
+        if pass == 0 { "sort" } else { "merge" }
+    )
 }

@@ -31,8 +31,11 @@ pub struct LayoutFlags {
 impl LayoutFlags {
     /// The layout, if the three flags make one.
     pub fn layout(self) -> Result<Layout, Error> {
-        Layout::new(self.record_size, self.key_offset, self.key_size)
-            .map_err(|error| Error::Usage(format!("{error}; check --record-size, --key-offset and --key-size")))
+        Layout::new(self.record_size, self.key_offset, self.key_size).map_err(|error| {
+            Error::Usage(format!(
+                "{error}; check --record-size, --key-offset and --key-size"
+            ))
+        })
     }
 }
 
@@ -79,8 +82,18 @@ pub struct AwsFlags {
 }
 
 impl From<AwsFlags> for aws::Settings {
-    fn from(AwsFlags { profile, region, endpoint_url }: AwsFlags) -> Self {
-        Self { profile, region, endpoint_url }
+    fn from(
+        AwsFlags {
+            profile,
+            region,
+            endpoint_url,
+        }: AwsFlags,
+    ) -> Self {
+        Self {
+            profile,
+            region,
+            endpoint_url,
+        }
     }
 }
 
@@ -109,7 +122,11 @@ impl AccessFlags {
             writes_per_s: workers.writes_per_second.map(f64::from),
             program: std::env::current_exe()?,
         };
-        Ok(Client::new(settings, move |event| display.show(event), exit::interrupt()?))
+        Ok(Client::new(
+            settings,
+            move |event| display.show(event),
+            exit::interrupt()?,
+        ))
     }
 }
 
@@ -124,7 +141,9 @@ impl FromStr for Passes {
         match text.parse() {
             Ok(count @ 1..=MAX_PASSES) => Ok(Self(Some(count))),
             _ if text == "auto" => Ok(Self(None)),
-            _ => Err(format!("expected `auto` or a number from 1 to {MAX_PASSES}")),
+            _ => Err(format!(
+                "expected `auto` or a number from 1 to {MAX_PASSES}"
+            )),
         }
     }
 }
@@ -136,7 +155,10 @@ pub fn keys() -> impl TypedValueParser<Value = Keys> {
 
 /// Reads a size such as `10GB` or `2GiB`, but not zero.
 pub fn parse_positive_size(text: &str) -> Result<u64, String> {
-    parse_size(text).ok().filter(|bytes| *bytes > 0).ok_or("expected a size above zero, such as 250MB or 2GiB".into())
+    parse_size(text)
+        .ok()
+        .filter(|bytes| *bytes > 0)
+        .ok_or("expected a size above zero, such as 250MB or 2GiB".into())
 }
 
 /// Reads an amount such as `20` or `$0.50`.

@@ -49,20 +49,52 @@ pub struct Generate {
 
 impl Generate {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { output, size, keys, seed, file_size, .. } = self;
+        let Self {
+            output,
+            size,
+            keys,
+            seed,
+            file_size,
+            ..
+        } = self;
         let layout = self.layout.layout()?;
-        let request = GenerateRequest { output, layout, bytes: size, keys, seed, file_bytes: file_size };
+        let request = GenerateRequest {
+            output,
+            layout,
+            bytes: size,
+            keys,
+            seed,
+            file_bytes: file_size,
+        };
         let display = Display::new(Work::Generate, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
-        let Generated { files, bytes, totals, seconds, usage } = display.during(client.generate(&request)).await?;
+        let Generated {
+            files,
+            bytes,
+            totals,
+            seconds,
+            usage,
+        } = display.during(client.generate(&request)).await?;
         let bill = Bill::new(&usage, request.output.is_s3());
         if self.json {
-            figures::print_json(&figures::Sweep { files: files as usize, bytes, totals, seconds, bill });
+            figures::print_json(&figures::Sweep {
+                files: files as usize,
+                bytes,
+                totals,
+                seconds,
+                bill,
+            });
             return Ok(());
         }
-        let (records, files) = (human::count(totals.records, "record"), human::count(files, "file"));
+        let (records, files) = (
+            human::count(totals.records, "record"),
+            human::count(files, "file"),
+        );
         let (size, time) = (human::bytes(bytes), human::seconds(seconds));
-        println!("Made {records} ({size}) as {files} in {time}{}.", bill.price_clause());
+        println!(
+            "Made {records} ({size}) as {files} in {time}{}.",
+            bill.price_clause()
+        );
         println!("Checksum: {}", totals.checksum);
         Ok(())
     }

@@ -99,42 +99,66 @@ pub struct History<'a> {
 impl<'a> History<'a> {
     pub fn of(status: &'a Status) -> Self {
         let sessions = &status.sessions;
-        let mut history = Self { sessions: Vec::new(), invocations: Vec::new(), seconds: 0.0 };
+        let mut history = Self {
+            sessions: Vec::new(),
+            invocations: Vec::new(),
+            seconds: 0.0,
+        };
         for (number, session) in sessions.iter().enumerate() {
             let committing = State::of(status) == State::Committed && number + 1 == sessions.len();
             let usual = usual_cell_s(&session.attempts);
-            let is_slow = |it: &Attempt| usual.get(&(it.kind, it.pass)).is_some_and(|usual| cell_s(it) > SLOW * usual);
+            let is_slow = |it: &Attempt| {
+                usual
+                    .get(&(it.kind, it.pass))
+                    .is_some_and(|usual| cell_s(it) > SLOW * usual)
+            };
             let at = |seconds| history.seconds + f64::from(seconds).min(session.seconds);
-            history.invocations.extend(session.attempts.iter().map(|attempt| Invocation {
-                attempt,
-                start_s: at(attempt.start_s),
-                end_s: at(attempt.end_s.max(attempt.start_s)),
-                incident: Incident::of(attempt, is_slow(attempt), committing),
-            }));
+            history
+                .invocations
+                .extend(session.attempts.iter().map(|attempt| Invocation {
+                    attempt,
+                    start_s: at(attempt.start_s),
+                    end_s: at(attempt.end_s.max(attempt.start_s)),
+                    incident: Incident::of(attempt, is_slow(attempt), committing),
+                }));
             history.sessions.push((history.seconds, session));
             history.seconds += session.seconds;
         }
-        history.invocations.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
+        history
+            .invocations
+            .sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
         history
     }
 
     /// How many invocations had this incident.
     pub fn count(&self, incident: Incident) -> usize {
-        self.invocations.iter().filter(|invocation| invocation.incident == Some(incident)).count()
+        self.invocations
+            .iter()
+            .filter(|invocation| invocation.incident == Some(incident))
+            .count()
     }
 }
 
 /// The median of [`cell_s`] for each kind of work in each pass.
 fn usual_cell_s(attempts: &[Attempt]) -> BTreeMap<(Kind, u8), f32> {
     let mut peers = BTreeMap::<_, Vec<_>>::new();
-    for attempt in attempts.iter().filter(|attempt| attempt.fate == Fate::Finished) {
-        peers.entry((attempt.kind, attempt.pass)).or_default().push(cell_s(attempt));
+    for attempt in attempts
+        .iter()
+        .filter(|attempt| attempt.fate == Fate::Finished)
+    {
+        peers
+            .entry((attempt.kind, attempt.pass))
+            .or_default()
+            .push(cell_s(attempt));
     }
     let median = |mut times: Vec<f32>| {
         times.sort_by(f32::total_cmp);
         times[times.len() / 2]
     };
-    peers.into_iter().map(|(work, times)| (work, median(times))).collect()
+    peers
+        .into_iter()
+        .map(|(work, times)| (work, median(times)))
+        .collect()
 }
 
 /// The time for each cell. A cell is uploaded after it is downloaded, so n of them take as long as n + 1 would.

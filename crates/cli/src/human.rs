@@ -6,12 +6,20 @@ use indicatif::HumanCount;
 
 /// A size of data, in powers of 1,000: `9.50 MB`.
 pub fn bytes(bytes: u64) -> String {
-    scaled(bytes as f64, 1000.0, ["B", "kB", "MB", "GB", "TB", "PB", "EB"])
+    scaled(
+        bytes as f64,
+        1000.0,
+        ["B", "kB", "MB", "GB", "TB", "PB", "EB"],
+    )
 }
 
 /// A size of memory, in powers of 1,024: `128 MiB`.
 pub fn memory(bytes: u64) -> String {
-    scaled(bytes as f64, 1024.0, ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"])
+    scaled(
+        bytes as f64,
+        1024.0,
+        ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"],
+    )
 }
 
 /// A speed: `75 MB/s`.
@@ -33,7 +41,10 @@ pub fn seconds(seconds: f64) -> String {
 pub fn moment(unix_s: f64) -> String {
     // The year 10000 has no RFC 3339 form.
     let time = UNIX_EPOCH + Duration::from_secs((unix_s as u64).min(253_402_300_799));
-    humantime::format_rfc3339_seconds(time).to_string().replace('T', " ").replace('Z', " UTC")
+    humantime::format_rfc3339_seconds(time)
+        .to_string()
+        .replace('T', " ")
+        .replace('Z', " UTC")
 }
 
 /// A price: `$15.20`, or `$0.0031` where cents would hide it.
@@ -59,12 +70,23 @@ pub fn count(count: impl TryInto<u64>, noun: &str) -> String {
 
 /// The share that `done` is of `total`, which is 100% only when nothing is left.
 pub fn percent(done: u64, total: u64) -> String {
-    format!("{}%", (u128::from(done) * 100).checked_div(total.into()).unwrap_or(100))
+    format!(
+        "{}%",
+        (u128::from(done) * 100)
+            .checked_div(total.into())
+            .unwrap_or(100)
+    )
 }
 
 /// `text` with its control characters spelled out, so that a file's name in it cannot command the terminal.
 pub fn printable(text: &str) -> String {
-    let spell = |c: char| if c.is_control() && c != '\n' { c.escape_default().collect() } else { String::from(c) };
+    let spell = |c: char| {
+        if c.is_control() && c != '\n' {
+            c.escape_default().collect()
+        } else {
+            String::from(c)
+        }
+    };
     text.chars().map(spell).collect()
 }
 
@@ -89,7 +111,10 @@ mod tests {
     #[test]
     fn sizes_have_three_digits_at_most() {
         let sizes = [0, 999, 1000, 9_504_000, 999_999, 10_u64.pow(13), u64::MAX].map(bytes);
-        assert_eq!(sizes, ["0 B", "999 B", "1 kB", "9.5 MB", "1 MB", "10 TB", "18.4 EB"]);
+        assert_eq!(
+            sizes,
+            ["0 B", "999 B", "1 kB", "9.5 MB", "1 MB", "10 TB", "18.4 EB"]
+        );
         assert_eq!([128 << 20, 2 << 30].map(memory), ["128 MiB", "2 GiB"]);
     }
 
@@ -99,8 +124,14 @@ mod tests {
             [0.254, 3.26, 59.7, 280.0, 7260.0].map(seconds),
             ["0.25 s", "3.3 s", "60 s", "4 min 40 s", "2 h 01 min"]
         );
-        assert_eq!([0.0, 1e-6, 0.00312, 15.2].map(dollars), ["$0", "under $0.0001", "$0.0031", "$15.20"]);
-        assert_eq!([0.0, 1e30].map(moment), ["1970-01-01 00:00:00 UTC", "9999-12-31 23:59:59 UTC"]);
+        assert_eq!(
+            [0.0, 1e-6, 0.00312, 15.2].map(dollars),
+            ["$0", "under $0.0001", "$0.0031", "$15.20"]
+        );
+        assert_eq!(
+            [0.0, 1e30].map(moment),
+            ["1970-01-01 00:00:00 UTC", "9999-12-31 23:59:59 UTC"]
+        );
     }
 
     #[test]
@@ -110,6 +141,9 @@ mod tests {
 
     #[test]
     fn a_share_is_whole_only_at_the_end() {
-        assert_eq!([percent(999, 1000), percent(5, 5), percent(0, 0)], ["99%", "100%", "100%"]);
+        assert_eq!(
+            [percent(999, 1000), percent(5, 5), percent(0, 0)],
+            ["99%", "100%", "100%"]
+        );
     }
 }

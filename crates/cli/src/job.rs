@@ -24,7 +24,13 @@ pub struct Job {
 impl Job {
     /// A client that can reach the job, and where the job is.
     pub fn open(self) -> std::io::Result<(Client, Location)> {
-        Ok((self.access.client(WorkerFlags::default(), Display::new(Work::Sort, &self.output))?, self.output))
+        Ok((
+            self.access.client(
+                WorkerFlags::default(),
+                Display::new(Work::Sort, &self.output),
+            )?,
+            self.output,
+        ))
     }
 
     pub async fn cat(self) -> anyhow::Result<()> {
@@ -40,10 +46,15 @@ impl Job {
         let (client, output) = self.open()?;
         match client.cancel(&output).await? {
             Outcome::Cancelled => {
-                println!("The job in {output} is cancelled. `skysort sort --restart` starts a new one.")
+                println!(
+                    "The job in {output} is cancelled. `skysort sort --restart` starts a new one."
+                )
             }
             Outcome::Failed { error } => {
-                println!("The job in {output} had already failed: {}", human::printable(&error))
+                println!(
+                    "The job in {output} had already failed: {}",
+                    human::printable(&error)
+                )
             }
             Outcome::Committed { .. } => {
                 bail!("too late to cancel: the job in {output} is committed, and its result stays")
@@ -56,7 +67,10 @@ impl Job {
         let (client, output) = self.open()?;
         match client.clean(&output).await? {
             0 => println!("Nothing is left over in {output}."),
-            deleted => println!("Deleted {} from {output}.", human::count(deleted, "leftover file")),
+            deleted => println!(
+                "Deleted {} from {output}.",
+                human::count(deleted, "leftover file")
+            ),
         }
         Ok(())
     }

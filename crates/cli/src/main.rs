@@ -24,7 +24,8 @@ use clap::Parser;
 
 fn main() -> ExitCode {
     // Lambda runs the program with no arguments, and says where its Runtime API is.
-    let on_lambda = std::env::args_os().len() == 1 && std::env::var_os("AWS_LAMBDA_RUNTIME_API").is_some();
+    let on_lambda =
+        std::env::args_os().len() == 1 && std::env::var_os("AWS_LAMBDA_RUNTIME_API").is_some();
     exit::conclude(match on_lambda {
         true => skysort_engine::worker::serve_lambda().map_err(Into::into),
         false => command::Cli::parse().run(),

@@ -39,7 +39,14 @@ impl Display {
     /// A display for `work` on `output`.
     pub fn new(work: Work, output: &Location) -> Self {
         let (on_s3, terminal) = (output.is_s3(), MultiProgress::new());
-        let screen = Screen { work, on_s3, pace: Pace::default(), terminal, bars: Vec::new(), next_line_s: LINE_GAP_S };
+        let screen = Screen {
+            work,
+            on_s3,
+            pace: Pace::default(),
+            terminal,
+            bars: Vec::new(),
+            next_line_s: LINE_GAP_S,
+        };
         Self(Arc::new(Mutex::new(screen)))
     }
 
@@ -47,11 +54,18 @@ impl Display {
     pub fn show(&self, event: Event) {
         let mut screen = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         match event {
-            Event::Notice(notice) => screen.terminal.suspend(|| eprintln!("Note: {}", human::printable(&notice))),
+            Event::Notice(notice) => screen
+                .terminal
+                .suspend(|| eprintln!("Note: {}", human::printable(&notice))),
             Event::Planned { plan, forecast } => {
                 let price = figures::Bill::new(&forecast.usage, screen.on_s3).price_clause();
-                let (plan, time) = (figures::plan_headline(&plan), human::seconds(forecast.seconds));
-                screen.terminal.suspend(|| eprintln!("Plan: {plan}, in about {time}{price}."));
+                let (plan, time) = (
+                    figures::plan_headline(&plan),
+                    human::seconds(forecast.seconds),
+                );
+                screen
+                    .terminal
+                    .suspend(|| eprintln!("Plan: {plan}, in about {time}{price}."));
                 screen.pace.forecast_s = Some(forecast.seconds);
             }
             Event::Progress(progress) => screen.update(&progress),
@@ -75,11 +89,21 @@ impl Screen {
         } else if progress.seconds >= self.next_line_s {
             self.next_line_s = progress.seconds + LINE_GAP_S.max(progress.seconds / 20.0);
             let passes = progress.passes.iter().enumerate().map(|(number, pass)| {
-                let rate = self.pace.passes[number].rate().filter(|_| pass.done_bytes < pass.total_bytes);
+                let rate = self.pace.passes[number]
+                    .rate()
+                    .filter(|_| pass.done_bytes < pass.total_bytes);
                 let rate = rate.map(|rate| format!(" at {rate}")).unwrap_or_default();
-                format!("{} {}{rate}", self.name(number), human::percent(pass.done_bytes, pass.total_bytes))
+                format!(
+                    "{} {}{rate}",
+                    self.name(number),
+                    human::percent(pass.done_bytes, pass.total_bytes)
+                )
             });
-            eprintln!("{} | {}", passes.collect::<Vec<_>>().join(", "), self.totals(progress));
+            eprintln!(
+                "{} | {}",
+                passes.collect::<Vec<_>>().join(", "),
+                self.totals(progress)
+            );
         }
     }
 
@@ -87,14 +111,21 @@ impl Screen {
         if self.bars.len() != progress.passes.len() + 1 {
             let bar = |template| {
                 let style = ProgressStyle::with_template(template).expect("the template is valid");
-                self.terminal.add(ProgressBar::no_length().with_style(style.progress_chars("━╸─")))
+                self.terminal
+                    .add(ProgressBar::no_length().with_style(style.progress_chars("━╸─")))
             };
-            let passes = progress.passes.iter().map(|_| bar("{prefix:12} {bar:24.cyan/dim} {wide_msg}"));
+            let passes = progress
+                .passes
+                .iter()
+                .map(|_| bar("{prefix:12} {bar:24.cyan/dim} {wide_msg}"));
             self.bars = passes.collect();
             self.bars.push(bar("{wide_msg}"));
         }
         for (number, (pass, bar)) in progress.passes.iter().zip(&self.bars).enumerate() {
-            let mut words = vec![format!("{:>4}", human::percent(pass.done_bytes, pass.total_bytes))];
+            let mut words = vec![format!(
+                "{:>4}",
+                human::percent(pass.done_bytes, pass.total_bytes)
+            )];
             words.extend(self.pace.passes[number].rate());
             words.extend((pass.running > 0).then(|| human::count(pass.running, "worker")));
             bar.set_prefix(self.name(number));
@@ -114,9 +145,19 @@ impl Screen {
     }
 
     fn totals(&self, progress: &Progress) -> String {
-        let mut words = vec![human::seconds(progress.seconds.floor()), human::count(progress.running, "worker")];
-        words.extend(self.pace.left_s(progress).map(|left_s| format!("about {} left", human::seconds(left_s.ceil()))));
-        words.extend(self.on_s3.then(|| format!("{} so far", human::dollars(progress.usage.dollars()))));
+        let mut words = vec![
+            human::seconds(progress.seconds.floor()),
+            human::count(progress.running, "worker"),
+        ];
+        words.extend(
+            self.pace
+                .left_s(progress)
+                .map(|left_s| format!("about {} left", human::seconds(left_s.ceil()))),
+        );
+        words.extend(
+            self.on_s3
+                .then(|| format!("{} so far", human::dollars(progress.usage.dollars()))),
+        );
         words.join(", ")
     }
 }
@@ -135,8 +176,17 @@ struct Pace {
 struct Stretch(Option<[(f64, u64); 2]>);
 
 impl Pace {
-    fn note(&mut self, Progress { passes, seconds, .. }: &Progress) {
-        self.all.note(*seconds, passes.iter().map(|pass| pass.done_bytes).sum(), true);
+    fn note(
+        &mut self,
+        Progress {
+            passes, seconds, ..
+        }: &Progress,
+    ) {
+        self.all.note(
+            *seconds,
+            passes.iter().map(|pass| pass.done_bytes).sum(),
+            true,
+        );
         self.passes.resize(passes.len(), Stretch::default());
         for (stretch, pass) in self.passes.iter_mut().zip(passes) {
             stretch.note(*seconds, pass.done_bytes, pass.running > 0);
@@ -145,10 +195,16 @@ impl Pace {
 
     /// `None` if there is nothing to go by, or the work is overdue.
     fn left_s(&self, progress: &Progress) -> Option<f64> {
-        let total_bytes = progress.passes.iter().map(|pass| pass.total_bytes).sum::<u64>() as f64;
+        let total_bytes = progress
+            .passes
+            .iter()
+            .map(|pass| pass.total_bytes)
+            .sum::<u64>() as f64;
         let [(start_s, before_bytes), _] = self.all.0?;
         let share = 1.0 - before_bytes as f64 / total_bytes;
-        let foreseen_s = self.forecast_s.map(|seconds| seconds * share - progress.seconds);
+        let foreseen_s = self
+            .forecast_s
+            .map(|seconds| seconds * share - progress.seconds);
         let (seconds, bytes) = self.all.advance()?;
         let seen = bytes as f64 / total_bytes / share;
         let left_s = match foreseen_s {
@@ -171,11 +227,14 @@ impl Stretch {
     }
 
     fn advance(&self) -> Option<(f64, u64)> {
-        self.0.map(|[first, last]| (last.0 - first.0, last.1.saturating_sub(first.1)))
+        self.0
+            .map(|[first, last]| (last.0 - first.0, last.1.saturating_sub(first.1)))
     }
 
     fn rate(&self) -> Option<String> {
-        self.advance().filter(|(_, bytes)| *bytes > 0).map(|(seconds, bytes)| human::rate(bytes, seconds))
+        self.advance()
+            .filter(|(_, bytes)| *bytes > 0)
+            .map(|(seconds, bytes)| human::rate(bytes, seconds))
     }
 }
 
@@ -187,10 +246,22 @@ mod tests {
 
     /// The time left after each of these moments of a job of 1,000 bytes.
     fn left_s(forecast_s: Option<f64>, moments: &[(f64, u64)]) -> Vec<Option<f64>> {
-        let mut pace = Pace { forecast_s, ..Pace::default() };
+        let mut pace = Pace {
+            forecast_s,
+            ..Pace::default()
+        };
         let at = |&(seconds, done_bytes)| {
-            let passes = vec![PassProgress { done_bytes, total_bytes: 1000, running: 1 }];
-            let progress = Progress { passes, running: 1, seconds, usage: Default::default() };
+            let passes = vec![PassProgress {
+                done_bytes,
+                total_bytes: 1000,
+                running: 1,
+            }];
+            let progress = Progress {
+                passes,
+                running: 1,
+                seconds,
+                usage: Default::default(),
+            };
             pace.note(&progress);
             pace.left_s(&progress).map(f64::round)
         };
@@ -199,17 +270,35 @@ mod tests {
 
     #[test]
     fn the_forecast_gives_way_to_the_pace() {
-        let left = left_s(Some(100.0), &[(0.0, 0), (30.0, 10), (100.0, 500), (120.0, 500), (250.0, 500)]);
-        assert_eq!(left, [Some(100.0), Some(70.0), Some(100.0), Some(80.0), None]);
+        let left = left_s(
+            Some(100.0),
+            &[
+                (0.0, 0),
+                (30.0, 10),
+                (100.0, 500),
+                (120.0, 500),
+                (250.0, 500),
+            ],
+        );
+        assert_eq!(
+            left,
+            [Some(100.0), Some(70.0), Some(100.0), Some(80.0), None]
+        );
     }
 
     #[test]
     fn work_from_before_a_resume_is_not_taken_for_speed() {
-        assert_eq!(left_s(Some(100.0), &[(0.0, 800), (30.0, 900)]), [Some(20.0), Some(30.0)]);
+        assert_eq!(
+            left_s(Some(100.0), &[(0.0, 800), (30.0, 900)]),
+            [Some(20.0), Some(30.0)]
+        );
     }
 
     #[test]
     fn nothing_is_promised_without_a_forecast_or_an_advance() {
-        assert_eq!(left_s(None, &[(0.0, 0), (5.0, 0), (10.0, 100)]), [None, None, Some(90.0)]);
+        assert_eq!(
+            left_s(None, &[(0.0, 0), (5.0, 0), (10.0, 100)]),
+            [None, None, Some(90.0)]
+        );
     }
 }

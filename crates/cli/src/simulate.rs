@@ -94,14 +94,24 @@ impl Simulate {
         let (plan, seconds, bill) = (&run.plan, run.seconds, Bill::new(&run.usage, true));
         if self.json {
             figures::print_json(&Simulated {
-                figures: Figures { records: layout.count(bytes), bytes, passes: plan.passes(), seconds, bill },
+                figures: Figures {
+                    records: layout.count(bytes),
+                    bytes,
+                    passes: plan.passes(),
+                    seconds,
+                    bill,
+                },
                 forecast_seconds: run.forecast.seconds,
                 longest_invocation_seconds: run.longest_invocation_s,
                 plan,
             });
             return Ok(());
         }
-        println!("Simulated {} in {}: {seconds:.1} s", human::bytes(bytes), figures::plan_headline(plan));
+        println!(
+            "Simulated {} in {}: {seconds:.1} s",
+            human::bytes(bytes),
+            figures::plan_headline(plan)
+        );
         for (work, pass) in figures::plan_passes(plan, bytes).iter().zip(&run.passes) {
             println!("  {work}\n    {}", timeline(pass));
         }
@@ -110,11 +120,21 @@ impl Simulate {
     }
 }
 
-fn timeline(PassFigures { starts_s, ends_s, repeats }: &PassFigures) -> String {
+fn timeline(
+    PassFigures {
+        starts_s,
+        ends_s,
+        repeats,
+    }: &PassFigures,
+) -> String {
     let spread = |times_s: &[f64]| match times_s {
         [first, .., last] | [first @ last] => format!("from {first:.1} to {last:.1} s"),
         [] => "unseen".to_owned(),
     };
     let invocations = human::count(starts_s.len(), "invocation");
-    format!("{invocations} ({repeats} repeated), started {}, finished {}", spread(starts_s), spread(ends_s))
+    format!(
+        "{invocations} ({repeats} repeated), started {}, finished {}",
+        spread(starts_s),
+        spread(ends_s)
+    )
 }

@@ -8,7 +8,9 @@ use skysort_core::records::Checksum;
 use skysort_engine::{Error, Location, Preview, SortRequest, Sorted};
 
 use crate::figures::{self, Bill, Figures};
-use crate::flags::{AccessFlags, LayoutFlags, Passes, WorkerFlags, parse_dollars, parse_positive_size};
+use crate::flags::{
+    AccessFlags, LayoutFlags, Passes, WorkerFlags, parse_dollars, parse_positive_size,
+};
 use crate::human;
 use crate::progress::{Display, Work};
 
@@ -76,7 +78,9 @@ impl Sort {
         }
         match display.during(client.sort(&request)).await {
             Ok(sorted) => print_sorted(&request, &sorted, self.json),
-            Err(Error::Resumable(why)) => return Err(Error::Resumable(format!("{why}\n{}", advice(&request))).into()),
+            Err(Error::Resumable(why)) => {
+                return Err(Error::Resumable(format!("{why}\n{}", advice(&request))).into());
+            }
             Err(Error::Interrupted) => {
                 eprintln!("Interrupted. {}", advice(&request));
                 return Err(Error::Interrupted.into());
@@ -88,8 +92,15 @@ impl Sort {
 }
 
 fn advice(request: &SortRequest) -> String {
-    let again = if request.restart { "the command again without --restart" } else { "the same command again" };
-    format!("To resume, run {again}. To give the job up, run `skysort cancel {}`.", request.output)
+    let again = if request.restart {
+        "the command again without --restart"
+    } else {
+        "the same command again"
+    };
+    format!(
+        "To resume, run {again}. To give the job up, run `skysort cancel {}`.",
+        request.output
+    )
 }
 
 fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
@@ -100,17 +111,46 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
         #[serde(flatten)]
         figures: Figures,
     }
-    let Sorted { manifest_path, manifest, passes, seconds, usage, already } = sorted;
-    let (records, bytes, bill) = (manifest.records, manifest.bytes, Bill::new(usage, request.output.is_s3()));
+    let Sorted {
+        manifest_path,
+        manifest,
+        passes,
+        seconds,
+        usage,
+        already,
+    } = sorted;
+    let (records, bytes, bill) = (
+        manifest.records,
+        manifest.bytes,
+        Bill::new(usage, request.output.is_s3()),
+    );
     if json {
-        let figures = Figures { records, bytes, passes: *passes, seconds: *seconds, bill };
-        return figures::print_json(&Json { manifest: manifest_path, checksum: manifest.checksum, figures });
+        let figures = Figures {
+            records,
+            bytes,
+            passes: *passes,
+            seconds: *seconds,
+            bill,
+        };
+        return figures::print_json(&Json {
+            manifest: manifest_path,
+            checksum: manifest.checksum,
+            figures,
+        });
     }
-    let data = format!("{} ({})", human::count(records, "record"), human::bytes(bytes));
+    let data = format!(
+        "{} ({})",
+        human::count(records, "record"),
+        human::bytes(bytes)
+    );
     let files = human::count(manifest.files.len(), "file");
     match already {
         true => println!("Already sorted: {data} in {files}."),
-        false => println!("Sorted {data} into {files} in {}{}.", human::seconds(*seconds), bill.price_clause()),
+        false => println!(
+            "Sorted {data} into {files} in {}{}.",
+            human::seconds(*seconds),
+            bill.price_clause()
+        ),
     }
     println!("Manifest: {manifest_path}");
 }
@@ -124,11 +164,31 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         output_files: u32,
         plan: &'a Plan,
     }
-    let Preview { ref plan, forecast, bytes, files, parts } = *preview;
-    let (records, bill) = (request.layout.count(bytes), Bill::new(&forecast.usage, request.output.is_s3()));
+    let Preview {
+        ref plan,
+        forecast,
+        bytes,
+        files,
+        parts,
+    } = *preview;
+    let (records, bill) = (
+        request.layout.count(bytes),
+        Bill::new(&forecast.usage, request.output.is_s3()),
+    );
     if json {
-        let figures = Figures { records, bytes, passes: plan.passes(), seconds: forecast.seconds, bill };
-        return figures::print_json(&Json { figures, input_files: files, output_files: parts, plan });
+        let figures = Figures {
+            records,
+            bytes,
+            passes: plan.passes(),
+            seconds: forecast.seconds,
+            bill,
+        };
+        return figures::print_json(&Json {
+            figures,
+            input_files: files,
+            output_files: parts,
+            plan,
+        });
     }
     let (records, files) = (human::count(records, "record"), human::count(files, "file"));
     println!("Input   {records} ({}) in {files}", human::bytes(bytes));
@@ -136,7 +196,11 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     for (pass, number) in figures::plan_passes(plan, bytes).iter().zip(1..) {
         println!("          {number}. {pass}");
     }
-    println!("Output  {} in {}", human::count(parts, "file"), request.output);
+    println!(
+        "Output  {} in {}",
+        human::count(parts, "file"),
+        request.output
+    );
     println!("Time    about {}", human::seconds(forecast.seconds));
     println!("Cost    {bill}");
     eprintln!("This was a dry run: nothing was started or written.");

@@ -49,22 +49,57 @@ impl Status {
 fn print_text(output: &Location, status: &skysort_engine::Status) {
     let (job, history) = (&status.job, History::of(status));
     println!("State    {}", explain_state(status));
-    println!("Started  {}, as job {}", human::moment(job.started_at), job.id);
-    println!("Input    {} in {} under {}", human::bytes(job.bytes()), human::count(job.files.len(), "file"), job.input);
+    println!(
+        "Started  {}, as job {}",
+        human::moment(job.started_at),
+        job.id
+    );
+    println!(
+        "Input    {} in {} under {}",
+        human::bytes(job.bytes()),
+        human::count(job.files.len(), "file"),
+        job.input
+    );
     println!("Layout   {}", job.layout);
     println!("Plan     {}", figures::plan_headline(&job.plan));
-    for (number, pass) in figures::plan_passes(&job.plan, job.bytes()).iter().enumerate() {
-        let progress = status.passes.get(number).filter(|_| status.outcome.is_none());
-        let done = progress.map(|pass| format!(": {} done", human::percent(pass.done_bytes, pass.total_bytes)));
-        println!("           {}. {pass}{}", number + 1, done.unwrap_or_default());
+    for (number, pass) in figures::plan_passes(&job.plan, job.bytes())
+        .iter()
+        .enumerate()
+    {
+        let progress = status
+            .passes
+            .get(number)
+            .filter(|_| status.outcome.is_none());
+        let done = progress.map(|pass| {
+            format!(
+                ": {} done",
+                human::percent(pass.done_bytes, pass.total_bytes)
+            )
+        });
+        println!(
+            "           {}. {pass}{}",
+            number + 1,
+            done.unwrap_or_default()
+        );
     }
     if let Some(manifest) = &status.manifest {
-        let (records, files) = (human::count(manifest.records, "record"), human::count(manifest.files.len(), "file"));
-        println!("Result   {records} in {files}, with checksum {}", manifest.checksum);
+        let (records, files) = (
+            human::count(manifest.records, "record"),
+            human::count(manifest.files.len(), "file"),
+        );
+        println!(
+            "Result   {records} in {files}, with checksum {}",
+            manifest.checksum
+        );
     }
     if !history.invocations.is_empty() {
-        let incidents = Incident::ALL.map(|incident| human::count(history.count(incident), incident.noun()));
-        println!("Workers  {}: {}", human::count(history.invocations.len(), "invocation"), incidents.join(", "));
+        let incidents =
+            Incident::ALL.map(|incident| human::count(history.count(incident), incident.noun()));
+        println!(
+            "Workers  {}: {}",
+            human::count(history.invocations.len(), "invocation"),
+            incidents.join(", ")
+        );
     }
     println!(
         "Time     {}, in {} of `skysort sort`",
@@ -76,17 +111,26 @@ fn print_text(output: &Location, status: &skysort_engine::Status) {
 
 fn explain_state(status: &skysort_engine::Status) -> String {
     let open_sessions = status.sessions.iter().filter(|session| !session.ended);
-    let last_heard = open_sessions.map(|session| session.started_at + session.seconds).max_by(f64::total_cmp);
+    let last_heard = open_sessions
+        .map(|session| session.started_at + session.seconds)
+        .max_by(f64::total_cmp);
     let remark = match (&status.outcome, last_heard) {
         (Some(Outcome::Committed { .. }), _) if status.manifest.is_some() => String::new(),
-        (Some(Outcome::Committed { .. }), _) => ", but not published: run the sort again to write the manifest".into(),
+        (Some(Outcome::Committed { .. }), _) => {
+            ", but not published: run the sort again to write the manifest".into()
+        }
         (Some(Outcome::Cancelled), _) => "; `skysort sort --restart` starts a new job".into(),
         (Some(Outcome::Failed { error }), _) => format!(": {}", human::printable(error)),
         (None, None) => "; run the sort again to resume it".into(),
         (None, Some(heard_at)) => {
-            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+            let now = SystemTime::now()
+                .duration_since(UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs_f64();
             let silence = human::seconds((now - heard_at).max(0.0).round());
-            format!("; its driver was last heard from {silence} ago (if it is gone, run the sort again to resume)")
+            format!(
+                "; its driver was last heard from {silence} ago (if it is gone, run the sort again to resume)"
+            )
         }
     };
     format!("{}{remark}", State::of(status).name())
@@ -110,10 +154,20 @@ fn print_json(output: &Location, status: &skysort_engine::Status) {
     }
     let (job, history) = (&status.job, History::of(status));
     let (bytes, bill) = (job.bytes(), Bill::new(&status.usage, output.is_s3()));
-    let share = |done, total| if done >= total { 1.0 } else { done as f64 / total as f64 };
+    let share = |done, total| {
+        if done >= total {
+            1.0
+        } else {
+            done as f64 / total as f64
+        }
+    };
     figures::print_json(&Json {
         state: State::of(status).name(),
-        error: if let Some(Outcome::Failed { error }) = &status.outcome { Some(error) } else { None },
+        error: if let Some(Outcome::Failed { error }) = &status.outcome {
+            Some(error)
+        } else {
+            None
+        },
         job: job.id,
         started_at: job.started_at,
         input: &job.input,
@@ -125,8 +179,14 @@ fn print_json(output: &Location, status: &skysort_engine::Status) {
             seconds: history.seconds,
             bill,
         },
-        progress: status.passes.iter().map(|pass| share(pass.done_bytes, pass.total_bytes)).collect(),
-        incidents: Incident::ALL.map(|incident| (format!("{}s", incident.noun()), history.count(incident))).into(),
+        progress: status
+            .passes
+            .iter()
+            .map(|pass| share(pass.done_bytes, pass.total_bytes))
+            .collect(),
+        incidents: Incident::ALL
+            .map(|incident| (format!("{}s", incident.noun()), history.count(incident)))
+            .into(),
         plan: &job.plan,
     });
 }

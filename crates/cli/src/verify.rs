@@ -38,17 +38,47 @@ impl Verify {
     pub async fn run(self) -> anyhow::Result<()> {
         let display = Display::new(Work::Verify, &self.output);
         let client = self.access.client(self.workers, display.clone())?;
-        let verified = display.during(client.verify(&self.output, self.input.as_ref())).await?;
-        let Verified { manifest, seconds, usage } = verified;
-        let (files, bytes, bill) = (manifest.files.len(), manifest.bytes, Bill::new(&usage, self.output.is_s3()));
+        let verified = display
+            .during(client.verify(&self.output, self.input.as_ref()))
+            .await?;
+        let Verified {
+            manifest,
+            seconds,
+            usage,
+        } = verified;
+        let (files, bytes, bill) = (
+            manifest.files.len(),
+            manifest.bytes,
+            Bill::new(&usage, self.output.is_s3()),
+        );
         if self.json {
-            figures::print_json(&figures::Sweep { files, bytes, totals: manifest.totals(), seconds, bill });
+            figures::print_json(&figures::Sweep {
+                files,
+                bytes,
+                totals: manifest.totals(),
+                seconds,
+                bill,
+            });
             return Ok(());
         }
-        let (records, size) = (human::count(manifest.records, "record"), human::bytes(bytes));
-        println!("Verified {records} ({size}) in {}{}.", human::seconds(seconds), bill.price_clause());
-        let against = if self.input.is_some() { "the manifest and the input" } else { "the manifest" };
-        println!("They are in order, and their count and checksum ({}) match {against}.", manifest.checksum);
+        let (records, size) = (
+            human::count(manifest.records, "record"),
+            human::bytes(bytes),
+        );
+        println!(
+            "Verified {records} ({size}) in {}{}.",
+            human::seconds(seconds),
+            bill.price_clause()
+        );
+        let against = if self.input.is_some() {
+            "the manifest and the input"
+        } else {
+            "the manifest"
+        };
+        println!(
+            "They are in order, and their count and checksum ({}) match {against}.",
+            manifest.checksum
+        );
         Ok(())
     }
 }

@@ -16,14 +16,20 @@ struct Ran {
 fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_skysort"));
     command.args(line.split(' ')).current_dir(dir).env_clear();
-    command.env("HOME", dir).env("AWS_EC2_METADATA_DISABLED", "true");
+    command
+        .env("HOME", dir)
+        .env("AWS_EC2_METADATA_DISABLED", "true");
     command
 }
 
 fn finish(command: &mut Command) -> Ran {
     let output = command.output().unwrap();
     let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-    Ran { code: output.status.code().unwrap(), out: text(&output.stdout), err: text(&output.stderr) }
+    Ran {
+        code: output.status.code().unwrap(),
+        out: text(&output.stdout),
+        err: text(&output.stderr),
+    }
 }
 
 fn run(dir: &TempDir, line: &str) -> Ran {
@@ -56,13 +62,20 @@ fn wrong_usage_exits_2_and_repeats_the_bad_value() {
         ("sort raw out --max-cost NaN", ["NaN", "0.50"]),
         ("sort raw out --workers 0", ["'0'", "--workers"]),
         ("sort raw out --key-offset 95", ["offset 95", "--key-size"]),
-        ("sort raw out --local --function f", ["--local", "--function"]),
+        (
+            "sort raw out --local --function f",
+            ["--local", "--function"],
+        ),
         ("gen out --size 1MB --keys odd", ["odd", "zipf"]),
         ("status out --patience 5", ["'5'", "15m"]),
     ] {
         let ran = run(&dir, line);
         assert_eq!((ran.code, ran.out.as_str()), (2, ""), "{line}");
-        assert!(words.iter().all(|word| ran.err.contains(word)), "{line}: {}", ran.err);
+        assert!(
+            words.iter().all(|word| ran.err.contains(word)),
+            "{line}: {}",
+            ran.err
+        );
     }
     assert!(!dir.path().join("out").exists());
 }
@@ -72,17 +85,42 @@ fn every_command_gives_the_same_count_and_checksum() {
     let dir = TempDir::new().unwrap();
     let made = json(&dir, "gen raw --size 1MB --keys zipf");
     let sorted = json(&dir, "sort raw out");
-    for figures in [&sorted, &json(&dir, "verify out --input raw"), &json(&dir, "status out")] {
-        assert_eq!((&figures["records"], &figures["bytes"]), (&10_000.into(), &1_000_000.into()));
-        assert_eq!(figures["checksum"].as_str(), Some(made["checksum"].as_str().unwrap()));
+    for figures in [
+        &sorted,
+        &json(&dir, "verify out --input raw"),
+        &json(&dir, "status out"),
+    ] {
+        assert_eq!(
+            (&figures["records"], &figures["bytes"]),
+            (&10_000.into(), &1_000_000.into())
+        );
+        assert_eq!(
+            figures["checksum"].as_str(),
+            Some(made["checksum"].as_str().unwrap())
+        );
         assert_eq!(figures["dollars"], 0.0);
     }
-    for number in
-        ["passes", "seconds", "gb_seconds", "requests/get", "requests/put", "requests/list", "requests/delete"]
-    {
-        assert!(sorted.pointer(&format!("/{number}")).is_some_and(Value::is_number), "{number}");
+    for number in [
+        "passes",
+        "seconds",
+        "gb_seconds",
+        "requests/get",
+        "requests/put",
+        "requests/list",
+        "requests/delete",
+    ] {
+        assert!(
+            sorted
+                .pointer(&format!("/{number}"))
+                .is_some_and(Value::is_number),
+            "{number}"
+        );
     }
-    assert!(dir.path().join(sorted["manifest"].as_str().unwrap()).is_file());
+    assert!(
+        dir.path()
+            .join(sorted["manifest"].as_str().unwrap())
+            .is_file()
+    );
     assert!(ok(&dir, "sort raw out").starts_with("Already sorted: 10,000 records (1 MB)"));
 }
 
@@ -104,7 +142,11 @@ fn a_finished_job_can_be_drawn_and_tidied_but_not_cancelled() {
     assert_eq!(ok(&dir, "report out").trim_end(), page);
 
     let cancel = run(&dir, "cancel out");
-    assert!(cancel.code == 1 && cancel.err.contains("too late"), "{}", cancel.err);
+    assert!(
+        cancel.code == 1 && cancel.err.contains("too late"),
+        "{}",
+        cancel.err
+    );
     ok(&dir, "clean out");
     assert_eq!(json(&dir, "status out")["state"], "committed");
     ok(&dir, "verify out");
@@ -131,10 +173,22 @@ fn completions_know_the_flags_and_their_values() {
 fn the_demo_ignores_the_users_aws_settings_and_leaves_nothing() {
     let dir = TempDir::new().unwrap();
     // Any of these would fail the demo if it were heeded. None names a place to connect to.
-    let settings = ["AWS_PROFILE", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL_LAMBDA", "AWS_SESSION_TOKEN"];
-    let ran =
-        finish(command(dir.path(), "demo").env("TMPDIR", dir.path()).envs(settings.map(|name| (name, "unusable"))));
+    let settings = [
+        "AWS_PROFILE",
+        "AWS_ENDPOINT_URL_S3",
+        "AWS_ENDPOINT_URL_LAMBDA",
+        "AWS_SESSION_TOKEN",
+    ];
+    let ran = finish(
+        command(dir.path(), "demo")
+            .env("TMPDIR", dir.path())
+            .envs(settings.map(|name| (name, "unusable"))),
+    );
     assert_eq!(ran.code, 0, "{}{}", ran.out, ran.err);
-    assert!(ran.out.contains("Verified 6,000,000 records"), "{}", ran.out);
+    assert!(
+        ran.out.contains("Verified 6,000,000 records"),
+        "{}",
+        ran.out
+    );
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }

@@ -30,7 +30,11 @@ pub fn transfer_s(step: &Step, span: &Span, platform: &Platform) -> f64 {
 /// The age at which a worker starts to look whether a rival has done its cells: when it is late enough to have lost
 /// them, or at once if it is a `repeat`, since the first attempt can finish at any moment.
 pub fn due_s(step: &Step, span: &Span, platform: &Platform, repeat: bool) -> f64 {
-    if repeat { 0.0 } else { 1.3 * transfer_s(step, span, platform) }
+    if repeat {
+        0.0
+    } else {
+        1.3 * transfer_s(step, span, platform)
+    }
 }
 
 /// The pause before its next look. Throttling makes every worker late, so one that has been `throttled` looks less

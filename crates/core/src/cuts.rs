@@ -42,7 +42,11 @@ pub fn rank(bytes: u64, cells: u32, cell: u32) -> u64 {
 /// This lets several workers each place some of the cuts, from some of the indexes, and agree.
 pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range<usize>> {
     let objects = sources.iter().enumerate().flat_map(|(source, directory)| {
-        directory.cells.iter().enumerate().map(move |(object, cell)| (&cell.first_key, source, object))
+        directory
+            .cells
+            .iter()
+            .enumerate()
+            .map(move |(object, cell)| (&cell.first_key, source, object))
     });
     let mut objects: Vec<_> = objects.collect();
     objects.sort_unstable();
@@ -57,7 +61,9 @@ pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range
         }
         needed[source].end = object + 1;
         begun += size(source, object);
-        ended += object.checked_sub(1).map_or(0, |previous| size(source, previous));
+        ended += object
+            .checked_sub(1)
+            .map_or(0, |previous| size(source, previous));
         if ended >= last && begun > first {
             break;
         }
@@ -67,7 +73,10 @@ pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range
 
 /// The cut for each of the ascending `ranks`. A rank that no sample reaches gives the end.
 pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
-    let mut blocks: Vec<_> = windows.iter().map(|window| blocks(window).peekable()).collect();
+    let mut blocks: Vec<_> = windows
+        .iter()
+        .map(|window| blocks(window).peekable())
+        .collect();
     let mut latest: Vec<Option<Block<'_>>> = vec![None; windows.len()];
     let mut heap: BinaryHeap<_> = blocks
         .iter_mut()
@@ -81,16 +90,27 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
             && let Some(Reverse((_, source))) = heap.pop()
         {
             latest[source] = blocks[source].next();
-            reached += latest[source].as_ref().map_or(0, |block| block.record_bytes);
-            heap.extend(blocks[source].peek().map(|next| Reverse((next.key, source))));
+            reached += latest[source]
+                .as_ref()
+                .map_or(0, |block| block.record_bytes);
+            heap.extend(
+                blocks[source]
+                    .peek()
+                    .map(|next| Reverse((next.key, source))),
+            );
         }
         let next = heap.peek().map(|Reverse(next)| *next);
         let straddle = |(source, block): (usize, &Option<Block<'_>>)| match block {
             None => {
-                let start = Place { object: windows[source].first_object, offset: 0 };
+                let start = Place {
+                    object: windows[source].first_object,
+                    offset: 0,
+                };
                 start..start
             }
-            Some(block) if next.is_some_and(|next| block.may_reach(source, next)) => block.extent.clone(),
+            Some(block) if next.is_some_and(|next| block.may_reach(source, next)) => {
+                block.extent.clone()
+            }
             Some(block) => block.extent.end..block.extent.end,
         };
         let straddles: Vec<_> = latest.iter().enumerate().map(straddle).collect();
@@ -99,7 +119,10 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
             source: source as u32,
             place: straddles[source].start,
         };
-        cuts.push(Cut { point: next.map(point), straddles });
+        cuts.push(Cut {
+            point: next.map(point),
+            straddles,
+        });
     }
     cuts
 }
@@ -116,22 +139,43 @@ struct Block<'a> {
 impl Block<'_> {
     /// Whether this block of `source`, which starts before the sample `next`, may have records after it.
     fn may_reach(&self, source: usize, next: (&[u8], usize)) -> bool {
-        source != next.1 && self.last_key.is_none_or(|last_key| (last_key, source) > next)
+        source != next.1
+            && self
+                .last_key
+                .is_none_or(|last_key| (last_key, source) > next)
     }
 }
 
 fn blocks(window: &Window) -> impl Iterator<Item = Block<'_>> {
-    window.indexes.iter().zip(window.first_object..).flat_map(|(index, object)| {
-        let mut samples = index.samples().peekable();
-        std::iter::from_fn(move || {
-            let sample = samples.next()?;
-            let last_key = samples.peek().is_none().then(|| index.last_key());
-            let end = match last_key {
-                Some(_) => Place { object: object + 1, offset: 0 },
-                None => Place { object, offset: sample.extent.end },
-            };
-            let extent = Place { object, offset: sample.extent.start }..end;
-            Some(Block { key: sample.key, last_key, record_bytes: sample.record_bytes, extent })
+    window
+        .indexes
+        .iter()
+        .zip(window.first_object..)
+        .flat_map(|(index, object)| {
+            let mut samples = index.samples().peekable();
+            std::iter::from_fn(move || {
+                let sample = samples.next()?;
+                let last_key = samples.peek().is_none().then(|| index.last_key());
+                let end = match last_key {
+                    Some(_) => Place {
+                        object: object + 1,
+                        offset: 0,
+                    },
+                    None => Place {
+                        object,
+                        offset: sample.extent.end,
+                    },
+                };
+                let extent = Place {
+                    object,
+                    offset: sample.extent.start,
+                }..end;
+                Some(Block {
+                    key: sample.key,
+                    last_key,
+                    record_bytes: sample.record_bytes,
+                    extent,
+                })
+            })
         })
-    })
 }

@@ -80,12 +80,19 @@ pub struct Input {
 impl Input {
     /// The input that `files` make, in that order.
     pub fn new(files: &[InputFile]) -> Self {
-        let files: Vec<_> = files.iter().filter(|file| file.bytes > 0).cloned().collect();
+        let files: Vec<_> = files
+            .iter()
+            .filter(|file| file.bytes > 0)
+            .cloned()
+            .collect();
         let mut starts = vec![(0, 0)];
         for file in &files {
             let (bytes, weight) = starts[starts.len() - 1];
             let task_bytes = serde_json::to_vec(file).expect("a file serializes").len() as u64 + 64;
-            starts.push((bytes + file.bytes, weight + file.bytes.max(task_bytes * WEIGHT_PER_TASK_BYTE)));
+            starts.push((
+                bytes + file.bytes,
+                weight + file.bytes.max(task_bytes * WEIGHT_PER_TASK_BYTE),
+            ));
         }
         Self { files, starts }
     }
@@ -112,16 +119,27 @@ impl Input {
             let weight = crate::cuts::rank(self.weight(), count, number);
             let file = self.starts.partition_point(|start| start.1 <= weight) - 1;
             let (bytes_before, weight_before) = self.starts[file];
-            bytes_before + self.files.get(file).map_or(0, |file| layout.floor(weight - weight_before).min(file.bytes))
+            bytes_before
+                + self.files.get(file).map_or(0, |file| {
+                    layout.floor(weight - weight_before).min(file.bytes)
+                })
         };
-        (0..count).map(|number| position(number)..position(number + 1)).filter(|range| !range.is_empty()).collect()
+        (0..count)
+            .map(|number| position(number)..position(number + 1))
+            .filter(|range| !range.is_empty())
+            .collect()
     }
 
     /// The pieces of files that make up `stretch`.
     pub fn pieces(&self, stretch: &Range<u64>) -> Vec<Piece> {
-        let first = self.starts.partition_point(|start| start.0 <= stretch.start) - 1;
-        let files =
-            self.files[first..].iter().zip(&self.starts[first..]).take_while(|(_, start)| start.0 < stretch.end);
+        let first = self
+            .starts
+            .partition_point(|start| start.0 <= stretch.start)
+            - 1;
+        let files = self.files[first..]
+            .iter()
+            .zip(&self.starts[first..])
+            .take_while(|(_, start)| start.0 < stretch.end);
         files
             .map(|(file, &(start, _))| Piece {
                 path: file.path.clone(),

@@ -61,7 +61,11 @@ impl Generation {
 
     /// The generation whose job record is called `name`.
     pub fn of_job(name: &str) -> Option<Self> {
-        let number = name.strip_prefix(RECORDS)?.strip_suffix(".job.json")?.parse().ok()?;
+        let number = name
+            .strip_prefix(RECORDS)?
+            .strip_suffix(".job.json")?
+            .parse()
+            .ok()?;
         Some(Self(number)).filter(|generation| generation.job() == name)
     }
 }
@@ -96,7 +100,9 @@ pub struct GroupId {
 impl Series {
     /// What the names of its objects start with.
     pub fn prefix(self, job: JobId) -> String {
-        let folder = |what, GroupId { pass, number }| format!("{}{what}-{pass}-{number}/", job.work_folder());
+        let folder = |what, GroupId { pass, number }| {
+            format!("{}{what}-{pass}-{number}/", job.work_folder())
+        };
         match self {
             Self::Runs(group) => format!("{}runs-{group}/", job.work_folder()),
             Self::Cuts(group) => folder("cuts", group),
@@ -114,8 +120,13 @@ impl Series {
 
     /// The cell whose object is called `name`, if it is of this series.
     pub fn cell(self, job: JobId, name: &str) -> Option<u32> {
-        let digits = name.strip_prefix(&self.prefix(job))?.strip_suffix(self.suffix())?;
-        digits.parse().ok().filter(|cell| format!("{cell:08}") == digits)
+        let digits = name
+            .strip_prefix(&self.prefix(job))?
+            .strip_suffix(self.suffix())?;
+        digits
+            .parse()
+            .ok()
+            .filter(|cell| format!("{cell:08}") == digits)
     }
 
     /// Whether its objects are for the job's own use.

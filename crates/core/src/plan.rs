@@ -66,7 +66,10 @@ impl Budget {
 
     /// The budget of a worker with `memory_bytes` in all.
     pub fn new(layout: Layout, memory_bytes: u64) -> Self {
-        Self { layout, memory_bytes }
+        Self {
+            layout,
+            memory_bytes,
+        }
     }
 
     /// The memory for records, indexes and connections.
@@ -87,7 +90,8 @@ impl Budget {
     /// How much the first pass sorts at a time: little enough to stay in the cache, with its tags.
     pub fn chunk_bytes(&self) -> u64 {
         let most_records = 32_768 * self.layout.record_size() as u64;
-        self.layout.fit((self.usable_bytes() / 64).min(2 << 20).min(most_records))
+        self.layout
+            .fit((self.usable_bytes() / 64).min(2 << 20).min(most_records))
     }
 
     /// How many chunks the first pass downloads ahead, which keeps the link busy while it finishes a run.
@@ -97,7 +101,8 @@ impl Budget {
 
     /// The memory that the first pass has for runs.
     pub fn sort_pool_bytes(&self) -> u64 {
-        self.usable_bytes().saturating_sub((self.chunks_ahead() + 3) * self.chunk_bytes())
+        self.usable_bytes()
+            .saturating_sub((self.chunks_ahead() + 3) * self.chunk_bytes())
     }
 
     /// The largest run if a worker holds `at_once` of them: two, for one to upload while the next downloads.
@@ -111,14 +116,21 @@ impl Budget {
     pub fn merge_pool_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
         let connection_bytes = 3 * Self::socket_bytes(self.memory_bytes) + (48 << 10);
         let streams = u64::from(fan_in) * (2 * block_bytes + connection_bytes);
-        self.usable_bytes().saturating_sub(streams + 2 * block_bytes + 3 * self.largest_block_bytes())
+        self.usable_bytes()
+            .saturating_sub(streams + 2 * block_bytes + 3 * self.largest_block_bytes())
     }
 
     /// The largest size that a merge's cells may be cut to, so that two usual ones fit, and the largest possible.
     pub fn merge_cell_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
-        let pool = self.merge_pool_bytes(fan_in, block_bytes).saturating_sub(4 * self.page_bytes()) / 16 * 15;
+        let pool = self
+            .merge_pool_bytes(fan_in, block_bytes)
+            .saturating_sub(4 * self.page_bytes())
+            / 16
+            * 15;
         let excess = (u64::from(fan_in) + 1) * block_bytes;
-        (pool * 4 / 9).min(pool.saturating_sub(excess)).min(Self::MAX_CELL_BYTES.saturating_sub(excess))
+        (pool * 4 / 9)
+            .min(pool.saturating_sub(excess))
+            .min(Self::MAX_CELL_BYTES.saturating_sub(excess))
     }
 
     /// The largest block.

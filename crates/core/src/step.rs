@@ -66,12 +66,24 @@ impl Step {
     pub fn new(kind: Kind, cells: u32, cell_bytes: u64) -> Self {
         let max_span = if kind.is_bulk() { u32::MAX } else { 1 };
         let (needs, frees) = Default::default();
-        Self { kind, pass: 0, series: None, cells, cell_bytes, opens: 1, overread_bytes: 0, max_span, needs, frees }
+        Self {
+            kind,
+            pass: 0,
+            series: None,
+            cells,
+            cell_bytes,
+            opens: 1,
+            overread_bytes: 0,
+            max_span,
+            needs,
+            frees,
+        }
     }
 
     /// This step, limited to spans whose input can be named in one task.
     pub fn naming_input(self) -> Self {
-        let max_span = (crate::input::MAX_TASK_WEIGHT / self.cell_bytes.max(1)).clamp(1, 10_000) as u32;
+        let max_span =
+            (crate::input::MAX_TASK_WEIGHT / self.cell_bytes.max(1)).clamp(1, 10_000) as u32;
         Self { max_span, ..self }
     }
 }

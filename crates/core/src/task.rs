@@ -140,13 +140,18 @@ impl Group {
 
     /// The earlier group that is source number `source`, unless the sources are runs.
     pub fn source_group(&self, source: u32) -> Option<GroupId> {
-        (self.id.pass > 1).then(|| GroupId { pass: self.id.pass - 1, number: self.sources.start + source })
+        (self.id.pass > 1).then(|| GroupId {
+            pass: self.id.pass - 1,
+            number: self.sources.start + source,
+        })
     }
 
     /// The series and cell of an object of source number `source`.
     pub fn source_object(&self, source: u32, object: u32) -> (Series, u32) {
         self.source_group(source)
-            .map_or((Series::Runs(self.id.number), source), |group| (Series::Merged(group), object))
+            .map_or((Series::Runs(self.id.number), source), |group| {
+                (Series::Merged(group), object)
+            })
     }
 
     /// How many shards its cuts take.

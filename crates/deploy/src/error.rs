@@ -8,14 +8,27 @@ use crate::{Location, OWNER_TAG};
 
 /// Why a deployment failed. Whatever was done before the failure is kept, and running again carries on from there.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+#[allow(
+    missing_docs,
+    reason = "each message says what its variant and fields mean"
+)]
 pub enum Error {
     #[error("these credentials lack a permission needed for {action}: {message}")]
-    Denied { action: &'static str, message: String },
+    Denied {
+        action: &'static str,
+        message: String,
+    },
     #[error("{action} failed: {message} ({code})")]
-    Refused { action: &'static str, code: String, message: String },
+    Refused {
+        action: &'static str,
+        code: String,
+        message: String,
+    },
     #[error("{action} failed")]
-    Unreachable { action: &'static str, source: Box<dyn std::error::Error + Send + Sync> },
+    Unreachable {
+        action: &'static str,
+        source: Box<dyn std::error::Error + Send + Sync>,
+    },
     #[error(
         "the {kind} {name} was not made by skysort (it lacks the tag {key}={value}), so it is left alone; \
          choose another name with --function",
@@ -32,7 +45,11 @@ pub enum Error {
          data would cost about $20 a TB in transfer, and more outside North America and Europe; \
          use --region {bucket_region}"
     )]
-    OtherRegion { bucket: String, bucket_region: String, function_region: String },
+    OtherRegion {
+        bucket: String,
+        bucket_region: String,
+        function_region: String,
+    },
     #[error(
         "name where the workers may write, and what else they may read, as in: \
          skysort deploy --input s3://bucket/raw/ --output s3://bucket/sorted/"
@@ -61,8 +78,15 @@ impl Error {
             let message = error.message().unwrap_or("no reason given").to_owned();
             match error.code() {
                 Some("AccessDenied" | "AccessDeniedException") => Self::Denied { action, message },
-                Some(code) => Self::Refused { action, code: code.to_owned(), message },
-                None => Self::Unreachable { action, source: error.into() },
+                Some(code) => Self::Refused {
+                    action,
+                    code: code.to_owned(),
+                    message,
+                },
+                None => Self::Unreachable {
+                    action,
+                    source: error.into(),
+                },
             }
         }
     }
@@ -71,7 +95,11 @@ impl Error {
 /// Turns IAM's or Lambda's "there is no such thing" into `None`.
 pub(crate) fn if_exists<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
-        Err(Error::Refused { code, .. }) if code == "NoSuchEntity" || code == "ResourceNotFoundException" => Ok(None),
+        Err(Error::Refused { code, .. })
+            if code == "NoSuchEntity" || code == "ResourceNotFoundException" =>
+        {
+            Ok(None)
+        }
         result => result.map(Some),
     }
 }

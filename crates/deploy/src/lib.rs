@@ -95,9 +95,15 @@ impl fmt::Display for Step {
             }
             Change::UpdateCode { worker } => write!(f, "upload {worker}"),
             Change::UpdateSettings { memory_mib } => {
-                write!(f, "set the function's role, runtime and time limit, and its memory to {memory_mib} MiB")
+                write!(
+                    f,
+                    "set the function's role, runtime and time limit, and its memory to {memory_mib} MiB"
+                )
             }
-            Change::LimitEvents => write!(f, "turn off Lambda's own retries, and drop events older than a minute"),
+            Change::LimitEvents => write!(
+                f,
+                "turn off Lambda's own retries, and drop events older than a minute"
+            ),
             Change::DeleteFunction => write!(f, "delete the function"),
             Change::DeleteRole { name } => write!(f, "delete the role {name}"),
         }
@@ -118,42 +124,66 @@ pub struct Deployer {
 impl Deployer {
     /// Finds out whose account `config` leads to.
     pub async fn connect(config: &SdkConfig, name: FunctionName) -> Result<Self, Error> {
-        let caller = aws_sdk_sts::Client::new(config).get_caller_identity().send().await;
+        let caller = aws_sdk_sts::Client::new(config)
+            .get_caller_identity()
+            .send()
+            .await;
         let caller = caller.map_err(Error::of("sts:GetCallerIdentity"))?;
         let region = config.region().map(ToString::to_string).unwrap_or_default();
         Ok(Self {
             role: Role::new(config, &name, &region),
             function: Function::new(config, name),
             account: caller.account().unwrap_or_default().to_owned(),
-            partition: caller.arn().and_then(|arn| arn.split(':').nth(1)).unwrap_or("aws").to_owned(),
+            partition: caller
+                .arn()
+                .and_then(|arn| arn.split(':').nth(1))
+                .unwrap_or("aws")
+                .to_owned(),
             region,
         })
     }
 
     /// Plans to create or update the deployment. It only reads.
-    pub async fn plan_deploy(&self, request: &Request, store: &aws_sdk_s3::Client) -> Result<Plan, Error> {
+    pub async fn plan_deploy(
+        &self,
+        request: &Request,
+        store: &aws_sdk_s3::Client,
+    ) -> Result<Plan, Error> {
         for bucket in request.access.buckets() {
             self.check_bucket(store, bucket).await?;
         }
         let deployed = self.function.describe().await?;
-        let earlier_role = deployed.as_ref().map(|function| &function.role_arn).filter(|arn| !self.role.has_arn(arn));
+        let earlier_role = deployed
+            .as_ref()
+            .map(|function| &function.role_arn)
+            .filter(|arn| !self.role.has_arn(arn));
         let mut plan = match request.role_arn.as_ref().or(earlier_role) {
             Some(arn) => {
-                let policy =
-                    (!request.access.is_empty()).then(|| request.access.policy(&self.partition)).transpose()?;
-                Plan { steps: Vec::new(), policy: policy.map(Policy::Needed), role_arn: Some(arn.clone()) }
+                let policy = (!request.access.is_empty())
+                    .then(|| request.access.policy(&self.partition))
+                    .transpose()?;
+                Plan {
+                    steps: Vec::new(),
+                    policy: policy.map(Policy::Needed),
+                    role_arn: Some(arn.clone()),
+                }
             }
             None => self.plan_role(request).await?,
         };
 
-        let architecture = request.architecture.or(deployed.as_ref().map(|function| function.architecture));
+        let architecture = request
+            .architecture
+            .or(deployed.as_ref().map(|function| function.architecture));
         let worker = match &request.worker_binary {
             Some(path) => Source::Ready(Package::read(path, request.architecture)?),
             None => Source::find(architecture)?,
         };
         let mut add = |change| plan.steps.push(Step(change));
         let Some(deployed) = deployed else {
-            add(Change::CreateFunction { worker, memory_mib: request.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB) });
+            add(Change::CreateFunction {
+                worker,
+                memory_mib: request.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB),
+            });
             add(Change::LimitEvents);
             return Ok(plan);
         };
@@ -173,18 +203,30 @@ impl Deployer {
     async fn plan_role(&self, request: &Request) -> Result<Plan, Error> {
         let existing = self.role.describe().await?;
         let policy = existing.as_ref().and_then(|role| role.policy.as_ref());
-        let earlier = policy.filter(|_| !request.replace_access).map(Access::from_policy).unwrap_or_default();
+        let earlier = policy
+            .filter(|_| !request.replace_access)
+            .map(Access::from_policy)
+            .unwrap_or_default();
         let access = earlier.with(&request.access);
         let document = access.policy(&self.partition)?;
 
         let mut steps = Vec::new();
         if existing.is_none() {
-            steps.push(Step(Change::CreateRole { name: self.role.name().to_owned() }));
+            steps.push(Step(Change::CreateRole {
+                name: self.role.name().to_owned(),
+            }));
         }
         if policy != serde_json::from_str(&document).ok().as_ref() {
-            steps.push(Step(Change::PutPolicy { access, document: document.clone() }));
+            steps.push(Step(Change::PutPolicy {
+                access,
+                document: document.clone(),
+            }));
         }
-        Ok(Plan { steps, policy: Some(Policy::Kept(document)), role_arn: existing.map(|role| role.arn) })
+        Ok(Plan {
+            steps,
+            policy: Some(Policy::Kept(document)),
+            role_arn: existing.map(|role| role.arn),
+        })
     }
 
     /// Plans to remove the function and the role that were made here. It only reads.
@@ -192,18 +234,34 @@ impl Deployer {
         let deployed = self.function.describe().await?;
         let role = match self.role.describe().await {
             // Whoever deploys with someone else's role may well have no right to look at roles.
-            Err(Error::Denied { .. }) if deployed.as_ref().is_some_and(|it| !self.role.has_arn(&it.role_arn)) => None,
+            Err(Error::Denied { .. })
+                if deployed
+                    .as_ref()
+                    .is_some_and(|it| !self.role.has_arn(&it.role_arn)) =>
+            {
+                None
+            }
             role => role?,
         };
         let changes = [
             deployed.map(|_| Change::DeleteFunction),
-            role.map(|_| Change::DeleteRole { name: self.role.name().to_owned() }),
+            role.map(|_| Change::DeleteRole {
+                name: self.role.name().to_owned(),
+            }),
         ];
-        Ok(Plan { steps: changes.into_iter().flatten().map(Step).collect(), policy: None, role_arn: None })
+        Ok(Plan {
+            steps: changes.into_iter().flatten().map(Step).collect(),
+            policy: None,
+            role_arn: None,
+        })
     }
 
     /// Makes the changes, telling `starting` of each.
-    pub async fn apply(&self, mut plan: Plan, mut starting: impl FnMut(&Step)) -> Result<(), Error> {
+    pub async fn apply(
+        &self,
+        mut plan: Plan,
+        mut starting: impl FnMut(&Step),
+    ) -> Result<(), Error> {
         // A build is the likeliest thing to fail, so it comes before any change.
         for Step(change) in &mut plan.steps {
             if let Change::CreateFunction { worker, .. } | Change::UpdateCode { worker } = change {
@@ -220,10 +278,18 @@ impl Deployer {
                     tokio::time::sleep(IAM_DELAY).await;
                 }
                 Change::CreateFunction { worker, memory_mib } => {
-                    self.function.create(&worker.package().await?, &role_arn, *memory_mib).await?;
+                    self.function
+                        .create(&worker.package().await?, &role_arn, *memory_mib)
+                        .await?;
                 }
-                Change::UpdateCode { worker } => self.function.update_code(&worker.package().await?).await?,
-                Change::UpdateSettings { memory_mib } => self.function.update_settings(&role_arn, *memory_mib).await?,
+                Change::UpdateCode { worker } => {
+                    self.function.update_code(&worker.package().await?).await?
+                }
+                Change::UpdateSettings { memory_mib } => {
+                    self.function
+                        .update_settings(&role_arn, *memory_mib)
+                        .await?
+                }
                 Change::LimitEvents => self.function.limit_events().await?,
                 Change::DeleteFunction => self.function.delete().await?,
                 Change::DeleteRole { .. } => self.role.delete().await?,
@@ -235,10 +301,15 @@ impl Deployer {
     async fn check_bucket(&self, store: &aws_sdk_s3::Client, bucket: &str) -> Result<(), Error> {
         let region = match store.head_bucket().bucket(bucket).send().await {
             Ok(head) => head.bucket_region,
-            Err(error) => match error.raw_response().map(|response| (response.status().as_u16(), response.headers())) {
+            Err(error) => match error
+                .raw_response()
+                .map(|response| (response.status().as_u16(), response.headers()))
+            {
                 Some((404, _)) => return Err(Error::NoBucket(bucket.to_owned())),
                 // S3 names the region even when it redirects or refuses, and whoever deploys need not be able to list.
-                Some((301 | 400 | 403, headers)) => headers.get("x-amz-bucket-region").map(str::to_owned),
+                Some((301 | 400 | 403, headers)) => {
+                    headers.get("x-amz-bucket-region").map(str::to_owned)
+                }
                 _ => return Err(Error::of("s3:ListBucket")(error)),
             },
         };
@@ -255,6 +326,12 @@ impl Deployer {
 
 impl fmt::Display for Deployer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} in {} (account {})", self.function.name(), self.region, self.account)
+        write!(
+            f,
+            "{} in {} (account {})",
+            self.function.name(),
+            self.region,
+            self.account
+        )
     }
 }

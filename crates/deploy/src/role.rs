@@ -25,7 +25,10 @@ pub(crate) struct Role {
 impl Role {
     /// Roles are global, so the name holds the region: removing one region's deployment leaves the others working.
     pub fn new(config: &SdkConfig, function: &FunctionName, region: &str) -> Self {
-        Self { iam: aws_sdk_iam::Client::new(config), name: format!("{function}-worker-{region}") }
+        Self {
+            iam: aws_sdk_iam::Client::new(config),
+            name: format!("{function}-worker-{region}"),
+        }
     }
 
     pub fn name(&self) -> &str {
@@ -38,16 +41,41 @@ impl Role {
 
     /// Fails if the role is someone else's.
     pub async fn describe(&self) -> Result<Option<Existing>, Error> {
-        let role = self.iam.get_role().role_name(&self.name).send().await.map_err(Error::of("iam:GetRole"));
-        let Some(role) = if_exists(role)?.and_then(|output| output.role) else { return Ok(None) };
-        if !role.tags().iter().any(|tag| (tag.key(), tag.value()) == OWNER_TAG) {
-            return Err(Error::NotOurs { kind: "role", name: self.name.clone() });
+        let role = self
+            .iam
+            .get_role()
+            .role_name(&self.name)
+            .send()
+            .await
+            .map_err(Error::of("iam:GetRole"));
+        let Some(role) = if_exists(role)?.and_then(|output| output.role) else {
+            return Ok(None);
+        };
+        if !role
+            .tags()
+            .iter()
+            .any(|tag| (tag.key(), tag.value()) == OWNER_TAG)
+        {
+            return Err(Error::NotOurs {
+                kind: "role",
+                name: self.name.clone(),
+            });
         }
-        let policy = self.iam.get_role_policy().role_name(&self.name).policy_name(POLICY_NAME).send().await;
+        let policy = self
+            .iam
+            .get_role_policy()
+            .role_name(&self.name)
+            .policy_name(POLICY_NAME)
+            .send()
+            .await;
         // IAM returns documents percent-encoded, and this SDK leaves them so.
-        let policy = if_exists(policy.map_err(Error::of("iam:GetRolePolicy")))?
-            .and_then(|it| serde_json::from_str(&percent_decode_str(&it.policy_document).decode_utf8_lossy()).ok());
-        Ok(Some(Existing { arn: role.arn, policy }))
+        let policy = if_exists(policy.map_err(Error::of("iam:GetRolePolicy")))?.and_then(|it| {
+            serde_json::from_str(&percent_decode_str(&it.policy_document).decode_utf8_lossy()).ok()
+        });
+        Ok(Some(Existing {
+            arn: role.arn,
+            policy,
+        }))
     }
 
     /// Returns the new role's ARN.
@@ -63,22 +91,48 @@ impl Role {
             .description("Workers of skysort. Remove with: skysort undeploy")
             .assume_role_policy_document(trust.to_string())
             .tags(
-                Tag::builder().key(OWNER_TAG.0).value(OWNER_TAG.1).build().expect("a tag needs only a key and a value"),
+                Tag::builder()
+                    .key(OWNER_TAG.0)
+                    .value(OWNER_TAG.1)
+                    .build()
+                    .expect("a tag needs only a key and a value"),
             );
         let created = request.send().await.map_err(Error::of("iam:CreateRole"))?;
         Ok(created.role.map(|role| role.arn).unwrap_or_default())
     }
 
     pub async fn put_policy(&self, document: &str) -> Result<(), Error> {
-        let request = self.iam.put_role_policy().role_name(&self.name).policy_name(POLICY_NAME);
-        request.policy_document(document).send().await.map(drop).map_err(Error::of("iam:PutRolePolicy"))
+        let request = self
+            .iam
+            .put_role_policy()
+            .role_name(&self.name)
+            .policy_name(POLICY_NAME);
+        request
+            .policy_document(document)
+            .send()
+            .await
+            .map(drop)
+            .map_err(Error::of("iam:PutRolePolicy"))
     }
 
     /// IAM refuses while the role has a policy that someone else added. That is theirs to remove.
     pub async fn delete(&self) -> Result<(), Error> {
-        let policy = self.iam.delete_role_policy().role_name(&self.name).policy_name(POLICY_NAME).send().await;
+        let policy = self
+            .iam
+            .delete_role_policy()
+            .role_name(&self.name)
+            .policy_name(POLICY_NAME)
+            .send()
+            .await;
         if_exists(policy.map_err(Error::of("iam:DeleteRolePolicy")))?;
-        if_exists(self.iam.delete_role().role_name(&self.name).send().await.map_err(Error::of("iam:DeleteRole")))
-            .map(drop)
+        if_exists(
+            self.iam
+                .delete_role()
+                .role_name(&self.name)
+                .send()
+                .await
+                .map_err(Error::of("iam:DeleteRole")),
+        )
+        .map(drop)
     }
 }

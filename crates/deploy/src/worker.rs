@@ -24,7 +24,8 @@ impl Source {
     pub fn find(wanted: Option<Architecture>) -> Result<Self, Error> {
         // Resolved, so that a link on the PATH still leads to the unpacked archive.
         let program = std::env::current_exe().and_then(std::fs::canonicalize);
-        let program = program.map_err(|error| Error::NoWorker(format!("this program cannot be found: {error}")))?;
+        let program = program
+            .map_err(|error| Error::NoWorker(format!("this program cannot be found: {error}")))?;
         let architecture = wanted.or(Self::native()).unwrap_or(Architecture::X86_64);
 
         let shipped = program.with_file_name(format!("skysort-worker-{architecture}"));
@@ -37,16 +38,29 @@ impl Source {
         {
             return Ok(Self::Ready(package));
         }
-        match Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).filter(|root| root.join("Cargo.lock").exists()) {
-            Some(workspace) => Ok(Self::Build { workspace: workspace.to_owned(), architecture }),
-            None => Err(Error::NoWorker(format!("there is no {}, and no source to build it from", shipped.display()))),
+        match Path::new(env!("CARGO_MANIFEST_DIR"))
+            .ancestors()
+            .nth(2)
+            .filter(|root| root.join("Cargo.lock").exists())
+        {
+            Some(workspace) => Ok(Self::Build {
+                workspace: workspace.to_owned(),
+                architecture,
+            }),
+            None => Err(Error::NoWorker(format!(
+                "there is no {}, and no source to build it from",
+                shipped.display()
+            ))),
         }
     }
 
     pub async fn package(&self) -> Result<Package, Error> {
         match self {
             Self::Ready(package) => Ok(package.clone()),
-            Self::Build { workspace, architecture } => build(workspace, *architecture).await,
+            Self::Build {
+                workspace,
+                architecture,
+            } => build(workspace, *architecture).await,
         }
     }
 
@@ -63,11 +77,27 @@ impl Source {
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Ready(Package { path, architecture, zip }) => {
-                write!(f, "the {architecture} worker {} ({:.1} MB zipped)", path.display(), zip.len() as f64 / 1e6)
+            Self::Ready(Package {
+                path,
+                architecture,
+                zip,
+            }) => {
+                write!(
+                    f,
+                    "the {architecture} worker {} ({:.1} MB zipped)",
+                    path.display(),
+                    zip.len() as f64 / 1e6
+                )
             }
-            Self::Build { workspace, architecture } => {
-                write!(f, "an {architecture} worker built from {}", workspace.display())
+            Self::Build {
+                workspace,
+                architecture,
+            } => {
+                write!(
+                    f,
+                    "an {architecture} worker built from {}",
+                    workspace.display()
+                )
             }
         }
     }
@@ -83,15 +113,37 @@ async fn build(workspace: &Path, architecture: Architecture) -> Result<Package, 
     let mut cargo = Command::new("cargo");
     // Setting the flags also drops a `target-cpu=native` that Lambda's processors might not match.
     let needs = if Source::native() == Some(architecture) {
-        cargo.args(["build", "--target", target]).env("RUSTFLAGS", "-C target-feature=+crt-static");
+        cargo
+            .args(["build", "--target", target])
+            .env("RUSTFLAGS", "-C target-feature=+crt-static");
         "cargo and the static C library".to_owned()
     } else {
-        cargo.args(["zigbuild", "--target", &format!("{target}.2.34")]).env("RUSTFLAGS", "");
+        cargo
+            .args(["zigbuild", "--target", &format!("{target}.2.34")])
+            .env("RUSTFLAGS", "");
         format!("`pip install cargo-zigbuild` and `rustup target add {target}`")
     };
-    cargo.args(["--release", "--locked", "--package", "skysort", "--target-dir"]).arg(&target_dir);
-    if !cargo.current_dir(workspace).status().await.is_ok_and(|status| status.success()) {
-        return Err(Error::NoWorker(format!("building the worker failed (it needs {needs})")));
+    cargo
+        .args([
+            "--release",
+            "--locked",
+            "--package",
+            "skysort",
+            "--target-dir",
+        ])
+        .arg(&target_dir);
+    if !cargo
+        .current_dir(workspace)
+        .status()
+        .await
+        .is_ok_and(|status| status.success())
+    {
+        return Err(Error::NoWorker(format!(
+            "building the worker failed (it needs {needs})"
+        )));
     }
-    Package::read(&target_dir.join(target).join("release/skysort"), Some(architecture))
+    Package::read(
+        &target_dir.join(target).join("release/skysort"),
+        Some(architecture),
+    )
 }

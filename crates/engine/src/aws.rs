@@ -44,13 +44,19 @@ pub enum ConfigError {
     #[error("no AWS region is set: pass --region, set AWS_REGION, or run `aws configure`")]
     NoRegion,
     /// Nothing names a source of credentials.
-    #[error("no AWS credentials were found: pass --profile, set AWS_ACCESS_KEY_ID, or run `aws configure`")]
+    #[error(
+        "no AWS credentials were found: pass --profile, set AWS_ACCESS_KEY_ID, or run `aws configure`"
+    )]
     NoCredentials,
     /// The chosen profile names no source of credentials.
-    #[error("the AWS profile `{0}` does not exist or has no credentials; see `aws configure list-profiles`")]
+    #[error(
+        "the AWS profile `{0}` does not exist or has no credentials; see `aws configure list-profiles`"
+    )]
     NoProfile(String),
     /// There is a source of credentials, and it failed.
-    #[error("the AWS credentials could not be loaded (if the session has ended, run `aws sso login`)")]
+    #[error(
+        "the AWS credentials could not be loaded (if the session has ended, run `aws sso login`)"
+    )]
     Credentials(#[source] CredentialsError),
     /// An endpoint is not a URL.
     #[error("the endpoint `{0}` is not a URL such as https://host:9000")]
@@ -60,11 +66,17 @@ pub enum ConfigError {
 /// Finds the region, the endpoints and working credentials. Clients made from the result share one cache of
 /// credentials, and refresh them before they expire.
 pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
-    let timeouts = TimeoutConfig::builder().read_timeout(CONTROL_READ_TIMEOUT).build();
+    let timeouts = TimeoutConfig::builder()
+        .read_timeout(CONTROL_READ_TIMEOUT)
+        .build();
     let mut loader = aws_config::defaults(BehaviorVersion::latest())
         .http_client(Client::http1(None, Tuning::default()))
         .timeout_config(timeouts.clone())
-        .identity_cache(StaticStabilityCache::builder().load_timeout(CREDENTIALS_TIMEOUT).build())
+        .identity_cache(
+            StaticStabilityCache::builder()
+                .load_timeout(CREDENTIALS_TIMEOUT)
+                .build(),
+        )
         .no_credentials();
     if let Some(profile) = &settings.profile {
         loader = loader.profile_name(profile);
@@ -76,8 +88,14 @@ pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
         loader = loader.endpoint_url(url);
     }
     let config = loader.load().await;
-    for url in ["S3", "Lambda"].into_iter().filter_map(|service| endpoint_url(&config, service)) {
-        if !url.parse::<http::Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https"))) {
+    for url in ["S3", "Lambda"]
+        .into_iter()
+        .filter_map(|service| endpoint_url(&config, service))
+    {
+        if !url
+            .parse::<http::Uri>()
+            .is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
+        {
             return Err(ConfigError::Endpoint(url));
         }
     }
@@ -91,22 +109,42 @@ pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
     let source = match &settings.profile {
         // The SDK's chain puts keys in the environment before a named profile. The AWS CLI does the opposite.
         Some(name) => SharedCredentialsProvider::new(
-            ProfileFileCredentialsProvider::builder().configure(&providers).profile_name(name).build(),
+            ProfileFileCredentialsProvider::builder()
+                .configure(&providers)
+                .profile_name(name)
+                .build(),
         ),
         None => SharedCredentialsProvider::new(
-            DefaultCredentialsChain::builder().configure(providers).region(config.region().cloned()).build().await,
+            DefaultCredentialsChain::builder()
+                .configure(providers)
+                .region(config.region().cloned())
+                .build()
+                .await,
         ),
     };
-    let first = source.provide_credentials().await.map_err(|error| match error {
-        CredentialsError::CredentialsNotLoaded(_) => {
-            let profile = settings.profile.clone().or_else(|| std::env::var("AWS_PROFILE").ok());
-            profile.map_or(ConfigError::NoCredentials, ConfigError::NoProfile)
-        }
-        error => ConfigError::Credentials(error),
-    })?;
+    let first = source
+        .provide_credentials()
+        .await
+        .map_err(|error| match error {
+            CredentialsError::CredentialsNotLoaded(_) => {
+                let profile = settings
+                    .profile
+                    .clone()
+                    .or_else(|| std::env::var("AWS_PROFILE").ok());
+                profile.map_or(ConfigError::NoCredentials, ConfigError::NoProfile)
+            }
+            error => ConfigError::Credentials(error),
+        })?;
     config.region().ok_or(ConfigError::NoRegion)?;
-    let credentials = SharedCredentialsProvider::new(Prefetched { first: Mutex::new(Some(first)), source });
-    Ok(config.into_builder().http_client(http).credentials_provider(credentials).build())
+    let credentials = SharedCredentialsProvider::new(Prefetched {
+        first: Mutex::new(Some(first)),
+        source,
+    });
+    Ok(config
+        .into_builder()
+        .http_client(http)
+        .credentials_provider(credentials)
+        .build())
 }
 
 /// A client for the store with a connection pool of its own. It neither retries, times out nor checksums: the engine does.
@@ -149,7 +187,12 @@ fn ca_bundle(config: &SdkConfig) -> Option<PathBuf> {
 
 /// A setting from the environment, or else from the profile.
 fn setting(config: &SdkConfig, service: &str, variable: &str, profile_key: &str) -> Option<String> {
-    let key = ServiceConfigKey::builder().service_id(service).env(variable).profile(profile_key).build().ok()?;
+    let key = ServiceConfigKey::builder()
+        .service_id(service)
+        .env(variable)
+        .profile(profile_key)
+        .build()
+        .ok()?;
     config.service_config()?.load_config(key)
 }
 
@@ -165,7 +208,12 @@ impl ProvideCredentials for Prefetched {
     where
         Self: 'a,
     {
-        match self.first.lock().unwrap_or_else(PoisonError::into_inner).take() {
+        match self
+            .first
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .take()
+        {
             Some(credentials) => future::ProvideCredentials::ready(Ok(credentials)),
             None => self.source.provide_credentials(),
         }

@@ -43,8 +43,9 @@ impl From<ConfigError> for Error {
 
 /// An error and all its causes, on one line.
 pub(crate) fn describe(error: &(dyn std::error::Error + 'static)) -> String {
-    let mut causes: Vec<_> =
-        std::iter::successors(Some(error), |error| error.source()).map(|e| e.to_string()).collect();
+    let mut causes: Vec<_> = std::iter::successors(Some(error), |error| error.source())
+        .map(|e| e.to_string())
+        .collect();
     causes.dedup();
     causes.join(": ")
 }

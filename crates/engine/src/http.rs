@@ -12,7 +12,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use aws_smithy_runtime_api::box_error::BoxError;
-use aws_smithy_runtime_api::client::http::{self as smithy, HttpConnectorFuture, HttpConnectorSettings};
+use aws_smithy_runtime_api::client::http::{
+    self as smithy, HttpConnectorFuture, HttpConnectorSettings,
+};
 use aws_smithy_runtime_api::client::orchestrator::{HttpRequest, HttpResponse};
 use aws_smithy_runtime_api::client::result::ConnectorError;
 use aws_smithy_runtime_api::client::runtime_components::RuntimeComponents;
@@ -68,8 +70,18 @@ impl Client {
         if let Some(bytes) = tuning.read_buffer_bytes {
             builder.http1_max_buf_size(bytes.max(MIN_READ_BUFFER_BYTES));
         }
-        let connector = Connector { tcp, tls: Tls { ca_bundle, offer_http2: false } };
-        Self { pool: builder.build(connector), turnstile: None, timeout: None }
+        let connector = Connector {
+            tcp,
+            tls: Tls {
+                ca_bundle,
+                offer_http2: false,
+            },
+        };
+        Self {
+            pool: builder.build(connector),
+            turnstile: None,
+            timeout: None,
+        }
     }
 
     /// One HTTP/2 connection where the server offers it, kept alive through long silences.
@@ -81,20 +93,43 @@ impl Client {
         let pool = pool_builder()
             .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL * KEEP_ALIVE_PROBES)
-            .build(Connector { tcp, tls: Tls { ca_bundle, offer_http2: true } });
-        Self { pool, turnstile: Some(Arc::default()), timeout: None }
+            .build(Connector {
+                tcp,
+                tls: Tls {
+                    ca_bundle,
+                    offer_http2: true,
+                },
+            });
+        Self {
+            pool,
+            turnstile: Some(Arc::default()),
+            timeout: None,
+        }
     }
 
-    async fn send(&self, mut request: http::Request<SdkBody>) -> Result<http::Response<Incoming>, legacy::Error> {
-        let turnstile = self.turnstile.as_ref().filter(|_| request.uri().scheme() == Some(&Scheme::HTTPS));
-        let Some(turnstile) = turnstile else { return self.pool.request(request).await };
+    async fn send(
+        &self,
+        mut request: http::Request<SdkBody>,
+    ) -> Result<http::Response<Incoming>, legacy::Error> {
+        let turnstile = self
+            .turnstile
+            .as_ref()
+            .filter(|_| request.uri().scheme() == Some(&Scheme::HTTPS));
+        let Some(turnstile) = turnstile else {
+            return self.pool.request(request).await;
+        };
 
         let turn = turnstile.queue.lock().await;
         let turn = (!turnstile.server_is_http1.load(Ordering::Relaxed)).then_some(turn);
         let mut connection = capture_connection(&mut request);
         let mut response = pin!(self.pool.request(request));
-        let connected =
-            async { connection.wait_for_connection_metadata().await.as_ref().map(|c| c.is_negotiated_h2()) };
+        let connected = async {
+            connection
+                .wait_for_connection_metadata()
+                .await
+                .as_ref()
+                .map(|c| c.is_negotiated_h2())
+        };
         tokio::select! {
             early = &mut response => return early,
             Some(is_http2) = connected => turnstile.server_is_http1.store(!is_http2, Ordering::Relaxed),
@@ -114,9 +149,18 @@ struct Turnstile {
 }
 
 impl smithy::HttpClient for Client {
-    fn http_connector(&self, settings: &HttpConnectorSettings, _: &RuntimeComponents) -> smithy::SharedHttpConnector {
-        let timeout = settings.read_timeout().map(|read| read + settings.connect_timeout().unwrap_or(CONNECT_TIMEOUT));
-        smithy::SharedHttpConnector::new(Self { timeout, ..self.clone() })
+    fn http_connector(
+        &self,
+        settings: &HttpConnectorSettings,
+        _: &RuntimeComponents,
+    ) -> smithy::SharedHttpConnector {
+        let timeout = settings
+            .read_timeout()
+            .map(|read| read + settings.connect_timeout().unwrap_or(CONNECT_TIMEOUT));
+        smithy::SharedHttpConnector::new(Self {
+            timeout,
+            ..self.clone()
+        })
     }
 }
 
@@ -124,11 +168,16 @@ impl smithy::HttpConnector for Client {
     fn call(&self, request: HttpRequest) -> HttpConnectorFuture {
         let client = self.clone();
         HttpConnectorFuture::new(async move {
-            let request = request.try_into_http1x().map_err(|error| ConnectorError::user(error.into()))?;
-            let response = tokio::time::timeout(client.timeout.unwrap_or(Duration::MAX), client.send(request))
-                .await
-                .map_err(|elapsed| ConnectorError::timeout(elapsed.into()))?
-                .map_err(connector_error)?;
+            let request = request
+                .try_into_http1x()
+                .map_err(|error| ConnectorError::user(error.into()))?;
+            let response = tokio::time::timeout(
+                client.timeout.unwrap_or(Duration::MAX),
+                client.send(request),
+            )
+            .await
+            .map_err(|elapsed| ConnectorError::timeout(elapsed.into()))?
+            .map_err(connector_error)?;
             HttpResponse::try_from(response.map(SdkBody::from_body_1_x))
                 .map_err(|error| ConnectorError::other(error.into(), None))
         })
@@ -137,18 +186,32 @@ impl smithy::HttpConnector for Client {
 
 /// Every failure in transit is worth a retry, except a certificate that this machine will never accept.
 fn connector_error(error: legacy::Error) -> ConnectorError {
-    let untrusted = std::iter::successors(error.source(), |cause| match cause.downcast_ref::<std::io::Error>() {
-        // `source` on an I/O error skips the error that it wraps.
-        Some(io) => io.get_ref().map(|inner| inner as &dyn Error),
-        None => (*cause).source(),
+    let untrusted = std::iter::successors(error.source(), |cause| {
+        match cause.downcast_ref::<std::io::Error>() {
+            // `source` on an I/O error skips the error that it wraps.
+            Some(io) => io.get_ref().map(|inner| inner as &dyn Error),
+            None => (*cause).source(),
+        }
     })
-    .any(|cause| cause.is::<NoRoots>() || matches!(cause.downcast_ref(), Some(rustls::Error::InvalidCertificate(_))));
-    if untrusted { ConnectorError::user(error.into()) } else { ConnectorError::io(error.into()) }
+    .any(|cause| {
+        cause.is::<NoRoots>()
+            || matches!(
+                cause.downcast_ref(),
+                Some(rustls::Error::InvalidCertificate(_))
+            )
+    });
+    if untrusted {
+        ConnectorError::user(error.into())
+    } else {
+        ConnectorError::io(error.into())
+    }
 }
 
 fn pool_builder() -> Builder {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.timer(TokioTimer::new()).pool_timer(TokioTimer::new());
+    builder
+        .timer(TokioTimer::new())
+        .pool_timer(TokioTimer::new());
     builder
 }
 
@@ -214,12 +277,19 @@ struct Tls {
 #[error("found no root certificates in {0}; set AWS_CA_BUNDLE to a PEM file that holds them")]
 struct NoRoots(String);
 
-#[allow(deprecated, reason = "rustls prefers aws-lc, which is much harder to cross-compile for the workers")]
+#[allow(
+    deprecated,
+    reason = "rustls prefers aws-lc, which is much harder to cross-compile for the workers"
+)]
 fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
     // The default offers P-384 first, which took a third of the CPU time of a merge that opens hundreds of streams.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    rustls::crypto::CryptoProvider { kx_groups, ..default_provider() }.into()
+    rustls::crypto::CryptoProvider {
+        kx_groups,
+        ..default_provider()
+    }
+    .into()
 }
 
 impl Tls {
@@ -244,12 +314,22 @@ impl Tls {
 
     fn roots(&self) -> Result<RootCertStore, NoRoots> {
         let (found, place) = match &self.ca_bundle {
-            Some(file) => (rustls_native_certs::load_certs_from_paths(Some(file), None), file.display().to_string()),
-            None => (rustls_native_certs::load_native_certs(), "the system's store".to_owned()),
+            Some(file) => (
+                rustls_native_certs::load_certs_from_paths(Some(file), None),
+                file.display().to_string(),
+            ),
+            None => (
+                rustls_native_certs::load_native_certs(),
+                "the system's store".to_owned(),
+            ),
         };
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(found.certs);
-        if roots.is_empty() { Err(NoRoots(place)) } else { Ok(roots) }
+        if roots.is_empty() {
+            Err(NoRoots(place))
+        } else {
+            Ok(roots)
+        }
     }
 }
 
@@ -305,42 +385,66 @@ mod tests {
                     });
                     tokio::spawn(async move {
                         let stream = TokioIo::new(handshake.await?);
-                        auto::Builder::new(TokioExecutor::new()).serve_connection(stream, service).await
+                        auto::Builder::new(TokioExecutor::new())
+                            .serve_connection(stream, service)
+                            .await
                     });
                 }
             });
-            Self { url, certificate, connections }
+            Self {
+                url,
+                certificate,
+                connections,
+            }
         }
 
         fn bundle(&self) -> Option<PathBuf> {
             Some(self.certificate.path().to_owned())
         }
 
-        async fn burst(&self, client: &Client, requests: usize) -> Result<Vec<HttpResponse>, ConnectorError> {
-            futures::future::try_join_all((0..requests).map(|_| client.call(HttpRequest::get(&self.url).unwrap())))
-                .await
+        async fn burst(
+            &self,
+            client: &Client,
+            requests: usize,
+        ) -> Result<Vec<HttpResponse>, ConnectorError> {
+            futures::future::try_join_all(
+                (0..requests).map(|_| client.call(HttpRequest::get(&self.url).unwrap())),
+            )
+            .await
         }
     }
 
     #[tokio::test]
     async fn a_burst_shares_one_http2_connection() {
         let server = Server::start("h2", 100).await;
-        server.burst(&Client::multiplexed(server.bundle()), 100).await.unwrap();
+        server
+            .burst(&Client::multiplexed(server.bundle()), 100)
+            .await
+            .unwrap();
         assert_eq!(server.connections.load(Ordering::Relaxed), 1);
     }
 
     #[tokio::test]
     async fn a_burst_to_an_http1_server_is_open_all_at_once() {
         let server = Server::start("http/1.1", 20).await;
-        server.burst(&Client::multiplexed(server.bundle()), 20).await.unwrap();
+        server
+            .burst(&Client::multiplexed(server.bundle()), 20)
+            .await
+            .unwrap();
         assert_eq!(server.connections.load(Ordering::Relaxed), 20);
     }
 
     #[tokio::test]
     async fn an_untrusted_certificate_is_not_worth_a_retry() {
-        let (server, other) = (Server::start("http/1.1", 1).await, Server::start("http/1.1", 1).await);
+        let (server, other) = (
+            Server::start("http/1.1", 1).await,
+            Server::start("http/1.1", 1).await,
+        );
         for bundle in [other.bundle(), Some("missing.pem".into())] {
-            let error = server.burst(&Client::http1(bundle, Tuning::default()), 1).await.unwrap_err();
+            let error = server
+                .burst(&Client::http1(bundle, Tuning::default()), 1)
+                .await
+                .unwrap_err();
             assert!(error.is_user(), "{error:?}");
         }
     }

@@ -12,7 +12,8 @@ pub mod worker;
 mod workers;
 
 pub use driver::{
-    Client, Event, GenerateRequest, Generated, Preview, Progress, Settings, SortRequest, Sorted, Status, Verified,
+    Client, Event, GenerateRequest, Generated, Preview, Progress, Settings, SortRequest, Sorted,
+    Status, Verified,
 };
 pub use error::{Error, Result};
 pub use store::Location;

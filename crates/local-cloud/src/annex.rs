@@ -35,15 +35,32 @@ struct Ready {
 
 impl Annex {
     /// Returns the annex and the variables that lead a client to it.
-    pub async fn start(program: &Path, setup: &Setup) -> anyhow::Result<(Self, BTreeMap<String, String>)> {
+    pub async fn start(
+        program: &Path,
+        setup: &Setup,
+    ) -> anyhow::Result<(Self, BTreeMap<String, String>)> {
         let mut command = Command::new(program);
-        command.args(["local-cloud", "--annex", "--dir"]).arg(&setup.options.dir).env("TOKIO_WORKER_THREADS", THREADS);
-        let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn();
-        let mut child = spawned.with_context(|| format!("cannot run {} as an annex", program.display()))?;
+        command
+            .args(["local-cloud", "--annex", "--dir"])
+            .arg(&setup.options.dir)
+            .env("TOKIO_WORKER_THREADS", THREADS);
+        let spawned = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn();
+        let mut child =
+            spawned.with_context(|| format!("cannot run {} as an annex", program.display()))?;
         let mut stdin = child.stdin.take().expect("standard input is piped");
         send(&mut stdin, setup).await?;
-        let mut stdout = BufReader::new(child.stdout.take().expect("standard output is piped")).lines();
-        let Ready { env } = serde_json::from_str(&stdout.next_line().await?.context("the annex did not start")?)?;
+        let mut stdout =
+            BufReader::new(child.stdout.take().expect("standard output is piped")).lines();
+        let Ready { env } = serde_json::from_str(
+            &stdout
+                .next_line()
+                .await?
+                .context("the annex did not start")?,
+        )?;
 
         let (orders, mut queue) = mpsc::unbounded_channel();
         tokio::spawn(async move {
@@ -77,18 +94,28 @@ impl Annex {
 }
 
 async fn send(stdin: &mut ChildStdin, message: &impl Serialize) -> std::io::Result<()> {
-    stdin.write_all((serde_json::to_string(message)? + "\n").as_bytes()).await
+    stdin
+        .write_all((serde_json::to_string(message)? + "\n").as_bytes())
+        .await
 }
 
 /// In the annex: reads the parent's first line.
 pub fn read_setup() -> anyhow::Result<Setup> {
-    Ok(serde_json::from_str(&std::io::stdin().lines().next().context("--annex needs a parent")??)?)
+    Ok(serde_json::from_str(
+        &std::io::stdin()
+            .lines()
+            .next()
+            .context("--annex needs a parent")??,
+    )?)
 }
 
 /// In the annex: follows the parent's orders, and exits when the parent is gone.
 pub fn follow_orders(state: Arc<FrontState>) {
     std::thread::spawn(move || {
-        for order in std::io::stdin().lines().map_while(|line| serde_json::from_str(&line.ok()?).ok()) {
+        for order in std::io::stdin()
+            .lines()
+            .map_while(|line| serde_json::from_str(&line.ok()?).ok())
+        {
             state.obey(order);
         }
         std::process::exit(0);

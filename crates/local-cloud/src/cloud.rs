@@ -47,17 +47,29 @@ impl Cloud {
     /// Starts serving. `worker_program` is the `skysort` binary: it runs as the function, and as any annex.
     pub async fn start(options: Options, worker_program: PathBuf) -> anyhow::Result<Self> {
         let (setup, listener) = match options.annex {
-            true => (annex::read_setup()?, server::listen((Ipv4Addr::LOCALHOST, 0).into())?),
+            true => (
+                annex::read_setup()?,
+                server::listen((Ipv4Addr::LOCALHOST, 0).into())?,
+            ),
             false => Setup::of_member(options)?,
         };
-        let Setup { options, secret, .. } = &setup;
+        let Setup {
+            options, secret, ..
+        } = &setup;
         let in_dir = || format!("cannot keep objects in {}", options.dir.display());
         let durable = options.fleet.is_some();
-        let blobs = Blobs::new(&options.dir, durable, front::buffer_bytes(&options.conditions));
+        let blobs = Blobs::new(
+            &options.dir,
+            durable,
+            front::buffer_bytes(&options.conditions),
+        );
         let blobs = Arc::new(blobs.with_context(in_dir)?);
         let fleet = Arc::new(Fleet::new(setup.peers.clone(), setup.me, secret));
         let store = Arc::new(Store::new(fleet.clone(), blobs.clone()));
-        let state = Arc::new(FrontState::new(options.conditions.clone(), &format!("{}.{}", setup.me, setup.annex)));
+        let state = Arc::new(FrontState::new(
+            options.conditions.clone(),
+            &format!("{}.{}", setup.me, setup.annex),
+        ));
         let s3 = S3Endpoint::new(&setup, state.clone(), fleet.clone(), store.clone())?;
 
         let address = reachable(listener.local_addr()?);
@@ -68,9 +80,15 @@ impl Cloud {
         if options.tls && !(options.plain_workers && setup.annex > 0) {
             env = client_env(secret, format!("https://{address}"));
             let (server, pem) = tls::self_signed(address.ip())?;
-            let mut file = tempfile::Builder::new().prefix("ca-").suffix(".pem").tempfile_in(&options.dir)?;
+            let mut file = tempfile::Builder::new()
+                .prefix("ca-")
+                .suffix(".pem")
+                .tempfile_in(&options.dir)?;
             file.write_all(pem.as_bytes())?;
-            env.insert("AWS_CA_BUNDLE".to_owned(), file.path().display().to_string());
+            env.insert(
+                "AWS_CA_BUNDLE".to_owned(),
+                file.path().display().to_string(),
+            );
             (acceptor, authority) = (Some(server), Some(file));
         }
 
@@ -79,17 +97,37 @@ impl Cloud {
             annex::follow_orders(state.clone());
             None
         } else {
-            let worker_env = if options.plain_workers { plain_env } else { env.clone() };
+            let worker_env = if options.plain_workers {
+                plain_env
+            } else {
+                env.clone()
+            };
             let mut storage = None;
             if setup.peers[setup.me].store {
-                let shard = Shard::open(options.dir.clone(), durable, fleet.clone(), blobs).with_context(in_dir)?;
-                storage =
-                    Some((Arc::new(shard), Index::open(&options.dir, fleet.stores().len()).with_context(in_dir)?));
+                let shard = Shard::open(options.dir.clone(), durable, fleet.clone(), blobs)
+                    .with_context(in_dir)?;
+                storage = Some((
+                    Arc::new(shard),
+                    Index::open(&options.dir, fleet.stores().len()).with_context(in_dir)?,
+                ));
             }
-            let workers = Workers::new(setup.clone(), worker_program.clone(), fleet.clone(), state.clone(), worker_env);
+            let workers = Workers::new(
+                setup.clone(),
+                worker_program.clone(),
+                fleet.clone(),
+                state.clone(),
+                worker_env,
+            );
             let workers = Arc::new(workers);
-            let functions = Functions::start(&options.conditions, worker_program, workers.clone()).await?;
-            let member = Arc::new(Member { store, storage, limiter: Limiter::default(), workers, functions });
+            let functions =
+                Functions::start(&options.conditions, worker_program, workers.clone()).await?;
+            let member = Arc::new(Member {
+                store,
+                storage,
+                limiter: Limiter::default(),
+                workers,
+                functions,
+            });
             fleet.set_local(&member);
             if let Some((shard, _)) = &member.storage {
                 tasks.spawn(shard.clone().settle(options.declare_lost));
@@ -97,15 +135,29 @@ impl Cloud {
                 while options.fleet.is_none() && shard.started().await.is_err() {}
             }
             for bucket in &options.buckets {
-                s3.create_bucket(bucket).await.with_context(|| format!("cannot create the bucket {bucket}"))?;
+                s3.create_bucket(bucket)
+                    .await
+                    .with_context(|| format!("cannot create the bucket {bucket}"))?;
             }
             Some(member)
         };
 
         let handshakes = 1 + u32::from(options.tls);
-        let front = Front { state, secret: secret.clone(), fleet, s3, member: member.clone(), handshakes };
+        let front = Front {
+            state,
+            secret: secret.clone(),
+            fleet,
+            s3,
+            member: member.clone(),
+            handshakes,
+        };
         tasks.spawn(server::serve(listener, acceptor, Arc::new(front)));
-        Ok(Self { env, member, tasks, _authority: authority })
+        Ok(Self {
+            env,
+            member,
+            tasks,
+            _authority: authority,
+        })
     }
 
     /// The `AWS_*` variables that a client needs.
@@ -125,7 +177,11 @@ impl Cloud {
             member.workers.stop().await;
         }
         self.tasks.shutdown().await;
-        if let Some((shard, _)) = self.member.as_ref().and_then(|member| member.storage.as_ref()) {
+        if let Some((shard, _)) = self
+            .member
+            .as_ref()
+            .and_then(|member| member.storage.as_ref())
+        {
             shard.release();
         }
     }
@@ -133,22 +189,43 @@ impl Cloud {
 
 impl Setup {
     fn of_member(options: Options) -> anyhow::Result<(Self, TcpListener)> {
-        let secret = options.secret_file.as_deref().map_or_else(|| Ok(Secret::random()), Secret::read)?;
-        let listener =
-            server::listen(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
+        let secret = options
+            .secret_file
+            .as_deref()
+            .map_or_else(|| Ok(Secret::random()), Secret::read)?;
+        let listener = server::listen(options.listen)
+            .with_context(|| format!("cannot listen on {}", options.listen))?;
         let address = reachable(listener.local_addr()?);
         let peers = match &options.fleet {
             Some(list) => Peer::read_list(list)?,
-            None => vec![Peer { address, store: true, launcher: true }],
+            None => vec![Peer {
+                address,
+                store: true,
+                launcher: true,
+            }],
         };
         let me = peers.iter().position(|peer| peer.address == address);
-        let me = me.with_context(|| format!("--listen {} is not in the fleet's list", options.listen))?;
-        Ok((Self { options, secret, peers, me, annex: 0 }, listener))
+        let me =
+            me.with_context(|| format!("--listen {} is not in the fleet's list", options.listen))?;
+        Ok((
+            Self {
+                options,
+                secret,
+                peers,
+                me,
+                annex: 0,
+            },
+            listener,
+        ))
     }
 }
 
 fn reachable(address: SocketAddr) -> SocketAddr {
-    if address.ip().is_unspecified() { (Ipv4Addr::LOCALHOST, address.port()).into() } else { address }
+    if address.ip().is_unspecified() {
+        (Ipv4Addr::LOCALHOST, address.port()).into()
+    } else {
+        address
+    }
 }
 
 fn client_env(secret: &Secret, endpoint: String) -> BTreeMap<String, String> {
@@ -161,5 +238,7 @@ fn client_env(secret: &Secret, endpoint: String) -> BTreeMap<String, String> {
         ("AWS_DEFAULT_REGION", REGION.to_owned()),
         ("AWS_EC2_METADATA_DISABLED", "true".to_owned()),
     ];
-    variables.map(|(name, value)| (name.to_owned(), value)).into()
+    variables
+        .map(|(name, value)| (name.to_owned(), value))
+        .into()
 }

@@ -38,7 +38,8 @@ impl Secret {
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
             text.trim().len() >= MIN_SECRET_BYTES,
             "the secret in {} is shorter than {MIN_SECRET_BYTES} bytes",
@@ -54,13 +55,15 @@ impl Secret {
     }
 
     fn secret_key(&self, access_key: &str) -> Option<String> {
-        (access_key == CLIENT_KEY || access_key.starts_with(WORKER_KEY_PREFIX)).then(|| self.derive(access_key))
+        (access_key == CLIENT_KEY || access_key.starts_with(WORKER_KEY_PREFIX))
+            .then(|| self.derive(access_key))
     }
 
     /// Checks a Signature Version 4 header by signing the request again. `s3s` checks only those for S3.
     pub fn has_signed(&self, request: &Request<Bytes>) -> bool {
         Authorization::parse(request.headers()).is_some_and(|claim| {
-            self.signature(request, &claim).is_some_and(|own| own.as_bytes().ct_eq(claim.signature.as_bytes()).into())
+            self.signature(request, &claim)
+                .is_some_and(|own| own.as_bytes().ct_eq(claim.signature.as_bytes()).into())
         })
     }
 
@@ -77,16 +80,24 @@ impl Secret {
         };
         let url = format!("http://{host}{}", request.uri().path_and_query()?);
         let signed = claim.signed_headers.split(';').flat_map(|name| {
-            headers.get_all(name).into_iter().filter_map(move |value| Some((name, value.to_str().ok()?)))
+            headers
+                .get_all(name)
+                .into_iter()
+                .filter_map(move |value| Some((name, value.to_str().ok()?)))
         });
         let body = SignableBody::Bytes(request.body());
         let signable = SignableRequest::new(request.method().as_str(), url, signed, body).ok()?;
 
         let secret_key = self.secret_key(claim.access_key)?;
-        let identity = aws_credential_types::Credentials::new(claim.access_key, secret_key, None, None, "").into();
+        let identity =
+            aws_credential_types::Credentials::new(claim.access_key, secret_key, None, None, "")
+                .into();
         let mut settings = SigningSettings::default();
         settings.excluded_headers = None;
-        let params = SigningParams::builder().identity(&identity).region(claim.region).name(claim.service);
+        let params = SigningParams::builder()
+            .identity(&identity)
+            .region(claim.region)
+            .name(claim.service);
         let params = params.time(time).settings(settings).build().ok()?;
         Some(sign(signable, &params.into()).ok()?.signature().to_owned())
     }
@@ -95,8 +106,15 @@ impl Secret {
 #[async_trait::async_trait]
 impl S3Auth for Secret {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        let unknown = || s3_error!(InvalidAccessKeyId, "The access key is not known to this cloud.");
-        self.secret_key(access_key).map(SecretKey::from).ok_or_else(unknown)
+        let unknown = || {
+            s3_error!(
+                InvalidAccessKeyId,
+                "The access key is not known to this cloud."
+            )
+        };
+        self.secret_key(access_key)
+            .map(SecretKey::from)
+            .ok_or_else(unknown)
     }
 }
 
@@ -111,8 +129,16 @@ pub struct Authorization<'a> {
 
 impl<'a> Authorization<'a> {
     pub fn parse(headers: &'a HeaderMap) -> Option<Self> {
-        let fields = headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("AWS4-HMAC-SHA256")?;
-        let field = |name| fields.split(',').find_map(|field| field.trim().strip_prefix(name));
+        let fields = headers
+            .get(header::AUTHORIZATION)?
+            .to_str()
+            .ok()?
+            .strip_prefix("AWS4-HMAC-SHA256")?;
+        let field = |name| {
+            fields
+                .split(',')
+                .find_map(|field| field.trim().strip_prefix(name))
+        };
         let mut scope = field("Credential=")?.split('/');
         Some(Self {
             access_key: scope.next()?,
@@ -125,6 +151,14 @@ impl<'a> Authorization<'a> {
 }
 
 fn parse_amz_date(text: &str) -> Option<SystemTime> {
-    let (year_month, rest) = (text.get(..4)?.to_owned() + "-" + text.get(4..6)?, text.get(6..11)?);
-    humantime::parse_rfc3339(&format!("{year_month}-{rest}:{}:{}", text.get(11..13)?, text.get(13..)?)).ok()
+    let (year_month, rest) = (
+        text.get(..4)?.to_owned() + "-" + text.get(4..6)?,
+        text.get(6..11)?,
+    );
+    humantime::parse_rfc3339(&format!(
+        "{year_month}-{rest}:{}:{}",
+        text.get(11..13)?,
+        text.get(13..)?
+    ))
+    .ok()
 }

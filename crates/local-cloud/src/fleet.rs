@@ -49,24 +49,43 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub fn read_list(path: &Path) -> anyhow::Result<Vec<Self>> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-        let parse = |line| Self::parse(line).with_context(|| format!("{}: bad line `{line}`", path.display()));
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let lines = text
+            .lines()
+            .map(str::trim)
+            .filter(|line| !line.is_empty() && !line.starts_with('#'));
+        let parse = |line| {
+            Self::parse(line).with_context(|| format!("{}: bad line `{line}`", path.display()))
+        };
         let peers = lines.map(parse).collect::<anyhow::Result<Vec<_>>>()?;
-        ensure!(peers.iter().any(|peer| peer.store), "{} lists no store", path.display());
+        ensure!(
+            peers.iter().any(|peer| peer.store),
+            "{} lists no store",
+            path.display()
+        );
         Ok(peers)
     }
 
     fn parse(line: &str) -> anyhow::Result<Self> {
-        let (address, role) = line.split_once(char::is_whitespace).unwrap_or((line, "both"));
+        let (address, role) = line
+            .split_once(char::is_whitespace)
+            .unwrap_or((line, "both"));
         let (store, launcher) = match role.trim() {
             "store" => (true, false),
             "launcher" => (false, true),
             "both" => (true, true),
             other => bail!("`{other}` is not store, launcher or both"),
         };
-        let address = address.to_socket_addrs()?.next().context("the name has no address")?;
-        Ok(Self { address, store, launcher })
+        let address = address
+            .to_socket_addrs()?
+            .next()
+            .context("the name has no address")?;
+        Ok(Self {
+            address,
+            store,
+            launcher,
+        })
     }
 }
 
@@ -94,15 +113,26 @@ impl Fleet {
         connector.set_keepalive_retries(Some(3));
         connector.set_recv_buffer_size(Some(STREAM_BUFFER_BYTES));
         let mut builder = Client::builder(TokioExecutor::new());
-        builder.timer(TokioTimer::new()).pool_timer(TokioTimer::new());
-        let streams = builder.pool_idle_timeout(STREAM_POOL_TIMEOUT).build(connector.clone());
+        builder
+            .timer(TokioTimer::new())
+            .pool_timer(TokioTimer::new());
+        let streams = builder
+            .pool_idle_timeout(STREAM_POOL_TIMEOUT)
+            .build(connector.clone());
         builder.pool_idle_timeout(None).http2_only(true);
-        let calls =
-            builder.http2_keep_alive_interval(PING_INTERVAL).http2_keep_alive_timeout(PING_TIMEOUT).build(connector);
+        let calls = builder
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_TIMEOUT)
+            .build(connector);
         Self {
-            stores: (0..peers.len()).filter(|&member| peers[member].store).collect(),
-            launchers: (0..peers.len()).filter(|&member| peers[member].launcher).collect(),
-            token: HeaderValue::try_from(secret.derive("fleet")).expect("hex is a valid header value"),
+            stores: (0..peers.len())
+                .filter(|&member| peers[member].store)
+                .collect(),
+            launchers: (0..peers.len())
+                .filter(|&member| peers[member].launcher)
+                .collect(),
+            token: HeaderValue::try_from(secret.derive("fleet"))
+                .expect("hex is a valid header value"),
             local: OnceLock::new(),
             peers,
             me,
@@ -122,9 +152,19 @@ impl Fleet {
     }
 
     /// Delivers `request` to the function service of `member`. After `NotConnected` it was certainly not delivered.
-    pub async fn send(&self, member: usize, request: Request<Bytes>) -> io::Result<Response<Bytes>> {
-        let (head, body) = self.deliver(member, &Errand::Functions, request.map(Body::from)).await?.into_parts();
-        Ok(Response::from_parts(head, body.collect().await.map_err(io::Error::other)?.to_bytes()))
+    pub async fn send(
+        &self,
+        member: usize,
+        request: Request<Bytes>,
+    ) -> io::Result<Response<Bytes>> {
+        let (head, body) = self
+            .deliver(member, &Errand::Functions, request.map(Body::from))
+            .await?
+            .into_parts();
+        Ok(Response::from_parts(
+            head,
+            body.collect().await.map_err(io::Error::other)?.to_bytes(),
+        ))
     }
 
     pub(crate) fn peers(&self) -> &[Peer] {
@@ -145,44 +185,84 @@ impl Fleet {
     }
 
     /// Runs an errand whose answer is JSON.
-    pub(crate) async fn ask<R: DeserializeOwned>(&self, member: usize, errand: &Errand, body: Body) -> Result<R> {
-        let answer = self.open(member, errand, body).await?.collect().await.map_err(Refusal::unavailable)?;
+    pub(crate) async fn ask<R: DeserializeOwned>(
+        &self,
+        member: usize,
+        errand: &Errand,
+        body: Body,
+    ) -> Result<R> {
+        let answer = self
+            .open(member, errand, body)
+            .await?
+            .collect()
+            .await
+            .map_err(Refusal::unavailable)?;
         serde_json::from_slice(&answer.to_bytes()).map_err(Refusal::unavailable)
     }
 
     /// Runs an errand whose answer is a stream.
     pub(crate) async fn open(&self, member: usize, errand: &Errand, body: Body) -> Result<Body> {
-        let request = Request::post("/").body(body).expect("the request is well formed");
-        let response = self.deliver(member, errand, request).await.map_err(|error| {
-            // An upload that this side broke off keeps its own cause.
-            let mut causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
-            let own = causes.find_map(|cause| cause.downcast_ref::<Refusal>().cloned());
-            own.unwrap_or_else(|| Refusal::unavailable(format_args!("{}: {error}", self.peers[member].address)))
-        })?;
+        let request = Request::post("/")
+            .body(body)
+            .expect("the request is well formed");
+        let response = self
+            .deliver(member, errand, request)
+            .await
+            .map_err(|error| {
+                // An upload that this side broke off keeps its own cause.
+                let mut causes =
+                    std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
+                let own = causes.find_map(|cause| cause.downcast_ref::<Refusal>().cloned());
+                own.unwrap_or_else(|| {
+                    Refusal::unavailable(format_args!("{}: {error}", self.peers[member].address))
+                })
+            })?;
         if response.status().is_success() {
             return Ok(response.into_body());
         }
-        let refusal = response.into_body().collect().await.map_err(Refusal::unavailable)?;
+        let refusal = response
+            .into_body()
+            .collect()
+            .await
+            .map_err(Refusal::unavailable)?;
         Err(serde_json::from_slice(&refusal.to_bytes()).unwrap_or_else(Refusal::unavailable))
     }
 
-    async fn deliver(&self, member: usize, errand: &Errand, mut request: Request<Body>) -> io::Result<Response<Body>> {
+    async fn deliver(
+        &self,
+        member: usize,
+        errand: &Errand,
+        mut request: Request<Body>,
+    ) -> io::Result<Response<Body>> {
         if member == self.me
             && let Some(local) = self.local.get().and_then(Weak::upgrade)
         {
             return Ok(local.serve(errand.clone(), request).await);
         }
-        let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
-        *request.uri_mut() =
-            format!("http://{}{path}", self.peers[member].address).parse().map_err(io::Error::other)?;
+        let path = request
+            .uri()
+            .path_and_query()
+            .map_or("/", |path| path.as_str());
+        *request.uri_mut() = format!("http://{}{path}", self.peers[member].address)
+            .parse()
+            .map_err(io::Error::other)?;
         *request.version_mut() = http::Version::HTTP_11;
-        let encoded = HeaderValue::try_from(hex::encode(serde_json::to_vec(errand)?)).map_err(io::Error::other)?;
+        let encoded = HeaderValue::try_from(hex::encode(serde_json::to_vec(errand)?))
+            .map_err(io::Error::other)?;
         request.headers_mut().insert(ERRAND_HEADER, encoded);
-        request.headers_mut().insert(TOKEN_HEADER, self.token.clone());
-        let client = if errand.carries_objects() { &self.streams } else { &self.calls };
+        request
+            .headers_mut()
+            .insert(TOKEN_HEADER, self.token.clone());
+        let client = if errand.carries_objects() {
+            &self.streams
+        } else {
+            &self.calls
+        };
         match client.request(request).await {
             Ok(response) => Ok(response.map(Body::from)),
-            Err(error) if error.is_connect() => Err(io::Error::new(io::ErrorKind::NotConnected, error)),
+            Err(error) if error.is_connect() => {
+                Err(io::Error::new(io::ErrorKind::NotConnected, error))
+            }
             Err(error) => Err(io::Error::other(error)),
         }
     }
@@ -192,6 +272,10 @@ impl Fleet {
         let token = headers.get(TOKEN_HEADER)?;
         let errand = bool::from(token.as_bytes().ct_eq(self.token.as_bytes()))
             .then(|| serde_json::from_slice(&hex::decode(headers.get(ERRAND_HEADER)?).ok()?).ok());
-        Some(errand.flatten().ok_or_else(|| Refusal::unavailable("The members differ in their secret or version.")))
+        Some(
+            errand.flatten().ok_or_else(|| {
+                Refusal::unavailable("The members differ in their secret or version.")
+            }),
+        )
     }
 }

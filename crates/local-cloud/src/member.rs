@@ -41,7 +41,10 @@ pub enum Call {
     List(Query),
     Charge(Charge),
     SetFaults(Box<StoreFaults>),
-    Upload { worker: String, moment: UploadMoment },
+    Upload {
+        worker: String,
+        moment: UploadMoment,
+    },
 }
 
 pub struct Member {
@@ -56,29 +59,46 @@ pub struct Member {
 impl Member {
     /// Boxed, since an errand may run further errands on this same member.
     pub fn serve(&self, errand: Errand, request: Request<Body>) -> BoxFuture<'_, Response<Body>> {
-        self.run(errand, request).map(|outcome| outcome.unwrap_or_else(|refusal| refuse(&refusal))).boxed()
+        self.run(errand, request)
+            .map(|outcome| outcome.unwrap_or_else(|refusal| refuse(&refusal)))
+            .boxed()
     }
 
     async fn run(&self, errand: Errand, request: Request<Body>) -> Result<Response<Body>> {
         let (head, body) = request.into_parts();
         let answer = match errand {
             Errand::Functions => {
-                let response = self.functions.handle_peer(Request::from_parts(head, collect(body).await?)).await;
+                let response = self
+                    .functions
+                    .handle_peer(Request::from_parts(head, collect(body).await?))
+                    .await;
                 return Ok(response.map(Body::http_body));
             }
             Errand::Read(blob, range) => store::into_body(self.store.read_here(blob, range).await?),
-            Errand::Put(put) => {
-                json(self.store.put_here(put, Box::pin(TryStreamExt::map_err(body, Refusal::unavailable))).await?)
-            }
+            Errand::Put(put) => json(
+                self.store
+                    .put_here(
+                        put,
+                        Box::pin(TryStreamExt::map_err(body, Refusal::unavailable)),
+                    )
+                    .await?,
+            ),
             Errand::Call => {
-                self.answer(serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?).await?
+                self.answer(
+                    serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?,
+                )
+                .await?
             }
         };
         Ok(Response::new(answer))
     }
 
     async fn answer(&self, call: Call) -> Result<Body> {
-        let storage = || self.storage.as_ref().ok_or_else(|| Refusal::unavailable("The members' lists differ."));
+        let storage = || {
+            self.storage
+                .as_ref()
+                .ok_or_else(|| Refusal::unavailable("The members' lists differ."))
+        };
         Ok(match call {
             Call::Stat(name) => json(storage()?.0.stat(&name).await?),
             Call::Change(changes) => json(storage()?.0.change(changes).await?),
@@ -101,9 +121,15 @@ pub fn refuse(refusal: &Refusal) -> Response<Body> {
 }
 
 async fn collect(body: Body) -> Result<Bytes> {
-    Ok(body.collect().await.map_err(Refusal::unavailable)?.to_bytes())
+    Ok(body
+        .collect()
+        .await
+        .map_err(Refusal::unavailable)?
+        .to_bytes())
 }
 
 fn json(value: impl Serialize) -> Body {
-    serde_json::to_vec(&value).expect("answers are plain data").into()
+    serde_json::to_vec(&value)
+        .expect("answers are plain data")
+        .into()
 }

@@ -39,7 +39,12 @@ pub struct Options {
     #[arg(long, hide = true)]
     pub annex: bool,
     /// File that lists the fleet, one `ADDRESS [store|launcher|both]` a line; --listen must be one of them
-    #[arg(long, value_name = "FILE", requires = "secret_file", help_heading = "Fleet")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "secret_file",
+        help_heading = "Fleet"
+    )]
     pub fleet: Option<PathBuf>,
     /// File that holds the secret from which all credentials are derived [default: a random secret]
     #[arg(long, value_name = "FILE", help_heading = "Fleet")]
@@ -55,7 +60,10 @@ pub struct Options {
 impl Options {
     /// The default options for a cloud that keeps its objects in `dir`.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), ..from_arguments(["--dir", "."]).expect("the defaults parse") }
+        Self {
+            dir: dir.into(),
+            ..from_arguments(["--dir", "."]).expect("the defaults parse")
+        }
     }
 }
 
@@ -160,7 +168,12 @@ pub struct StoreFaults {
     #[arg(long, default_value = "_work/", value_name = "TEXT")]
     pub damage_keys: String,
     /// The faults above strike only requests whose key or listing prefix contains this text
-    #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+    #[arg(
+        long,
+        default_value = "",
+        hide_default_value = true,
+        value_name = "TEXT"
+    )]
     pub fault_keys: String,
     /// Share of the rate limits that is left
     #[arg(long, default_value = "100%", value_parser = parse_share, value_name = "SHARE")]
@@ -194,7 +207,10 @@ impl FromStr for Partitions {
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
             "per-prefix" => Ok(Self::PerPrefix),
-            _ => text.parse().map(Self::Hashed).map_err(|_| format!("`{text}` is not a count from 1, or per-prefix")),
+            _ => text
+                .parse()
+                .map(Self::Hashed)
+                .map_err(|_| format!("`{text}` is not a count from 1, or per-prefix")),
         }
     }
 }
@@ -202,9 +218,9 @@ impl FromStr for Partitions {
 fn parse_bucket(name: &str) -> Result<String, String> {
     match s3s::path::check_bucket_name(name) {
         true => Ok(name.to_owned()),
-        false => {
-            Err(format!("`{name}` is not a bucket name: use 3 to 63 lower-case letters, digits, dots and hyphens"))
-        }
+        false => Err(format!(
+            "`{name}` is not a bucket name: use 3 to 63 lower-case letters, digits, dots and hyphens"
+        )),
     }
 }
 

@@ -15,7 +15,10 @@ pub struct Refusal {
 
 impl Refusal {
     pub fn new(code: S3ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code: code.as_str().to_owned(), message: message.to_string() }
+        Self {
+            code: code.as_str().to_owned(),
+            message: message.to_string(),
+        }
     }
 
     /// A 503: the truth is not known now, and the client should ask again.
@@ -28,7 +31,10 @@ impl Refusal {
     }
 
     pub fn precondition_failed() -> Self {
-        Self::new(S3ErrorCode::PreconditionFailed, "A condition of the request does not hold.")
+        Self::new(
+            S3ErrorCode::PreconditionFailed,
+            "A condition of the request does not hold.",
+        )
     }
 
     pub fn is(&self, code: S3ErrorCode) -> bool {
@@ -46,7 +52,10 @@ impl Error for Refusal {}
 
 impl From<io::Error> for Refusal {
     fn from(error: io::Error) -> Self {
-        Self::new(S3ErrorCode::InternalError, format_args!("The store's disk failed: {error}"))
+        Self::new(
+            S3ErrorCode::InternalError,
+            format_args!("The store's disk failed: {error}"),
+        )
     }
 }
 

@@ -9,7 +9,8 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 
 /// Reads a time such as `30ms` or `15m`.
 pub fn parse_time(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text).map_err(|_| format!("`{text}` is not a time such as 30ms or 15m"))
+    humantime::parse_duration(text)
+        .map_err(|_| format!("`{text}` is not a time such as 30ms or 15m"))
 }
 
 /// Reads a share such as `1%` as a fraction from 0 to 1.
@@ -31,7 +32,9 @@ pub fn parse_rate(text: &str) -> Result<f64, String> {
     bytes_per_second
         .ok()
         .filter(|rate| *rate > 0.0)
-        .ok_or_else(|| format!("`{text}` is not a rate above zero such as 75MiB, 20Mbit or unlimited"))
+        .ok_or_else(|| {
+            format!("`{text}` is not a rate above zero such as 75MiB, 20Mbit or unlimited")
+        })
 }
 
 #[cfg(test)]

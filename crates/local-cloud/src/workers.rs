@@ -84,8 +84,19 @@ impl Workers {
         own: Arc<FrontState>,
         env: BTreeMap<String, String>,
     ) -> Self {
-        let desks = Mutex::new(vec![Arc::new(Desk { env, process: Process::Own(own.clone()) })]);
-        Self { setup, program, fleet, own, desks, annexes: 0.into(), hooks: Arc::default() }
+        let desks = Mutex::new(vec![Arc::new(Desk {
+            env,
+            process: Process::Own(own.clone()),
+        })]);
+        Self {
+            setup,
+            program,
+            fleet,
+            own,
+            desks,
+            annexes: 0.into(),
+            hooks: Arc::default(),
+        }
     }
 
     /// The fleet that this member belongs to.
@@ -99,26 +110,50 @@ impl Workers {
         desk.tell(Order::Enrol(name.to_owned()));
         let access_key = format!("{WORKER_KEY_PREFIX}{name}");
         let mut env = desk.env.clone();
-        env.insert("AWS_SECRET_ACCESS_KEY".to_owned(), self.setup.secret.derive(&access_key));
+        env.insert(
+            "AWS_SECRET_ACCESS_KEY".to_owned(),
+            self.setup.secret.derive(&access_key),
+        );
         env.insert("AWS_ACCESS_KEY_ID".to_owned(), access_key);
-        Ok(WorkerPass { env, handle: WorkerHandle { name: name.to_owned(), desk, hooks: self.hooks.clone() } })
+        Ok(WorkerPass {
+            env,
+            handle: WorkerHandle {
+                name: name.to_owned(),
+                desk,
+                hooks: self.hooks.clone(),
+            },
+        })
     }
 
     async fn free_desk(&self) -> anyhow::Result<Arc<Desk>> {
         let mut annexes = self.annexes.lock().await;
         {
             let mut desks = self.desks.lock().unwrap();
-            desks.retain(|desk| !matches!(&desk.process, Process::Annex(annex) if annex.has_ended()));
+            desks.retain(
+                |desk| !matches!(&desk.process, Process::Annex(annex) if annex.has_ended()),
+            );
             let seats = self.setup.options.workers_per_process.get() as usize;
             if let Some(desk) = desks.iter().find(|desk| Arc::strong_count(desk) <= seats) {
                 return Ok(desk.clone());
             }
         }
         *annexes += 1;
-        let (annex, env) = Annex::start(&self.program, &Setup { annex: *annexes, ..self.setup.clone() }).await?;
-        let desk = Arc::new(Desk { env, process: Process::Annex(annex) });
+        let (annex, env) = Annex::start(
+            &self.program,
+            &Setup {
+                annex: *annexes,
+                ..self.setup.clone()
+            },
+        )
+        .await?;
+        let desk = Arc::new(Desk {
+            env,
+            process: Process::Annex(annex),
+        });
         let mut desks = self.desks.lock().unwrap();
-        desk.tell(Order::SetFaults(Box::new(StoreFaults::clone(&self.own.faults()))));
+        desk.tell(Order::SetFaults(Box::new(StoreFaults::clone(
+            &self.own.faults(),
+        ))));
         desks.push(desk.clone());
         Ok(desk)
     }
@@ -154,7 +189,10 @@ impl WorkerHandle {
 
     /// Calls `hook` during each of the worker's uploads. If it returns true, the request ends there with no reply.
     pub fn on_upload(&self, hook: UploadHook) {
-        self.hooks.lock().unwrap().insert(self.name.clone(), Arc::new(hook));
+        self.hooks
+            .lock()
+            .unwrap()
+            .insert(self.name.clone(), Arc::new(hook));
         self.desk.tell(Order::WatchUploads(self.name.clone()));
     }
 }

@@ -14,7 +14,11 @@ const HARMONIC: f64 = 14.39;
 
 /// The stored size of a block, over the size of its records.
 pub fn compression(keys: Keys) -> f64 {
-    if keys == Keys::Clickstream { CLICKSTREAM_RATIO } else { 1.0 }
+    if keys == Keys::Clickstream {
+        CLICKSTREAM_RATIO
+    } else {
+        1.0
+    }
 }
 
 /// A place in a merge's order, from 0 to 1.
@@ -33,7 +37,13 @@ impl Position {
             Keys::Few => Some((at * 1e4).floor() / 1e4..((at * 1e4).floor() + 1.0) / 1e4),
             // The keys are laid out commonest first, so the nth starts at about ln(n + 0.5) + 0.577 parts.
             Keys::Zipf => {
-                let start = |n: f64| if n < 1.0 { 0.0 } else { ((n + 0.5).ln() + 0.577) / HARMONIC };
+                let start = |n: f64| {
+                    if n < 1.0 {
+                        0.0
+                    } else {
+                        ((n + 0.5).ln() + 0.577) / HARMONIC
+                    }
+                };
                 let n = ((at * HARMONIC - 0.577).exp() - 0.5).floor();
                 Some(start(n)..start(n + 1.0)).filter(|key| key.end <= 1.0)
             }

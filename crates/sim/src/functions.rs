@@ -47,8 +47,14 @@ enum Blow {
 
 impl Launcher {
     pub fn new(conditions: &FunctionConditions) -> Self {
-        let pool = Pool { starts_left: conditions.scale_up.into(), ..Pool::default() };
-        Self { pool: RefCell::new(pool), mass_kill: Notify::new() }
+        let pool = Pool {
+            starts_left: conditions.scale_up.into(),
+            ..Pool::default()
+        };
+        Self {
+            pool: RefCell::new(pool),
+            mass_kill: Notify::new(),
+        }
     }
 
     pub fn running(&self) -> u32 {
@@ -70,11 +76,14 @@ impl Launcher {
     /// Takes a slot, and returns how long its worker takes to start.
     fn admit(&self, now_s: f64, limits: &FunctionConditions) -> Option<f64> {
         let pool = &mut *self.pool.borrow_mut();
-        let expired = pool.idle_s.partition_point(|since_s| now_s - since_s >= limits.keep_warm.as_secs_f64());
+        let expired = pool
+            .idle_s
+            .partition_point(|since_s| now_s - since_s >= limits.keep_warm.as_secs_f64());
         pool.idle_s.drain(..expired);
         let periods = (now_s - std::mem::replace(&mut pool.refilled_s, now_s))
             / FunctionConditions::SCALE_UP_PERIOD.as_secs_f64();
-        pool.starts_left = (pool.starts_left + periods * f64::from(limits.scale_up)).min(limits.scale_up.into());
+        pool.starts_left =
+            (pool.starts_left + periods * f64::from(limits.scale_up)).min(limits.scale_up.into());
         if pool.running >= limits.concurrency || pool.idle_s.is_empty() && pool.starts_left < 1.0 {
             return None;
         }
@@ -90,7 +99,9 @@ impl Launcher {
 /// Runs one invocation to its end, whether or not anyone waits for it. A worker that vanishes gives no answer.
 pub async fn invoke(world: Rc<World>, assignment: Assignment) -> Option<Answer> {
     let (launcher, limits) = (&world.launcher, &world.scenario.conditions.functions);
-    let Some(start_s) = launcher.admit(world.now_s(), limits) else { return Some(Reply::Refused.into()) };
+    let Some(start_s) = launcher.admit(world.now_s(), limits) else {
+        return Some(Reply::Refused.into());
+    };
     if !std::mem::replace(&mut launcher.pool.borrow_mut().has_begun, true) {
         let (world, after_s) = (world.clone(), limits.mass_kill_after.as_secs_f64());
         spawn_local(async move {
@@ -101,9 +112,17 @@ pub async fn invoke(world: Rc<World>, assignment: Assignment) -> Option<Answer> 
     let began_s = world.now_s();
     sleep(start_s).await;
     let doomed = world.strikes(|now| now.functions.mass_kill);
-    let mass_kill =
-        pin!(async { if doomed { launcher.mass_kill.notified().await } else { std::future::pending().await } });
-    let life = pin!(within(limits.timeout.as_secs_f64(), live(&world, assignment)));
+    let mass_kill = pin!(async {
+        if doomed {
+            launcher.mass_kill.notified().await
+        } else {
+            std::future::pending().await
+        }
+    });
+    let life = pin!(within(
+        limits.timeout.as_secs_f64(),
+        live(&world, assignment)
+    ));
     let answer = match select(life, mass_kill).await {
         Either::Left((Some(answer), _)) => answer,
         Either::Left((None, _)) => Some(Reply::Died("the worker timed out".into()).into()),
@@ -116,7 +135,13 @@ pub async fn invoke(world: Rc<World>, assignment: Assignment) -> Option<Answer> 
     bill.add_time(limits.memory_bytes, seconds);
     pool.running -= 1;
     pool.longest_s = pool.longest_s.max(seconds - start_s);
-    if matches!(answer, Some(Answer { reply: Reply::Reported(_), .. })) {
+    if matches!(
+        answer,
+        Some(Answer {
+            reply: Reply::Reported(_),
+            ..
+        })
+    ) {
         pool.idle_s.push_back(world.now_s());
     }
     answer
@@ -125,7 +150,11 @@ pub async fn invoke(world: Rc<World>, assignment: Assignment) -> Option<Answer> 
 /// The work, and the faults that strike it. One whose moment comes too late strikes before the reply is sent.
 async fn live(world: &Rc<World>, assignment: Assignment) -> Option<Answer> {
     let faults = world.conditions.borrow().functions.clone();
-    let speed = if world.chance(faults.slow) { 1.0 / f64::from(FunctionConditions::SLOWDOWN) } else { 1.0 };
+    let speed = if world.chance(faults.slow) {
+        1.0 / f64::from(FunctionConditions::SLOWDOWN)
+    } else {
+        1.0
+    };
     let blows = [
         (Blow::Kill, faults.kill),
         (Blow::Kill, faults.out_of_memory),
@@ -133,10 +162,15 @@ async fn live(world: &Rc<World>, assignment: Assignment) -> Option<Answer> {
         (Blow::Pause, faults.pause),
         (Blow::Twice, faults.invoke_twice),
     ];
-    let blow = blows.into_iter().find(|(_, share)| world.chance(*share)).map(|(blow, _)| blow);
+    let blow = blows
+        .into_iter()
+        .find(|(_, share)| world.chance(*share))
+        .map(|(blow, _)| blow);
     let worker = Worker::new(world, assignment.clone(), speed);
     let mut work = Box::pin(worker.run());
-    let Some(blow) = blow else { return Some(work.await) };
+    let Some(blow) = blow else {
+        return Some(work.await);
+    };
 
     let early = within(world.between(0.0, worker.usual_life_s()), &mut work).await;
     match blow {

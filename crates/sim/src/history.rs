@@ -63,10 +63,19 @@ pub struct Ending {
 pub fn replay(seed: u64, removed: Option<Safeguard>) -> Result<Ending, Failure> {
     let mut dice = SmallRng::seed_from_u64(seed);
     let calm = draw_scenario(&mut dice);
-    let scenario = Scenario { conditions: draw_faults(&mut dice, calm.conditions.clone()), ..calm.clone() };
+    let scenario = Scenario {
+        conditions: draw_faults(&mut dice, calm.conditions.clone()),
+        ..calm.clone()
+    };
     let script = Script::draw(&mut dice, &scenario);
-    let outputs: Vec<_> =
-        (0..scenario.jobs.into()).map(|number| Rc::new(Output { number, ..Output::default() })).collect();
+    let outputs: Vec<_> = (0..scenario.jobs.into())
+        .map(|number| {
+            Rc::new(Output {
+                number,
+                ..Output::default()
+            })
+        })
+        .collect();
     let ending = time::run(async {
         let world = World::new(scenario, removed);
         world.garble.set(script.garble);
@@ -75,17 +84,35 @@ pub fn replay(seed: u64, removed: Option<Safeguard>) -> Result<Ending, Failure> 
             *world.conditions.borrow_mut() = calm.conditions;
             world.garble.set(0.0);
         };
-        join(weather, join_all(outputs.iter().map(|output| script.play(&world, output)))).await;
+        join(
+            weather,
+            join_all(outputs.iter().map(|output| script.play(&world, output))),
+        )
+        .await;
         join_all(outputs.iter().map(|output| script.conclude(&world, output))).await;
         let commands = outputs.iter().map(|output| output.commands.get().1).sum();
-        Ending { seconds: world.now_s(), invocations: world.bill.borrow().invocations, commands }
+        Ending {
+            seconds: world.now_s(),
+            invocations: world.bill.borrow().invocations,
+            commands,
+        }
     });
-    let broken: Vec<_> = outputs.iter().flat_map(|output| output.broken.take()).collect();
-    if broken.is_empty() { Ok(ending) } else { Err(Failure { seed, broken }) }
+    let broken: Vec<_> = outputs
+        .iter()
+        .flat_map(|output| output.broken.take())
+        .collect();
+    if broken.is_empty() {
+        Ok(ending)
+    } else {
+        Err(Failure { seed, broken })
+    }
 }
 
 fn draw_scenario(dice: &mut SmallRng) -> Scenario {
-    let mut conditions = Conditions { seed: dice.random(), ..Conditions::default() };
+    let mut conditions = Conditions {
+        seed: dice.random(),
+        ..Conditions::default()
+    };
     conditions.link = pick(dice, [10e6, 75e6, 300e6]);
     conditions.client_link = pick(dice, [2.5e6, 2.5e6, 1e5]);
     conditions.client_round_trip = Duration::from_millis(pick(dice, [0, 80, 400]));
@@ -100,9 +127,16 @@ fn draw_scenario(dice: &mut SmallRng) -> Scenario {
         workers: pick(dice, [None, Some(conditions.functions.concurrency)]),
         passes: pick(dice, [None, Some(2), Some(3), Some(3), Some(4)]),
         whole_cores: true,
-        ..Scenario::new(pick(dice, [100, 5_000_000, 60_000_000, 200_000_000, 400_000_000]), conditions)
+        ..Scenario::new(
+            pick(dice, [100, 5_000_000, 60_000_000, 200_000_000, 400_000_000]),
+            conditions,
+        )
     };
-    scenario.plan = Some(scenario.planned().expect("every size drawn can be sorted in every number of passes drawn"));
+    scenario.plan = Some(
+        scenario
+            .planned()
+            .expect("every size drawn can be sorted in every number of passes drawn"),
+    );
     scenario
 }
 
@@ -137,7 +171,11 @@ fn draw_faults(dice: &mut SmallRng, mut conditions: Conditions) -> Conditions {
         (&mut store.corrupt_object, 0.03),
     ];
     for (share, most) in shares {
-        *share = if dice.random_bool(0.25) { dice.random_range(0.0..most) } else { 0.0 };
+        *share = if dice.random_bool(0.25) {
+            dice.random_range(0.0..most)
+        } else {
+            0.0
+        };
     }
     conditions
 }
@@ -190,9 +228,21 @@ impl Script {
         let share_s = scenario.bytes as f64 / f64::from(plan.workers) / scenario.conditions.link;
         let length_s = plan.passes() as f64 * (1.5 * share_s + 2.0) * f64::from(scenario.jobs);
         let spell = |dice: &mut SmallRng| {
-            let spell =
-                pick(dice, [Spell::Storm, Spell::RateCut, Spell::Outage, Spell::ExpiredCredentials, Spell::Plague]);
-            (spell, dice.random_range(0.0..length_s), pick(dice, [2.0, 10.0, 60.0, 60.0, 1000.0]))
+            let spell = pick(
+                dice,
+                [
+                    Spell::Storm,
+                    Spell::RateCut,
+                    Spell::Outage,
+                    Spell::ExpiredCredentials,
+                    Spell::Plague,
+                ],
+            );
+            (
+                spell,
+                dice.random_range(0.0..length_s),
+                pick(dice, [2.0, 10.0, 60.0, 60.0, 1000.0]),
+            )
         };
         let spells = (0..pick(dice, [0, 0, 1, 2])).map(|_| spell(dice)).collect();
         let mishap = |dice: &mut SmallRng| {
@@ -208,24 +258,50 @@ impl Script {
                 ],
             )
         };
-        let mut laptops = vec![(0..pick(dice, [1, 2, 5])).map(|_| (0.0, Command::Sort, mishap(dice))).collect()];
+        let mut laptops = vec![
+            (0..pick(dice, [1, 2, 5]))
+                .map(|_| (0.0, Command::Sort, mishap(dice)))
+                .collect(),
+        ];
         for _ in 0..pick(dice, [0, 0, 1, 2]) {
-            let command = pick(dice, [Command::Sort, Command::Restart, Command::Cancel, Command::ReplaceInput]);
+            let command = pick(
+                dice,
+                [
+                    Command::Sort,
+                    Command::Restart,
+                    Command::Cancel,
+                    Command::ReplaceInput,
+                ],
+            );
             let wait_s = dice.random_range(0.0..length_s) * pick(dice, [0.0, 1.0, 1.0, 1.0]);
             laptops.push(vec![(wait_s, command, mishap(dice))]);
         }
-        Self { spells, laptops, garble: if dice.random_bool(0.05) { 0.02 } else { 0.0 }, tail_s: 3.0 * length_s }
+        Self {
+            spells,
+            laptops,
+            garble: if dice.random_bool(0.05) { 0.02 } else { 0.0 },
+            tail_s: 3.0 * length_s,
+        }
     }
 
     fn has(&self, command: Command) -> bool {
-        self.laptops.iter().flatten().any(|(_, other, _)| *other == command)
+        self.laptops
+            .iter()
+            .flatten()
+            .any(|(_, other, _)| *other == command)
     }
 
     async fn weather(&self, world: &World) {
         for &(spell, wait_s, length_s) in &self.spells {
             sleep(wait_s).await;
             let mut changed = world.scenario.conditions.clone();
-            let StoreFaults { slow_down, rate_left, outage, expired_credentials, .. } = &mut changed.faults;
+            let StoreFaults {
+                slow_down,
+                rate_left,
+                outage,
+                expired_credentials,
+                ..
+            } = &mut changed.faults;
             match spell {
                 Spell::Storm => *slow_down = 0.9,
                 Spell::RateCut => *rate_left = 0.1,
@@ -257,7 +333,12 @@ impl Script {
     }
 
     /// Runs one command, and checks what it tells its user.
-    async fn run(&self, world: &Rc<World>, output: &Rc<Output>, command: Command) -> Result<(), Exit> {
+    async fn run(
+        &self,
+        world: &Rc<World>,
+        output: &Rc<Output>,
+        command: Command,
+    ) -> Result<(), Exit> {
         let driver = Driver::new(world, output);
         let run = async {
             match command {
@@ -265,9 +346,15 @@ impl Script {
                 Command::Cancel => driver.cancel().await?,
                 Command::Sort | Command::Restart => {
                     let job = driver.sort(command == Command::Restart).await?;
-                    let listed = output.manifest.borrow().as_ref().is_some_and(|listed| Rc::ptr_eq(listed, &job));
+                    let listed = output
+                        .manifest
+                        .borrow()
+                        .as_ref()
+                        .is_some_and(|listed| Rc::ptr_eq(listed, &job));
                     output.require(listed, "success was reported without the job's manifest");
-                    driver.clean_up(&job, &Outcome::Committed { manifest_crc32: 0 }).await?;
+                    driver
+                        .clean_up(&job, &Outcome::Committed { manifest_crc32: 0 })
+                        .await?;
                 }
             }
             Ok(())
@@ -275,9 +362,13 @@ impl Script {
         let result = within(DEADLINE_S, run).await;
         output.require(result.is_some(), "a command never ended");
         if let Some(Err(Exit::Over(_))) = result {
-            let meddled =
-                [Command::Restart, Command::Cancel, Command::ReplaceInput].iter().any(|&other| self.has(other));
-            output.require(meddled || self.garble > 0.0, "a job failed for good, after faults that it should survive");
+            let meddled = [Command::Restart, Command::Cancel, Command::ReplaceInput]
+                .iter()
+                .any(|&other| self.has(other));
+            output.require(
+                meddled || self.garble > 0.0,
+                "a job failed for good, after faults that it should survive",
+            );
         }
         result.unwrap_or(Ok(()))
     }
@@ -301,10 +392,16 @@ impl Script {
         // A worker that is killed between a late write and its look at the outcome leaves that write for `clean`.
         let driver = Driver::new(world, output);
         for job in output.generations.take() {
-            let Some(outcome) = job.outcome.borrow().clone() else { continue };
-            output.require(driver.clean_up(&job, &outcome).await.is_ok(), "the clean-up failed");
-            let littered =
-                job.cells().any(|(step, cell)| job.is_litter(step, &outcome) && job.get(step, cell).is_some());
+            let Some(outcome) = job.outcome.borrow().clone() else {
+                continue;
+            };
+            output.require(
+                driver.clean_up(&job, &outcome).await.is_ok(),
+                "the clean-up failed",
+            );
+            let littered = job
+                .cells()
+                .any(|(step, cell)| job.is_litter(step, &outcome) && job.get(step, cell).is_some());
             output.require(!littered, "the clean-up left objects behind");
         }
         output.check_result();

@@ -25,7 +25,10 @@ impl BitOr for Flaws {
     type Output = Self;
 
     fn bitor(self, other: Self) -> Self {
-        Self { garbled: self.garbled | other.garbled, foreign: self.foreign | other.foreign }
+        Self {
+            garbled: self.garbled | other.garbled,
+            foreign: self.foreign | other.foreign,
+        }
     }
 }
 
@@ -73,9 +76,28 @@ pub struct Output {
 
 impl Job {
     /// A job with nothing stored. No other job has its `number`.
-    pub fn new(record: skysort_core::formats::job::Job, shape: Shape, input_version: u32, number: u64) -> Self {
-        let cells = RefCell::new(shape.steps().iter().map(|step| vec![Slot::default(); step.cells as usize]).collect());
-        Self { record, shape, input_version, outcome: RefCell::default(), damaged: Cell::new(false), number, cells }
+    pub fn new(
+        record: skysort_core::formats::job::Job,
+        shape: Shape,
+        input_version: u32,
+        number: u64,
+    ) -> Self {
+        let cells = RefCell::new(
+            shape
+                .steps()
+                .iter()
+                .map(|step| vec![Slot::default(); step.cells as usize])
+                .collect(),
+        );
+        Self {
+            record,
+            shape,
+            input_version,
+            outcome: RefCell::default(),
+            damaged: Cell::new(false),
+            number,
+            cells,
+        }
     }
 
     pub fn step(&self, step: StepId) -> &Step {
@@ -84,7 +106,11 @@ impl Job {
 
     /// The step that makes the files of the result.
     pub fn parts(&self) -> StepId {
-        self.shape.steps().iter().rposition(|step| step.series == Some(Series::Parts)).expect("the input is not empty")
+        self.shape
+            .steps()
+            .iter()
+            .rposition(|step| step.series == Some(Series::Parts))
+            .expect("the input is not empty")
     }
 
     pub fn folder(&self, step: StepId) -> Folder {
@@ -97,7 +123,10 @@ impl Job {
 
     pub fn set(&self, step: StepId, cell: u32, object: Option<Object>) {
         let slot = &mut self.cells.borrow_mut()[step][cell as usize];
-        *slot = Slot { object, ever_stored: slot.ever_stored || object.is_some() };
+        *slot = Slot {
+            object,
+            ever_stored: slot.ever_stored || object.is_some(),
+        };
     }
 
     pub fn was_ever_stored(&self, step: StepId, cell: u32) -> bool {
@@ -106,12 +135,17 @@ impl Job {
 
     /// Every cell, stored or not.
     pub fn cells(&self) -> impl Iterator<Item = (StepId, u32)> {
-        self.shape.steps().iter().enumerate().flat_map(|(id, step)| (0..step.cells).map(move |cell| (id, cell)))
+        self.shape
+            .steps()
+            .iter()
+            .enumerate()
+            .flat_map(|(id, step)| (0..step.cells).map(move |cell| (id, cell)))
     }
 
     /// Whether the objects of `step` have no place in the store after `outcome`.
     pub fn is_litter(&self, step: StepId, outcome: &Outcome) -> bool {
-        self.step(step).series != Some(Series::Parts) || !matches!(outcome, Outcome::Committed { .. })
+        self.step(step).series != Some(Series::Parts)
+            || !matches!(outcome, Outcome::Committed { .. })
     }
 }
 
@@ -137,10 +171,15 @@ impl Output {
 
     /// Checks that the manifest, if there is one, lists exactly the input's records.
     pub fn check_result(&self) {
-        let Some(job) = &*self.manifest.borrow() else { return };
+        let Some(job) = &*self.manifest.borrow() else {
+            return;
+        };
         for part in (0..job.shape.parts()).map(|cell| job.get(job.parts(), cell)) {
             self.require(part.is_some(), "a committed part is missing");
-            self.require(part.unwrap_or_default() == Object::default(), "a committed part holds wrong records");
+            self.require(
+                part.unwrap_or_default() == Object::default(),
+                "a committed part holds wrong records",
+            );
         }
     }
 }

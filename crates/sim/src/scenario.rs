@@ -121,27 +121,48 @@ impl Scenario {
     /// What the driver believes: the function's settings and the quota, which it can ask for, and guesses.
     pub(crate) fn platform(&self) -> Platform {
         let function = &self.conditions.functions;
-        let guess = Platform::lambda(function.concurrency, function.memory_bytes, function.timeout.as_secs_f64());
-        Platform { link_bytes_per_s: self.worker_link.unwrap_or(guess.link_bytes_per_s), ..guess }
+        let guess = Platform::lambda(
+            function.concurrency,
+            function.memory_bytes,
+            function.timeout.as_secs_f64(),
+        );
+        Platform {
+            link_bytes_per_s: self.worker_link.unwrap_or(guess.link_bytes_per_s),
+            ..guess
+        }
     }
 
     pub(crate) fn input_files(&self) -> u64 {
-        self.bytes.div_ceil(self.input_file_bytes.max(1)).min(self.layout.count(self.bytes)).min(u32::MAX.into())
+        self.bytes
+            .div_ceil(self.input_file_bytes.max(1))
+            .min(self.layout.count(self.bytes))
+            .min(u32::MAX.into())
     }
 
     fn files(&self) -> Vec<InputFile> {
         let (records, count) = (self.layout.count(self.bytes), self.input_files() as u32);
         let file = |number| InputFile {
             path: format!("data-0123456789ab-{number:08}.dat"),
-            bytes: (rank(records, count, number + 1) - rank(records, count, number)) * self.layout.record_size() as u64,
+            bytes: (rank(records, count, number + 1) - rank(records, count, number))
+                * self.layout.record_size() as u64,
             etag: format!("\"{number:032x}\""),
         };
         (0..count).map(file).collect()
     }
 
     fn problem(&self, input: &Input) -> Problem {
-        let Self { workers, passes, file_bytes, .. } = *self;
-        Problem { workers, passes, file_bytes, ..Problem::new(self.layout, input) }
+        let Self {
+            workers,
+            passes,
+            file_bytes,
+            ..
+        } = *self;
+        Problem {
+            workers,
+            passes,
+            file_bytes,
+            ..Problem::new(self.layout, input)
+        }
     }
 
     /// The plan that a job would follow.
@@ -172,22 +193,48 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
         return Err(SimulationError::Empty);
     }
     let plan = scenario.planned()?;
-    let forecast = Forecast::new(&scenario.problem(&Input::new(&scenario.files())), &scenario.platform(), &plan);
+    let forecast = Forecast::new(
+        &scenario.problem(&Input::new(&scenario.files())),
+        &scenario.platform(),
+        &plan,
+    );
     time::run(async {
-        let world = World::new(Scenario { plan: Some(plan.clone()), ..scenario.clone() }, None);
+        let world = World::new(
+            Scenario {
+                plan: Some(plan.clone()),
+                ..scenario.clone()
+            },
+            None,
+        );
         let sort = async |number| {
-            let driver = Driver::new(&world, &Rc::new(Output { number, ..Output::default() }));
+            let driver = Driver::new(
+                &world,
+                &Rc::new(Output {
+                    number,
+                    ..Output::default()
+                }),
+            );
             let job = driver.sort(false).await?;
             let seconds = world.now_s();
-            driver.clean_up(&job, &Outcome::Committed { manifest_crc32: 0 }).await?;
+            driver
+                .clean_up(&job, &Outcome::Committed { manifest_crc32: 0 })
+                .await?;
             Ok((seconds, driver.passes.take()))
         };
         let jobs = try_join_all((0..u64::from(scenario.jobs.max(1))).map(sort)).await;
-        let mut jobs =
-            jobs.map_err(|(Exit::Halted(error) | Exit::Over(error))| SimulationError::Stopped(world.now_s(), error))?;
+        let mut jobs = jobs.map_err(|(Exit::Halted(error) | Exit::Over(error))| {
+            SimulationError::Stopped(world.now_s(), error)
+        })?;
         world.launcher.drain().await;
         let seconds = jobs.iter().map(|(seconds, _)| *seconds).fold(0.0, f64::max);
         let (usage, longest_invocation_s) = (*world.bill.borrow(), world.launcher.longest_s());
-        Ok(Figures { plan, forecast, seconds, usage, longest_invocation_s, passes: jobs.swap_remove(0).1 })
+        Ok(Figures {
+            plan,
+            forecast,
+            seconds,
+            usage,
+            longest_invocation_s,
+            passes: jobs.swap_remove(0).1,
+        })
     })
 }

@@ -77,20 +77,43 @@ impl Client {
     pub fn worker(world: &Rc<World>, speed: f64) -> Self {
         let conditions = &world.scenario.conditions;
         let down = Rc::new(Lane::new(conditions.link * speed));
-        let up = if conditions.shared_link { down.clone() } else { Rc::new(Lane::new(conditions.link * speed)) };
-        Self { world: world.clone(), down, up, round_trip_s: 0.0, usage: Cell::default(), is_worker: true }
+        let up = if conditions.shared_link {
+            down.clone()
+        } else {
+            Rc::new(Lane::new(conditions.link * speed))
+        };
+        Self {
+            world: world.clone(),
+            down,
+            up,
+            round_trip_s: 0.0,
+            usage: Cell::default(),
+            is_worker: true,
+        }
     }
 
     pub fn laptop(world: &Rc<World>) -> Self {
         let conditions = &world.scenario.conditions;
         let [down, up] = [(); 2].map(|()| Rc::new(Lane::new(conditions.client_link)));
         let round_trip_s = conditions.client_round_trip.as_secs_f64();
-        Self { world: world.clone(), down, up, round_trip_s, usage: Cell::default(), is_worker: false }
+        Self {
+            world: world.clone(),
+            down,
+            up,
+            round_trip_s,
+            usage: Cell::default(),
+            is_worker: false,
+        }
     }
 
     /// Makes a request, and calls `effect` at the moment that the store carries it out. If the reply to a write is
     /// lost, the request is made again, and so `effect` is called again.
-    pub async fn request<T>(&self, op: Op, folder: Folder, mut effect: impl FnMut() -> T) -> Result<T, Stop> {
+    pub async fn request<T>(
+        &self,
+        op: Op,
+        folder: Folder,
+        mut effect: impl FnMut() -> T,
+    ) -> Result<T, Stop> {
         let world = &*self.world;
         let (mut failing_s, mut back_off_s) = (0.0, BACK_OFF_S.0);
         loop {
@@ -100,7 +123,8 @@ impl Client {
             let admitted = self.is_admitted(op, folder);
             let latency_s = self.latency_s(op, folder);
             // A refusal comes before the body has got far.
-            sleep(self.send_s(if admitted { op } else { Op::Get }) + self.round_trip_s + latency_s).await;
+            sleep(self.send_s(if admitted { op } else { Op::Get }) + self.round_trip_s + latency_s)
+                .await;
             if admitted {
                 let result = effect();
                 if !op.is_write() || self.is_acknowledged().await {
@@ -109,7 +133,13 @@ impl Client {
             }
             let wait_s = back_off_s * world.between(0.25, 1.0);
             failing_s += latency_s + wait_s;
-            if failing_s > if self.is_worker { WORKER_PATIENCE_S } else { PATIENCE_S } {
+            if failing_s
+                > if self.is_worker {
+                    WORKER_PATIENCE_S
+                } else {
+                    PATIENCE_S
+                }
+            {
                 return Err(Stop::Wait("the store does not answer".into()));
             }
             sleep(wait_s).await;
@@ -127,14 +157,20 @@ impl Client {
         let (mut keys, mut found) = (keys.filter(exist), Vec::new());
         loop {
             let short = self.world.strikes(|now| now.faults.short_page);
-            let most = if short { self.world.between(0.0, 20.0) as usize } else { PAGE_KEYS };
+            let most = if short {
+                self.world.between(0.0, 20.0) as usize
+            } else {
+                PAGE_KEYS
+            };
             let before = found.len();
             let page = || {
                 found.extend(keys.by_ref().take(most));
                 keys.size_hint().1 == Some(0)
             };
             let is_last = self.request(Op::List, folder, page).await?;
-            self.down.pass(REPLY_BYTES + LISTED_KEY_BYTES * (found.len() - before) as u64).await;
+            self.down
+                .pass(REPLY_BYTES + LISTED_KEY_BYTES * (found.len() - before) as u64)
+                .await;
             if is_last {
                 return Ok(found);
             }
@@ -142,14 +178,29 @@ impl Client {
     }
 
     /// Lists which of `cells` are stored, with the pages side by side. A page that has room runs on into later cells.
-    pub async fn stored(&self, job: &Job, step: StepId, cells: Range<u32>) -> Result<Vec<u32>, Stop> {
+    pub async fn stored(
+        &self,
+        job: &Job,
+        step: StepId,
+        cells: Range<u32>,
+    ) -> Result<Vec<u32>, Stop> {
         let page = async |start: u32| {
             let end = cells.end.min(start + PAGE_KEYS as u32);
             let keys = (start..job.step(step).cells).filter(|&cell| job.get(step, cell).is_some());
-            let listed = self.list(job.folder(step), keys.take((end - start) as usize), |_| true).await?;
-            Ok(listed.into_iter().filter(|&cell| cell < end).collect::<Vec<_>>())
+            let listed = self
+                .list(job.folder(step), keys.take((end - start) as usize), |_| {
+                    true
+                })
+                .await?;
+            Ok(listed
+                .into_iter()
+                .filter(|&cell| cell < end)
+                .collect::<Vec<_>>())
         };
-        stream::iter(cells.clone().step_by(PAGE_KEYS).map(page)).buffered(PAGES_AT_ONCE).try_concat().await
+        stream::iter(cells.clone().step_by(PAGE_KEYS).map(page))
+            .buffered(PAGES_AT_ONCE)
+            .try_concat()
+            .await
     }
 
     /// Books the link for sending `op`. A worker's headers are too small to matter.
@@ -157,7 +208,9 @@ impl Client {
         let header_bytes = if self.is_worker { 0 } else { REQUEST_BYTES };
         match op {
             Op::Put(bytes) => self.up.book(header_bytes + bytes),
-            Op::Delete(keys) if !self.is_worker => self.up.book(header_bytes + DELETED_KEY_BYTES * keys as u64),
+            Op::Delete(keys) if !self.is_worker => {
+                self.up.book(header_bytes + DELETED_KEY_BYTES * keys as u64)
+            }
             Op::Get | Op::List if !self.is_worker => self.up.book(header_bytes),
             _ => 0.0,
         }
@@ -167,11 +220,16 @@ impl Client {
     fn is_admitted(&self, op: Op, folder: Folder) -> bool {
         let world = &*self.world;
         let faults = &world.conditions.borrow().faults;
-        let refused_upload = || world.chance(faults.conflict) || world.chance(faults.request_timeout);
-        if faults.outage || world.chance(faults.internal_error) || matches!(op, Op::Put(_)) && refused_upload() {
+        let refused_upload =
+            || world.chance(faults.conflict) || world.chance(faults.request_timeout);
+        if faults.outage
+            || world.chance(faults.internal_error)
+            || matches!(op, Op::Put(_)) && refused_upload()
+        {
             return false;
         }
-        let admitted = !world.chance(faults.slow_down) && self.take_tokens(op, folder, faults.rate_left);
+        let admitted =
+            !world.chance(faults.slow_down) && self.take_tokens(op, folder, faults.rate_left);
         let mut used = Usage::default();
         match op {
             _ if !admitted => used.throttled = 1,
@@ -197,16 +255,26 @@ impl Client {
             }
             Partitions::PerPrefix => folder.0,
         };
-        let per_s = if op.is_write() { conditions.writes_per_second } else { conditions.reads_per_second };
+        let per_s = if op.is_write() {
+            conditions.writes_per_second
+        } else {
+            conditions.reads_per_second
+        };
         let (per_s, now_s) = (f64::from(per_s) * rate_left, self.world.now_s());
         let burst = (per_s * BURST_S).ceil();
         let mut buckets = self.world.limits.0.borrow_mut();
-        let (tokens, counted_s) = buckets.entry((partition, op.is_write())).or_insert((burst, now_s));
+        let (tokens, counted_s) = buckets
+            .entry((partition, op.is_write()))
+            .or_insert((burst, now_s));
         *tokens = burst.min(*tokens + (now_s - std::mem::replace(counted_s, now_s)) * per_s);
         let admitted = *tokens >= 1.0;
         if admitted {
             // A bulk delete is admitted on one token, and leaves a debt for the rest.
-            *tokens -= if let Op::Delete(keys) = op { keys as f64 } else { 1.0 };
+            *tokens -= if let Op::Delete(keys) = op {
+                keys as f64
+            } else {
+                1.0
+            };
         }
         admitted
     }
@@ -221,16 +289,31 @@ impl Client {
                 true => world.between(TAIL_MEDIANS.0, TAIL_MEDIANS.1),
                 false => (LATENCY_SIGMA * world.normal()).exp(),
             };
-            median_s * medians + if world.chance(faults.stall) { faults.stall_time.as_secs_f64() } else { 0.0 }
+            median_s * medians
+                + if world.chance(faults.stall) {
+                    faults.stall_time.as_secs_f64()
+                } else {
+                    0.0
+                }
         };
         let (first_s, hedge_s) = (draw_s(), (5.0 * median_s).max(0.2));
         let hedged = !op.is_write() && first_s > hedge_s && self.is_admitted(op, folder);
-        if hedged { first_s.min(hedge_s + draw_s()) } else { first_s }
+        if hedged {
+            first_s.min(hedge_s + draw_s())
+        } else {
+            first_s
+        }
     }
 
     async fn is_acknowledged(&self) -> bool {
         if self.world.strikes(|now| now.faults.slow_ack) {
-            let stall_s = self.world.conditions.borrow().faults.stall_time.as_secs_f64();
+            let stall_s = self
+                .world
+                .conditions
+                .borrow()
+                .faults
+                .stall_time
+                .as_secs_f64();
             sleep(stall_s).await;
         }
         !self.world.strikes(|now| now.faults.lost_reply)

@@ -7,7 +7,10 @@ use tokio::time::Instant;
 
 /// Runs `main`, and the tasks that it spawns, on a clock that advances only when all of them wait.
 pub fn run<T>(main: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build();
     tokio::task::LocalSet::new().block_on(&runtime.expect("a runtime with no I/O starts"), main)
 }
 
@@ -37,19 +40,28 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(bytes_per_s: f64) -> Self {
-        Self { bytes_per_s, origin: Instant::now(), clear_s: Cell::new(0.0) }
+        Self {
+            bytes_per_s,
+            origin: Instant::now(),
+            clear_s: Cell::new(0.0),
+        }
     }
 
     /// Queues `bytes`, and returns the seconds until they have passed.
     pub fn book(&self, bytes: u64) -> f64 {
         let now_s = self.origin.elapsed().as_secs_f64();
-        self.clear_s.set(self.clear_s.get().max(now_s) + bytes as f64 / self.bytes_per_s);
+        self.clear_s
+            .set(self.clear_s.get().max(now_s) + bytes as f64 / self.bytes_per_s);
         self.clear_s.get() - now_s
     }
 
     /// Starts nothing more for `seconds` from now.
     pub fn delay(&self, seconds: f64) {
-        self.clear_s.set(self.clear_s.get().max(self.origin.elapsed().as_secs_f64() + seconds));
+        self.clear_s.set(
+            self.clear_s
+                .get()
+                .max(self.origin.elapsed().as_secs_f64() + seconds),
+        );
     }
 
     /// Waits until `bytes` have passed.

@@ -7,7 +7,12 @@ const SMALL: &str = "--memory 128MiB --link 10MiB";
 
 fn scenario(bytes: u64, workers: u32, passes: u8, options: &str) -> Scenario {
     let conditions = from_arguments(SMALL.split(' ').chain(options.split_whitespace())).unwrap();
-    Scenario { workers: Some(workers), passes: Some(passes), whole_cores: true, ..Scenario::new(bytes, conditions) }
+    Scenario {
+        workers: Some(workers),
+        passes: Some(passes),
+        whole_cores: true,
+        ..Scenario::new(bytes, conditions)
+    }
 }
 
 fn run(passes: u8, options: &str) -> Figures {
@@ -23,20 +28,31 @@ fn links_stay_busy_and_nothing_is_copied_although_their_speed_is_not_known() {
     for passes in [2, 3] {
         let figures = run(passes, "");
         let floor_s = f64::from(passes) * 1e10 / 32.0 / f64::from(10 << 20);
-        assert!((floor_s..1.2 * floor_s).contains(&figures.seconds), "{passes} passes: {}", figures.seconds);
+        assert!(
+            (floor_s..1.2 * floor_s).contains(&figures.seconds),
+            "{passes} passes: {}",
+            figures.seconds
+        );
         assert_eq!(repeats(&figures), 0);
     }
 }
 
 #[test]
 fn killed_and_slow_workers_cost_little() {
-    let mean_s = (0..8).map(|seed| run(3, &format!("--kill 5% --slow 5% --seed {seed}")).seconds).sum::<f64>() / 8.0;
+    let mean_s = (0..8)
+        .map(|seed| run(3, &format!("--kill 5% --slow 5% --seed {seed}")).seconds)
+        .sum::<f64>()
+        / 8.0;
     assert!(mean_s < 1.2 * run(3, "").seconds, "{mean_s}");
 }
 
 #[test]
 fn throttling_starts_no_storm_of_copies() {
-    for (passes, options) in [(2, "--rate-left 10%"), (3, "--rate-left 2%"), (2, "--slow-down 50%")] {
+    for (passes, options) in [
+        (2, "--rate-left 10%"),
+        (3, "--rate-left 2%"),
+        (2, "--slow-down 50%"),
+    ] {
         let figures = run(passes, options);
         assert!(figures.usage.throttled > 0);
         assert!(repeats(&figures) <= 32, "{options}: {}", repeats(&figures));
@@ -46,29 +62,52 @@ fn throttling_starts_no_storm_of_copies() {
 #[test]
 fn refusals_at_random_do_not_make_a_small_job_copy_its_cells() {
     for seed in 0..10 {
-        let conditions = from_arguments(["--slow-down", "50%", "--seed", &seed.to_string()]).unwrap();
-        let figures = simulate(&Scenario { conditions, ..scenario(40_000_000, 12, 3, "") }).unwrap();
-        assert!(repeats(&figures) <= 12, "seed {seed}: {}", repeats(&figures));
+        let conditions =
+            from_arguments(["--slow-down", "50%", "--seed", &seed.to_string()]).unwrap();
+        let figures = simulate(&Scenario {
+            conditions,
+            ..scenario(40_000_000, 12, 3, "")
+        })
+        .unwrap();
+        assert!(
+            repeats(&figures) <= 12,
+            "seed {seed}: {}",
+            repeats(&figures)
+        );
     }
 }
 
 #[test]
 fn vanished_workers_do_not_hold_their_slots_until_the_timeout() {
     for seed in 0..20 {
-        let figures = simulate(&scenario(60_000_000, 3, 3, &format!("--vanish 15% --seed {seed}"))).unwrap();
+        let figures = simulate(&scenario(
+            60_000_000,
+            3,
+            3,
+            &format!("--vanish 15% --seed {seed}"),
+        ))
+        .unwrap();
         assert!(figures.seconds < 300.0, "seed {seed}: {}", figures.seconds);
     }
 }
 
 #[test]
 fn four_jobs_share_one_quota_without_waste() {
-    let four = simulate(&Scenario { jobs: 4, ..scenario(10_000_000_000, 32, 3, "--concurrency 32") }).unwrap();
+    let four = simulate(&Scenario {
+        jobs: 4,
+        ..scenario(10_000_000_000, 32, 3, "--concurrency 32")
+    })
+    .unwrap();
     assert!(four.seconds < 4.2 * run(3, "").seconds, "{}", four.seconds);
 }
 
 #[test]
 fn the_forecast_is_near_the_simulation_when_the_link_is_known() {
-    let figures = simulate(&Scenario::new(100_000_000_000, from_arguments(["--concurrency", "100"]).unwrap())).unwrap();
+    let figures = simulate(&Scenario::new(
+        100_000_000_000,
+        from_arguments(["--concurrency", "100"]).unwrap(),
+    ))
+    .unwrap();
     let ratio = figures.forecast.seconds / figures.seconds;
     assert!((0.85..1.15).contains(&ratio), "{ratio}");
 }

@@ -16,12 +16,25 @@ const HEADROOM: f64 = 1.1;
 
 /// Requests and 503s a second.
 pub fn requests(history: &History) -> Markup {
-    let (served, refused) = (rates(history, |it| it.requests), rates(history, |it| it.throttled));
+    let (served, refused) = (
+        rates(history, |it| it.requests),
+        rates(history, |it| it.throttled),
+    );
     let peak = |rates: &[f64]| rates.iter().copied().fold(0.0, f64::max);
     let up = Axis::count(peak(&served).max(peak(&refused)) * HEADROOM);
-    let plot = Plot { across: Axis::seconds(history.seconds), up, height: HEIGHT };
+    let plot = Plot {
+        across: Axis::seconds(history.seconds),
+        up,
+        height: HEIGHT,
+    };
     let key = |class: &str, rates| {
-        (class.to_owned(), format!("{class}, at most {} a second", (up.label)(peak(rates).round())))
+        (
+            class.to_owned(),
+            format!(
+                "{class}, at most {} a second",
+                (up.label)(peak(rates).round())
+            ),
+        )
     };
     html! {
         (legend([key("served", &served), key("throttled", &refused)]))
@@ -49,17 +62,37 @@ fn rates(history: &History, count: fn(&Attempt) -> u32) -> Vec<f64> {
 pub fn balance(files: &[File]) -> Markup {
     let count = files.len().min(COLUMNS);
     let sizes = |number: usize| {
-        files[number * files.len() / count..(number + 1) * files.len() / count].iter().map(|file| file.bytes)
+        files[number * files.len() / count..(number + 1) * files.len() / count]
+            .iter()
+            .map(|file| file.bytes)
     };
-    let least: Vec<_> = (0..count).map(|number| sizes(number).min().unwrap_or(0) as f64).collect();
-    let most: Vec<_> = (0..count).map(|number| sizes(number).max().unwrap_or(0) as f64).collect();
-    let (smallest, largest) =
-        (least.iter().copied().fold(f64::MAX, f64::min), most.iter().copied().fold(0.0, f64::max));
+    let least: Vec<_> = (0..count)
+        .map(|number| sizes(number).min().unwrap_or(0) as f64)
+        .collect();
+    let most: Vec<_> = (0..count)
+        .map(|number| sizes(number).max().unwrap_or(0) as f64)
+        .collect();
+    let (smallest, largest) = (
+        least.iter().copied().fold(f64::MAX, f64::min),
+        most.iter().copied().fold(0.0, f64::max),
+    );
     let mean = files.iter().map(|file| file.bytes as f64).sum::<f64>() / files.len() as f64;
-    let plot = Plot { across: Axis::count(files.len() as f64), up: Axis::bytes(largest * HEADROOM), height: HEIGHT };
-    let key = |class: &str, bytes| (class.to_owned(), format!("{class} {}", human::bytes(bytes as u64)));
+    let plot = Plot {
+        across: Axis::count(files.len() as f64),
+        up: Axis::bytes(largest * HEADROOM),
+        height: HEIGHT,
+    };
+    let key = |class: &str, bytes| {
+        (
+            class.to_owned(),
+            format!("{class} {}", human::bytes(bytes as u64)),
+        )
+    };
     let (class, words) = key("largest", largest);
-    let largest_key = (class, format!("{words}, {:.2} times the mean", largest / mean.max(1.0)));
+    let largest_key = (
+        class,
+        format!("{words}, {:.2} times the mean", largest / mean.max(1.0)),
+    );
     html! {
         (legend([key("smallest", smallest), key("mean", mean), largest_key]))
         (plot.draw("The size of each file of the result, in key order", html! {

@@ -39,10 +39,15 @@ impl Report {
         let (client, output) = self.job.open()?;
         let status = client.status(&output).await?;
         let page = page::render(&output, &status).into_string();
-        let named = || std::io::stdout().is_terminal().then(|| format!("skysort-{}.html", status.job.id).into());
+        let named = || {
+            std::io::stdout()
+                .is_terminal()
+                .then(|| format!("skysort-{}.html", status.job.id).into())
+        };
         match self.out.or_else(named) {
             Some(file) => {
-                std::fs::write(&file, page).with_context(|| format!("cannot write {}", file.display()))?;
+                std::fs::write(&file, page)
+                    .with_context(|| format!("cannot write {}", file.display()))?;
                 println!("Wrote {}", file.display());
             }
             None => println!("{page}"),

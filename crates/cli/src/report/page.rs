@@ -15,7 +15,10 @@ const MOST_NAMES: usize = 100;
 
 pub fn render(output: &Location, status: &Status) -> Markup {
     let (job, state, history) = (&status.job, State::of(status).name(), History::of(status));
-    let files = status.manifest.as_ref().map_or(&[][..], |manifest| &manifest.files);
+    let files = status
+        .manifest
+        .as_ref()
+        .map_or(&[][..], |manifest| &manifest.files);
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -53,18 +56,28 @@ fn headline(output: &Location, status: &Status, history: &History) -> Markup {
     };
     let invocations = human::count(usage.invocations, "invocation");
     let mut tiles = vec![
-        (human::bytes(job.bytes()), human::count(job.layout.count(job.bytes()), "record")),
+        (
+            human::bytes(job.bytes()),
+            human::count(job.layout.count(job.bytes()), "record"),
+        ),
         (human::seconds(history.seconds), pace),
         (human::count(job.plan.workers, "worker"), invocations),
     ];
     if output.is_s3() {
-        tiles.push((human::dollars(usage.dollars()), human::count(usage.requests.total(), "request")));
+        tiles.push((
+            human::dollars(usage.dollars()),
+            human::count(usage.requests.total(), "request"),
+        ));
     }
     html! { div.tiles { @for (figure, remark) in tiles { div { b { (figure) } (remark) } } } }
 }
 
 fn workers(history: &History) -> Markup {
-    let unrecorded = history.sessions.iter().filter(|(_, session)| !session.ended).count();
+    let unrecorded = history
+        .sessions
+        .iter()
+        .filter(|(_, session)| !session.ended)
+        .count();
     html! {
         h2 { "Workers" }
         @if unrecorded > 0 {
@@ -91,14 +104,57 @@ fn workers(history: &History) -> Markup {
 }
 
 fn bill(usage: &Usage) -> Markup {
-    let Usage { requests: Requests { get, put, list, delete }, throttled, invocations, gb_seconds } = *usage;
+    let Usage {
+        requests:
+            Requests {
+                get,
+                put,
+                list,
+                delete,
+            },
+        throttled,
+        invocations,
+        gb_seconds,
+    } = *usage;
     let (free, none) = (Usage::default(), Requests::default());
     let lines = [
-        ("Lambda GB-seconds", gb_seconds.ceil() as u64, Usage { gb_seconds, ..free }),
-        ("Lambda invocations", invocations, Usage { invocations, ..free }),
-        ("S3 GET", get, Usage { requests: Requests { get, ..none }, ..free }),
-        ("S3 PUT", put, Usage { requests: Requests { put, ..none }, ..free }),
-        ("S3 LIST", list, Usage { requests: Requests { list, ..none }, ..free }),
+        (
+            "Lambda GB-seconds",
+            gb_seconds.ceil() as u64,
+            Usage { gb_seconds, ..free },
+        ),
+        (
+            "Lambda invocations",
+            invocations,
+            Usage {
+                invocations,
+                ..free
+            },
+        ),
+        (
+            "S3 GET",
+            get,
+            Usage {
+                requests: Requests { get, ..none },
+                ..free
+            },
+        ),
+        (
+            "S3 PUT",
+            put,
+            Usage {
+                requests: Requests { put, ..none },
+                ..free
+            },
+        ),
+        (
+            "S3 LIST",
+            list,
+            Usage {
+                requests: Requests { list, ..none },
+                ..free
+            },
+        ),
         ("S3 deletes and 503s", delete + throttled, free),
     ];
     html! {

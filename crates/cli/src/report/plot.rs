@@ -21,22 +21,37 @@ pub struct Axis {
 
 impl Axis {
     pub fn seconds(end: f64) -> Self {
-        Self { end, grain: 0.01, label: |seconds| format!("{} s", (seconds * 100.0).round() / 100.0) }
+        Self {
+            end,
+            grain: 0.01,
+            label: |seconds| format!("{} s", (seconds * 100.0).round() / 100.0),
+        }
     }
 
     pub fn count(end: f64) -> Self {
-        Self { end, grain: 1.0, label: |count| indicatif::HumanCount(count as u64).to_string() }
+        Self {
+            end,
+            grain: 1.0,
+            label: |count| indicatif::HumanCount(count as u64).to_string(),
+        }
     }
 
     pub fn bytes(end: f64) -> Self {
-        Self { end, grain: 1.0, label: |bytes| crate::human::bytes(bytes as u64) }
+        Self {
+            end,
+            grain: 1.0,
+            label: |bytes| crate::human::bytes(bytes as u64),
+        }
     }
 
     /// Round values, about `most` at most.
     fn ticks(self, most: f64) -> impl Iterator<Item = f64> {
         let least = (self.end / most).max(self.grain);
         let power = 10_f64.powf(least.log10().floor());
-        let step = [1.0, 2.0, 5.0].map(|digit| digit * power).into_iter().find(|step| *step >= least);
+        let step = [1.0, 2.0, 5.0]
+            .map(|digit| digit * power)
+            .into_iter()
+            .find(|step| *step >= least);
         let step = step.unwrap_or(10.0 * power);
         (0..=(self.end / step) as u32).map(move |number| f64::from(number) * step)
     }
@@ -108,7 +123,10 @@ mod tests {
     #[test]
     fn ticks_are_round_and_counts_stay_whole() {
         let ticks = |axis: Axis| axis.ticks(6.0).collect::<Vec<_>>();
-        assert_eq!(ticks(Axis::seconds(283.0)), [0.0, 50.0, 100.0, 150.0, 200.0, 250.0]);
+        assert_eq!(
+            ticks(Axis::seconds(283.0)),
+            [0.0, 50.0, 100.0, 150.0, 200.0, 250.0]
+        );
         assert_eq!(ticks(Axis::count(2.0)), [0.0, 1.0, 2.0]);
         assert_eq!(ticks(Axis::count(0.0)), [0.0]);
     }

@@ -11,7 +11,10 @@ use skysort_engine::Status;
 use super::page;
 
 fn status(attempts: Vec<Attempt>) -> Status {
-    let seconds = attempts.iter().map(|attempt| attempt.end_s.into()).fold(0.0, f64::max);
+    let seconds = attempts
+        .iter()
+        .map(|attempt| attempt.end_s.into())
+        .fold(0.0, f64::max);
     let job = Job {
         id: JobId([0; 6]),
         engine: "1.0.0".into(),
@@ -20,15 +23,43 @@ fn status(attempts: Vec<Attempt>) -> Status {
         files: Vec::new(),
         skipped: Vec::new(),
         layout: Default::default(),
-        plan: Plan { workers: 2000, memory_bytes: 2 << 30, runs: 0, merges: Vec::new() },
+        plan: Plan {
+            workers: 2000,
+            memory_bytes: 2 << 30,
+            runs: 0,
+            merges: Vec::new(),
+        },
     };
-    let sessions = vec![Session { seconds, ended: true, attempts, ..Session::default() }];
-    Status { job, outcome: None, manifest: None, passes: Vec::new(), sessions, usage: Default::default() }
+    let sessions = vec![Session {
+        seconds,
+        ended: true,
+        attempts,
+        ..Session::default()
+    }];
+    Status {
+        job,
+        outcome: None,
+        manifest: None,
+        passes: Vec::new(),
+        sessions,
+        usage: Default::default(),
+    }
 }
 
 fn attempt(pass: u8, start_s: f32, end_s: f32, fate: Fate) -> Attempt {
     let kind = if pass == 0 { Kind::Sort } else { Kind::Merge };
-    Attempt { kind, pass, start_s, end_s, cells: 5, done: 5, repeat: false, fate, requests: 100, throttled: 0 }
+    Attempt {
+        kind,
+        pass,
+        start_s,
+        end_s,
+        cells: 5,
+        done: 5,
+        repeat: false,
+        fate,
+        requests: 100,
+        throttled: 0,
+    }
 }
 
 fn render(status: &Status) -> String {
@@ -40,24 +71,50 @@ fn names_stay_text() {
     let name = "</td></svg></title><script>alert(1)</script><img src=x onerror=\"alert(1)\">&amp;";
     let mut status = status(Vec::new());
     status.job.input = name.into();
-    status.job.files.push(InputFile { path: name.into(), bytes: 100, etag: String::new() });
+    status.job.files.push(InputFile {
+        path: name.into(),
+        bytes: 100,
+        etag: String::new(),
+    });
     status.job.skipped.push(name.into());
     status.outcome = Some(Outcome::Failed { error: name.into() });
     let page = page::render(&"s3://lake/<script>/".parse().unwrap(), &status).into_string();
-    assert!(!page.contains("<script") && !page.contains("<img"), "{page}");
-    assert_eq!(page.matches("&lt;script&gt;alert(1)&lt;/script&gt;").count(), 4);
+    assert!(
+        !page.contains("<script") && !page.contains("<img"),
+        "{page}"
+    );
+    assert_eq!(
+        page.matches("&lt;script&gt;alert(1)&lt;/script&gt;")
+            .count(),
+        4
+    );
 }
 
 #[test]
 fn two_thousand_workers_make_a_small_page_that_shows_every_kill() {
     let attempts = (0..6000_u16).map(|number| {
-        let (pass, fate) = ((number / 2000) as u8, if number % 100 == 0 { Fate::Lost } else { Fate::Finished });
-        attempt(pass, f32::from(pass) * 80.0, f32::from(pass) * 80.0 + 75.0, fate)
+        let (pass, fate) = (
+            (number / 2000) as u8,
+            if number % 100 == 0 {
+                Fate::Lost
+            } else {
+                Fate::Finished
+            },
+        );
+        attempt(
+            pass,
+            f32::from(pass) * 80.0,
+            f32::from(pass) * 80.0 + 75.0,
+            fate,
+        )
     });
     let page = render(&status(attempts.collect()));
     assert_eq!(page.matches("<circle").count(), 60);
     assert!(page.contains(">60 kills<"));
-    assert!(page.contains(">2,000</text>") && !page.contains(">2,200</text>"), "rows are used again");
+    assert!(
+        page.contains(">2,000</text>") && !page.contains(">2,200</text>"),
+        "rows are used again"
+    );
     assert!(page.len() < 400_000, "{} bytes", page.len());
 }
 
@@ -72,8 +129,15 @@ fn only_a_commit_makes_stragglers_of_those_still_running() {
 #[test]
 fn a_slow_worker_is_a_straggler_even_if_it_finishes() {
     let attempts = [(0, 10.0), (0, 11.0), (0, 12.0), (0, 50.0), (1, 50.0)];
-    let page = render(&status(attempts.map(|(pass, end_s)| attempt(pass, 0.0, end_s, Fate::Finished)).into()));
-    assert!(page.contains(">1 straggler<") && page.contains("straggler in pass 1"), "{page}");
+    let page = render(&status(
+        attempts
+            .map(|(pass, end_s)| attempt(pass, 0.0, end_s, Fate::Finished))
+            .into(),
+    ));
+    assert!(
+        page.contains(">1 straggler<") && page.contains("straggler in pass 1"),
+        "{page}"
+    );
 }
 
 #[test]
@@ -85,5 +149,8 @@ fn requests_are_spread_over_their_invocation() {
 #[test]
 fn a_job_that_took_no_time_has_finite_coordinates() {
     let page = render(&status(vec![attempt(0, 0.0, 0.0, Fate::Lost)]));
-    assert!(page.contains("<circle") && !page.contains("NaN") && !page.contains("inf "), "{page}");
+    assert!(
+        page.contains("<circle") && !page.contains("NaN") && !page.contains("inf "),
+        "{page}"
+    );
 }

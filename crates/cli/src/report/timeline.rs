@@ -21,12 +21,19 @@ pub fn draw(history: &History) -> Markup {
     let rows = rows(&history.invocations);
     let row_count = rows.iter().max().map_or(1, |row| row + 1) as f64;
     let height = (row_count * ROW_HEIGHT).clamp(60.0, MOST_HEIGHT);
-    let plot = Plot { across: Axis::seconds(history.seconds), up: Axis::count(row_count), height };
+    let plot = Plot {
+        across: Axis::seconds(history.seconds),
+        up: Axis::count(row_count),
+        height,
+    };
     let gap = if height / row_count < 3.0 { 0.0 } else { 1.0 };
     let bar_thickness = height / row_count - gap;
     let stripe_thickness = (bar_thickness / 3.0).max(THINNEST_STRIPE);
     let bar = |invocation: &Invocation, row: usize, thickness: f64| {
-        let (left, top) = (plot.x(invocation.start_s), tidy(plot.y(row as f64 + 0.5) - thickness / 2.0));
+        let (left, top) = (
+            plot.x(invocation.start_s),
+            tidy(plot.y(row as f64 + 0.5) - thickness / 2.0),
+        );
         let width = (plot.x(invocation.end_s) - left - gap).max(NARROWEST_BAR);
         format!("M{left} {top}h{}v{}H{left}z", tidy(width), tidy(thickness))
     };
@@ -34,13 +41,27 @@ pub fn draw(history: &History) -> Markup {
     let mut passes = BTreeMap::<u8, String>::new();
     let mut incidents = Vec::new();
     for (invocation, &row) in history.invocations.iter().zip(&rows) {
-        passes.entry(invocation.attempt.pass).or_default().push_str(&bar(invocation, row, bar_thickness));
-        incidents.extend(invocation.incident.map(|incident| (incident, invocation, row)));
+        passes
+            .entry(invocation.attempt.pass)
+            .or_default()
+            .push_str(&bar(invocation, row, bar_thickness));
+        incidents.extend(
+            invocation
+                .incident
+                .map(|incident| (incident, invocation, row)),
+        );
     }
     incidents.sort_by_key(|(incident, ..)| *incident);
 
-    let pass_keys = passes.keys().map(|&pass| (pass_class(pass), figures::pass_name(pass.into())));
-    let incident_keys = Incident::ALL.map(|kind| (kind.noun().into(), human::count(history.count(kind), kind.noun())));
+    let pass_keys = passes
+        .keys()
+        .map(|&pass| (pass_class(pass), figures::pass_name(pass.into())));
+    let incident_keys = Incident::ALL.map(|kind| {
+        (
+            kind.noun().into(),
+            human::count(history.count(kind), kind.noun()),
+        )
+    });
     let bars = html! {
         @for (&pass, bars) in &passes { path class=(pass_class(pass)) d=(bars) {} }
         @for &(incident, invocation, row) in &incidents {
@@ -84,7 +105,23 @@ fn pass_class(pass: u8) -> String {
     format!("pass{}", pass % 3)
 }
 
-fn describe(incident: Incident, Invocation { attempt, start_s, end_s, .. }: &Invocation) -> String {
-    let (noun, pass, cells) = (incident.noun(), attempt.pass + 1, human::count(attempt.cells, "cell"));
-    format!("{noun} in pass {pass}: {:?} of {cells}, from {start_s:.1} s to {end_s:.1} s", attempt.kind).to_lowercase()
+fn describe(
+    incident: Incident,
+    Invocation {
+        attempt,
+        start_s,
+        end_s,
+        ..
+    }: &Invocation,
+) -> String {
+    let (noun, pass, cells) = (
+        incident.noun(),
+        attempt.pass + 1,
+        human::count(attempt.cells, "cell"),
+    );
+    format!(
+        "{noun} in pass {pass}: {:?} of {cells}, from {start_s:.1} s to {end_s:.1} s",
+        attempt.kind
+    )
+    .to_lowercase()
 }

@@ -10,7 +10,13 @@ fn assert_refused(world: &World, line: &str, code: i32, words: &[&str]) {
 }
 
 fn assert_no_worker_ran(cloud: &World) {
-    assert_eq!(cloud.requests().iter().find(|request| !request["worker"].is_null()), None);
+    assert_eq!(
+        cloud
+            .requests()
+            .iter()
+            .find(|request| !request["worker"].is_null()),
+        None
+    );
 }
 
 #[test]
@@ -19,9 +25,17 @@ fn input_that_is_not_whole_records() {
     let worlds = World::both();
     for world in &worlds {
         for (name, bytes, cause) in [
-            ("ragged", vec![0; 250], "250 bytes, which is not a multiple of the record size, 100"),
+            (
+                "ragged",
+                vec![0; 250],
+                "250 bytes, which is not a multiple of the record size, 100",
+            ),
             ("x.gz", padded(b"\x1f\x8b"), "gzip-compressed"),
-            ("x.gz", b"\x1f\x8b and ragged too".to_vec(), "gzip-compressed"),
+            (
+                "x.gz",
+                b"\x1f\x8b and ragged too".to_vec(),
+                "gzip-compressed",
+            ),
             ("x.zst", padded(b"\x28\xb5\x2f\xfd"), "Zstandard-compressed"),
             ("x.parquet", padded(b"PAR1"), "Parquet"),
             ("x.csv", b"17,anchovy\n".repeat(100), "line 1 has 11 bytes"),
@@ -42,7 +56,9 @@ fn a_foreign_file_among_more_suspects_than_the_driver_looks_into() {
     let world = World::local();
     (0..100).for_each(|number| world.put(&format!("in/{number:03}.txt"), b"a,b\n"));
     world.put("in/last.txt", b"a,b,c,d\n");
-    world.run("sort in out --record-size 4 --key-size 1").fails(1, &["in/last.txt", "line 1 has 8 bytes"]);
+    world
+        .run("sort in out --record-size 4 --key-size 1")
+        .fails(1, &["in/last.txt", "line 1 has 8 bytes"]);
     world.assert_tidy();
     assert_eq!(world.names("_manifest"), [""; 0]);
 }
@@ -55,21 +71,53 @@ fn locations_and_limits_that_cannot_work() {
         world.put("theirs/notes", b"keep me");
         world.put("hidden/_only", &DATA.records(1));
         for (line, code, words) in [
-            ("sort @in/ @out/ --key-offset 91", 2, &["offset 91", "outside a record of 100 bytes"][..]),
+            (
+                "sort @in/ @out/ --key-offset 91",
+                2,
+                &["offset 91", "outside a record of 100 bytes"][..],
+            ),
             ("sort @in/ @out/ --record-size 0", 2, &["record size is 0"]),
-            ("sort @in/ @out/ --record-size 1000 --key-size 257", 2, &["key size is 257"]),
+            (
+                "sort @in/ @out/ --record-size 1000 --key-size 257",
+                2,
+                &["key size is 257"],
+            ),
             ("sort @absent/ @out/", 1, &["absent", "does not exist"]),
             ("sort @in/absent @out/", 1, &["in/absent", "does not exist"]),
             ("sort @hidden/ @out/", 1, &["hidden/_only", "no input"]),
             ("sort @in/ @in/", 2, &["inside INPUT"]),
             ("sort @in @in/out", 2, &["in/out", "inside INPUT"]),
-            ("sort @in/ @theirs/", 1, &["theirs/notes", "already holds other files"]),
-            ("sort @in/ @theirs/ --restart", 1, &["theirs/notes", "already holds other files"]),
+            (
+                "sort @in/ @theirs/",
+                1,
+                &["theirs/notes", "already holds other files"],
+            ),
+            (
+                "sort @in/ @theirs/ --restart",
+                1,
+                &["theirs/notes", "already holds other files"],
+            ),
             ("sort @in/a @in/", 1, &["already holds other files"]),
-            ("gen @theirs/ --size 1MB", 1, &["theirs/notes", "already holds other files"]),
-            ("sort @in/ @out/ --memory 8MiB", 1, &["too little", "--memory"]),
-            ("sort @in/ @out/ --memory 32MiB --passes 1", 1, &["--passes auto"]),
-            ("sort @in/ @out/ --memory 32MiB --file-size 1GB", 1, &["--file-size"]),
+            (
+                "gen @theirs/ --size 1MB",
+                1,
+                &["theirs/notes", "already holds other files"],
+            ),
+            (
+                "sort @in/ @out/ --memory 8MiB",
+                1,
+                &["too little", "--memory"],
+            ),
+            (
+                "sort @in/ @out/ --memory 32MiB --passes 1",
+                1,
+                &["--passes auto"],
+            ),
+            (
+                "sort @in/ @out/ --memory 32MiB --file-size 1GB",
+                1,
+                &["--file-size"],
+            ),
             ("cancel @theirs/", 1, &["no job"]),
             ("clean @theirs/", 1, &["no job"]),
             ("verify @theirs/", 1, &["no manifest"]),
@@ -86,12 +134,36 @@ fn an_account_that_cannot_do_the_job() {
     let world = World::cloud("");
     world.input(10);
     for (line, code, words) in [
-        ("sort s3://absent/in/ @out/", 1, &["s3://absent/in/", "bucket does not exist"][..]),
-        ("sort @in/ s3://absent/out/", 1, &["s3://absent/out/", "bucket does not exist"]),
-        ("sort @in/ @out/ --function other", 1, &["other", "skysort deploy"]),
-        ("sort @in/ @out/ --memory 1GiB", 1, &["only lower", "256 MiB"]),
-        ("sort @in/ @out/ --max-cost 0", 1, &["--max-cost", "nothing was started"]),
-        ("sort @in/ local", 2, &["aws s3 cp --recursive 's3://bucket/in/'"]),
+        (
+            "sort s3://absent/in/ @out/",
+            1,
+            &["s3://absent/in/", "bucket does not exist"][..],
+        ),
+        (
+            "sort @in/ s3://absent/out/",
+            1,
+            &["s3://absent/out/", "bucket does not exist"],
+        ),
+        (
+            "sort @in/ @out/ --function other",
+            1,
+            &["other", "skysort deploy"],
+        ),
+        (
+            "sort @in/ @out/ --memory 1GiB",
+            1,
+            &["only lower", "256 MiB"],
+        ),
+        (
+            "sort @in/ @out/ --max-cost 0",
+            1,
+            &["--max-cost", "nothing was started"],
+        ),
+        (
+            "sort @in/ local",
+            2,
+            &["aws s3 cp --recursive 's3://bucket/in/'"],
+        ),
         ("sort local @out/", 2, &["aws s3 cp"]),
     ] {
         assert_refused(&world, line, code, words);
@@ -99,7 +171,9 @@ fn an_account_that_cannot_do_the_job() {
     for variable in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
         let mut command = world.command("sort @in/ @out/");
         command.env(variable, "wrong");
-        Running::from(command).wait().fails(1, &["s3://bucket/in/", "credentials"]);
+        Running::from(command)
+            .wait()
+            .fails(1, &["s3://bucket/in/", "credentials"]);
     }
     assert_eq!(world.names("out/"), [""; 0]);
     assert_no_worker_ran(&world);
@@ -115,7 +189,12 @@ fn local_paths_that_cannot_work() {
     assert_refused(&world, "sort in other/../in/out", 2, &["inside INPUT"]);
     assert_refused(&world, "sort in file", 1, &["file"]);
     assert_refused(&world, "sort in file/out", 1, &["file/out"]);
-    assert_refused(&world, "sort in out --function f", 2, &["--function needs s3://"]);
+    assert_refused(
+        &world,
+        "sort in out --function f",
+        2,
+        &["--function needs s3://"],
+    );
     std::os::unix::fs::symlink("nowhere", world.path("in/dangling")).unwrap();
     assert_refused(&world, "sort in out", 1, &["in/dangling"]);
 }
@@ -126,7 +205,12 @@ fn too_little_disk() {
     // Sparse, so it takes no room itself.
     let disk = rustix::fs::statvfs(world.path("")).unwrap();
     let bytes = (disk.f_blocks * disk.f_frsize).next_multiple_of(100);
-    std::fs::File::create(world.path("in")).unwrap().set_len(bytes).unwrap();
-    world.run("sort in out").fails(1, &["out", "free disk space"]);
+    std::fs::File::create(world.path("in"))
+        .unwrap()
+        .set_len(bytes)
+        .unwrap();
+    world
+        .run("sort in out")
+        .fails(1, &["out", "free disk space"]);
     assert_eq!(world.names(""), ["in"]);
 }

@@ -16,7 +16,16 @@ fn is_made_again(series: &str, next: &str) {
         |world, names| names.iter().for_each(|name| world.delete(name)),
         |world, names| world.edit(&names[0], |bytes| bytes.truncate(bytes.len() / 2)),
         |world, names| world.edit(&names[0], |bytes| bytes[HEADER_BYTES + 2] ^= 1),
-        |world, names| world.edit(&names[0], |bytes| bytes.iter_mut().rev().step_by(997).skip(1).for_each(|b| *b ^= 1)),
+        |world, names| {
+            world.edit(&names[0], |bytes| {
+                bytes
+                    .iter_mut()
+                    .rev()
+                    .step_by(997)
+                    .skip(1)
+                    .for_each(|b| *b ^= 1)
+            })
+        },
         |world, names| world.put(&names[0], &world.get(&names[names.len() - 1])),
     ];
     for harm in harms {
@@ -68,17 +77,31 @@ fn bytes_that_flip_on_the_way_are_read_again() {
     let expected = world.input(20_000);
     world.run(&sort(3)).ok();
     world.assert_result("out", &expected);
-    assert!(world.requests().iter().any(|request| request["fault"] == "flip-byte"));
+    assert!(
+        world
+            .requests()
+            .iter()
+            .any(|request| request["fault"] == "flip-byte")
+    );
 }
 
 #[test]
 fn a_file_that_is_misread_whole_is_read_again() {
     let world = World::cloud("--flip-byte 30% --fault-keys in/");
-    let made = world.run("gen @in/ --size 1MB --file-size 1MB --json").ok().json();
+    let made = world
+        .run("gen @in/ --size 1MB --file-size 1MB --json")
+        .ok()
+        .json();
     let flipped = (0..50).any(|number| {
-        let sorted = world.run(&format!("sort @in/ @out{number}/ --passes 1 --json")).ok().json();
+        let sorted = world
+            .run(&format!("sort @in/ @out{number}/ --passes 1 --json"))
+            .ok()
+            .json();
         assert_eq!(sorted["checksum"], made["checksum"]);
-        world.requests().iter().any(|request| request["fault"] == "flip-byte")
+        world
+            .requests()
+            .iter()
+            .any(|request| request["fault"] == "flip-byte")
     });
     assert!(flipped);
 }
@@ -87,7 +110,9 @@ fn a_file_that_is_misread_whole_is_read_again() {
 fn a_file_that_is_misread_in_pieces_fails_the_proof() {
     let world = World::cloud("--flip-byte 100% --fault-keys in/");
     world.run("gen @in/ --size 2MB --file-size 2MB").ok();
-    world.run(&sort(3)).fails(1, &["does not match the store's checksums"]);
+    world
+        .run(&sort(3))
+        .fails(1, &["does not match the store's checksums"]);
     assert_eq!(world.names("_manifest.json"), [""; 0]);
 }
 
@@ -97,7 +122,9 @@ fn a_store_that_loses_every_run_or_part_ends_in_an_error_and_can_be_resumed() {
         let world = World::cloud("");
         let expected = world.input(10_000);
         world.set_faults(&format!("--lose-object 100% --damage-keys {series}"));
-        world.run(&sort(2)).fails(1, &["still damaged", series, "To resume"]);
+        world
+            .run(&sort(2))
+            .fails(1, &["still damaged", series, "To resume"]);
         assert_eq!(world.names("_manifest"), [""; 0]);
         world.set_faults("");
         world.run(&sort(2)).ok();
@@ -114,13 +141,21 @@ fn a_changed_record_under_a_right_checksum_fails_the_proof() {
         for name in world.names("/runs-0/0") {
             world.edit(&name, |run| {
                 let index_bytes = HEADER_BYTES + Header::parse(run).unwrap().payload_bytes;
-                let Header { kind, payload_bytes, .. } = Header::parse(&run[index_bytes..]).unwrap();
+                let Header {
+                    kind,
+                    payload_bytes,
+                    ..
+                } = Header::parse(&run[index_bytes..]).unwrap();
                 let (header, rest) = run[index_bytes..].split_at_mut(HEADER_BYTES);
                 rest[50] ^= 1;
-                header.copy_from_slice(&Framer::new(&name["out/".len()..]).header(kind, &rest[..payload_bytes]));
+                header.copy_from_slice(
+                    &Framer::new(&name["out/".len()..]).header(kind, &rest[..payload_bytes]),
+                );
             });
         }
-        world.run(&sort(2)).fails(1, &["the proof failed", "but the input had 10000 records"]);
+        world
+            .run(&sort(2))
+            .fails(1, &["the proof failed", "but the input had 10000 records"]);
         assert_eq!(world.names("_manifest"), [""; 0]);
         world.assert_tidy();
     }
@@ -133,8 +168,13 @@ fn every_read_of_the_input_is_pinned() {
     world.input(10_000);
     world.run(&sort(2)).ok();
     let mut reads = world.requests();
-    reads.retain(|request| request["op"] == "get" && request["key"].as_str().unwrap().starts_with("in/"));
-    assert!(!reads.is_empty() && reads.iter().all(|read| read["if_match"].is_string()), "{reads:?}");
+    reads.retain(|request| {
+        request["op"] == "get" && request["key"].as_str().unwrap().starts_with("in/")
+    });
+    assert!(
+        !reads.is_empty() && reads.iter().all(|read| read["if_match"].is_string()),
+        "{reads:?}"
+    );
 }
 
 #[test]
@@ -177,10 +217,22 @@ async fn a_local_file_that_is_rewritten_mid_job_fails_by_name() {
         writes_per_s: None,
         program: PROGRAM.into(),
     };
-    let [input, output] = ["in", "out"].map(|name| world.path(name).to_str().unwrap().parse().unwrap());
+    let [input, output] =
+        ["in", "out"].map(|name| world.path(name).to_str().unwrap().parse().unwrap());
     let (layout, passes, file_bytes, max_dollars) = (Layout::default(), None, None, None);
-    let request = SortRequest { input, output, layout, passes, file_bytes, max_dollars, restart: false };
-    let error = Client::new(settings, rewrite, Default::default()).sort(&request).await.unwrap_err();
+    let request = SortRequest {
+        input,
+        output,
+        layout,
+        passes,
+        file_bytes,
+        max_dollars,
+        restart: false,
+    };
+    let error = Client::new(settings, rewrite, Default::default())
+        .sort(&request)
+        .await
+        .unwrap_err();
     assert!(error.to_string().contains("in/b has changed"), "{error}");
     assert_eq!(world.names("_manifest"), [""; 0]);
 }

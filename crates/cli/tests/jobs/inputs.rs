@@ -4,12 +4,28 @@ use crate::data::{Data, KeyShape};
 use crate::world::{DATA, Running, SMALL_CELLS, World};
 
 /// With one key, the result shows the order in which the files were taken.
-const ONE_KEY: Data = Data { keys: KeyShape::All(0), ..DATA };
+const ONE_KEY: Data = Data {
+    keys: KeyShape::All(0),
+    ..DATA
+};
 
 #[test]
 fn files_with_any_names_are_taken_in_bytewise_order() {
-    let common =
-        ["a b", "a+b", "a%20b", "a%2", "a-b", "a/b", "a0", "Z", "é", "e\u{301}", "日本/🦀", "new\nline", "tab\t"];
+    let common = [
+        "a b",
+        "a+b",
+        "a%20b",
+        "a%2",
+        "a-b",
+        "a/b",
+        "a0",
+        "Z",
+        "é",
+        "e\u{301}",
+        "日本/🦀",
+        "new\nline",
+        "tab\t",
+    ];
     let punctuation = [
         "-rf",
         "a?b=c&d#e",
@@ -24,14 +40,23 @@ fn files_with_any_names_are_taken_in_bytewise_order() {
         "\u{ff5e}",
         "🦀",
     ];
-    for (world, own) in World::both().into_iter().zip([&[][..], &["a//b", "/lead", "a"]]) {
+    for (world, own) in World::both()
+        .into_iter()
+        .zip([&[][..], &["a//b", "/lead", "a"]])
+    {
         let mut names = [&common[..], &punctuation, own].concat();
         names.sort_unstable();
         let input = ONE_KEY.records(names.len() * 10);
-        names.iter().zip(input.chunks(1000)).for_each(|(name, bytes)| world.put(&format!("i n+%/{name}"), bytes));
+        names
+            .iter()
+            .zip(input.chunks(1000))
+            .for_each(|(name, bytes)| world.put(&format!("i n+%/{name}"), bytes));
 
         let (from, to) = (world.location("@i n+%/"), world.location("@o u+t%41é"));
-        for (line, arguments) in [("sort --passes 2", vec![&from, &to]), ("verify --input", vec![&from, &to])] {
+        for (line, arguments) in [
+            ("sort --passes 2", vec![&from, &to]),
+            ("verify --input", vec![&from, &to]),
+        ] {
             let mut command = world.command(line);
             command.args(arguments);
             Running::from(command).wait().ok();
@@ -44,7 +69,10 @@ fn files_with_any_names_are_taken_in_bytewise_order() {
 fn a_name_means_its_file_or_folder_and_no_other_that_starts_alike() {
     for world in World::both() {
         let input = DATA.records(30);
-        ["in/a", "in/ab", "in2/a"].iter().zip(input.chunks(1000)).for_each(|(name, bytes)| world.put(name, bytes));
+        ["in/a", "in/ab", "in2/a"]
+            .iter()
+            .zip(input.chunks(1000))
+            .for_each(|(name, bytes)| world.put(name, bytes));
         world.run("sort @in @in-sorted").ok();
         world.assert_result("in-sorted", &DATA.sorted(&input[..2000]));
         world.run("sort @in/a @i").ok();
@@ -57,10 +85,17 @@ fn hidden_files_are_left_out_and_named_if_they_hold_bytes() {
     for world in World::both() {
         let expected = world.input(100);
         world.put("in/_SUCCESS", b"");
-        [".a.crc", "_temporary/c"].iter().for_each(|name| world.put(&format!("in/{name}"), b"not records"));
-        let ran = world.run("sort @in/ @out/").fails(0, &["in/.a.crc", "in/_temporary/c"]);
+        [".a.crc", "_temporary/c"]
+            .iter()
+            .for_each(|name| world.put(&format!("in/{name}"), b"not records"));
+        let ran = world
+            .run("sort @in/ @out/")
+            .fails(0, &["in/.a.crc", "in/_temporary/c"]);
         assert!(!ran.err.contains("_SUCCESS"), "{}", ran.err);
-        assert_eq!(world.assert_result("out", &expected).skipped, [".a.crc", "_temporary/c"]);
+        assert_eq!(
+            world.assert_result("out", &expected).skipped,
+            [".a.crc", "_temporary/c"]
+        );
     }
 }
 
@@ -68,7 +103,9 @@ fn hidden_files_are_left_out_and_named_if_they_hold_bytes() {
 fn folder_markers_are_neither_input_nor_in_the_way() {
     let world = World::cloud("");
     let expected = world.input(100);
-    ["in/", "in/sub/", "out/"].iter().for_each(|name| world.put(name, b""));
+    ["in/", "in/sub/", "out/"]
+        .iter()
+        .for_each(|name| world.put(name, b""));
     world.run("sort @in/ @out/").ok();
     assert!(world.assert_result("out", &expected).skipped.is_empty());
 }
@@ -77,7 +114,10 @@ fn folder_markers_are_neither_input_nor_in_the_way() {
 fn thousands_of_tiny_files_are_packed_into_runs() {
     for world in World::both() {
         let input = DATA.records(2500);
-        input.chunks(100).enumerate().for_each(|(number, bytes)| world.put(&format!("in/{number:04}"), bytes));
+        input
+            .chunks(100)
+            .enumerate()
+            .for_each(|(number, bytes)| world.put(&format!("in/{number:04}"), bytes));
         let figures = world.run("sort @in/ @out/ --workers 4 --json").ok().json();
         world.assert_result("out", &DATA.sorted(&input));
         assert!(figures["requests"]["put"].as_u64() < Some(250), "{figures}");
@@ -88,7 +128,10 @@ fn thousands_of_tiny_files_are_packed_into_runs() {
 fn empty_files_give_an_empty_result() {
     for world in World::both() {
         world.input(0);
-        assert_eq!(world.run("sort @in/ @out/ --json").ok().json()["records"], 0);
+        assert_eq!(
+            world.run("sort @in/ @out/ --json").ok().json()["records"],
+            0
+        );
         world.assert_result("out", &[]);
         world.run("sort @in/ @out/").ok();
         world.run("verify @out/ --input @in/").ok();
@@ -102,15 +145,31 @@ fn empty_files_give_an_empty_result() {
 fn a_finished_output_stands_for_the_files_of_its_manifest() {
     for world in World::both() {
         let sorted = world.input(10_000);
-        world.run(&format!("sort @in/ @out/ {SMALL_CELLS} --file-size 100kB")).ok();
+        world
+            .run(&format!("sort @in/ @out/ {SMALL_CELLS} --file-size 100kB"))
+            .ok();
         world.put("out/not-in-the-manifest", &DATA.records(1));
-        world.run("sort @out/ @again/ --key-offset 50 --key-size 1").ok();
-        world.assert_result("again", &Data { key_offset: 50, key_size: 1, ..DATA }.sorted(&sorted));
+        world
+            .run("sort @out/ @again/ --key-offset 50 --key-size 1")
+            .ok();
+        world.assert_result(
+            "again",
+            &Data {
+                key_offset: 50,
+                key_size: 1,
+                ..DATA
+            }
+            .sorted(&sorted),
+        );
 
-        world.run("sort @out/ @other/ --record-size 50").fails(1, &["_manifest.json", "100 bytes, not 50"]);
+        world
+            .run("sort @out/ @other/ --record-size 50")
+            .fails(1, &["_manifest.json", "100 bytes, not 50"]);
         let part = &world.names("out/part-")[3];
         world.delete(part);
-        world.run("sort @out/ @other/").fails(1, &[part, "does not exist"]);
+        world
+            .run("sort @out/ @other/")
+            .fails(1, &[part, "does not exist"]);
     }
 }
 

@@ -36,7 +36,13 @@ fn wake(driver: Running) -> Ran {
 /// The keys of the workers' requests of the kind `op`, after the first `skip` of all.
 fn keys(world: &World, skip: usize, op: &str) -> Vec<String> {
     let wanted = |request: &Value| request["op"] == op && !request["worker"].is_null();
-    world.requests().into_iter().skip(skip).filter(wanted).map(|request| request["key"].to_string()).collect()
+    world
+        .requests()
+        .into_iter()
+        .skip(skip)
+        .filter(wanted)
+        .map(|request| request["key"].to_string())
+        .collect()
 }
 
 #[test]
@@ -46,13 +52,19 @@ fn the_same_command_resumes_and_then_reports() {
         for line in ["verify @out/", "cat @out/"] {
             world.run(line).fails(1, &["no manifest"]);
         }
-        world.run("sort @out/ @again/").fails(1, &["has not finished"]);
+        world
+            .run("sort @out/ @again/")
+            .fails(1, &["has not finished"]);
         world.run(&sort()).fails(0, &["resuming"]);
         world.assert_result("out", &expected);
         world.assert_tidy();
 
         let before = world.snapshot();
-        for line in [sort(), "sort @in/ @out/ --passes 3".into(), "sort @in/ @out/ --restart".into()] {
+        for line in [
+            sort(),
+            "sort @in/ @out/ --passes 3".into(),
+            "sort @in/ @out/ --restart".into(),
+        ] {
             assert!(world.run(&line).ok().out.starts_with(b"Already sorted"));
         }
         assert_eq!(world.snapshot(), before);
@@ -68,9 +80,17 @@ fn a_resume_after_a_kill_redoes_nothing() {
     let skip = world.requests().len();
     world.run(&sort()).ok();
     world.assert_result("out", &expected);
-    assert_eq!(keys(&world, skip, "get").iter().find(|key| key.starts_with("\"in/")), None);
+    assert_eq!(
+        keys(&world, skip, "get")
+            .iter()
+            .find(|key| key.starts_with("\"in/")),
+        None
+    );
     let written = keys(&world, skip, "put");
-    assert!(!written.is_empty() && written.iter().all(|key| key.contains("/part-")), "{written:?}");
+    assert!(
+        !written.is_empty() && written.iter().all(|key| key.contains("/part-")),
+        "{written:?}"
+    );
 }
 
 #[test]
@@ -78,7 +98,9 @@ fn a_store_that_stays_down_ends_in_an_error_that_says_how_to_resume() {
     let world = World::cloud("");
     let expected = world.input(10_000);
     let driver = world.start_until_upload(&format!("{} --patience 1s", sort()), "/part-");
-    driver.wait().fails(1, &["unavailable", "RequestTimeout", "To resume"]);
+    driver
+        .wait()
+        .fails(1, &["unavailable", "RequestTimeout", "To resume"]);
     world.set_faults("");
     world.run(&sort()).ok();
     world.assert_result("out", &expected);
@@ -91,7 +113,9 @@ fn another_job_is_refused_with_what_differs() {
         for advice in ["--restart", "never replaced"] {
             let refused = |line: &str, difference: &str| {
                 let before = world.names("out/_job/");
-                world.run(line).fails(1, &["different job", difference, advice]);
+                world
+                    .run(line)
+                    .fails(1, &["different job", difference, advice]);
                 assert_eq!(world.names("out/_job/"), before);
             };
             refused("sort @in/ @out/ --key-size 9", "--key-size 10, not");
@@ -108,7 +132,9 @@ fn another_job_is_refused_with_what_differs() {
             }
         }
         let before = world.manifest("out");
-        world.run("sort @in/ @out/ --restart").fails(1, &["never replaced"]);
+        world
+            .run("sort @in/ @out/ --restart")
+            .fails(1, &["never replaced"]);
         assert_eq!(world.manifest("out"), before);
         world.run("verify @out/").ok();
     }
@@ -130,10 +156,16 @@ fn cancel_is_for_good_and_clean_takes_only_what_an_ended_job_made() {
     for mut world in World::both() {
         let expected = unfinished(&mut world);
         let work = world.names("out/_work/");
-        world.run("clean @out/").fails(1, &["has not ended", "skysort cancel"]);
+        world
+            .run("clean @out/")
+            .fails(1, &["has not ended", "skysort cancel"]);
         assert_eq!(world.names("out/_work/"), work);
 
-        let theirs = ["out/_work/notes", "out/notes", "out/part-000000000000-00000000.dat"];
+        let theirs = [
+            "out/_work/notes",
+            "out/notes",
+            "out/part-000000000000-00000000.dat",
+        ];
         theirs.iter().for_each(|name| world.put(name, b"keep me"));
         world.run("cancel @out/").ok();
         world.run(&sort()).fails(1, &["was cancelled", "--restart"]);
@@ -175,7 +207,11 @@ fn a_driver_that_slept_through_a_cancel_cannot_commit() {
 
 #[test]
 fn anyone_finishes_a_commit_whose_driver_stopped_before_the_manifest() {
-    for (line, code) in [("cancel @out/", 1), ("clean @out/", 0), ("sort @in/ @out/ --restart", 0)] {
+    for (line, code) in [
+        ("cancel @out/", 1),
+        ("clean @out/", 0),
+        ("sort @in/ @out/ --restart", 0),
+    ] {
         let world = World::cloud("");
         let expected = world.input(10_000);
         let driver = asleep_before(&world, "_manifest.json");
@@ -216,13 +252,22 @@ fn a_driver_whose_job_was_removed_does_not_decide_for_the_next() {
 fn an_unfinished_output_is_not_input_even_in_a_subfolder() {
     let mut world = World::local();
     world.input(10_000);
-    world.run_until_parts(&format!("sort in week/day1 {SMALL_CELLS} --passes 2 --file-size 500kB"));
+    world.run_until_parts(&format!(
+        "sort in week/day1 {SMALL_CELLS} --passes 2 --file-size 500kB"
+    ));
     world.put("week/more", &[0; 100]);
-    world.run("sort week out").fails(1, &["week/day1/", "has not finished"]);
+    world
+        .run("sort week out")
+        .fails(1, &["week/day1/", "has not finished"]);
     world.run("sort in week/day1").ok();
-    assert_eq!(world.run("sort week out --json").ok().json()["records"], 10_001);
+    assert_eq!(
+        world.run("sort week out --json").ok().json()["records"],
+        10_001
+    );
     world.put("week/day1/part-000000000000-00000000.dat", &[0; 100]);
-    world.run("sort week out2").fails(1, &["was never committed"]);
+    world
+        .run("sort week out2")
+        .fails(1, &["was never committed"]);
 }
 
 #[test]
@@ -230,7 +275,9 @@ fn drivers_that_run_at_once_agree() {
     for world in World::both() {
         let expected = world.input(30_000);
         let drivers: Vec<_> = (0..3).map(|_| world.start(&sort())).collect();
-        drivers.into_iter().for_each(|driver| drop(driver.wait().ok()));
+        drivers
+            .into_iter()
+            .for_each(|driver| drop(driver.wait().ok()));
         world.assert_result("out", &expected);
         world.assert_tidy();
     }
@@ -244,7 +291,9 @@ fn a_cell_is_stored_once_however_often_it_is_made() {
     world.assert_result("out", &expected);
     let mut uploads = world.requests();
     uploads.retain(|request| request["op"] == "put" && !request["worker"].is_null());
-    let stored = uploads.iter().filter(|put| put["status"] == 200 && put["key"].to_string().contains("/part-"));
+    let stored = uploads
+        .iter()
+        .filter(|put| put["status"] == 200 && put["key"].to_string().contains("/part-"));
     assert_eq!(stored.count(), world.manifest("out").files.len());
     assert_eq!(uploads.iter().find(|put| put["if_none_match"] != "*"), None);
 }
@@ -254,11 +303,18 @@ fn max_cost_counts_earlier_runs_of_the_job() {
     let mut world = World::cloud("");
     let expected = world.input(10_000);
     world.run_until_upload(&sort(), "/cuts-");
-    let spent = world.run("status @out/ --json").ok().json()["dollars"].as_f64().unwrap();
-    world.run(&format!("{} --max-cost {}", sort(), spent * 0.99)).fails(1, &["--max-cost", "To resume"]);
+    let spent = world.run("status @out/ --json").ok().json()["dollars"]
+        .as_f64()
+        .unwrap();
+    world
+        .run(&format!("{} --max-cost {}", sort(), spent * 0.99))
+        .fails(1, &["--max-cost", "To resume"]);
     assert_eq!(world.names("out/part-"), [""; 0]);
 
-    let figures = world.run(&format!("{} --max-cost 1 --json", sort())).ok().json();
+    let figures = world
+        .run(&format!("{} --max-cost 1 --json", sort()))
+        .ok()
+        .json();
     assert!(figures["dollars"].as_f64() > Some(spent));
     world.assert_result("out", &expected);
 }

@@ -5,7 +5,9 @@ use crate::world::{SMALL_CELLS, World};
 /// Sorts into ten files, and returns the records and the files' names.
 fn sorted(world: &World) -> (Vec<u8>, Vec<String>) {
     let expected = world.input(10_000);
-    world.run(&format!("sort @in/ @out/ {SMALL_CELLS} --file-size 100kB")).ok();
+    world
+        .run(&format!("sort @in/ @out/ {SMALL_CELLS} --file-size 100kB"))
+        .ok();
     (expected, world.names("out/part-"))
 }
 
@@ -22,8 +24,14 @@ fn the_first_fault_is_named() {
     type Fault = fn(&mut Vec<u8>);
     let faults: [(Fault, &str); 4] = [
         (|file| file[550] ^= 1, "but the manifest says"),
-        (|file| file[500..700].rotate_left(100), "record 6 is out of order"),
-        (|file| file.copy_within(500..600, 600), "but the manifest says"),
+        (
+            |file| file[500..700].rotate_left(100),
+            "record 6 is out of order",
+        ),
+        (
+            |file| file.copy_within(500..600, 600),
+            "but the manifest says",
+        ),
         (|file| file.truncate(1000), "has 1000 bytes"),
     ];
     for world in World::both() {
@@ -53,7 +61,9 @@ fn a_result_of_other_input_is_noticed() {
         sorted(&world);
         world.edit("in/b", |file| file[50] ^= 1);
         world.run("verify @out/").ok();
-        world.run("verify @out/ --input @in/").fails(1, &["but the input has 10000 records"]);
+        world
+            .run("verify @out/ --input @in/")
+            .fails(1, &["but the input has 10000 records"]);
     }
 }
 
@@ -61,8 +71,15 @@ fn a_result_of_other_input_is_noticed() {
 fn a_damaged_manifest_is_noticed() {
     for world in World::both() {
         sorted(&world);
-        world.edit("out/_manifest.json", |manifest| manifest.truncate(manifest.len() / 2));
-        for line in ["verify @out/", "cat @out/", "sort @in/ @out/", "sort @out/ @again/"] {
+        world.edit("out/_manifest.json", |manifest| {
+            manifest.truncate(manifest.len() / 2)
+        });
+        for line in [
+            "verify @out/",
+            "cat @out/",
+            "sort @in/ @out/",
+            "sort @out/ @again/",
+        ] {
             world.run(line).fails(1, &["out/_manifest.json", "damaged"]);
         }
     }

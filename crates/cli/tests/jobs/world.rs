@@ -23,7 +23,13 @@ const BUCKET: &str = "bucket";
 const HANG: Duration = Duration::from_secs(180);
 
 /// Records of the default layout, with enough equal keys to show a breach of stability.
-pub const DATA: Data = Data { record_size: 100, key_offset: 0, key_size: 10, keys: KeyShape::Hot, seed: 0 };
+pub const DATA: Data = Data {
+    record_size: 100,
+    key_offset: 0,
+    key_size: 10,
+    keys: KeyShape::Hot,
+    seed: 0,
+};
 /// Makes many small runs and cells of a few megabytes.
 pub const SMALL_CELLS: &str = "--workers 4 --memory 32MiB --worker-link 1MiB";
 
@@ -41,7 +47,10 @@ struct Cloud {
 
 impl World {
     pub fn local() -> Self {
-        Self { cloud: None, folder: TempDir::new().unwrap() }
+        Self {
+            cloud: None,
+            folder: TempDir::new().unwrap(),
+        }
     }
 
     pub fn cloud(options: &str) -> Self {
@@ -60,21 +69,41 @@ impl World {
 
     fn start_cloud(&mut self, options: &str) {
         let limits = "--latency 0ms --link unlimited --memory 256MiB --concurrency 8";
-        let line = format!("local-cloud --dir cloud --bucket {BUCKET} --request-log requests {limits} {options}");
+        let line = format!(
+            "local-cloud --dir cloud --bucket {BUCKET} --request-log requests {limits} {options}"
+        );
         let mut process = Running::start(self.command(&line), Stdio::piped());
-        let ready = BufReader::new(process.child.stdout.as_mut().unwrap()).lines().next();
-        let ready: Value = serde_json::from_str(&ready.expect("the cloud starts").unwrap()).unwrap();
+        let ready = BufReader::new(process.child.stdout.as_mut().unwrap())
+            .lines()
+            .next();
+        let ready: Value =
+            serde_json::from_str(&ready.expect("the cloud starts").unwrap()).unwrap();
         let env: BTreeMap<String, String> = serde_json::from_value(ready["env"].clone()).unwrap();
 
-        let keys = Credentials::new(&env["AWS_ACCESS_KEY_ID"], &env["AWS_SECRET_ACCESS_KEY"], None, None, "test");
+        let keys = Credentials::new(
+            &env["AWS_ACCESS_KEY_ID"],
+            &env["AWS_SECRET_ACCESS_KEY"],
+            None,
+            None,
+            "test",
+        );
         let config = aws::SdkConfig::builder()
             .behavior_version(BehaviorVersion::latest())
             .region(Region::new(env["AWS_REGION"].clone()))
             .endpoint_url(&env["AWS_ENDPOINT_URL"])
             .credentials_provider(aws_sdk_s3::config::SharedCredentialsProvider::new(keys));
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
         let s3 = aws::s3_client(&config.build(), Default::default());
-        self.cloud = Some(Cloud { process, env, s3, runtime });
+        self.cloud = Some(Cloud {
+            process,
+            env,
+            s3,
+            runtime,
+        });
     }
 
     pub fn both() -> [Self; 2] {
@@ -90,13 +119,25 @@ impl World {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(line.split_whitespace().map(|word| self.location(word)));
-        command.current_dir(self.folder.path()).env_clear().env("HOME", self.folder.path());
-        command.env("AWS_EC2_METADATA_DISABLED", "true").envs(self.cloud.iter().flat_map(|cloud| &cloud.env));
+        command
+            .current_dir(self.folder.path())
+            .env_clear()
+            .env("HOME", self.folder.path());
+        command
+            .env("AWS_EC2_METADATA_DISABLED", "true")
+            .envs(self.cloud.iter().flat_map(|cloud| &cloud.env));
         command
     }
 
     pub fn location(&self, word: &str) -> String {
-        word.replacen('@', &self.cloud.as_ref().map_or(String::new(), |_| format!("s3://{BUCKET}/")), 1)
+        word.replacen(
+            '@',
+            &self
+                .cloud
+                .as_ref()
+                .map_or(String::new(), |_| format!("s3://{BUCKET}/")),
+            1,
+        )
     }
 
     pub fn start(&self, line: &str) -> Running {
@@ -110,7 +151,10 @@ impl World {
     /// Stores `count` records of [`DATA`] as two files in `in/`, and returns them sorted.
     pub fn input(&self, count: usize) -> Vec<u8> {
         let records = DATA.records(count);
-        ["in/a", "in/b"].iter().zip(DATA.split(&records, &[2, 1])).for_each(|(name, bytes)| self.put(name, bytes));
+        ["in/a", "in/b"]
+            .iter()
+            .zip(DATA.split(&records, &[2, 1]))
+            .for_each(|(name, bytes)| self.put(name, bytes));
         DATA.sorted(&records)
     }
 
@@ -125,15 +169,24 @@ impl World {
     }
 
     pub fn get(&self, name: &str) -> Vec<u8> {
-        let Some(Cloud { s3, runtime, .. }) = &self.cloud else { return fs::read(self.path(name)).unwrap() };
-        let object = runtime.block_on(s3.get_object().bucket(BUCKET).key(name).send()).unwrap();
+        let Some(Cloud { s3, runtime, .. }) = &self.cloud else {
+            return fs::read(self.path(name)).unwrap();
+        };
+        let object = runtime
+            .block_on(s3.get_object().bucket(BUCKET).key(name).send())
+            .unwrap();
         runtime.block_on(object.body.collect()).unwrap().to_vec()
     }
 
     /// Copies an object in the cloud, with its metadata.
     pub fn copy(&self, from: &str, to: &str) {
         let cloud = self.cloud.as_ref().unwrap();
-        let copy = cloud.s3.copy_object().copy_source(format!("bucket/{from}")).bucket("bucket").key(to);
+        let copy = cloud
+            .s3
+            .copy_object()
+            .copy_source(format!("bucket/{from}"))
+            .bucket("bucket")
+            .key(to);
         cloud.runtime.block_on(copy.send()).unwrap();
     }
 
@@ -144,22 +197,46 @@ impl World {
     }
 
     pub fn delete(&self, name: &str) {
-        let Some(Cloud { s3, runtime, .. }) = &self.cloud else { return fs::remove_file(self.path(name)).unwrap() };
-        runtime.block_on(s3.delete_object().bucket(BUCKET).key(name).send()).unwrap();
+        let Some(Cloud { s3, runtime, .. }) = &self.cloud else {
+            return fs::remove_file(self.path(name)).unwrap();
+        };
+        runtime
+            .block_on(s3.delete_object().bucket(BUCKET).key(name).send())
+            .unwrap();
     }
 
     /// The names that contain `text`, in order.
     pub fn names(&self, text: &str) -> Vec<String> {
         let mut names: Vec<_> = match &self.cloud {
             Some(Cloud { s3, runtime, .. }) => {
-                let pages = s3.list_objects_v2().bucket(BUCKET).into_paginator().send().try_collect();
-                let objects = runtime.block_on(pages).unwrap().into_iter().flat_map(|page| page.contents).flatten();
+                let pages = s3
+                    .list_objects_v2()
+                    .bucket(BUCKET)
+                    .into_paginator()
+                    .send()
+                    .try_collect();
+                let objects = runtime
+                    .block_on(pages)
+                    .unwrap()
+                    .into_iter()
+                    .flat_map(|page| page.contents)
+                    .flatten();
                 objects.map(|object| object.key.unwrap()).collect()
             }
             None => {
-                let entries = walkdir::WalkDir::new(self.folder.path()).into_iter().map(Result::unwrap);
-                let name = |path: PathBuf| path.strip_prefix(self.folder.path()).unwrap().display().to_string();
-                entries.filter(|entry| entry.file_type().is_file()).map(|entry| name(entry.into_path())).collect()
+                let entries = walkdir::WalkDir::new(self.folder.path())
+                    .into_iter()
+                    .map(Result::unwrap);
+                let name = |path: PathBuf| {
+                    path.strip_prefix(self.folder.path())
+                        .unwrap()
+                        .display()
+                        .to_string()
+                };
+                entries
+                    .filter(|entry| entry.file_type().is_file())
+                    .map(|entry| name(entry.into_path()))
+                    .collect()
             }
         };
         names.retain(|name| name.contains(text));
@@ -169,7 +246,10 @@ impl World {
 
     /// The checksum of every file, by name.
     pub fn snapshot(&self) -> BTreeMap<String, u32> {
-        self.names("").into_iter().map(|name| (name.clone(), crc32fast::hash(&self.get(&name)))).collect()
+        self.names("")
+            .into_iter()
+            .map(|name| (name.clone(), crc32fast::hash(&self.get(&name))))
+            .collect()
     }
 
     pub fn manifest(&self, output: &str) -> Manifest {
@@ -183,12 +263,24 @@ impl World {
         let mut rest = expected;
         for file in &manifest.files {
             let bytes = self.get(&format!("{output}/{}", file.path));
-            assert!(rest.split_off(..bytes.len()) == Some(&bytes), "{} is not part of the stable sort", file.path);
+            assert!(
+                rest.split_off(..bytes.len()) == Some(&bytes),
+                "{} is not part of the stable sort",
+                file.path
+            );
             let records = || manifest.layout.records(&bytes);
-            let checksum: u128 = records().map(|record| u128::from(crc32fast::hash(record))).sum();
-            assert_eq!((file.bytes, file.checksum.to_string()), (bytes.len() as u64, format!("{checksum:x}")));
+            let checksum: u128 = records()
+                .map(|record| u128::from(crc32fast::hash(record)))
+                .sum();
+            assert_eq!(
+                (file.bytes, file.checksum.to_string()),
+                (bytes.len() as u64, format!("{checksum:x}"))
+            );
             assert_eq!(file.first_key, manifest.layout.key(&bytes));
-            assert_eq!(file.last_key, manifest.layout.key(records().next_back().unwrap()));
+            assert_eq!(
+                file.last_key,
+                manifest.layout.key(records().next_back().unwrap())
+            );
         }
         assert!(rest.is_empty(), "{} bytes are missing", rest.len());
         manifest
@@ -200,28 +292,49 @@ impl World {
     pub fn assert_tidy(&self) {
         let mut kept = self.names("out/_manifest.json");
         if !kept.is_empty() {
-            kept.extend(self.manifest("out").files.iter().map(|file| format!("out/{}", file.path)));
+            kept.extend(
+                self.manifest("out")
+                    .files
+                    .iter()
+                    .map(|file| format!("out/{}", file.path)),
+            );
         }
-        until(|| self.names("out/").iter().filter(|name| !name.starts_with("out/_job/")).eq(&kept));
+        until(|| {
+            self.names("out/")
+                .iter()
+                .filter(|name| !name.starts_with("out/_job/"))
+                .eq(&kept)
+        });
     }
 
     /// Replaces the store's faults.
     pub fn set_faults(&self, options: &str) {
-        self.cloud.as_ref().unwrap().put("local-cloud-control", "faults", options.as_bytes());
+        self.cloud
+            .as_ref()
+            .unwrap()
+            .put("local-cloud-control", "faults", options.as_bytes());
     }
 
     /// The store's requests so far.
     pub fn requests(&self) -> Vec<Value> {
         let log = fs::read_to_string(self.path("requests")).unwrap();
-        let lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+        let lines = log
+            .split_inclusive('\n')
+            .filter(|line| line.ends_with('\n'));
+        lines
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
     }
 
     /// Starts `line` with all uploads refused whose names contain `text`, and returns once one has been tried.
     pub fn start_until_upload(&self, line: &str, text: &str) -> Running {
         self.set_faults(&format!("--request-timeout 100% --fault-keys {text}"));
         let (before, running) = (self.requests().len(), self.start(line));
-        until(|| self.requests()[before..].iter().any(|request| request["fault"] == "request-timeout"));
+        until(|| {
+            self.requests()[before..]
+                .iter()
+                .any(|request| request["fault"] == "request-timeout")
+        });
         running
     }
 
@@ -233,9 +346,21 @@ impl World {
         // A limit on the size of files, of 200 or 400 kB by the shell, is the one kind of full disk that needs no
         // privileges.
         let (program, mut shell) = (self.command(line), Command::new("/bin/sh"));
-        shell.args(["-c", r#"trap "" XFSZ; ulimit -f 400; exec "$@""#, "sh", PROGRAM]).args(program.get_args());
-        shell.current_dir(self.folder.path()).env_clear().env("AWS_EC2_METADATA_DISABLED", "true");
-        Running::from(shell).wait().fails(1, &["File too large", "To resume"]);
+        shell
+            .args([
+                "-c",
+                r#"trap "" XFSZ; ulimit -f 400; exec "$@""#,
+                "sh",
+                PROGRAM,
+            ])
+            .args(program.get_args());
+        shell
+            .current_dir(self.folder.path())
+            .env_clear()
+            .env("AWS_EC2_METADATA_DISABLED", "true");
+        Running::from(shell)
+            .wait()
+            .fails(1, &["File too large", "To resume"]);
     }
 
     /// Interrupts `line` at its first upload whose name contains `text`, and leaves no worker running.
@@ -250,7 +375,14 @@ impl World {
 impl Cloud {
     fn put(&self, bucket: &str, name: &str, bytes: &[u8]) {
         self.runtime
-            .block_on(self.s3.put_object().bucket(bucket).key(name).body(bytes.to_vec().into()).send())
+            .block_on(
+                self.s3
+                    .put_object()
+                    .bucket(bucket)
+                    .key(name)
+                    .body(bytes.to_vec().into())
+                    .send(),
+            )
             .unwrap();
     }
 }
@@ -284,8 +416,17 @@ impl From<Command> for Running {
 impl Running {
     fn start(mut command: Command, stdout: Stdio) -> Self {
         let (out, err) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
-        let child = command.stdout(stdout).stderr(err.try_clone().unwrap()).spawn().unwrap();
-        Self { child, line: format!("{:?}", command.get_args().collect::<Vec<_>>()), out, err }
+        let child = command
+            .stdout(stdout)
+            .stderr(err.try_clone().unwrap())
+            .spawn()
+            .unwrap();
+        Self {
+            child,
+            line: format!("{:?}", command.get_args().collect::<Vec<_>>()),
+            out,
+            err,
+        }
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -297,11 +438,18 @@ impl Running {
         until(|| self.child.try_wait().unwrap().is_some());
         let [out, err] = [&mut self.out, &mut self.err].map(|file| {
             let mut bytes = Vec::new();
-            file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
+            file.rewind()
+                .and_then(|()| file.read_to_end(&mut bytes))
+                .unwrap();
             bytes
         });
         let code = self.child.wait().unwrap().code();
-        Ran { line: self.line.clone(), code, out, err: String::from_utf8(err).unwrap() }
+        Ran {
+            line: self.line.clone(),
+            code,
+            out,
+            err: String::from_utf8(err).unwrap(),
+        }
     }
 }
 
@@ -330,7 +478,10 @@ impl Ran {
     pub fn fails(self, code: i32, words: &[&str]) -> Self {
         let Self { line, err, .. } = &self;
         assert_eq!(self.code, Some(code), "{line}\n{err}");
-        assert!(words.iter().all(|word| err.contains(word)), "{line} does not say {words:?}:\n{err}");
+        assert!(
+            words.iter().all(|word| err.contains(word)),
+            "{line} does not say {words:?}:\n{err}"
+        );
         self
     }
 

@@ -43,12 +43,20 @@ pub struct Header {
 impl Header {
     /// Reads the header that `bytes` starts with.
     pub fn parse(bytes: &[u8]) -> Result<Self, Damage> {
-        let bytes: [u8; HEADER_BYTES] = *bytes.first_chunk().ok_or_else(|| Damage::new("a frame is cut short"))?;
+        let bytes: [u8; HEADER_BYTES] = *bytes
+            .first_chunk()
+            .ok_or_else(|| Damage::new("a frame is cut short"))?;
         let [a, b, c, d, kind, format, ..] = bytes;
         Damage::check_format(format.into())?;
-        let kind = [Kind::Meta, Kind::Plain, Kind::Compressed, Kind::End].get(usize::from(kind)).copied();
+        let kind = [Kind::Meta, Kind::Plain, Kind::Compressed, Kind::End]
+            .get(usize::from(kind))
+            .copied();
         let kind = kind.ok_or_else(|| Damage::new("a frame is of an unknown kind"))?;
-        Ok(Self { bytes, kind, payload_bytes: u32::from_le_bytes([a, b, c, d]) as usize })
+        Ok(Self {
+            bytes,
+            kind,
+            payload_bytes: u32::from_le_bytes([a, b, c, d]) as usize,
+        })
     }
 }
 
@@ -61,12 +69,16 @@ pub struct Framer {
 impl Framer {
     /// The framer of the object called `name`.
     pub fn new(name: &str) -> Self {
-        Self { name_crc: crc32fast::hash(name.as_bytes()) }
+        Self {
+            name_crc: crc32fast::hash(name.as_bytes()),
+        }
     }
 
     /// The header to write before `payload`.
     pub fn header(self, kind: Kind, payload: &[u8]) -> [u8; HEADER_BYTES] {
-        let [a, b, c, d] = u32::try_from(payload.len()).expect("a frame is smaller than its object").to_le_bytes();
+        let [a, b, c, d] = u32::try_from(payload.len())
+            .expect("a frame is smaller than its object")
+            .to_le_bytes();
         let mut header = [a, b, c, d, kind as u8, FORMAT, 0, 0, 0, 0];
         let mut crc = crc32fast::Hasher::new_with_initial(self.name_crc);
         crc.update(&header[..6]);
@@ -77,7 +89,10 @@ impl Framer {
 
     /// Checks that `header` was written for `payload`.
     pub fn check(self, header: &Header, payload: &[u8]) -> Result<(), Damage> {
-        Damage::unless(self.header(header.kind, payload) == header.bytes, "a frame fails its checksum")
+        Damage::unless(
+            self.header(header.kind, payload) == header.bytes,
+            "a frame fails its checksum",
+        )
     }
 
     /// Appends a [`Kind::Meta`] frame to `out`.
@@ -99,7 +114,10 @@ impl Framer {
 
     /// Appends a frame that holds `value` to `out`.
     pub fn put(self, value: &impl Serialize, out: &mut Vec<u8>) {
-        self.put_bytes(&postcard::to_stdvec(value).expect("stored types serialize"), out);
+        self.put_bytes(
+            &postcard::to_stdvec(value).expect("stored types serialize"),
+            out,
+        );
     }
 
     /// Takes the frame that [`put`](Self::put) wrote off the front of `bytes`.
@@ -110,7 +128,12 @@ impl Framer {
 
 /// Compresses `block` into `scratch`. Returns nothing if that would save less than an eighth.
 pub fn compress<'a>(block: &[u8], scratch: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-    scratch.resize(scratch.len().max(lz4_flex::block::get_maximum_output_size(block.len())), 0);
+    scratch.resize(
+        scratch
+            .len()
+            .max(lz4_flex::block::get_maximum_output_size(block.len())),
+        0,
+    );
     let len = lz4_flex::block::compress_into(block, scratch).ok()?;
     (len < block.len() - block.len() / 8).then(|| &scratch[..len])
 }

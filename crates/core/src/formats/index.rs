@@ -47,10 +47,16 @@ impl Index {
 
     /// Adds a block of one or more `records` whose frame has a payload of `payload_bytes`.
     pub fn push(&mut self, layout: &Layout, records: &[u8], payload_bytes: usize) {
-        let last = layout.records(records).next_back().expect("a block is never empty");
+        let last = layout
+            .records(records)
+            .next_back()
+            .expect("a block is never empty");
         self.first_keys.extend(layout.key(records));
         self.last_key = layout.key(last).to_vec();
-        self.blocks.push(BlockSize { record_bytes: records.len() as u32, payload_bytes: payload_bytes as u32 });
+        self.blocks.push(BlockSize {
+            record_bytes: records.len() as u32,
+            payload_bytes: payload_bytes as u32,
+        });
     }
 
     /// Takes an index frame off the front of `bytes`.
@@ -65,14 +71,25 @@ impl Index {
 
     /// The blocks, in order.
     pub fn samples(&self) -> impl Iterator<Item = Sample<'_>> {
-        let own_bytes = postcard::experimental::serialized_size(self).expect("an index serializes") + HEADER_BYTES;
+        let own_bytes = postcard::experimental::serialized_size(self).expect("an index serializes")
+            + HEADER_BYTES;
         let mut extent = 0..own_bytes as u32;
-        self.first_keys.chunks_exact(self.last_key.len()).zip(&self.blocks).map(move |(key, block)| {
-            let end = extent.end.saturating_add(block.payload_bytes).saturating_add(HEADER_BYTES as u32);
-            let sample = Sample { key, record_bytes: block.record_bytes.into(), extent: extent.start..end };
-            extent = end..end;
-            sample
-        })
+        self.first_keys
+            .chunks_exact(self.last_key.len())
+            .zip(&self.blocks)
+            .map(move |(key, block)| {
+                let end = extent
+                    .end
+                    .saturating_add(block.payload_bytes)
+                    .saturating_add(HEADER_BYTES as u32);
+                let sample = Sample {
+                    key,
+                    record_bytes: block.record_bytes.into(),
+                    extent: extent.start..end,
+                };
+                extent = end..end;
+                sample
+            })
     }
 
     /// The key of the first record.
@@ -87,7 +104,10 @@ impl Index {
 
     /// The size of all the records.
     pub fn record_bytes(&self) -> u64 {
-        self.blocks.iter().map(|block| u64::from(block.record_bytes)).sum()
+        self.blocks
+            .iter()
+            .map(|block| u64::from(block.record_bytes))
+            .sum()
     }
 }
 
@@ -119,8 +139,12 @@ impl Directory {
 
     /// Where the index frames of `cells` lie in the digest.
     pub fn extent(&self, cells: Range<usize>) -> Range<u64> {
-        let own_bytes = postcard::experimental::serialized_size(self).expect("a directory serializes") + HEADER_BYTES;
-        let after = |cells: &[Entry]| own_bytes as u64 + cells.iter().map(|c| u64::from(c.index_bytes)).sum::<u64>();
+        let own_bytes = postcard::experimental::serialized_size(self)
+            .expect("a directory serializes")
+            + HEADER_BYTES;
+        let after = |cells: &[Entry]| {
+            own_bytes as u64 + cells.iter().map(|c| u64::from(c.index_bytes)).sum::<u64>()
+        };
         after(&self.cells[..cells.start])..after(&self.cells[..cells.end])
     }
 }
@@ -131,10 +155,18 @@ pub fn digest(framer: Framer, intake: Intake, indexes: &[Index]) -> Vec<u8> {
     let entry = |index: &Index| {
         let start = frames.len();
         framer.put(index, &mut frames);
-        let (record_bytes, index_bytes) = (index.record_bytes() as u32, (frames.len() - start) as u32);
-        Entry { first_key: index.first_key().to_vec(), record_bytes, index_bytes }
+        let (record_bytes, index_bytes) =
+            (index.record_bytes() as u32, (frames.len() - start) as u32);
+        Entry {
+            first_key: index.first_key().to_vec(),
+            record_bytes,
+            index_bytes,
+        }
     };
-    let directory = Directory { intake, cells: indexes.iter().map(entry).collect() };
+    let directory = Directory {
+        intake,
+        cells: indexes.iter().map(entry).collect(),
+    };
     let mut digest = Vec::new();
     framer.put(&directory, &mut digest);
     digest.append(&mut frames);

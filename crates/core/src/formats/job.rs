@@ -69,30 +69,52 @@ impl Job {
         for file in files {
             match pinned.remove(&file.path) {
                 None => return Some(format!("{input}{} is not part of its input", file.path)),
-                Some(then) if then != file => return Some(format!("{input}{} has changed since it began", file.path)),
+                Some(then) if then != file => {
+                    return Some(format!("{input}{} has changed since it began", file.path));
+                }
                 Some(_) => {}
             }
         }
-        pinned.keys().next().map(|path| format!("its input also has {input}{path}"))
+        pinned
+            .keys()
+            .next()
+            .map(|path| format!("its input also has {input}{path}"))
     }
 
     /// Checks what [`Shape`](crate::shape::Shape) relies on, since a checksum shows only that the bytes are as written.
     fn check(&self) -> Result<(), Damage> {
-        let Self { files, layout, plan, .. } = self;
+        let Self {
+            files,
+            layout,
+            plan,
+            ..
+        } = self;
         let bytes: u128 = files.iter().map(|file| u128::from(file.bytes)).sum();
-        let whole = files.iter().all(|file| layout.floor(file.bytes) == file.bytes);
-        Damage::unless(whole && bytes < 1 << 60, "its input cannot be divided into records")?;
+        let whole = files
+            .iter()
+            .all(|file| layout.floor(file.bytes) == file.bytes);
+        Damage::unless(
+            whole && bytes < 1 << 60,
+            "its input cannot be divided into records",
+        )?;
         let sized = |merge: &MergePass| {
             merge.fan_in > 0
                 && (1..1 << 32).contains(&merge.blocks.bytes)
-                && self.bytes().checked_div(merge.cell_bytes).is_some_and(|cells| cells < 1 << 31)
+                && self
+                    .bytes()
+                    .checked_div(merge.cell_bytes)
+                    .is_some_and(|cells| cells < 1 << 31)
         };
         let sound = plan.workers > 0
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()
             && u64::from(plan.runs) <= Input::new(files).weight().max(1)
             && plan.merges.iter().all(sized)
-            && plan.merges.iter().fold(plan.runs, |sources, merge| sources.div_ceil(merge.fan_in)) == 1;
+            && plan
+                .merges
+                .iter()
+                .fold(plan.runs, |sources, merge| sources.div_ceil(merge.fan_in))
+                == 1;
         Damage::unless(sound, "its plan cannot sort its input")
     }
 }

@@ -58,7 +58,10 @@ impl File {
     }
 
     fn totals(&self) -> Totals {
-        Totals { records: self.records, checksum: self.checksum }
+        Totals {
+            records: self.records,
+            checksum: self.checksum,
+        }
     }
 }
 
@@ -67,8 +70,19 @@ impl Manifest {
     /// input, that this was all of the input, and that they hold it in order.
     pub fn prove(job: &Job, read: Totals, parts: Vec<Summary>) -> Result<Self, Damage> {
         let (bytes, layout) = (job.bytes(), job.layout);
-        Damage::unless(parts.iter().all(|part| part.disorder.is_none()), "a file is out of order")?;
-        let file = |(Summary { totals, first_key, last_key, .. }, cell)| File {
+        Damage::unless(
+            parts.iter().all(|part| part.disorder.is_none()),
+            "a file is out of order",
+        )?;
+        let file = |(
+            Summary {
+                totals,
+                first_key,
+                last_key,
+                ..
+            },
+            cell,
+        )| File {
             path: Series::Parts.name(job.id, cell),
             bytes: totals.records.saturating_mul(layout.record_size() as u64),
             records: totals.records,
@@ -90,7 +104,10 @@ impl Manifest {
 
     /// What all the files add up to.
     pub fn totals(&self) -> Totals {
-        Totals { records: self.records, checksum: self.checksum }
+        Totals {
+            records: self.records,
+            checksum: self.checksum,
+        }
     }
 
     /// The bytes to store.
@@ -104,27 +121,55 @@ impl Manifest {
         struct Version {
             format: u64,
         }
-        Damage::check_format(serde_json::from_slice::<Version>(bytes).map_err(Damage::new)?.format)?;
+        Damage::check_format(
+            serde_json::from_slice::<Version>(bytes)
+                .map_err(Damage::new)?
+                .format,
+        )?;
         let manifest: Self = serde_json::from_slice(bytes).map_err(Damage::new)?;
         manifest.check().map(|()| manifest)
     }
 
     fn check(&self) -> Result<(), Damage> {
-        let holds = |bytes, records| self.layout.floor(bytes) == bytes && self.layout.count(bytes) == records;
+        let holds = |bytes, records| {
+            self.layout.floor(bytes) == bytes && self.layout.count(bytes) == records
+        };
         let written: Totals = self.files.iter().map(File::totals).sum();
         if written != self.totals() {
-            return Err(Damage::new(format!("the files hold {written}, but the input had {}", self.totals())));
+            return Err(Damage::new(format!(
+                "the files hold {written}, but the input had {}",
+                self.totals()
+            )));
         }
-        Damage::unless(holds(self.bytes, self.records), "the count of records does not match the input's size")?;
+        Damage::unless(
+            holds(self.bytes, self.records),
+            "the count of records does not match the input's size",
+        )?;
         for file in &self.files {
-            Damage::unless(holds(file.bytes, file.records), "a file's count of records does not match its size")?;
-            let inside = !file.path.contains(['/', '\\']) && !matches!(&file.path[..], "" | "." | "..");
+            Damage::unless(
+                holds(file.bytes, file.records),
+                "a file's count of records does not match its size",
+            )?;
+            let inside =
+                !file.path.contains(['/', '\\']) && !matches!(&file.path[..], "" | "." | "..");
             Damage::unless(inside, "a file lies outside the manifest's folder")?;
-            let whole_keys = [&file.first_key, &file.last_key].iter().all(|key| key.len() == self.layout.key_size());
-            Damage::unless(whole_keys && file.first_key <= file.last_key, "a file's keys are not a range")?;
+            let whole_keys = [&file.first_key, &file.last_key]
+                .iter()
+                .all(|key| key.len() == self.layout.key_size());
+            Damage::unless(
+                whole_keys && file.first_key <= file.last_key,
+                "a file's keys are not a range",
+            )?;
         }
-        match self.files.windows(2).find(|pair| pair[0].last_key > pair[1].first_key || pair[0].path >= pair[1].path) {
-            Some(pair) => Err(Damage::new(format!("{} and {} are out of order", pair[0].path, pair[1].path))),
+        match self
+            .files
+            .windows(2)
+            .find(|pair| pair[0].last_key > pair[1].first_key || pair[0].path >= pair[1].path)
+        {
+            Some(pair) => Err(Damage::new(format!(
+                "{} and {} are out of order",
+                pair[0].path, pair[1].path
+            ))),
             None => Ok(()),
         }
     }

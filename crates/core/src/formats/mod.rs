@@ -25,13 +25,19 @@ impl Damage {
 
     /// Fails with `symptom` unless the bytes are `sound`.
     pub fn unless(sound: bool, symptom: &str) -> Result<(), Self> {
-        if sound { Ok(()) } else { Err(Self::new(symptom)) }
+        if sound {
+            Ok(())
+        } else {
+            Err(Self::new(symptom))
+        }
     }
 
     fn check_format(format: u64) -> Result<(), Self> {
         if format == u64::from(FORMAT) {
             return Ok(());
         }
-        Err(Self(format!("it has format {format}, and this version of skysort reads format {FORMAT}")))
+        Err(Self(format!(
+            "it has format {format}, and this version of skysort reads format {FORMAT}"
+        )))
     }
 }

@@ -23,7 +23,10 @@ const NO_POINT: u32 = u32::MAX;
 impl Rows {
     /// The codec for a merge of `sources` sources.
     pub fn new(layout: &Layout, sources: u32) -> Self {
-        Self { key_size: layout.key_size(), sources: sources as usize }
+        Self {
+            key_size: layout.key_size(),
+            sources: sources as usize,
+        }
     }
 
     /// Bytes in each row.
@@ -35,10 +38,25 @@ impl Rows {
     pub fn encode(self, framer: Framer, cuts: &[Cut], intake: Intake) -> Vec<u8> {
         let mut shard = Vec::new();
         for cut in cuts {
-            let mut row = cut.point.as_ref().map_or(vec![0; self.key_size], |point| point.key.clone());
-            row.extend(cut.point.as_ref().map_or(NO_POINT, |point| point.source).to_le_bytes());
-            let places = cut.straddles.iter().flat_map(|straddle| [straddle.start, straddle.end]);
-            row.extend(places.flat_map(|place| [place.object, place.offset]).flat_map(u32::to_le_bytes));
+            let mut row = cut
+                .point
+                .as_ref()
+                .map_or(vec![0; self.key_size], |point| point.key.clone());
+            row.extend(
+                cut.point
+                    .as_ref()
+                    .map_or(NO_POINT, |point| point.source)
+                    .to_le_bytes(),
+            );
+            let places = cut
+                .straddles
+                .iter()
+                .flat_map(|straddle| [straddle.start, straddle.end]);
+            row.extend(
+                places
+                    .flat_map(|place| [place.object, place.offset])
+                    .flat_map(u32::to_le_bytes),
+            );
             framer.put_bytes(&row, &mut shard);
         }
         framer.put(&intake, &mut shard);
@@ -48,16 +66,35 @@ impl Rows {
     /// Takes one row off the front of `bytes`.
     pub fn take(self, framer: Framer, bytes: &mut &[u8]) -> Result<Cut, Damage> {
         let row = framer.take_bytes(bytes)?;
-        Damage::unless((HEADER_BYTES + row.len()) as u64 == self.row_bytes(), "a cut has the wrong size")?;
+        Damage::unless(
+            (HEADER_BYTES + row.len()) as u64 == self.row_bytes(),
+            "a cut has the wrong size",
+        )?;
         let (key, words) = row.split_at(self.key_size);
-        let words: Vec<u32> = words.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)).collect();
+        let words: Vec<u32> = words
+            .as_chunks()
+            .0
+            .iter()
+            .map(|word| u32::from_le_bytes(*word))
+            .collect();
         let place = |object, offset| Place { object, offset };
-        let straddles: Vec<_> = words[1..].as_chunks().0.iter().map(|&[a, b, c, d]| place(a, b)..place(c, d)).collect();
+        let straddles: Vec<_> = words[1..]
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&[a, b, c, d]| place(a, b)..place(c, d))
+            .collect();
         let point = match words[0] {
             NO_POINT => None,
             source => {
-                let own = straddles.get(source as usize).ok_or_else(|| Damage::new("a cut names no source"))?;
-                Some(Point { key: key.to_vec(), source, place: own.start })
+                let own = straddles
+                    .get(source as usize)
+                    .ok_or_else(|| Damage::new("a cut names no source"))?;
+                Some(Point {
+                    key: key.to_vec(),
+                    source,
+                    place: own.start,
+                })
             }
         };
         Ok(Cut { point, straddles })

@@ -17,14 +17,25 @@ struct Envelope<'a> {
 /// The bytes to store for `record`.
 pub fn seal(record: &impl Serialize) -> Vec<u8> {
     let record = serde_json::value::to_raw_value(record).expect("stored types serialize");
-    let envelope = Envelope { format: FORMAT.into(), crc32: crc32fast::hash(record.get().as_bytes()), record: &record };
+    let envelope = Envelope {
+        format: FORMAT.into(),
+        crc32: crc32fast::hash(record.get().as_bytes()),
+        record: &record,
+    };
     serde_json::to_vec(&envelope).expect("an envelope serializes")
 }
 
 /// The record that was sealed into `bytes`.
 pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
-    let Envelope { format, crc32, record } = serde_json::from_slice(bytes).map_err(Damage::new)?;
+    let Envelope {
+        format,
+        crc32,
+        record,
+    } = serde_json::from_slice(bytes).map_err(Damage::new)?;
     Damage::check_format(format)?;
-    Damage::unless(crc32fast::hash(record.get().as_bytes()) == crc32, "it fails its checksum")?;
+    Damage::unless(
+        crc32fast::hash(record.get().as_bytes()) == crc32,
+        "it fails its checksum",
+    )?;
     serde_json::from_str(record.get()).map_err(Damage::new)
 }

@@ -47,29 +47,53 @@ struct Pass {
 impl Forecast {
     /// The forecast for sorting `problem` by `plan`.
     pub fn new(problem: &Problem, platform: &Platform, plan: &Plan) -> Self {
-        let model = Model { platform, workers: Platform::busy_workers(plan.workers).into() };
+        let model = Model {
+            platform,
+            workers: Platform::busy_workers(plan.workers).into(),
+        };
         let (bytes, runs) = (problem.bytes as f64, f64::from(plan.runs));
         // Checking the input and claiming the job; then the tally, the outcome and the manifest.
-        let mut forecast = Self { seconds: model.scale_up_s() + 8.0 * model.round_trip_s(), ..Self::default() };
-        let overlaps =
-            problem.bytes / u64::from(plan.runs) <= Budget::new(problem.layout, plan.memory_bytes).run_bytes(2);
+        let mut forecast = Self {
+            seconds: model.scale_up_s() + 8.0 * model.round_trip_s(),
+            ..Self::default()
+        };
+        let overlaps = problem.bytes / u64::from(plan.runs)
+            <= Budget::new(problem.layout, plan.memory_bytes).run_bytes(2);
         let reads = runs + problem.files as f64;
         // Files are taken in order, so a batch of small ones is as slow as its slowest, at about three times the median.
         let opening_s = reads * 3.0 * platform.latency_s / READS_AT_ONCE as f64;
         let bytes_or_files = bytes.max(opening_s * platform.link_bytes_per_s);
-        let sort =
-            Pass { bytes: bytes_or_files, cells: runs, opens: 1.0, reads, overread_bytes: 0.0, overlaps, exposed: 1.0 };
+        let sort = Pass {
+            bytes: bytes_or_files,
+            cells: runs,
+            opens: 1.0,
+            reads,
+            overread_bytes: 0.0,
+            overlaps,
+            exposed: 1.0,
+        };
         model.add(&mut forecast, &sort);
 
         let (mut sources, mut objects) = (plan.runs, runs);
         for (number, merge) in plan.merges.iter().enumerate() {
             let (groups, fan_in) = (sources.div_ceil(merge.fan_in), f64::from(merge.fan_in));
-            let index_bytes = Index::size_hint(&problem.layout, problem.bytes / u64::from(groups), merge.blocks.bytes);
-            forecast.seconds += model
-                .brief_step_s(fan_in, index_bytes as f64 / if number == 0 { 1.0 } else { model.workers.min(32.0) });
+            let index_bytes = Index::size_hint(
+                &problem.layout,
+                problem.bytes / u64::from(groups),
+                merge.blocks.bytes,
+            );
+            forecast.seconds += model.brief_step_s(
+                fan_in,
+                index_bytes as f64
+                    / if number == 0 {
+                        1.0
+                    } else {
+                        model.workers.min(32.0)
+                    },
+            );
             if number > 0 {
-                forecast.seconds +=
-                    model.brief_step_s(objects / f64::from(sources), 0.0) + objects / platform.reads_per_s / 2.0;
+                forecast.seconds += model.brief_step_s(objects / f64::from(sources), 0.0)
+                    + objects / platform.reads_per_s / 2.0;
             }
             let cells = (bytes / merge.cell_bytes as f64).ceil().max(groups.into());
             // Every source object's index is read once, and a merged one is opened again where a stream runs into it.
@@ -79,14 +103,22 @@ impl Forecast {
             let exposed = if groups > 2 { STAGGERED_SHARE } else { 1.0 };
             model.add(
                 &mut forecast,
-                &Pass { bytes, cells, opens: fan_in, reads, overread_bytes, overlaps: true, exposed },
+                &Pass {
+                    bytes,
+                    cells,
+                    opens: fan_in,
+                    reads,
+                    overread_bytes,
+                    overlaps: true,
+                    exposed,
+                },
             );
             forecast.usage.requests.delete += objects as u64;
             (sources, objects) = (groups, cells);
         }
         let listed_bytes = INPUT_FILE_BYTES * problem.files as f64 + OUTPUT_FILE_BYTES * objects;
-        forecast.seconds +=
-            listed_bytes / platform.driver_bytes_per_s + TALLIED_BYTES * objects / platform.link_bytes_per_s;
+        forecast.seconds += listed_bytes / platform.driver_bytes_per_s
+            + TALLIED_BYTES * objects / platform.link_bytes_per_s;
         forecast
     }
 }
@@ -98,16 +130,23 @@ struct Model<'a> {
 
 impl Model<'_> {
     fn add(&self, forecast: &mut Forecast, pass: &Pass) {
-        let Platform { link_bytes_per_s: link, reads_per_s, writes_per_s, .. } = *self.platform;
+        let Platform {
+            link_bytes_per_s: link,
+            reads_per_s,
+            writes_per_s,
+            ..
+        } = *self.platform;
         let workers = self.workers.min(pass.cells);
         let cell_s = pass.bytes / pass.cells / link;
-        let share_s = (pass.cells / workers).ceil() * cell_s * if pass.overlaps { 1.0 } else { 2.0 };
+        let share_s =
+            (pass.cells / workers).ceil() * cell_s * if pass.overlaps { 1.0 } else { 2.0 };
         let waves = (share_s / self.platform.longest_span_s()).ceil().max(1.0);
         let lead_s = self.brief_step_s(pass.opens, pass.overread_bytes);
         let busy_s = share_s + waves * (lead_s + cell_s);
         let reads = waves * workers * pass.opens + pass.reads;
         // Spans start as fast as the store lets them open their streams, and the early ones are given more.
-        let turn_s = (pass.opens / (OPENING_SHARE * reads_per_s)).max(INVOKE_BYTES / self.platform.driver_bytes_per_s);
+        let turn_s = (pass.opens / (OPENING_SHARE * reads_per_s))
+            .max(INVOKE_BYTES / self.platform.driver_bytes_per_s);
         let convoy_s = pass.exposed * workers * turn_s / 2.0;
         let repair_s = (workers * FAULT_SHARE).min(1.0) * (lead_s + cell_s);
         let limit_s = (reads / reads_per_s).max(pass.cells / writes_per_s) + lead_s + cell_s;
@@ -119,7 +158,9 @@ impl Model<'_> {
         forecast.usage.requests.get += reads as u64 + 2 * spans;
         forecast.usage.requests.list += spans;
         forecast.usage.requests.put += pass.cells as u64;
-        forecast.usage.add_time(self.platform.billed_memory_bytes, workers * busy_s);
+        forecast
+            .usage
+            .add_time(self.platform.billed_memory_bytes, workers * busy_s);
     }
 
     /// The time for one invocation to make `reads` reads of `bytes` in all, and one write.

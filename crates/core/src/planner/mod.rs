@@ -57,7 +57,15 @@ impl Problem {
     /// The sort of `input`, with nothing fixed.
     pub fn new(layout: Layout, input: &crate::input::Input) -> Self {
         let (bytes, weight, files) = (input.bytes(), input.weight(), input.files());
-        Self { layout, bytes, weight, files, workers: None, passes: None, file_bytes: None }
+        Self {
+            layout,
+            bytes,
+            weight,
+            files,
+            workers: None,
+            passes: None,
+            file_bytes: None,
+        }
     }
 }
 
@@ -66,19 +74,56 @@ pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
     if let Some(plan) = best(problem, platform) {
         return Ok(plan);
     }
-    let any_passes = |passes| best(&Problem { passes: Some(passes), ..*problem }, platform);
+    let any_passes = |passes| {
+        best(
+            &Problem {
+                passes: Some(passes),
+                ..*problem
+            },
+            platform,
+        )
+    };
     let more = problem.passes.unwrap_or(1).min(MAX_PASSES);
-    match (problem.passes, (more..=MAX_PASSES).chain(1..more).find_map(any_passes), problem.file_bytes) {
+    match (
+        problem.passes,
+        (more..=MAX_PASSES).chain(1..more).find_map(any_passes),
+        problem.file_bytes,
+    ) {
         (Some(forced), Some(nearest), _) => Err(PlanError::Passes(forced, nearest.passes())),
-        (_, _, Some(file_bytes)) if plan(&Problem { file_bytes: None, passes: None, ..*problem }, platform).is_ok() => {
+        (_, _, Some(file_bytes))
+            if plan(
+                &Problem {
+                    file_bytes: None,
+                    passes: None,
+                    ..*problem
+                },
+                platform,
+            )
+            .is_ok() =>
+        {
             Err(PlanError::FileSize(file_bytes))
         }
         _ => {
-            let free = Problem { file_bytes: None, passes: None, ..*problem };
+            let free = Problem {
+                file_bytes: None,
+                passes: None,
+                ..*problem
+            };
             let mut sizes = (0..16).map(|doublings| Budget::MIN_MEMORY_BYTES << doublings);
-            let enough = sizes.find(|&memory_bytes| best(&free, &Platform { memory_bytes, ..*platform }).is_some());
+            let enough = sizes.find(|&memory_bytes| {
+                best(
+                    &free,
+                    &Platform {
+                        memory_bytes,
+                        ..*platform
+                    },
+                )
+                .is_some()
+            });
             let given = platform.memory_bytes;
-            Err(enough.map_or(PlanError::Memory(given), |enough| PlanError::MemoryBelow(given, enough)))
+            Err(enough.map_or(PlanError::Memory(given), |enough| {
+                PlanError::MemoryBelow(given, enough)
+            }))
         }
     }
 }
@@ -88,19 +133,28 @@ fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
         return None;
     }
     let mut plans = candidates::all(problem, platform);
-    if problem.workers.is_some() && problem.passes.is_none() && plans.iter().any(|plan| plan.workers > 1) {
+    if problem.workers.is_some()
+        && problem.passes.is_none()
+        && plans.iter().any(|plan| plan.workers > 1)
+    {
         // One pass takes one worker, and is right only if the input is too small to share.
-        plans.retain(|plan| plan.workers > 1 || problem.weight < candidates::smallest_cell_bytes(platform) * 8);
+        plans.retain(|plan| {
+            plan.workers > 1 || problem.weight < candidates::smallest_cell_bytes(platform) * 8
+        });
     }
     let rank = |Forecast { seconds, usage }| seconds * usage.dollars().powf(COST_WEIGHT);
-    let ranked = plans.into_iter().map(|plan| (rank(Forecast::new(problem, platform, &plan)), plan));
-    ranked.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, plan)| plan)
+    let ranked = plans
+        .into_iter()
+        .map(|plan| (rank(Forecast::new(problem, platform, &plan)), plan));
+    ranked
+        .min_by(|a, b| a.0.total_cmp(&b.0))
+        .map(|(_, plan)| plan)
 }
 
 /// How many cells of at most `most_cell_bytes` to divide one sweep over `bytes` into: how test data is made, and
 /// input is read for `verify`.
 pub fn sweep(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
-    let cell_bytes =
-        candidates::cell_bytes(platform, bytes, platform.concurrency).max(candidates::smallest_cell_bytes(platform));
+    let cell_bytes = candidates::cell_bytes(platform, bytes, platform.concurrency)
+        .max(candidates::smallest_cell_bytes(platform));
     bytes.div_ceil(cell_bytes.min(most_cell_bytes).max(1)) as u32
 }

@@ -47,8 +47,16 @@ impl FromStr for Keys {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let found = Self::ALL.iter().find(|(name, _)| *name == text).map(|(_, keys)| *keys);
-        found.ok_or_else(|| format!("expected one of {}", Self::ALL.map(|(name, _)| name).join(", ")))
+        let found = Self::ALL
+            .iter()
+            .find(|(name, _)| *name == text)
+            .map(|(_, keys)| *keys);
+        found.ok_or_else(|| {
+            format!(
+                "expected one of {}",
+                Self::ALL.map(|(name, _)| name).join(", ")
+            )
+        })
     }
 }
 
@@ -96,10 +104,22 @@ impl Generator {
 }
 
 fn click(layout: &Layout, number: u64, random: &mut SplitMix, record: &mut [u8]) {
-    const EVENTS: [&str; 6] = ["page_view", "scroll", "click", "search", "add_to_cart", "purchase"];
+    const EVENTS: [&str; 6] = [
+        "page_view",
+        "scroll",
+        "click",
+        "search",
+        "add_to_cart",
+        "purchase",
+    ];
     const SECTIONS: [&str; 5] = ["products", "category", "search", "articles", "account"];
     const REFERRERS: [&str; 4] = ["direct", "search_engine", "newsletter", "social"];
-    const DEVICES: [&str; 4] = ["mobile|android", "desktop|windows", "mobile|ios", "desktop|macos"];
+    const DEVICES: [&str; 4] = [
+        "mobile|android",
+        "desktop|windows",
+        "mobile|ios",
+        "desktop|macos",
+    ];
     let visitor = SplitMix(random.zipf(50_000_000)).next();
     let mut pick = |from: &[&'static str]| from[random.zipf(from.len() as u64) as usize];
     let (event, section, referrer) = (pick(&EVENTS), pick(&SECTIONS), pick(&REFERRERS));
@@ -107,7 +127,11 @@ fn click(layout: &Layout, number: u64, random: &mut SplitMix, record: &mut [u8])
     let device = DEVICES[visitor as usize % DEVICES.len()];
     record.fill(b' ');
     // A line longer than the record is cut off, which is the only error that writing to a slice can give.
-    let _ = write!(&mut record[..], "{:10}|{millis}|{event}|/{section}/{page}|{referrer}|{device}", "");
+    let _ = write!(
+        &mut record[..],
+        "{:10}|{millis}|{event}|/{section}/{page}|{referrer}|{device}",
+        ""
+    );
     record[layout.record_size() - 1] = b'\n';
     for (digit, at) in layout.key_mut(record).iter_mut().zip(0..) {
         *digit = b"0123456789abcdef"[visitor.rotate_left(4 * at) as usize % 16];

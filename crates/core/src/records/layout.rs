@@ -37,7 +37,11 @@ impl Layout {
     pub const MAX_KEY_SIZE: usize = 256;
 
     /// Checks that the key lies inside the record, and both within the limits.
-    pub fn new(record_size: usize, key_offset: usize, key_size: usize) -> Result<Self, LayoutError> {
+    pub fn new(
+        record_size: usize,
+        key_offset: usize,
+        key_size: usize,
+    ) -> Result<Self, LayoutError> {
         if !(1..=Self::MAX_RECORD_SIZE).contains(&record_size) {
             Err(LayoutError::RecordSize(record_size))
         } else if !(1..=Self::MAX_KEY_SIZE).contains(&key_size) {
@@ -45,7 +49,11 @@ impl Layout {
         } else if key_offset.saturating_add(key_size) > record_size {
             Err(LayoutError::KeyOutside(key_offset, key_size, record_size))
         } else {
-            Ok(Self { record_size, key_offset, key_size })
+            Ok(Self {
+                record_size,
+                key_offset,
+                key_size,
+            })
         }
     }
 
@@ -112,8 +120,8 @@ impl Layout {
         let (mut before, mut tag_before) = (bytes, 0);
         self.records(bytes).position(|record| {
             let tag = self.tag(record, 0);
-            let less =
-                tag < tag_before || !self.tags_decide() && tag == tag_before && self.key(record) < self.key(before);
+            let less = tag < tag_before
+                || !self.tags_decide() && tag == tag_before && self.key(record) < self.key(before);
             (before, tag_before) = (record, tag);
             less
         })
@@ -143,13 +151,21 @@ pub(super) fn same_start(a: u128, b: u128) -> bool {
 impl Default for Layout {
     /// The Sort Benchmark's layout: 100-byte records that start with a 10-byte key.
     fn default() -> Self {
-        Self { record_size: 100, key_offset: 0, key_size: 10 }
+        Self {
+            record_size: 100,
+            key_offset: 0,
+            key_size: 10,
+        }
     }
 }
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "--record-size {} --key-offset {} --key-size {}", self.record_size, self.key_offset, self.key_size)
+        write!(
+            f,
+            "--record-size {} --key-offset {} --key-size {}",
+            self.record_size, self.key_offset, self.key_size
+        )
     }
 }
 

@@ -64,7 +64,9 @@ struct Head<S, B> {
 impl<S, B: AsRef<[u8]>> Head<S, B> {
     #[inline]
     fn rest(&self) -> &[u8] {
-        self.block.as_ref().map_or(&[], |block| &block.records.as_ref()[self.at..])
+        self.block
+            .as_ref()
+            .map_or(&[], |block| &block.records.as_ref()[self.at..])
     }
 }
 
@@ -75,16 +77,31 @@ where
 {
     /// Takes the first block of each of one or more sources.
     pub fn new(layout: Layout, sources: impl IntoIterator<Item = S>) -> Result<Self, E> {
-        let heads: Vec<_> = sources.into_iter().map(|source| Head { source, block: None, at: 0 }).collect();
+        let heads: Vec<_> = sources
+            .into_iter()
+            .map(|source| Head {
+                source,
+                block: None,
+                at: 0,
+            })
+            .collect();
         let count = heads.len();
-        let mut merger = Self { layout, heads, tree: vec![SPENT; count] };
+        let mut merger = Self {
+            layout,
+            heads,
+            tree: vec![SPENT; count],
+        };
         let mut winners = vec![SPENT; 2 * count];
         for source in 0..count {
             winners[count + source] = merger.next_block(source)?;
         }
         for node in (1..count).rev() {
             let (a, b) = (winners[2 * node], winners[2 * node + 1]);
-            (winners[node], merger.tree[node]) = if merger.precedes(a, b) { (a, b) } else { (b, a) };
+            (winners[node], merger.tree[node]) = if merger.precedes(a, b) {
+                (a, b)
+            } else {
+                (b, a)
+            };
         }
         merger.tree[0] = winners[1];
         Ok(merger)
@@ -94,12 +111,23 @@ where
     /// It leaves room for another record only if there is none.
     pub fn fill(&mut self, out: &mut [u8], until: Option<&Point>) -> Result<usize, E> {
         // Tags below this are before `until` for certain. The few others get the full comparison.
-        let surely_before = until.map_or(SPENT, |p| tag(&p.key, if self.layout.tags_decide() { p.source } else { 0 }));
+        let surely_before = until.map_or(SPENT, |p| {
+            tag(
+                &p.key,
+                if self.layout.tags_decide() {
+                    p.source
+                } else {
+                    0
+                },
+            )
+        });
         let mut filled = 0;
         for slot in out.chunks_exact_mut(self.layout.record_size()) {
             let winner = self.tree[0];
             let source = winner as u32 as usize;
-            if winner >= surely_before && (winner == SPENT || !until.is_some_and(|p| self.is_before(source, p))) {
+            if winner >= surely_before
+                && (winner == SPENT || !until.is_some_and(|p| self.is_before(source, p)))
+            {
                 break;
             }
             let head = &mut self.heads[source];
@@ -122,7 +150,11 @@ where
         head.block = None;
         head.block = head.source.next().transpose()?;
         head.at = 0;
-        Ok(if head.block.is_some() { self.layout.tag(head.rest(), source as u32) } else { SPENT })
+        Ok(if head.block.is_some() {
+            self.layout.tag(head.rest(), source as u32)
+        } else {
+            SPENT
+        })
     }
 
     #[inline(always)]
@@ -142,19 +174,28 @@ where
 
     #[inline(always)]
     fn precedes(&self, a: u128, b: u128) -> bool {
-        if !self.layout.tags_decide() && same_start(a, b) { self.precedes_by_key(a, b) } else { a < b }
+        if !self.layout.tags_decide() && same_start(a, b) {
+            self.precedes_by_key(a, b)
+        } else {
+            a < b
+        }
     }
 
     #[inline(never)]
     fn precedes_by_key(&self, a: u128, b: u128) -> bool {
         let key = |tag: u128| self.layout.key(self.heads[tag as u32 as usize].rest());
-        if a == SPENT || b == SPENT { a < b } else { (key(a), a) < (key(b), b) }
+        if a == SPENT || b == SPENT {
+            a < b
+        } else {
+            (key(a), a) < (key(b), b)
+        }
     }
 
     fn is_before(&self, source: usize, point: &Point) -> bool {
         let head = &self.heads[source];
         let place = head.block.as_ref().map(|block| block.place);
-        (self.layout.key(head.rest()), source as u32, place) < (&point.key, point.source, Some(point.place))
+        (self.layout.key(head.rest()), source as u32, place)
+            < (&point.key, point.source, Some(point.place))
     }
 }
 

@@ -18,7 +18,11 @@ pub struct Sorter {
 impl Sorter {
     /// A sorter that reuses its scratch space from chunk to chunk.
     pub fn new(layout: Layout) -> Self {
-        Self { layout, tags: Vec::new(), scratch: Vec::new() }
+        Self {
+            layout,
+            tags: Vec::new(),
+            scratch: Vec::new(),
+        }
     }
 
     /// The records of `chunk`, which must be under 4 GiB, in order.
@@ -26,7 +30,11 @@ impl Sorter {
         let layout = self.layout;
         let at = move |tag: &u128| &chunk[*tag as u32 as usize..];
         self.tags.clear();
-        self.tags.extend((0..chunk.len()).step_by(layout.record_size()).map(|at| layout.tag(&chunk[at..], at as u32)));
+        self.tags.extend(
+            (0..chunk.len())
+                .step_by(layout.record_size())
+                .map(|at| layout.tag(&chunk[at..], at as u32)),
+        );
         sort_tags(&mut self.tags, &mut self.scratch);
         if !layout.tags_decide() {
             for alike in self.tags.chunk_by_mut(|a, b| same_start(*a, *b)) {
@@ -52,7 +60,9 @@ fn sort_tags(tags: &mut [u128], scratch: &mut Vec<u128>) {
     scratch.resize(tags.len(), 0);
     sort_by_digit(tags, scratch, shift);
     sort_by_digit(scratch, tags, shift + DIGIT_BITS);
-    tags.chunk_by_mut(|a, b| (a ^ b) >> shift == 0).filter(|alike| alike.len() > 1).for_each(<[_]>::sort_unstable);
+    tags.chunk_by_mut(|a, b| (a ^ b) >> shift == 0)
+        .filter(|alike| alike.len() > 1)
+        .for_each(<[_]>::sort_unstable);
 }
 
 /// Copies `from` to `to`, sorted stably by the digit at bit `shift`.
@@ -61,7 +71,8 @@ fn sort_by_digit(from: &[u128], to: &mut [u128], shift: u32) {
     let mut next = [0_u32; 1 << DIGIT_BITS];
     from.iter().for_each(|&tag| next[digit(tag)] += 1);
     let mut start = 0;
-    next.iter_mut().for_each(|count| start += std::mem::replace(count, start));
+    next.iter_mut()
+        .for_each(|count| start += std::mem::replace(count, start));
     for &tag in from {
         let slot = &mut next[digit(tag)];
         to[*slot as usize] = tag;

@@ -55,12 +55,18 @@ impl Totals {
 impl Summary {
     /// Takes in the next whole records of the sequence.
     pub fn absorb(&mut self, layout: &Layout, bytes: &[u8]) {
-        let Some(last) = layout.records(bytes).next_back() else { return };
+        let Some(last) = layout.records(bytes).next_back() else {
+            return;
+        };
         if self.totals.records == 0 {
             self.first_key = layout.key(bytes).to_vec();
         }
         if self.disorder.is_none() {
-            let at = if &self.last_key[..] > layout.key(bytes) { Some(0) } else { layout.first_disorder(bytes) };
+            let at = if &self.last_key[..] > layout.key(bytes) {
+                Some(0)
+            } else {
+                layout.first_disorder(bytes)
+            };
             self.disorder = at.map(|at| self.totals.records + at as u64);
         }
         self.last_key = layout.key(last).to_vec();
@@ -85,7 +91,11 @@ impl fmt::Display for Checksum {
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} records with checksum {}", self.records, self.checksum)
+        write!(
+            f,
+            "{} records with checksum {}",
+            self.records, self.checksum
+        )
     }
 }
 
@@ -93,7 +103,9 @@ impl FromStr for Checksum {
     type Err = Damage;
 
     fn from_str(text: &str) -> Result<Self, Damage> {
-        u128::from_str_radix(text, 16).map(Self).map_err(Damage::new)
+        u128::from_str_radix(text, 16)
+            .map(Self)
+            .map_err(Damage::new)
     }
 }
 
@@ -112,10 +124,20 @@ impl TryFrom<String> for Checksum {
 }
 
 impl From<Summary> for String {
-    fn from(Summary { totals, first_key, last_key, disorder }: Summary) -> Self {
+    fn from(
+        Summary {
+            totals,
+            first_key,
+            last_key,
+            disorder,
+        }: Summary,
+    ) -> Self {
         let (first, last) = (hex::encode(first_key), hex::encode(last_key));
         let disorder = disorder.map(|at| format!("-{at}")).unwrap_or_default();
-        format!("{}-{}-{first}-{last}{disorder}", totals.records, totals.checksum)
+        format!(
+            "{}-{}-{first}-{last}{disorder}",
+            totals.records, totals.checksum
+        )
     }
 }
 
@@ -128,10 +150,17 @@ impl TryFrom<String> for Summary {
             return Err(Damage::new("a summary has too few fields"));
         };
         Ok(Self {
-            totals: Totals { records: records.parse().map_err(Damage::new)?, checksum: checksum.parse()? },
+            totals: Totals {
+                records: records.parse().map_err(Damage::new)?,
+                checksum: checksum.parse()?,
+            },
             first_key: hex::decode(first).map_err(Damage::new)?,
             last_key: hex::decode(last).map_err(Damage::new)?,
-            disorder: disorder.first().map(|at| at.parse()).transpose().map_err(Damage::new)?,
+            disorder: disorder
+                .first()
+                .map(|at| at.parse())
+                .transpose()
+                .map_err(Damage::new)?,
         })
     }
 }

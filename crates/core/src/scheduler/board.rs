@@ -76,7 +76,8 @@ impl Cells {
         let was = std::mem::replace(&mut self.states[cell as usize], state);
         self.open = self.open + u32::from(state == State::Open) - u32::from(was == State::Open);
         if self.tries[cell as usize] > 0 {
-            self.returned = self.returned + u32::from(state == State::Open) - u32::from(was == State::Open);
+            self.returned =
+                self.returned + u32::from(state == State::Open) - u32::from(was == State::Open);
         }
         self.done = self.done + u32::from(state == State::Done) - u32::from(was == State::Done);
     }
@@ -99,7 +100,13 @@ impl Board {
             freed: false,
         };
         let cells = steps.iter().map(open).collect();
-        let mut board = Self { steps, cells, ready: BTreeSet::new(), releases: Vec::new(), repairs: BTreeMap::new() };
+        let mut board = Self {
+            steps,
+            cells,
+            ready: BTreeSet::new(),
+            releases: Vec::new(),
+            repairs: BTreeMap::new(),
+        };
         for (step, cell) in stored {
             board.cells[step].set(cell, State::Done);
         }
@@ -121,31 +128,47 @@ impl Board {
 
     /// The steps with cells to hand out now, most urgent first, and whether each holds up other work.
     pub fn ready(&self) -> impl Iterator<Item = (StepId, bool)> {
-        self.ready.iter().map(|&(urgency, _, step)| (step, urgency != Urgency::Usual))
+        self.ready
+            .iter()
+            .map(|&(urgency, _, step)| (step, urgency != Urgency::Usual))
     }
 
     /// The wanted steps, and how many cells of each have yet to be handed out.
     pub fn backlog(&self) -> impl Iterator<Item = (&Step, u32)> {
-        self.steps.iter().zip(&self.cells).filter(|(_, cells)| cells.wanted).map(|(step, cells)| (step, cells.open))
+        self.steps
+            .iter()
+            .zip(&self.cells)
+            .filter(|(_, cells)| cells.wanted)
+            .map(|(step, cells)| (step, cells.open))
     }
 
     pub fn first_undone(&self, span: &Span) -> Option<u32> {
-        span.cells.clone().find(|&cell| self.cells[span.step].states[cell as usize] != State::Done)
+        span.cells
+            .clone()
+            .find(|&cell| self.cells[span.step].states[cell as usize] != State::Done)
     }
 
     /// Whether the next cell of `span` is waiting to be handed out.
     pub fn is_waiting(&self, span: &Span) -> bool {
         let cells = &self.cells[span.step];
-        cells.wanted && self.first_undone(span).is_some_and(|cell| cells.states[cell as usize] == State::Open)
+        cells.wanted
+            && self
+                .first_undone(span)
+                .is_some_and(|cell| cells.states[cell as usize] == State::Open)
     }
 
     pub fn count_done(&self, span: &Span) -> u32 {
-        span.cells.clone().filter(|&cell| self.cells[span.step].states[cell as usize] == State::Done).count() as u32
+        span.cells
+            .clone()
+            .filter(|&cell| self.cells[span.step].states[cell as usize] == State::Done)
+            .count() as u32
     }
 
     /// The step that makes `cell` of `series`.
     pub fn maker(&self, series: Series, cell: u32) -> Option<StepId> {
-        self.steps.iter().position(|step| step.series == Some(series) && cell < step.cells)
+        self.steps
+            .iter()
+            .position(|step| step.series == Some(series) && cell < step.cells)
     }
 
     pub fn is_damaged(&self, step: StepId, cell: u32) -> bool {
@@ -155,15 +178,28 @@ impl Board {
     /// Hands out about `wanted` cells of a ready step, from its first open stretch. Also returns how often the first
     /// has been tried, and whether it is to be replaced.
     pub fn claim(&mut self, step: StepId, wanted: f64) -> (Span, u32, bool) {
-        let start = self.cells[step].states.iter().position(|&state| state == State::Open);
+        let start = self.cells[step]
+            .states
+            .iter()
+            .position(|&state| state == State::Open);
         let start = start.expect("a ready step has open cells") as u32;
         let sound = self.count_sound(step, start);
         // Dividing the stretch evenly leaves no scrap at its end, which is worth it if spans change only a little.
         let spans = (f64::from(sound) / wanted.max(1.0)).round().max(1.0);
         let even = f64::from(sound) / spans;
-        let len = if (even - wanted).abs() <= wanted * EVEN_TOLERANCE { even } else { wanted };
-        let len = (len.round() as u32).min(sound).clamp(1, self.steps[step].max_span);
-        (self.take(step, start..start + len), self.cells[step].tries[start as usize].into(), sound == 0)
+        let len = if (even - wanted).abs() <= wanted * EVEN_TOLERANCE {
+            even
+        } else {
+            wanted
+        };
+        let len = (len.round() as u32)
+            .min(sound)
+            .clamp(1, self.steps[step].max_span);
+        (
+            self.take(step, start..start + len),
+            self.cells[step].tries[start as usize].into(),
+            sound == 0,
+        )
     }
 
     /// Hands out at most `most` cells from `start` on, as far as they are open and not damaged.
@@ -173,12 +209,18 @@ impl Board {
     }
 
     fn count_sound(&self, step: StepId, start: u32) -> u32 {
-        let cells = self.cells[step].states[start as usize..].iter().zip(start..);
-        cells.take_while(|&(&state, cell)| state == State::Open && !self.is_damaged(step, cell)).count() as u32
+        let cells = self.cells[step].states[start as usize..]
+            .iter()
+            .zip(start..);
+        cells
+            .take_while(|&(&state, cell)| state == State::Open && !self.is_damaged(step, cell))
+            .count() as u32
     }
 
     fn take(&mut self, step: StepId, cells: Range<u32>) -> Span {
-        cells.clone().for_each(|cell| self.cells[step].set(cell, State::Claimed));
+        cells
+            .clone()
+            .for_each(|cell| self.cells[step].set(cell, State::Claimed));
         self.requeue(step);
         Span { step, cells }
     }
@@ -214,7 +256,10 @@ impl Board {
 
     /// Reopens a cell that a worker who started at `witness_s` found damaged. Returns false if that is old news.
     pub fn handle_damage(&mut self, step: StepId, cell: u32, witness_s: f64) -> bool {
-        let repaired_since = self.repairs.get(&(step, cell)).is_some_and(|at| at.is_none_or(|at_s| at_s > witness_s));
+        let repaired_since = self
+            .repairs
+            .get(&(step, cell))
+            .is_some_and(|at| at.is_none_or(|at_s| at_s > witness_s));
         if repaired_since || self.cells[step].states[cell as usize] != State::Done {
             return false;
         }
@@ -245,11 +290,22 @@ impl Board {
     }
 
     pub fn progress(&self) -> Vec<PassProgress> {
-        let mut passes = vec![PassProgress::default(); self.steps.last().map_or(0, |step| usize::from(step.pass) + 1)];
-        for (step, cells) in self.steps.iter().zip(&self.cells).filter(|(step, _)| step.kind.is_bulk()) {
+        let mut passes = vec![
+            PassProgress::default();
+            self.steps
+                .last()
+                .map_or(0, |step| usize::from(step.pass) + 1)
+        ];
+        for (step, cells) in self
+            .steps
+            .iter()
+            .zip(&self.cells)
+            .filter(|(step, _)| step.kind.is_bulk())
+        {
             let pass = &mut passes[usize::from(step.pass)];
             pass.total_bytes += u64::from(step.cells) * step.cell_bytes;
-            pass.done_bytes += u64::from(if cells.wanted { cells.done } else { step.cells }) * step.cell_bytes;
+            pass.done_bytes +=
+                u64::from(if cells.wanted { cells.done } else { step.cells }) * step.cell_bytes;
         }
         passes
     }
@@ -257,12 +313,20 @@ impl Board {
     /// Puts `id` in its place among the ready steps, or takes it out, after its cells have changed.
     fn requeue(&mut self, id: StepId) {
         let (step, cells) = (&self.steps[id], &self.cells[id]);
-        let first_try = if step.kind.is_bulk() { Urgency::Usual } else { Urgency::Brief };
+        let first_try = if step.kind.is_bulk() {
+            Urgency::Usual
+        } else {
+            Urgency::Brief
+        };
         let place = |urgency| (urgency, Reverse(step.pass), id);
         self.ready.remove(&place(first_try));
         self.ready.remove(&place(Urgency::Returned));
         if cells.runnable && cells.open > 0 {
-            self.ready.insert(place(if cells.returned > 0 { Urgency::Returned } else { first_try }));
+            self.ready.insert(place(if cells.returned > 0 {
+                Urgency::Returned
+            } else {
+                first_try
+            }));
         }
     }
 
@@ -272,7 +336,10 @@ impl Board {
         let mut needed: Vec<_> = (0..self.steps.len()).map(|step| step == last).collect();
         let mut changed = Vec::new();
         for (id, step) in self.steps.iter().enumerate().rev() {
-            let supplied = step.needs.iter().all(|&need| self.cells[need].is_complete());
+            let supplied = step
+                .needs
+                .iter()
+                .all(|&need| self.cells[need].is_complete());
             let cells = &mut self.cells[id];
             cells.wanted = needed[id] && !cells.is_complete();
             if std::mem::replace(&mut cells.runnable, cells.wanted && supplied) != cells.runnable {
@@ -280,10 +347,13 @@ impl Board {
             }
             if cells.wanted {
                 step.needs.iter().for_each(|&need| needed[need] = true);
-            } else if supplied && cells.is_complete() && !std::mem::replace(&mut cells.freed, true) {
+            } else if supplied && cells.is_complete() && !std::mem::replace(&mut cells.freed, true)
+            {
                 for &spent in &step.frees {
-                    self.releases.extend((self.cells[spent].done > 0).then_some(spent));
-                    (0..self.steps[spent].cells).for_each(|cell| self.cells[spent].set(cell, State::Open));
+                    self.releases
+                        .extend((self.cells[spent].done > 0).then_some(spent));
+                    (0..self.steps[spent].cells)
+                        .for_each(|cell| self.cells[spent].set(cell, State::Open));
                 }
             }
         }

@@ -153,7 +153,8 @@ impl Scheduler {
     /// The next thing to do at `now`, the time since the scheduler was made.
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
         let now_s = now.as_secs_f64();
-        self.blame.tick(now_s - std::mem::replace(&mut self.now_s, now_s));
+        self.blame
+            .tick(now_s - std::mem::replace(&mut self.now_s, now_s));
         if self.board.is_complete() {
             return Some(Action::Finish(Ok(())));
         }
@@ -172,7 +173,9 @@ impl Scheduler {
     /// Takes in the end of an invocation.
     pub fn handle_reply(&mut self, now: Duration, ticket: Ticket, reply: Reply) {
         let now_s = now.as_secs_f64();
-        let Some(attempt) = self.running.remove(&ticket) else { return };
+        let Some(attempt) = self.running.remove(&ticket) else {
+            return;
+        };
         let step = &self.board.steps()[attempt.span.step];
         let stop = match reply {
             Reply::Refused => {
@@ -192,7 +195,8 @@ impl Scheduler {
             Reply::Reported(report) => {
                 self.pace.handle_usage(step, &report.usage);
                 if report.stop.is_none() {
-                    self.pace.handle_finished(ticket, step, &attempt, now_s - attempt.started_s);
+                    self.pace
+                        .handle_finished(ticket, step, &attempt, now_s - attempt.started_s);
                 }
                 if !step.kind.is_bulk() {
                     self.reads.handle_probe(attempt.load, &report.usage);
@@ -233,11 +237,15 @@ impl Scheduler {
             let step = &self.board.steps()[attempt.span.step];
             let pass = &mut passes[usize::from(step.pass)];
             pass.running += 1;
-            if attempt.owns() && step.kind.is_bulk() && self.board.is_wanted(attempt.span.step) && self.pace.is_known()
+            if attempt.owns()
+                && step.kind.is_bulk()
+                && self.board.is_wanted(attempt.span.step)
+                && self.pace.is_known()
             {
-                let share = (self.now_s - attempt.started_s) / self.pace.expected_s(step, attempt.cells());
-                let unseen =
-                    share.min(0.95) * f64::from(attempt.cells()) - f64::from(self.board.count_done(&attempt.span));
+                let share =
+                    (self.now_s - attempt.started_s) / self.pace.expected_s(step, attempt.cells());
+                let unseen = share.min(0.95) * f64::from(attempt.cells())
+                    - f64::from(self.board.count_done(&attempt.span));
                 pass.done_bytes += (unseen * step.cell_bytes as f64) as u64;
             }
         }
@@ -250,14 +258,37 @@ impl Scheduler {
             return None;
         }
         self.reads.share = self.slots.share(now_s);
-        let has_slot = |&(_, is_urgent): &(StepId, bool)| is_urgent || !self.slots.are_spare(running);
-        let is_admitted = |&(id, is_urgent): &(StepId, bool)| self.reads.admits(now_s, &steps[id], is_urgent);
+        let has_slot =
+            |&(_, is_urgent): &(StepId, bool)| is_urgent || !self.slots.are_spare(running);
+        let is_admitted =
+            |&(id, is_urgent): &(StepId, bool)| self.reads.admits(now_s, &steps[id], is_urgent);
         let Some((id, _)) = self.board.ready().take_while(has_slot).find(is_admitted) else {
             let has_work = self.board.ready().any(|(id, _)| steps[id].kind.is_bulk());
-            return if has_work || !self.has_faults || self.pace.is_strained() { None } else { self.twin(now_s) };
+            return if has_work || !self.has_faults || self.pace.is_strained() {
+                None
+            } else {
+                self.twin(now_s)
+            };
         };
-        let Self { board, running, slots, reads, pace, .. } = self;
-        let wanted = self.horizon.span_cells(now_s, id, &share::Fleet { board, running, slots, reads, pace });
+        let Self {
+            board,
+            running,
+            slots,
+            reads,
+            pace,
+            ..
+        } = self;
+        let wanted = self.horizon.span_cells(
+            now_s,
+            id,
+            &share::Fleet {
+                board,
+                running,
+                slots,
+                reads,
+                pace,
+            },
+        );
         let (span, tries, replace) = self.board.claim(id, wanted);
         Some(self.start(now_s, span, tries, replace, Role::Owner { has_twin: false }))
     }
@@ -269,20 +300,32 @@ impl Scheduler {
             return None;
         }
         let step = |attempt: &Attempt| &self.board.steps()[attempt.span.step];
-        let is_young = |attempt: &Attempt| now_s - attempt.started_s < self.pace.expected_s(step(attempt), 0);
-        let original = self.running.values_mut().rev().take_while(|attempt| is_young(attempt)).find(|attempt| {
-            attempt.role == Role::Owner { has_twin: false }
-                && attempt.cells() <= MOST_TWIN_CELLS
-                && !attempt.replace
-                && self.reads.admits(now_s, step(attempt), step(attempt).kind.is_bulk())
-        })?;
+        let is_young =
+            |attempt: &Attempt| now_s - attempt.started_s < self.pace.expected_s(step(attempt), 0);
+        let original = self
+            .running
+            .values_mut()
+            .rev()
+            .take_while(|attempt| is_young(attempt))
+            .find(|attempt| {
+                attempt.role == Role::Owner { has_twin: false }
+                    && attempt.cells() <= MOST_TWIN_CELLS
+                    && !attempt.replace
+                    && self
+                        .reads
+                        .admits(now_s, step(attempt), step(attempt).kind.is_bulk())
+            })?;
         original.role = Role::Owner { has_twin: true };
         let (span, tries) = (original.span.clone(), original.tries + 1);
         Some(self.start(now_s, span, tries, false, Role::Twin))
     }
 
     fn start(&mut self, now_s: f64, span: Span, tries: u32, replace: bool, role: Role) -> Action {
-        let (ticket, load) = (self.ticket(), self.reads.handle_start(now_s, &self.board.steps()[span.step]));
+        let (ticket, load) = (
+            self.ticket(),
+            self.reads
+                .handle_start(now_s, &self.board.steps()[span.step]),
+        );
         let attempt = Attempt {
             span: span.clone(),
             started_s: now_s,
@@ -295,7 +338,12 @@ impl Scheduler {
             was_late: false,
         };
         self.running.insert(ticket, attempt);
-        Action::Invoke { ticket, span, replace, repeat: tries > 0 }
+        Action::Invoke {
+            ticket,
+            span,
+            replace,
+            repeat: tries > 0,
+        }
     }
 
     fn audit(&mut self, now_s: f64) {
@@ -305,73 +353,140 @@ impl Scheduler {
         self.next_audit_s = now_s + TICK.as_secs_f64();
         // A worker can vanish with no reply until its timeout. If it does still hold a slot, the quota will say so.
         self.running.retain(|_, attempt| {
-            attempt.owns() || !self.pace.has_vanished(&self.board.steps()[attempt.span.step], attempt, now_s)
+            attempt.owns()
+                || !self
+                    .pace
+                    .has_vanished(&self.board.steps()[attempt.span.step], attempt, now_s)
         });
         let step = |attempt: &Attempt| &self.board.steps()[attempt.span.step];
         let due = self.running.iter().filter(|(_, attempt)| {
             self.pace.is_audit_due(step(attempt), attempt, now_s)
-                && (attempt.owns() || attempt.role == Role::Straggler && self.board.is_waiting(&attempt.span))
+                && (attempt.owns()
+                    || attempt.role == Role::Straggler && self.board.is_waiting(&attempt.span))
         });
-        let due: Vec<_> =
-            due.map(|(ticket, _)| *ticket).take(MAX_AUDITS.saturating_sub(self.inquiries.len())).collect();
+        let due: Vec<_> = due
+            .map(|(ticket, _)| *ticket)
+            .take(MAX_AUDITS.saturating_sub(self.inquiries.len()))
+            .collect();
         if due.is_empty() && self.inquiries.is_empty() {
             // Looking through a large fleet takes a while, and its cells are long.
             self.next_audit_s += (self.running.len() as f64 / 500.0).floor() * TICK.as_secs_f64();
         }
         for ticket in due {
-            let attempt = self.running.get_mut(&ticket).expect("it was just seen running");
+            let attempt = self
+                .running
+                .get_mut(&ticket)
+                .expect("it was just seen running");
             let Span { step, ref cells } = attempt.span;
-            let start = self.board.first_undone(&attempt.span).unwrap_or(cells.end - 1);
-            let end = if attempt.is_under_way { cells.end } else { cells.end.min(start + FIRST_LOOK_CELLS) };
+            let start = self
+                .board
+                .first_undone(&attempt.span)
+                .unwrap_or(cells.end - 1);
+            let end = if attempt.is_under_way {
+                cells.end
+            } else {
+                cells.end.min(start + FIRST_LOOK_CELLS)
+            };
             let age_s = now_s - attempt.started_s;
             let gap_s = age_s - attempt.audit.map_or(0.0, |audit| audit.age_s);
-            attempt.audit = Some(Audit { age_s, gap_s, is_answered: false });
-            self.survey(Span { step, cells: start..end }, Inquiry::Audit(ticket));
+            attempt.audit = Some(Audit {
+                age_s,
+                gap_s,
+                is_answered: false,
+            });
+            self.survey(
+                Span {
+                    step,
+                    cells: start..end,
+                },
+                Inquiry::Audit(ticket),
+            );
         }
     }
 
     fn conclude_audit(&mut self, now_s: f64, ticket: Ticket, stored: &[u32]) {
-        let Some(mut attempt) = self.running.remove(&ticket) else { return };
+        let Some(mut attempt) = self.running.remove(&ticket) else {
+            return;
+        };
         let (span, known) = (attempt.span.clone(), self.board.count_done(&attempt.span));
         self.note_seen(now_s, span.step, stored);
         let next = self.board.first_undone(&span).unwrap_or(span.cells.end);
         let (step, done) = (&self.board.steps()[span.step], next - span.cells.start);
-        attempt.audit = attempt.audit.map(|audit| Audit { is_answered: true, ..audit });
+        attempt.audit = attempt.audit.map(|audit| Audit {
+            is_answered: true,
+            ..audit
+        });
         attempt.is_under_way = done > 0;
         if attempt.owns() {
             if done == 0 {
                 // It may still be opening its streams, because the store is slower than was thought.
                 self.reads.charge(now_s, step, 1.0);
             }
-            let busy_share = (2.0 * self.running.len() as f64 / f64::from(self.slots.usable())).min(1.0);
-            if self.pace.handle_audit(ticket, step, &mut attempt, done, busy_share) || done == attempt.cells() {
+            let busy_share =
+                (2.0 * self.running.len() as f64 / f64::from(self.slots.usable())).min(1.0);
+            if self
+                .pace
+                .handle_audit(ticket, step, &mut attempt, done, busy_share)
+                || done == attempt.cells()
+            {
                 attempt.role = Role::Straggler;
                 self.give_back(&span, u8::MAX);
             }
         } else if let Some(Audit { gap_s, .. }) = attempt.audit
-            && self.pace.has_recovered(step, self.board.count_done(&span) - known, gap_s)
+            && self
+                .pace
+                .has_recovered(step, self.board.count_done(&span) - known, gap_s)
         {
             self.reinstate(now_s, &mut attempt, next..span.cells.end);
         }
         self.running.insert(ticket, attempt);
     }
 
-    fn conclude_inquest(&mut self, now_s: f64, attempt: &Attempt, stop: Stop, stored: &[u32]) -> Result<(), Stop> {
+    fn conclude_inquest(
+        &mut self,
+        now_s: f64,
+        attempt: &Attempt,
+        stop: Stop,
+        stored: &[u32],
+    ) -> Result<(), Stop> {
         let span = &attempt.span;
         self.note_seen(now_s, span.step, stored);
         // A service that is down says nothing about the cells.
-        self.give_back(span, if matches!(stop, Stop::Wait(_)) { 1 } else { u8::MAX });
-        let Some(cell) = self.board.first_undone(span).filter(|_| self.board.is_wanted(span.step)) else {
+        self.give_back(
+            span,
+            if matches!(stop, Stop::Wait(_)) {
+                1
+            } else {
+                u8::MAX
+            },
+        );
+        let Some(cell) = self
+            .board
+            .first_undone(span)
+            .filter(|_| self.board.is_wanted(span.step))
+        else {
             return Ok(());
         };
         match stop {
-            Stop::Repair { series, cell, error } => {
-                let Some(step) = self.board.maker(series, cell) else { return Err(Stop::Halt(error)) };
+            Stop::Repair {
+                series,
+                cell,
+                error,
+            } => {
+                let Some(step) = self.board.maker(series, cell) else {
+                    return Err(Stop::Halt(error));
+                };
                 if self.board.handle_damage(step, cell, attempt.started_s) {
                     self.blame.damaged(step, cell, error)?;
                     let recounting = |inquiry: &Inquiry| matches!(inquiry, Inquiry::Recount(other) if *other == step);
                     if !self.inquiries.values().any(recounting) {
-                        self.survey(Span { step, cells: 0..self.board.steps()[step].cells }, Inquiry::Recount(step));
+                        self.survey(
+                            Span {
+                                step,
+                                cells: 0..self.board.steps()[step].cells,
+                            },
+                            Inquiry::Recount(step),
+                        );
                     }
                 }
                 Ok(())
@@ -390,9 +505,13 @@ impl Scheduler {
     /// A copy has yielded `cells` to the straggler that it was to replace, and another copy would only yield too.
     fn follow_yield(&mut self, now_s: f64, step: StepId, cells: Range<u32>) {
         let is_ahead = |(_, attempt): &(&Ticket, &Attempt)| {
-            attempt.role == Role::Straggler && attempt.span.step == step && attempt.span.cells.contains(&cells.start)
+            attempt.role == Role::Straggler
+                && attempt.span.step == step
+                && attempt.span.cells.contains(&cells.start)
         };
-        let Some((&ticket, attempt)) = self.running.iter().rev().find(is_ahead) else { return };
+        let Some((&ticket, attempt)) = self.running.iter().rev().find(is_ahead) else {
+            return;
+        };
         let (mut attempt, end) = (attempt.clone(), cells.end.min(attempt.span.cells.end));
         self.reinstate(now_s, &mut attempt, cells.start..end);
         self.running.insert(ticket, attempt);
@@ -400,9 +519,20 @@ impl Scheduler {
 
     /// Gives a straggler that has recovered its `cells` back, as far as they are free, and judges it from here on.
     fn reinstate(&mut self, now_s: f64, attempt: &mut Attempt, cells: Range<u32>) {
-        let Some(span) = self.board.claim_from(attempt.span.step, cells.start, cells.len() as u32) else { return };
+        let Some(span) = self
+            .board
+            .claim_from(attempt.span.step, cells.start, cells.len() as u32)
+        else {
+            return;
+        };
         let started_s = now_s - self.pace.expected_s(&self.board.steps()[span.step], 0);
-        *attempt = Attempt { span, started_s, role: Role::Owner { has_twin: true }, audit: None, ..*attempt };
+        *attempt = Attempt {
+            span,
+            started_s,
+            role: Role::Owner { has_twin: true },
+            audit: None,
+            ..*attempt
+        };
     }
 
     fn give_back(&mut self, span: &Span, most_tries: u8) {
@@ -421,7 +551,11 @@ impl Scheduler {
 
     /// Like `note_done`, for cells whose objects were listed or refused a write. A damaged object does both.
     fn note_seen(&mut self, now_s: f64, step: StepId, cells: &[u32]) {
-        let sound: Vec<_> = cells.iter().copied().filter(|&cell| !self.board.is_damaged(step, cell)).collect();
+        let sound: Vec<_> = cells
+            .iter()
+            .copied()
+            .filter(|&cell| !self.board.is_damaged(step, cell))
+            .collect();
         self.note_done(now_s, step, &sound);
     }
 
@@ -444,6 +578,9 @@ impl Scheduler {
 }
 
 /// How far each pass of `steps` has come, if the cells in `stored` are done.
-pub fn progress(steps: Vec<Step>, stored: impl IntoIterator<Item = (StepId, u32)>) -> Vec<PassProgress> {
+pub fn progress(
+    steps: Vec<Step>,
+    stored: impl IntoIterator<Item = (StepId, u32)>,
+) -> Vec<PassProgress> {
     Board::new(steps, stored).progress()
 }

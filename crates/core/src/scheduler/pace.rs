@@ -67,7 +67,10 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(platform: &Platform, workers: u32) -> Self {
-        let (memory, guess) = ((workers as usize / 8).max(15), 1.0 / platform.link_bytes_per_s);
+        let (memory, guess) = (
+            (workers as usize / 8).max(15),
+            1.0 / platform.link_bytes_per_s,
+        );
         Self {
             platform: *platform,
             memory,
@@ -85,7 +88,8 @@ impl Pace {
         if step.opens > QUIET_OPENS {
             return;
         }
-        let share = usage.throttled as f64 / (usage.throttled + usage.requests.total()).max(1) as f64;
+        let share =
+            usage.throttled as f64 / (usage.throttled + usage.requests.total()).max(1) as f64;
         self.refused_share += (share - self.refused_share) / RECENT_REPORTS;
     }
 
@@ -120,11 +124,18 @@ impl Pace {
         if attempt.role == Role::Straggler {
             // While its cells wait for a slot it stores more of them, and a copy that starts behind it only yields.
             let period_s = 2.0 * self.cell_s(step) + 0.25 + age_s / 20.0;
-            return attempt.audit.is_some_and(|audit| audit.is_answered && age_s > audit.age_s + period_s);
+            return attempt
+                .audit
+                .is_some_and(|audit| audit.is_answered && age_s > audit.age_s + period_s);
         }
-        let (cells, growth) =
-            if attempt.is_under_way { (attempt.cells(), 1.05) } else { (next(step, attempt, 0), 1.2) };
-        let is_rested = attempt.audit.is_none_or(|audit| audit.is_answered && age_s > audit.age_s * growth + 0.25);
+        let (cells, growth) = if attempt.is_under_way {
+            (attempt.cells(), 1.05)
+        } else {
+            (next(step, attempt, 0), 1.2)
+        };
+        let is_rested = attempt
+            .audit
+            .is_none_or(|audit| audit.is_answered && age_s > audit.age_s * growth + 0.25);
         is_rested && age_s > self.limit_s(step, attempt, cells)
     }
 
@@ -141,10 +152,21 @@ impl Pace {
         let age_s = attempt.audit.map_or(0.0, |audit| audit.age_s);
         let next = next(step, attempt, done);
         let fastest = self.speed(step, next, age_s);
-        let slowest = if done > 0 { self.speed(step, done, age_s) } else { f64::INFINITY };
+        let slowest = if done > 0 {
+            self.speed(step, done, age_s)
+        } else {
+            f64::INFINITY
+        };
         if done > 0 {
             let fits = (fastest..=slowest).contains(&self.guess);
-            self.confirm(step, if fits { self.guess } else { (fastest * slowest).sqrt() });
+            self.confirm(
+                step,
+                if fits {
+                    self.guess
+                } else {
+                    (fastest * slowest).sqrt()
+                },
+            );
         }
         if let Some(doubt) = &mut self.doubt {
             // Each worker that is given up on blindly doubles the wait for the next, so few are.
@@ -160,7 +182,11 @@ impl Pace {
             self.note_timing(!attempt.was_late);
         }
         let strain = STRAIN_PATIENCE * (self.late_share - USUAL_LATE_SHARE).max(0.0) * busy_share;
-        age_s > self.platform.timeout_s.min(limit_s + strain * self.limit_s(step, attempt, 1))
+        age_s
+            > self
+                .platform
+                .timeout_s
+                .min(limit_s + strain * self.limit_s(step, attempt, 1))
     }
 
     /// Whether a straggler that has stored `cells` more cells in `seconds` is back at the usual pace.
@@ -170,8 +196,13 @@ impl Pace {
 
     /// Whether `attempt` has taken so much longer than even a slow worker that it has probably vanished.
     pub fn has_vanished(&self, step: &Step, attempt: &Attempt, now_s: f64) -> bool {
-        let grace_s = if self.is_known() { VANISHED_GRACE_S.0 } else { VANISHED_GRACE_S.1 };
-        let longest_s = (MOST_DRAG * self.expected_s(step, attempt.cells()) + grace_s) * self.platform.leniency;
+        let grace_s = if self.is_known() {
+            VANISHED_GRACE_S.0
+        } else {
+            VANISHED_GRACE_S.1
+        };
+        let longest_s =
+            (MOST_DRAG * self.expected_s(step, attempt.cells()) + grace_s) * self.platform.leniency;
         now_s - attempt.started_s > longest_s.min(self.platform.timeout_s + 1.0)
     }
 
@@ -183,7 +214,11 @@ impl Pace {
             self.note_timing(true);
         }
         let peers = self.peers_of(step);
-        let weight = if std::mem::replace(&mut peers.has_finishers, true) { 0.1 } else { 1.0 };
+        let weight = if std::mem::replace(&mut peers.has_finishers, true) {
+            0.1
+        } else {
+            1.0
+        };
         // A slow worker that finishes says little about the others.
         peers.anchor += weight * (speed.min(TOO_SLOW * peers.usual) - peers.anchor);
         self.sample(ticket, step, speed..=speed);
@@ -193,10 +228,16 @@ impl Pace {
     /// others have been late with, so that work which is slow for everyone is seldom copied.
     fn limit_s(&self, step: &Step, attempt: &Attempt, cells: u32) -> f64 {
         // Reads that the store refuses are tried again after a back-off, so a queue costs more than its length.
-        let queue_s = 2.0 * attempt.load.debt_s + if self.is_throttled() { THROTTLED_SLACK_S } else { 0.0 };
+        let queue_s = 2.0 * attempt.load.debt_s
+            + if self.is_throttled() {
+                THROTTLED_SLACK_S
+            } else {
+                0.0
+            };
         let slack_s = SLACK_SHARE * self.expected_s(step, 1) + self.lead_s(step).max(0.5) + queue_s;
         let retries = 2_f64.powi(attempt.tries.saturating_sub(3).min(6) as i32);
-        let limit_s = (1.02 * self.expected_s(step, cells) + slack_s) * self.platform.leniency * retries;
+        let limit_s =
+            (1.02 * self.expected_s(step, cells) + slack_s) * self.platform.leniency * retries;
         limit_s.min(self.platform.timeout_s)
     }
 
@@ -211,7 +252,10 @@ impl Pace {
     }
 
     fn usual_speed(&self, step: &Step) -> f64 {
-        self.peers.get(class(step)).and_then(Option::as_ref).map_or(self.guess, |peers| peers.usual)
+        self.peers
+            .get(class(step))
+            .and_then(Option::as_ref)
+            .map_or(self.guess, |peers| peers.usual)
     }
 
     fn note_timing(&mut self, is_on_time: bool) {
@@ -229,8 +273,14 @@ impl Pace {
     fn peers_of(&mut self, step: &Step) -> &mut Peers {
         let guess = self.guess;
         let recent = || vec![(Ticket(0), guess..=guess); 2].into();
-        let first = || Peers { recent: recent(), anchor: guess, has_finishers: false, usual: guess };
-        self.peers.resize_with(self.peers.len().max(class(step) + 1), || None);
+        let first = || Peers {
+            recent: recent(),
+            anchor: guess,
+            has_finishers: false,
+            usual: guess,
+        };
+        self.peers
+            .resize_with(self.peers.len().max(class(step) + 1), || None);
         self.peers[class(step)].get_or_insert_with(first)
     }
 
@@ -240,11 +290,21 @@ impl Pace {
         peers.recent.retain(|(other, _)| *other != ticket);
         peers.recent.push_front((ticket, speed));
         peers.recent.truncate(memory);
-        let mut speeds: Vec<_> =
-            peers.recent.iter().map(|(_, speed)| peers.anchor.clamp(*speed.start(), *speed.end())).collect();
+        let mut speeds: Vec<_> = peers
+            .recent
+            .iter()
+            .map(|(_, speed)| peers.anchor.clamp(*speed.start(), *speed.end()))
+            .collect();
         let middle = (speeds.len() - 1) / 2;
-        let most = if peers.has_finishers { MOST_DRAG * peers.anchor } else { f64::INFINITY };
-        peers.usual = speeds.select_nth_unstable_by(middle, f64::total_cmp).1.min(most);
+        let most = if peers.has_finishers {
+            MOST_DRAG * peers.anchor
+        } else {
+            f64::INFINITY
+        };
+        peers.usual = speeds
+            .select_nth_unstable_by(middle, f64::total_cmp)
+            .1
+            .min(most);
         if step.kind.is_bulk() {
             self.guess = self.usual_speed(step);
         }
@@ -257,7 +317,11 @@ fn class(step: &Step) -> usize {
 
 /// How many cells `attempt` will have done when it next shows progress. Work that stores nothing shows none.
 fn next(step: &Step, attempt: &Attempt, done: u32) -> u32 {
-    if step.series.is_some() { done + 1 } else { attempt.cells() }
+    if step.series.is_some() {
+        done + 1
+    } else {
+        attempt.cells()
+    }
 }
 
 /// The bytes that pass before `cells` cells are stored. A cell is uploaded only after it has been downloaded.

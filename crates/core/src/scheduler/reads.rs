@@ -67,7 +67,10 @@ impl Reads {
     /// Whether the store can take the openings of another span of `step`.
     pub fn admits(&self, now_s: f64, step: &Step, is_urgent: bool) -> bool {
         let until_s = now_s + if is_urgent { OVERDRAFT_S } else { READ_AHEAD_S };
-        let own_s = || step.series.and_then(|series| self.own_clear_s.get(&series).copied());
+        let own_s = || {
+            step.series
+                .and_then(|series| self.own_clear_s.get(&series).copied())
+        };
         step.opens <= 1 || self.clear_s <= until_s && own_s().is_none_or(|own_s| own_s <= until_s)
     }
 
@@ -92,7 +95,11 @@ impl Reads {
         // No brief step runs beside the last merge, so nothing would be learnt from pressing the store then.
         let is_bold = self.is_probing && self.share == 1.0 && step.series != Some(Series::Parts);
         let charged_s = self.charge(now_s, step, if is_bold { 1.0 / BOLDNESS } else { 1.0 });
-        Load { debt_s, charged_s, warmth: self.warmth }
+        Load {
+            debt_s,
+            charged_s,
+            warmth: self.warmth,
+        }
     }
 
     /// Sets aside `times` the store's time for the openings of a span of `step`, and returns how long that is.
@@ -115,7 +122,10 @@ impl Reads {
 
     /// Takes in how the store treated a brief step that started under `load`.
     pub fn handle_probe(&mut self, load: Load, usage: &Usage) {
-        if usage.throttled == 0 && usage.requests.get >= TELLING_READS && load.debt_s > TELLING_DEBT_S {
+        if usage.throttled == 0
+            && usage.requests.get >= TELLING_READS
+            && load.debt_s > TELLING_DEBT_S
+        {
             if load.warmth == self.warmth {
                 // A debt that was run up at the old rate says nothing about the new one.
                 (self.warmth, self.earliest_clear_s) = (WARMTH_STEP * self.warmth, 0.0);

@@ -57,7 +57,8 @@ struct Pass {
 
 impl Horizon {
     pub fn new(steps: &[Step], workers: u32, longest_s: f64) -> Self {
-        let mut passes = vec![Pass::default(); steps.last().map_or(0, |step| usize::from(step.pass) + 1)];
+        let mut passes =
+            vec![Pass::default(); steps.last().map_or(0, |step| usize::from(step.pass) + 1)];
         let mut places = Vec::new();
         for step in steps {
             let (pass, bytes) = (&mut passes[usize::from(step.pass)], bulk_bytes(step));
@@ -70,12 +71,18 @@ impl Horizon {
                 Kind::Digest => passes[pass].reads_after += opens,
                 // The last merge waits for every group, however they are spread.
                 Kind::Merge if pass + 1 < passes.len() => {
-                    passes[pass - 1].reads_after += opens * f64::from(workers) * bulk_bytes(step) / passes[pass].bytes;
+                    passes[pass - 1].reads_after +=
+                        opens * f64::from(workers) * bulk_bytes(step) / passes[pass].bytes;
                 }
                 _ => {}
             }
         }
-        Self { passes, places, workers: workers.into(), longest_s }
+        Self {
+            passes,
+            places,
+            workers: workers.into(),
+            longest_s,
+        }
     }
 
     /// Call when cells have come back, which moves the horizon.
@@ -95,7 +102,10 @@ impl Horizon {
             // While the horizon is further than any span reaches, its exact place does not matter.
             let spare_s = (pass.horizon_s - now_s - 2.0 * self.longest_s) / 4.0;
             let free = (fleet.slots.usable() as usize).saturating_sub(fleet.running.len());
-            (pass.fresh_until_s, pass.fresh_for) = (now_s + spare_s.max(FRESH_S), 1 + free / 16 + spare_s as usize);
+            (pass.fresh_until_s, pass.fresh_for) = (
+                now_s + spare_s.max(FRESH_S),
+                1 + free / 16 + spare_s as usize,
+            );
         }
         pass.fresh_for -= 1;
 
@@ -103,31 +113,66 @@ impl Horizon {
         let share_cells = pass.bytes / self.workers / step.cell_bytes.max(1) as f64;
         // If a share takes several spans, those after the first start at different times anyway.
         let waves = (share_cells * cell_s / self.longest_s).max(1.0);
-        let spread_s = fleet.reads.opening_s(pass.reads_after).min(share_cells * cell_s) / waves;
+        let spread_s = fleet
+            .reads
+            .opening_s(pass.reads_after)
+            .min(share_cells * cell_s)
+            / waves;
         let place = (waves * self.places[id] / pass.bytes).min(1.0);
-        let length_s = self.longest_s.min(pass.horizon_s - now_s) + spread_s * (place - SHORT_SHARE);
+        let length_s =
+            self.longest_s.min(pass.horizon_s - now_s) + spread_s * (place - SHORT_SHARE);
         // Slots that a job leaves free on a shared quota are not wasted, so short spans would only cost openings.
         let least_cells = (1.0 - fleet.reads.share) * CROWDED_SHARES * share_cells / waves;
-        (length_s.min(self.longest_s) / cell_s).max(least_cells).min((share_cells * MOST_SHARES).ceil())
+        (length_s.min(self.longest_s) / cell_s)
+            .max(least_cells)
+            .min((share_cells * MOST_SHARES).ceil())
     }
 }
 
 fn bulk_bytes(step: &Step) -> f64 {
-    if step.kind.is_bulk() { f64::from(step.cells) * step.cell_bytes.max(1) as f64 } else { 0.0 }
+    if step.kind.is_bulk() {
+        f64::from(step.cells) * step.cell_bytes.max(1) as f64
+    } else {
+        0.0
+    }
 }
 
 /// When all slots would finish downloading the work of `step`'s pass and those before it.
-fn level(now_s: f64, step: &Step, Fleet { board, running, slots, reads, pace }: &Fleet<'_>) -> f64 {
-    let backlog = board.backlog().filter(|(other, _)| other.pass <= step.pass && other.kind.is_bulk());
-    let work_s: f64 = backlog.map(|(other, open)| f64::from(open) * pace.cell_s(other)).sum();
+fn level(
+    now_s: f64,
+    step: &Step,
+    Fleet {
+        board,
+        running,
+        slots,
+        reads,
+        pace,
+    }: &Fleet<'_>,
+) -> f64 {
+    let backlog = board
+        .backlog()
+        .filter(|(other, _)| other.pass <= step.pass && other.kind.is_bulk());
+    let work_s: f64 = backlog
+        .map(|(other, open)| f64::from(open) * pace.cell_s(other))
+        .sum();
     // What has outlasted its time is likely to last as long again.
     let free_at = |attempt: &Attempt| {
         let expected_s = pace.expected_s(&board.steps()[attempt.span.step], attempt.cells());
-        let due_s = attempt.started_s + if attempt.role == Role::Straggler { 0.0 } else { expected_s };
+        let due_s = attempt.started_s
+            + if attempt.role == Role::Straggler {
+                0.0
+            } else {
+                expected_s
+            };
         now_s + (due_s - now_s).abs()
     };
-    let unused = (running.len() as u32 + 2..=slots.usable()).map(|count| slots.scaled_up_s(count).max(now_s));
-    let mut free_s: Vec<_> = [now_s].into_iter().chain(unused).chain(running.values().map(free_at)).collect();
+    let unused = (running.len() as u32 + 2..=slots.usable())
+        .map(|count| slots.scaled_up_s(count).max(now_s));
+    let mut free_s: Vec<_> = [now_s]
+        .into_iter()
+        .chain(unused)
+        .chain(running.values().map(free_at))
+        .collect();
     free_s.sort_unstable_by(f64::total_cmp);
 
     let (mut opening_s, mut sum_s, mut level_s) = (reads.next_opening_s(), work_s, f64::INFINITY);

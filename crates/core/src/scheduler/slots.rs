@@ -43,19 +43,25 @@ impl Slots {
     /// How many workers new work can be spread over.
     pub fn usable(&self) -> u32 {
         let busy = Platform::busy_workers(self.most);
-        if self.crowded.is_some() { busy.min(self.window + self.window / 4 + 1) } else { busy }
+        if self.crowded.is_some() {
+            busy.min(self.window + self.window / 4 + 1)
+        } else {
+            busy
+        }
     }
 
     /// This job's part of the quota. Slots that others leave free for a moment are not taken for its own at once.
     pub fn share(&self, now_s: f64) -> f64 {
-        let share =
-            |(at_s, running): (f64, u32)| f64::from(running) / f64::from(self.most) + (now_s - at_s) / RECLAIM_S;
+        let share = |(at_s, running): (f64, u32)| {
+            f64::from(running) / f64::from(self.most) + (now_s - at_s) / RECLAIM_S
+        };
         self.crowded.map_or(1.0, share).clamp(LEAST_SHARE, 1.0)
     }
 
     /// When there can be `count` workers.
     pub fn scaled_up_s(&self, count: u32) -> f64 {
-        f64::from(count.saturating_sub(self.platform.burst_workers)) / self.platform.new_workers_per_s
+        f64::from(count.saturating_sub(self.platform.burst_workers))
+            / self.platform.new_workers_per_s
     }
 
     /// Whether another worker may start beside those `running`.

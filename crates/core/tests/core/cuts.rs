@@ -24,10 +24,22 @@ struct Case {
 }
 
 fn cases() -> impl Strategy<Value = Case> {
-    let fields = (Data::any(), 1..1500usize, vec(vec(1..10usize, 1..8), 1..10), 1..12usize, 1..200usize);
+    let fields = (
+        Data::any(),
+        1..1500usize,
+        vec(vec(1..10usize, 1..8), 1..10),
+        1..12usize,
+        1..200usize,
+    );
     fields.prop_map(|(data, records, weights, block_records, cells)| {
         // As in a plan, a cell's share is at least a block.
-        Case { data, records, weights, block_records, cells: cells.min(records / block_records).max(1) }
+        Case {
+            data,
+            records,
+            weights,
+            block_records,
+            cells: cells.min(records / block_records).max(1),
+        }
     })
 }
 
@@ -42,35 +54,75 @@ impl Case {
         let (data, input) = (self.data, self.data.records(self.records));
         let source = |(records, weights): (&[u8], &Vec<usize>)| {
             let (sorted, mut source) = (data.sorted(records), Source::default());
-            for (bytes, object) in data.split(&sorted, weights).into_iter().filter(|o| !o.is_empty()).zip(0..) {
-                let (blocks, mut index) = (bytes.chunks(self.block_records * data.record_size), Index::default());
-                blocks.clone().for_each(|block| index.push(&data.layout(), block, block.len()));
-                let places = index.samples().map(|sample| Place { object, offset: sample.extent.start });
+            for (bytes, object) in data
+                .split(&sorted, weights)
+                .into_iter()
+                .filter(|o| !o.is_empty())
+                .zip(0..)
+            {
+                let (blocks, mut index) = (
+                    bytes.chunks(self.block_records * data.record_size),
+                    Index::default(),
+                );
+                blocks
+                    .clone()
+                    .for_each(|block| index.push(&data.layout(), block, block.len()));
+                let places = index.samples().map(|sample| Place {
+                    object,
+                    offset: sample.extent.start,
+                });
                 source.blocks.extend(places.zip(blocks.map(Vec::from)));
                 source.indexes.push(index);
             }
             source
         };
-        let sizes: Vec<_> = self.weights.iter().map(|weights| weights.iter().sum()).collect();
-        let sources = data.split(&input, &sizes).into_iter().zip(&self.weights).map(source);
+        let sizes: Vec<_> = self
+            .weights
+            .iter()
+            .map(|weights| weights.iter().sum())
+            .collect();
+        let sources = data
+            .split(&input, &sizes)
+            .into_iter()
+            .zip(&self.weights)
+            .map(source);
         sources.filter(|source| !source.blocks.is_empty()).collect()
     }
 
     fn rank(&self, cut: usize) -> u64 {
-        cuts::rank((self.records * self.data.record_size) as u64, self.cells as u32, cut as u32)
+        cuts::rank(
+            (self.records * self.data.record_size) as u64,
+            self.cells as u32,
+            cut as u32,
+        )
     }
 
     fn cuts(&self, sources: &[Source]) -> Vec<Cut> {
-        let window = |source: &Source| Window { indexes: source.indexes.clone(), ..Window::default() };
-        cuts::place(&sources.iter().map(window).collect::<Vec<_>>(), (0..=self.cells).map(|cut| self.rank(cut)))
+        let window = |source: &Source| Window {
+            indexes: source.indexes.clone(),
+            ..Window::default()
+        };
+        cuts::place(
+            &sources.iter().map(window).collect::<Vec<_>>(),
+            (0..=self.cells).map(|cut| self.rank(cut)),
+        )
     }
 
     /// The cells between `cuts`, from only the blocks that a worker with that span would read.
     fn merge(&self, sources: &[Source], cuts: &[Cut]) -> Vec<Vec<u8>> {
         let streams = sources.iter().enumerate().map(|(number, source)| {
-            let extent = cuts[0].straddles[number].start..cuts[cuts.len() - 1].straddles[number].end;
-            let blocks = source.blocks.iter().filter(move |(place, _)| extent.contains(place));
-            blocks.map(|(place, records)| Ok::<_, Infallible>(Block { place: *place, records }))
+            let extent =
+                cuts[0].straddles[number].start..cuts[cuts.len() - 1].straddles[number].end;
+            let blocks = source
+                .blocks
+                .iter()
+                .filter(move |(place, _)| extent.contains(place));
+            blocks.map(|(place, records)| {
+                Ok::<_, Infallible>(Block {
+                    place: *place,
+                    records,
+                })
+            })
         });
         let Ok(mut merger) = Merger::new(self.data.layout(), streams);
         let mut room = vec![0; self.records * self.data.record_size];

@@ -17,7 +17,10 @@ const UNSEALED: [&str; 2] = ["manifest.json", "summary.txt"];
 
 #[test]
 fn every_flipped_bit_and_every_truncation_is_noticed() {
-    for (name, bytes) in samples::stored().into_iter().filter(|(name, _)| !UNSEALED.contains(name)) {
+    for (name, bytes) in samples::stored()
+        .into_iter()
+        .filter(|(name, _)| !UNSEALED.contains(name))
+    {
         assert_eq!(accepting(&bytes), 1, "{name}");
         assert_eq!(rechecksummed(&bytes), bytes, "{name}");
         for at in 0..bytes.len() {
@@ -25,7 +28,11 @@ fn every_flipped_bit_and_every_truncation_is_noticed() {
             for bit in 0..8 {
                 let mut flipped = bytes.clone();
                 flipped[at] ^= 1 << bit;
-                assert_eq!(accepting(&flipped), 0, "{name} with bit {bit} of byte {at} flipped");
+                assert_eq!(
+                    accepting(&flipped),
+                    0,
+                    "{name} with bit {bit} of byte {at} flipped"
+                );
             }
         }
     }
@@ -41,8 +48,15 @@ fn a_truncated_manifest_is_noticed() {
 fn a_frame_of_another_object_is_noticed() {
     let mut frame = Vec::new();
     Framer::new("runs-0/00000001").put(&samples::totals(), &mut frame);
-    assert_eq!(Framer::new("runs-0/00000001").take(&mut &frame[..]), Ok(samples::totals()));
-    assert!(Framer::new("runs-0/00000002").take::<Totals>(&mut &frame[..]).is_err());
+    assert_eq!(
+        Framer::new("runs-0/00000001").take(&mut &frame[..]),
+        Ok(samples::totals())
+    );
+    assert!(
+        Framer::new("runs-0/00000002")
+            .take::<Totals>(&mut &frame[..])
+            .is_err()
+    );
 }
 
 /// Bytes that make lengths and numbers extreme, in binary and in JSON.
@@ -58,22 +72,41 @@ const EXTREMES: [&[u8]; 8] = [
 ];
 
 fn insertions() -> impl Strategy<Value = Vec<u8>> {
-    prop_oneof![vec(any::<u8>(), 0..4), select(&EXTREMES).prop_map(Vec::from)]
+    prop_oneof![
+        vec(any::<u8>(), 0..4),
+        select(&EXTREMES).prop_map(Vec::from)
+    ]
 }
 
 fn peak_bytes_to_parse(bytes: &[u8]) -> u64 {
-    allocation_counter::measure(|| _ = accepting(bytes) + accepting(&rechecksummed(bytes))).bytes_max
+    allocation_counter::measure(|| _ = accepting(bytes) + accepting(&rechecksummed(bytes)))
+        .bytes_max
 }
 
 #[test]
 fn no_extreme_number_in_a_record_does_harm() {
-    for (name, bytes) in samples::stored().into_iter().filter(|(name, _)| name.ends_with(".json")) {
-        let words: Vec<_> = bytes.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()).collect();
+    for (name, bytes) in samples::stored()
+        .into_iter()
+        .filter(|(name, _)| name.ends_with(".json"))
+    {
+        let words: Vec<_> = bytes
+            .chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit())
+            .collect();
         for at in (0..words.len()).filter(|&at| words[at][0].is_ascii_digit()) {
-            for number in ["0", "1", "3", "4294967295", "18446744073709551600", "18446744073709551615"] {
+            for number in [
+                "0",
+                "1",
+                "3",
+                "4294967295",
+                "18446744073709551600",
+                "18446744073709551615",
+            ] {
                 let mut words = words.clone();
                 words[at] = number.as_bytes();
-                assert!(peak_bytes_to_parse(&words.concat()) < 4 << 20, "{name} with {number} as word {at}");
+                assert!(
+                    peak_bytes_to_parse(&words.concat()) < 4 << 20,
+                    "{name} with {number} as word {at}"
+                );
             }
         }
     }

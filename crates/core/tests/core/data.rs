@@ -10,7 +10,12 @@ use rand::{Rng as _, SeedableRng as _};
 /// The same `cases` cases on every run, or as many as `PROPTEST_CASES` says.
 pub fn seeded(cases: u32) -> ProptestConfig {
     let cases = std::env::var("PROPTEST_CASES").map_or(cases, |cases| cases.parse().unwrap());
-    ProptestConfig { cases, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() }
+    ProptestConfig {
+        cases,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +46,16 @@ pub struct Data {
 impl Data {
     pub fn any() -> impl Strategy<Value = Self> {
         use KeyShape::*;
-        let keys = select(&[Random, Extremes, All(0), All(0xff), LongPrefix, Hot, Ascending, Descending]);
+        let keys = select(&[
+            Random,
+            Extremes,
+            All(0),
+            All(0xff),
+            LongPrefix,
+            Hot,
+            Ascending,
+            Descending,
+        ]);
         let key_size = prop_oneof![4 => 1..=17usize, 1 => select(&[1, 10, 12, 13, 40, 256])];
         let margin = || prop_oneof![Just(0), 0..=20usize, 0..=200usize];
         let fields = (margin(), key_size, margin(), keys, any::<u64>());
@@ -65,7 +79,9 @@ impl Data {
         for record in bytes.chunks_mut(self.record_size) {
             let key = &mut record[self.key_offset..][..self.key_size];
             match self.keys {
-                KeyShape::Extremes => key.iter_mut().for_each(|b| *b = [0, 0x7f, 0x80, 0xff][usize::from(*b % 4)]),
+                KeyShape::Extremes => key
+                    .iter_mut()
+                    .for_each(|b| *b = [0, 0x7f, 0x80, 0xff][usize::from(*b % 4)]),
                 KeyShape::All(byte) => key.fill(byte),
                 KeyShape::LongPrefix => key[..self.key_size - 1].fill(0xff),
                 KeyShape::Hot if random.random_bool(0.3) => key.fill(0x55),
@@ -74,7 +90,11 @@ impl Data {
         }
         match self.keys {
             KeyShape::Ascending => self.sorted(&bytes),
-            KeyShape::Descending => self.sorted(&bytes).rchunks(self.record_size).collect::<Vec<_>>().concat(),
+            KeyShape::Descending => self
+                .sorted(&bytes)
+                .rchunks(self.record_size)
+                .collect::<Vec<_>>()
+                .concat(),
             _ => bytes,
         }
     }

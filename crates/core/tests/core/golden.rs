@@ -12,7 +12,9 @@ use skysort_core::records::{Generator, Keys, Layout, Summary};
 use crate::{parsers, samples};
 
 fn path(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/core/golden").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/core/golden")
+        .join(name)
 }
 
 fn golden(name: &str) -> Vec<u8> {
@@ -22,7 +24,10 @@ fn golden(name: &str) -> Vec<u8> {
 #[test]
 #[ignore = "run once for each new sample"]
 fn write_the_files_that_are_missing() {
-    for (name, bytes) in samples::stored().into_iter().filter(|(name, _)| !path(name).exists()) {
+    for (name, bytes) in samples::stored()
+        .into_iter()
+        .filter(|(name, _)| !path(name).exists())
+    {
         std::fs::write(path(name), bytes).unwrap();
     }
 }
@@ -30,25 +35,48 @@ fn write_the_files_that_are_missing() {
 #[test]
 fn records_of_format_1_open() {
     assert_eq!(parsers::job(&golden("job.json")), Ok(samples::job()));
-    let outcomes = ["committed.json", "cancelled.json", "failed.json"].map(|name| unseal::<Outcome>(&golden(name)));
+    let outcomes = ["committed.json", "cancelled.json", "failed.json"]
+        .map(|name| unseal::<Outcome>(&golden(name)));
     assert_eq!(outcomes.map(Result::unwrap)[..], samples::outcomes());
-    assert_eq!(unseal::<Session>(&golden("session.json")), Ok(samples::session()));
-    assert_eq!(Manifest::decode(&golden("manifest.json")), Ok(samples::manifest()));
+    assert_eq!(
+        unseal::<Session>(&golden("session.json")),
+        Ok(samples::session())
+    );
+    assert_eq!(
+        Manifest::decode(&golden("manifest.json")),
+        Ok(samples::manifest())
+    );
     let summary = Summary::try_from(String::from_utf8(golden("summary.txt")).unwrap());
     assert_eq!(summary, Ok(samples::summary(&samples::records())));
 }
 
 #[test]
 fn intermediates_of_format_1_open() {
-    assert_eq!(parsers::blocks(&golden("blocks.bin")), Ok(samples::records()));
-    assert_eq!(parsers::index(&golden("index.bin")).as_ref(), Ok(&samples::indexes()[0]));
-    assert_eq!(parsers::digest(&golden("digest.bin")), Ok((samples::intake(), samples::indexes())));
-    assert_eq!(parsers::shard(&golden("cuts.bin")), Ok((samples::cuts(), samples::intake())));
+    assert_eq!(
+        parsers::blocks(&golden("blocks.bin")),
+        Ok(samples::records())
+    );
+    assert_eq!(
+        parsers::index(&golden("index.bin")).as_ref(),
+        Ok(&samples::indexes()[0])
+    );
+    assert_eq!(
+        parsers::digest(&golden("digest.bin")),
+        Ok((samples::intake(), samples::indexes()))
+    );
+    assert_eq!(
+        parsers::shard(&golden("cuts.bin")),
+        Ok((samples::cuts(), samples::intake()))
+    );
 }
 
 #[test]
 fn a_later_format_is_refused_by_its_number() {
-    let later = |name| String::from_utf8(golden(name)).unwrap().replace(r#""format":1"#, r#""format":2"#);
+    let later = |name| {
+        String::from_utf8(golden(name))
+            .unwrap()
+            .replace(r#""format":1"#, r#""format":2"#)
+    };
     let mut index = golden("index.bin");
     index[5] = 2;
     let errors = [
@@ -57,7 +85,10 @@ fn a_later_format_is_refused_by_its_number() {
         parsers::index(&index).unwrap_err(),
     ];
     for error in errors {
-        assert_eq!(error.to_string(), "it has format 2, and this version of skysort reads format 1");
+        assert_eq!(
+            error.to_string(),
+            "it has format 2, and this version of skysort reads format 1"
+        );
     }
 }
 
@@ -66,11 +97,24 @@ fn names_stay_and_only_exact_ones_are_a_jobs_own() {
     let (job, group) = (JobId(*b"golden"), GroupId { pass: 2, number: 3 });
     assert_eq!(Generation(7).job(), "_job/000007.job.json");
     assert_eq!(Generation(7).outcome(), "_job/000007.outcome.json");
-    assert_eq!(Generation::of_job("_job/000007.job.json"), Some(Generation(7)));
+    assert_eq!(
+        Generation::of_job("_job/000007.job.json"),
+        Some(Generation(7))
+    );
     assert_eq!(Generation::of_job("_job/+7.job.json"), None);
-    assert_eq!(Series::Merged(group).name(job, 5), "_work/676f6c64656e/merged-2-3/00000005");
-    assert_eq!(Series::Parts.cell(job, "part-676f6c64656e-00000005.dat"), Some(5));
-    for other in ["part-676f6c64656e-5.dat", "part-676f6c64656e-+0000005.dat", "part-676f6c64656f-00000005.dat"] {
+    assert_eq!(
+        Series::Merged(group).name(job, 5),
+        "_work/676f6c64656e/merged-2-3/00000005"
+    );
+    assert_eq!(
+        Series::Parts.cell(job, "part-676f6c64656e-00000005.dat"),
+        Some(5)
+    );
+    for other in [
+        "part-676f6c64656e-5.dat",
+        "part-676f6c64656e-+0000005.dat",
+        "part-676f6c64656f-00000005.dat",
+    ] {
         assert_eq!(Series::Parts.cell(job, other), None, "{other}");
     }
 }
@@ -80,8 +124,19 @@ fn names_stay_and_only_exact_ones_are_a_jobs_own() {
 fn a_seed_gives_the_same_test_data_for_good() {
     let crcs = Keys::ALL.map(|(_, keys)| {
         let mut bytes = vec![0; 100_000];
-        Generator { keys, seed: 1, records: 5000 }.fill(&Layout::default(), 4000, &mut bytes);
+        Generator {
+            keys,
+            seed: 1,
+            records: 5000,
+        }
+        .fill(&Layout::default(), 4000, &mut bytes);
         crc32fast::hash(&bytes)
     });
-    assert_eq!(crcs, [2797186229, 2888807368, 3054235651, 185343901, 574943642, 41879994, 1179009508, 271920182]);
+    assert_eq!(
+        crcs,
+        [
+            2797186229, 2888807368, 3054235651, 185343901, 574943642, 41879994, 1179009508,
+            271920182
+        ]
+    );
 }

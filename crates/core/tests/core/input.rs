@@ -8,7 +8,11 @@ use skysort_core::records::Layout;
 use crate::data::seeded;
 
 fn file(number: usize, bytes: u64) -> InputFile {
-    InputFile { path: format!("{number:05}"), bytes, etag: format!("e{number}") }
+    InputFile {
+        path: format!("{number:05}"),
+        bytes,
+        etag: format!("e{number}"),
+    }
 }
 
 proptest! {
@@ -44,8 +48,15 @@ proptest! {
 
 #[test]
 fn tiny_files_are_spread_by_their_number() {
-    let files: Vec<_> = (0..1000).map(|number| file(number, 100)).chain([file(1000, 10_000_000)]).collect();
+    let files: Vec<_> = (0..1000)
+        .map(|number| file(number, 100))
+        .chain([file(1000, 10_000_000)])
+        .collect();
     let input = Input::new(&files);
-    let most = input.stretches(&Layout::default(), 10).iter().map(|stretch| input.pieces(stretch).len()).max();
+    let most = input
+        .stretches(&Layout::default(), 10)
+        .iter()
+        .map(|stretch| input.pieces(stretch).len())
+        .max();
     assert!(most < Some(120), "{most:?}");
 }

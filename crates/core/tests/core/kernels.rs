@@ -4,12 +4,17 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skysort_core::formats::frame;
-use skysort_core::records::{Block, Generator, Keys, Layout, Merger, Place, Sorter, Summary, Suspect};
+use skysort_core::records::{
+    Block, Generator, Keys, Layout, Merger, Place, Sorter, Summary, Suspect,
+};
 
 use crate::data::{Data, seeded};
 
 fn block(records: &[u8]) -> Result<Block<&[u8]>, &'static str> {
-    Ok(Block { place: Place::default(), records })
+    Ok(Block {
+        place: Place::default(),
+        records,
+    })
 }
 
 proptest! {
@@ -97,11 +102,24 @@ fn the_merger_hands_on_the_error_of_a_source() {
 #[test]
 fn only_compressible_blocks_are_compressed() {
     let (mut block, mut scratch) = (vec![0; 100_000], Vec::new());
-    Generator { keys: Keys::Uniform, seed: 0, records: 1000 }.fill(&Layout::default(), 0, &mut block);
+    Generator {
+        keys: Keys::Uniform,
+        seed: 0,
+        records: 1000,
+    }
+    .fill(&Layout::default(), 0, &mut block);
     assert_eq!(frame::compress(&block, &mut scratch), None);
 
-    Generator { keys: Keys::Clickstream, seed: 0, records: 1000 }.fill(&Layout::default(), 0, &mut block);
-    let (payload, mut expanded) = (frame::compress(&block, &mut scratch).unwrap(), vec![0; block.len()]);
+    Generator {
+        keys: Keys::Clickstream,
+        seed: 0,
+        records: 1000,
+    }
+    .fill(&Layout::default(), 0, &mut block);
+    let (payload, mut expanded) = (
+        frame::compress(&block, &mut scratch).unwrap(),
+        vec![0; block.len()],
+    );
     assert_eq!(frame::expand(payload, &mut expanded), Ok(block.len()));
     assert_eq!(expanded, block);
     assert!(frame::expand(payload, &mut expanded[1..]).is_err());
@@ -109,9 +127,14 @@ fn only_compressible_blocks_are_compressed() {
 
 #[test]
 fn a_foreign_file_takes_both_its_name_and_its_first_bytes() {
-    let verdict = |name, start: &[u8]| Suspect::by_name(name)?.confirm(&Layout::new(4, 0, 1).unwrap(), start);
+    let verdict =
+        |name, start: &[u8]| Suspect::by_name(name)?.confirm(&Layout::new(4, 0, 1).unwrap(), start);
     assert_eq!(verdict("a.GZ", b"\x1f\x8b..").unwrap(), "gzip-compressed");
-    assert!(verdict("a.csv", b"a,b\nab,c\n").unwrap().contains("line 2 has 5 bytes"));
+    assert!(
+        verdict("a.csv", b"a,b\nab,c\n")
+            .unwrap()
+            .contains("line 2 has 5 bytes")
+    );
     assert_eq!(verdict("a.dat", b"\x1f\x8b.."), None);
     assert_eq!(verdict("a.gz", b"abcd"), None);
     assert_eq!(verdict("a.csv", b"a,b\nc,d\n"), None);

@@ -68,11 +68,15 @@ pub fn blocks(mut bytes: &[u8]) -> Result<Vec<u8>, Damage> {
     loop {
         let header = Header::parse(bytes)?;
         bytes = &bytes[HEADER_BYTES..];
-        let payload = bytes.split_off(..header.payload_bytes).ok_or_else(|| Damage::new("cut short"))?;
+        let payload = bytes
+            .split_off(..header.payload_bytes)
+            .ok_or_else(|| Damage::new("cut short"))?;
         Framer::new(OBJECT_NAME).check(&header, payload)?;
         match header.kind {
             Kind::Plain => records.extend(payload),
-            Kind::Compressed => frame::expand(payload, &mut block).map(|len| records.extend(&block[..len]))?,
+            Kind::Compressed => {
+                frame::expand(payload, &mut block).map(|len| records.extend(&block[..len]))?
+            }
             Kind::End => return Ok(records),
             Kind::Meta => return Err(Damage::new("not a block")),
         }
@@ -82,7 +86,10 @@ pub fn blocks(mut bytes: &[u8]) -> Result<Vec<u8>, Damage> {
 pub fn index(mut bytes: &[u8]) -> Result<Index, Damage> {
     let index = Index::take(Framer::new(OBJECT_NAME), &Layout::default(), &mut bytes)?;
     let ranks = [0, index.record_bytes() / 2, index.record_bytes()];
-    let window = Window { indexes: vec![index.clone(); 2], ..Window::default() };
+    let window = Window {
+        indexes: vec![index.clone(); 2],
+        ..Window::default()
+    };
     cuts::place(&[window.clone(), window], ranks.into_iter());
     Damage::unless(bytes.is_empty(), "more than an index").map(|()| index)
 }
@@ -93,13 +100,27 @@ pub fn digest(bytes: &[u8]) -> Result<(Intake, Vec<Index>), Damage> {
     cuts::objects_needed(&[directory.clone(), directory.clone()], 500, 1000);
     let index = |cell| {
         let extent = directory.extent(cell..cell + 1);
-        index(bytes.get(extent.start as usize..extent.end as usize).ok_or_else(|| Damage::new("cut short"))?)
+        index(
+            bytes
+                .get(extent.start as usize..extent.end as usize)
+                .ok_or_else(|| Damage::new("cut short"))?,
+        )
     };
-    Ok((directory.intake, (0..directory.cells.len()).map(index).collect::<Result<_, _>>()?))
+    Ok((
+        directory.intake,
+        (0..directory.cells.len())
+            .map(index)
+            .collect::<Result<_, _>>()?,
+    ))
 }
 
 pub fn shard(mut bytes: &[u8]) -> Result<(Vec<Cut>, Intake), Damage> {
-    let (framer, rows) = (Framer::new(OBJECT_NAME), Rows::new(&Layout::default(), SOURCES));
-    let cuts = (0..3).map(|_| rows.take(framer, &mut bytes)).collect::<Result<_, _>>()?;
+    let (framer, rows) = (
+        Framer::new(OBJECT_NAME),
+        Rows::new(&Layout::default(), SOURCES),
+    );
+    let cuts = (0..3)
+        .map(|_| rows.take(framer, &mut bytes))
+        .collect::<Result<_, _>>()?;
     Ok((cuts, framer.take(&mut bytes)?))
 }

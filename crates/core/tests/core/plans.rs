@@ -24,10 +24,12 @@ fn magnitude(low: f64, high: f64) -> impl Strategy<Value = u64> {
 }
 
 fn platforms() -> impl Strategy<Value = Platform> {
-    (0..3, magnitude(0.0, 11.0), magnitude(25.0, 33.0)).prop_map(|(kind, workers, memory_bytes)| match kind {
-        0 => Platform::lambda(workers as u32, memory_bytes, 900.0),
-        1 => Platform::processes(workers as u32, memory_bytes),
-        _ => Platform::files(workers as u32, memory_bytes),
+    (0..3, magnitude(0.0, 11.0), magnitude(25.0, 33.0)).prop_map(|(kind, workers, memory_bytes)| {
+        match kind {
+            0 => Platform::lambda(workers as u32, memory_bytes, 900.0),
+            1 => Platform::processes(workers as u32, memory_bytes),
+            _ => Platform::files(workers as u32, memory_bytes),
+        }
     })
 }
 

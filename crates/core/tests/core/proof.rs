@@ -11,17 +11,30 @@ fn refusal(read: Totals, fault: impl FnOnce(&mut Vec<Vec<u8>>)) -> String {
     let mut files: Vec<_> = samples::records().chunks(400).map(Vec::from).collect();
     fault(&mut files);
     let parts = files.iter().map(|file| summary(file)).collect();
-    Manifest::prove(&samples::job(), read, parts).unwrap_err().to_string()
+    Manifest::prove(&samples::job(), read, parts)
+        .unwrap_err()
+        .to_string()
 }
 
 #[test]
 fn a_whole_result_is_proved() {
     let manifest = samples::manifest();
-    assert_eq!((manifest.records, manifest.bytes, manifest.files.len()), (12, 1200, 3));
+    assert_eq!(
+        (manifest.records, manifest.bytes, manifest.files.len()),
+        (12, 1200, 3)
+    );
     // Python's `sum(zlib.crc32(record) for record in records)`.
     assert_eq!(manifest.checksum.to_string(), "61d4e71ba");
-    let empty = Job { files: Vec::new(), ..samples::job() };
-    assert_eq!(Manifest::prove(&empty, Totals::default(), Vec::new()).unwrap().files, []);
+    let empty = Job {
+        files: Vec::new(),
+        ..samples::job()
+    };
+    assert_eq!(
+        Manifest::prove(&empty, Totals::default(), Vec::new())
+            .unwrap()
+            .files,
+        []
+    );
 }
 
 #[test]
@@ -40,8 +53,14 @@ fn lost_doubled_and_changed_records_are_refused() {
 
 #[test]
 fn disorder_is_refused_within_a_file_and_between_files() {
-    assert!(refusal(samples::totals(), |files| files[1][100..300].rotate_left(100)).contains("out of order"));
-    assert!(refusal(samples::totals(), |files| files.swap(1, 2)).contains("00000001.dat and part-"));
+    assert!(
+        refusal(samples::totals(), |files| files[1][100..300]
+            .rotate_left(100))
+        .contains("out of order")
+    );
+    assert!(
+        refusal(samples::totals(), |files| files.swap(1, 2)).contains("00000001.dat and part-")
+    );
 }
 
 #[test]
@@ -71,6 +90,9 @@ fn a_manifest_that_disagrees_with_itself_does_not_open() {
     for (number, fault) in faults.into_iter().enumerate() {
         let mut manifest = samples::manifest();
         fault(&mut manifest);
-        assert!(Manifest::decode(&manifest.encode()).is_err(), "fault {number}");
+        assert!(
+            Manifest::decode(&manifest.encode()).is_err(),
+            "fault {number}"
+        );
     }
 }

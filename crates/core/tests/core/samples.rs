@@ -24,7 +24,9 @@ impl Data {
 
 /// Twelve records of the default layout, in order.
 pub fn records() -> Vec<u8> {
-    (0..12).flat_map(|number| format!("key-{number:06}{:>89}\n", number * number).into_bytes()).collect()
+    (0..12)
+        .flat_map(|number| format!("key-{number:06}{:>89}\n", number * number).into_bytes())
+        .collect()
 }
 
 pub fn summary(records: &[u8]) -> Summary {
@@ -38,8 +40,19 @@ pub fn totals() -> Totals {
 }
 
 pub fn job() -> Job {
-    let file = |path: &str, bytes| InputFile { path: path.into(), bytes, etag: format!("\"etag-{bytes}\"") };
-    let merge = MergePass { fan_in: 2, blocks: Blocks { bytes: 200, compress: true }, cell_bytes: 400 };
+    let file = |path: &str, bytes| InputFile {
+        path: path.into(),
+        bytes,
+        etag: format!("\"etag-{bytes}\""),
+    };
+    let merge = MergePass {
+        fan_in: 2,
+        blocks: Blocks {
+            bytes: 200,
+            compress: true,
+        },
+        cell_bytes: 400,
+    };
     Job {
         id: JobId(*b"golden"),
         engine: "0.1.0".into(),
@@ -48,12 +61,23 @@ pub fn job() -> Job {
         files: vec![file("a é.dat", 500), file("b/c.dat", 700), file("empty", 0)],
         skipped: vec!["_notes".into()],
         layout: Layout::default(),
-        plan: Plan { workers: 2, memory_bytes: 1 << 27, runs: 4, merges: vec![merge, merge] },
+        plan: Plan {
+            workers: 2,
+            memory_bytes: 1 << 27,
+            runs: 4,
+            merges: vec![merge, merge],
+        },
     }
 }
 
 pub fn outcomes() -> Vec<Outcome> {
-    vec![Outcome::Committed { manifest_crc32: 7 }, Outcome::Cancelled, Outcome::Failed { error: "why".into() }]
+    vec![
+        Outcome::Committed { manifest_crc32: 7 },
+        Outcome::Cancelled,
+        Outcome::Failed {
+            error: "why".into(),
+        },
+    ]
 }
 
 pub fn session() -> Session {
@@ -69,30 +93,52 @@ pub fn session() -> Session {
         requests: 9,
         throttled: 1,
     };
-    Session { started_at: 1_800_000_000.5, seconds: 3.0, ended: true, attempts: vec![attempt], ..Session::default() }
+    Session {
+        started_at: 1_800_000_000.5,
+        seconds: 3.0,
+        ended: true,
+        attempts: vec![attempt],
+        ..Session::default()
+    }
 }
 
 pub fn intake() -> Intake {
-    Intake { totals: totals(), residue: 0 }
+    Intake {
+        totals: totals(),
+        residue: 0,
+    }
 }
 
 pub fn manifest() -> Manifest {
-    Manifest::prove(&job(), totals(), records().chunks(400).map(summary).collect()).unwrap()
+    Manifest::prove(
+        &job(),
+        totals(),
+        records().chunks(400).map(summary).collect(),
+    )
+    .unwrap()
 }
 
 /// The indexes of two objects, which each hold half the records in blocks of two.
 pub fn indexes() -> Vec<Index> {
     let index = |object: &[u8]| {
         let mut index = Index::default();
-        index.intake = Intake { totals: summary(object).totals, residue: 7 };
-        object.chunks(200).for_each(|block| index.push(&Layout::default(), block, block.len()));
+        index.intake = Intake {
+            totals: summary(object).totals,
+            residue: 7,
+        };
+        object
+            .chunks(200)
+            .for_each(|block| index.push(&Layout::default(), block, block.len()));
         index
     };
     records().chunks(600).map(index).collect()
 }
 
 pub fn cuts() -> Vec<Cut> {
-    let window = Window { indexes: indexes(), ..Window::default() };
+    let window = Window {
+        indexes: indexes(),
+        ..Window::default()
+    };
     cuts::place(&vec![window; SOURCES as usize], [0, 1000, 2400].into_iter())
 }
 
@@ -101,7 +147,11 @@ pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
     let framer = Framer::new(OBJECT_NAME);
     let (records, mut scratch, mut blocks) = (records(), Vec::new(), Vec::new());
     let compressed = frame::compress(&records[600..], &mut scratch).unwrap();
-    for (kind, payload) in [(Kind::Plain, &records[..600]), (Kind::Compressed, compressed), (Kind::End, &[])] {
+    for (kind, payload) in [
+        (Kind::Plain, &records[..600]),
+        (Kind::Compressed, compressed),
+        (Kind::End, &[]),
+    ] {
         blocks.extend(framer.header(kind, payload));
         blocks.extend(payload);
     }
@@ -119,6 +169,9 @@ pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
         ("blocks.bin", blocks),
         ("index.bin", index),
         ("digest.bin", index::digest(framer, intake(), &indexes())),
-        ("cuts.bin", Rows::new(&Layout::default(), SOURCES).encode(framer, &cuts(), intake())),
+        (
+            "cuts.bin",
+            Rows::new(&Layout::default(), SOURCES).encode(framer, &cuts(), intake()),
+        ),
     ]
 }

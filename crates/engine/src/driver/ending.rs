@@ -38,24 +38,40 @@ impl Output {
             Ok(Ok(manifest)) => manifest,
             Ok(Err(damage)) => {
                 return self
-                    .end(generation, job, Outcome::Failed { error: format!("the proof failed: {damage}") })
+                    .end(
+                        generation,
+                        job,
+                        Outcome::Failed {
+                            error: format!("the proof failed: {damage}"),
+                        },
+                    )
                     .await;
             }
             // Parts vanish when someone else ends the job.
-            Err(error) => return self.finish(job, self.outcome(generation).await?.ok_or(error)?).await,
+            Err(error) => {
+                return self
+                    .finish(job, self.outcome(generation).await?.ok_or(error)?)
+                    .await;
+            }
         };
         self.store.flush().await?;
         let bytes = manifest.encode();
-        let offer = Outcome::Committed { manifest_crc32: crc32fast::hash(&bytes) };
+        let offer = Outcome::Committed {
+            manifest_crc32: crc32fast::hash(&bytes),
+        };
         match self.decide(generation, job, offer.clone()).await? {
-            outcome if outcome == offer => self.publish(bytes).await.map(|()| Ending::Committed(manifest)),
+            outcome if outcome == offer => self
+                .publish(bytes)
+                .await
+                .map(|()| Ending::Committed(manifest)),
             outcome => self.finish(job, outcome).await,
         }
     }
 
     /// Offers `outcome`, and finishes the one that stands.
     pub async fn end(&self, generation: Generation, job: &Job, outcome: Outcome) -> Result<Ending> {
-        self.finish(job, self.decide(generation, job, outcome).await?).await
+        self.finish(job, self.decide(generation, job, outcome).await?)
+            .await
     }
 
     /// Stores the manifest that `outcome` promises, if whoever committed did not get that far.
@@ -67,9 +83,16 @@ impl Output {
         };
         let prefix = Series::Parts.prefix(job.id);
         let own = |manifest: Manifest| {
-            let is_own =
-                manifest.bytes == job.bytes() && manifest.files.iter().all(|file| file.path.starts_with(&prefix));
-            if is_own { Ok(Ending::Committed(manifest)) } else { Err(self.removed()) }
+            let is_own = manifest.bytes == job.bytes()
+                && manifest
+                    .files
+                    .iter()
+                    .all(|file| file.path.starts_with(&prefix));
+            if is_own {
+                Ok(Ending::Committed(manifest))
+            } else {
+                Err(self.removed())
+            }
         };
         if let Some(manifest) = self.published(manifest_crc32).await? {
             return own(manifest);
@@ -79,7 +102,10 @@ impl Output {
         if let Ok(Ok(manifest)) = &rebuilt
             && crc32fast::hash(&manifest.encode()) == manifest_crc32
         {
-            return self.publish(manifest.encode()).await.map(|()| Ending::Committed(manifest.clone()));
+            return self
+                .publish(manifest.encode())
+                .await
+                .map(|()| Ending::Committed(manifest.clone()));
         }
         // Someone else may have published it meanwhile, and tidied away what it was made from.
         match (self.published(manifest_crc32).await?, rebuilt) {
@@ -99,7 +125,9 @@ impl Output {
         let mut deleted = self.store.delete_all(&job.id.work_folder()).await?;
         match ending {
             Ending::Committed(_) => self.store.tidy(&parts).await?,
-            Ending::Cancelled | Ending::Failed(_) => deleted += self.store.delete_all(&parts).await?,
+            Ending::Cancelled | Ending::Failed(_) => {
+                deleted += self.store.delete_all(&parts).await?
+            }
         }
         Ok(deleted)
     }
@@ -113,9 +141,22 @@ impl Output {
         count: u32,
         mut known: BTreeMap<u32, Summary>,
     ) -> Result<Vec<Summary>> {
-        let unknown: Vec<_> = (0..count).filter(|cell| !known.contains_key(cell)).collect();
-        let fetch = async |cell| self.store.summary(&series.name(job, cell)).await.map(|summary| (cell, summary));
-        known.extend(stream::iter(unknown).map(fetch).buffer_unordered(READS_AT_ONCE).try_collect::<Vec<_>>().await?);
+        let unknown: Vec<_> = (0..count)
+            .filter(|cell| !known.contains_key(cell))
+            .collect();
+        let fetch = async |cell| {
+            self.store
+                .summary(&series.name(job, cell))
+                .await
+                .map(|summary| (cell, summary))
+        };
+        known.extend(
+            stream::iter(unknown)
+                .map(fetch)
+                .buffer_unordered(READS_AT_ONCE)
+                .try_collect::<Vec<_>>()
+                .await?,
+        );
         Ok(known.into_values().collect())
     }
 
@@ -135,18 +176,27 @@ impl Output {
 
     async fn publish(&self, manifest: Vec<u8>) -> Result<()> {
         let crc32 = crc32fast::hash(&manifest);
-        if self.store.put(MANIFEST, &manifest.into(), &Condition::Absent).await?
+        if self
+            .store
+            .put(MANIFEST, &manifest.into(), &Condition::Absent)
+            .await?
             || self.published(crc32).await?.is_some()
         {
             return Ok(());
         }
-        Err(Error::Resumable(format!("{} was removed as it was being stored", self.store.url(MANIFEST))))
+        Err(Error::Resumable(format!(
+            "{} was removed as it was being stored",
+            self.store.url(MANIFEST)
+        )))
     }
 
     /// The stored manifest, which must have `crc32`.
     async fn published(&self, crc32: u32) -> Result<Option<Manifest>> {
         let parse = |bytes: &[u8]| {
-            Damage::unless(crc32fast::hash(bytes) == crc32, "it is not the manifest that the job committed")?;
+            Damage::unless(
+                crc32fast::hash(bytes) == crc32,
+                "it is not the manifest that the job committed",
+            )?;
             Manifest::decode(bytes)
         };
         Ok(optional(self.store.fetch(MANIFEST, 0..END, parse).await)?)

@@ -70,20 +70,36 @@ impl Client {
         let access = self.access(&request.output, None).await?;
         let fleet = self.fleet(&access).await?;
         let workers = self.most_workers(&fleet.platform);
-        let files = file_count(request, &Platform { concurrency: workers, ..fleet.platform })?;
-        let generator = Generator { keys: request.keys, seed: request.seed, records: layout.count(bytes) };
+        let files = file_count(
+            request,
+            &Platform {
+                concurrency: workers,
+                ..fleet.platform
+            },
+        )?;
+        let generator = Generator {
+            keys: request.keys,
+            seed: request.seed,
+            records: layout.count(bytes),
+        };
         let job = name_of(&(generator, layout, files));
 
-        let output = Output { store: access.stores.open(&request.output) };
+        let output = Output {
+            store: access.stores.open(&request.output),
+        };
         let prefix = Series::Generated.prefix(job);
-        let is_foreign = |file: &_| !is_harmless(file) && !file.path.trim_start_matches('.').starts_with(&prefix);
+        let is_foreign = |file: &_| {
+            !is_harmless(file) && !file.path.trim_start_matches('.').starts_with(&prefix)
+        };
         if let Some(file) = output.store.find(is_foreign).await? {
             return Err(not_empty(&output, &file));
         }
         check_disk(&request.output, bytes)?;
 
-        let step =
-            Step { series: Some(Series::Generated), ..Step::new(Kind::Generate, files, bytes / u64::from(files)) };
+        let step = Step {
+            series: Some(Series::Generated),
+            ..Step::new(Kind::Generate, files, bytes / u64::from(files))
+        };
         let run = Run {
             output: &output.store,
             job,
@@ -97,10 +113,20 @@ impl Client {
         };
         let mut ledger = Ledger::new(started, &access.stores, &fleet.platform);
         let known = self.run_once(&fleet, run, &mut ledger).await?.summaries;
-        let totals =
-            output.summaries(job, Series::Generated, files, known).await?.iter().map(|summary| summary.totals).sum();
+        let totals = output
+            .summaries(job, Series::Generated, files, known)
+            .await?
+            .iter()
+            .map(|summary| summary.totals)
+            .sum();
         output.store.tidy(&prefix).await?;
-        Ok(Generated { files, bytes, totals, seconds: ledger.seconds(), usage: ledger.usage() })
+        Ok(Generated {
+            files,
+            bytes,
+            totals,
+            seconds: ledger.seconds(),
+            usage: ledger.usage(),
+        })
     }
 }
 
@@ -108,7 +134,10 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
     let (layout, bytes) = (request.layout, request.layout.floor(request.bytes));
     let budget = Budget::new(layout, platform.memory_bytes);
     let most_bytes = |at_once| layout.floor(budget.run_bytes(at_once));
-    let files = match request.file_bytes.map(|file_bytes| layout.fit(file_bytes).min(bytes)) {
+    let files = match request
+        .file_bytes
+        .map(|file_bytes| layout.fit(file_bytes).min(bytes))
+    {
         _ if platform.memory_bytes < Budget::MIN_MEMORY_BYTES || most_bytes(2) == 0 => {
             Err(PlanError::Memory(platform.memory_bytes))
         }
@@ -116,9 +145,14 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
         Some(file_bytes) => Ok(bytes.div_ceil(file_bytes)),
         None => Ok(planner::sweep(platform, bytes, most_bytes(2)).into()),
     };
-    let files = files.map_err(|error| Error::Failed(error.to_string()))?.min(layout.count(bytes));
+    let files = files
+        .map_err(|error| Error::Failed(error.to_string()))?
+        .min(layout.count(bytes));
     let too_many = || Error::Usage(format!("that would make {files} files; raise --file-size"));
-    u32::try_from(files).ok().filter(|files| *files < 100_000_000).ok_or_else(too_many)
+    u32::try_from(files)
+        .ok()
+        .filter(|files| *files < 100_000_000)
+        .ok_or_else(too_many)
 }
 
 /// The same data gets the same names, and other data gets others.

@@ -46,7 +46,10 @@ struct Running {
 
 /// The time now, in Unix seconds.
 pub(super) fn unix_time() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs_f64()
 }
 
 impl Ledger {
@@ -69,7 +72,14 @@ impl Ledger {
 
     /// Makes this a session of `generation`.
     pub fn join(&mut self, output: &Store, generation: Generation) {
-        self.record = Some((output.clone(), format!("{}{:08x}.json", generation.sessions(), rand::random::<u32>())));
+        self.record = Some((
+            output.clone(),
+            format!(
+                "{}{:08x}.json",
+                generation.sessions(),
+                rand::random::<u32>()
+            ),
+        ));
     }
 
     pub fn has_joined(&self) -> bool {
@@ -87,22 +97,47 @@ impl Ledger {
     pub fn handle_start(&mut self, ticket: Ticket, step: &Step, span: &Span, repeat: bool) {
         let (start_s, cells) = (self.seconds() as f32, span.cells.len() as u32);
         let (kind, pass, fate) = (step.kind, step.pass, Fate::Outlived);
-        let attempt =
-            Attempt { kind, pass, start_s, end_s: start_s, cells, done: 0, repeat, fate, requests: 0, throttled: 0 };
+        let attempt = Attempt {
+            kind,
+            pass,
+            start_s,
+            end_s: start_s,
+            cells,
+            done: 0,
+            repeat,
+            fate,
+            requests: 0,
+            throttled: 0,
+        };
         let mut expected = Usage::default();
-        (expected.requests.get, expected.requests.put) = (step.opens.into(), step.series.map_or(0, |_| cells.into()));
-        expected.add_time(self.platform.billed_memory_bytes, transfer_s(step, span, &self.platform));
+        (expected.requests.get, expected.requests.put) =
+            (step.opens.into(), step.series.map_or(0, |_| cells.into()));
+        expected.add_time(
+            self.platform.billed_memory_bytes,
+            transfer_s(step, span, &self.platform),
+        );
         self.running.insert(ticket, Running { attempt, expected });
     }
 
     pub fn handle_reply(&mut self, ticket: Ticket, reply: &Reply) {
-        let Some(running) = self.running.remove(&ticket).filter(|_| *reply != Reply::Refused) else { return };
+        let Some(running) = self
+            .running
+            .remove(&ticket)
+            .filter(|_| *reply != Reply::Refused)
+        else {
+            return;
+        };
         let mut usage = self.so_far(&running);
-        let mut attempt = Attempt { end_s: self.seconds() as f32, fate: Fate::Lost, ..running.attempt };
+        let mut attempt = Attempt {
+            end_s: self.seconds() as f32,
+            fate: Fate::Lost,
+            ..running.attempt
+        };
         if let Reply::Reported(report) = reply {
             (usage.requests, usage.throttled) = (report.usage.requests, report.usage.throttled);
             attempt.done = report.done.len() as u32;
-            (attempt.requests, attempt.throttled) = (usage.requests.total() as u32, usage.throttled as u32);
+            (attempt.requests, attempt.throttled) =
+                (usage.requests.total() as u32, usage.throttled as u32);
             attempt.fate = match report.stop {
                 None => Fate::Finished,
                 Some(Stop::Yield | Stop::Ended) => Fate::Yielded,
@@ -122,7 +157,9 @@ impl Ledger {
 
     /// Fails if the job would cost more than it may, counting the rest of invocations that cannot be called back.
     pub fn check_limit(&self) -> Result<(), Stop> {
-        let Some(max_dollars) = self.max_dollars else { return Ok(()) };
+        let Some(max_dollars) = self.max_dollars else {
+            return Ok(());
+        };
         match self.earlier.dollars() + self.session_usage(true).dollars() {
             dollars if dollars > max_dollars => Err(Stop::Halt(format!(
                 "the job was stopped at a cost of ${dollars:.4}, because --max-cost is ${max_dollars}; raise it to go on"
@@ -133,8 +170,14 @@ impl Ledger {
 
     /// Starts to save the session, unless the last save is still under way and could then land after this one.
     pub fn checkpoint(&mut self) {
-        if self.saving.as_ref().is_none_or(AbortOnDropHandle::is_finished) {
-            self.saving = self.save(false).map(|save| AbortOnDropHandle::new(tokio::spawn(save)));
+        if self
+            .saving
+            .as_ref()
+            .is_none_or(AbortOnDropHandle::is_finished)
+        {
+            self.saving = self
+                .save(false)
+                .map(|save| AbortOnDropHandle::new(tokio::spawn(save)));
         }
     }
 
@@ -152,11 +195,29 @@ impl Ledger {
     fn save(&self, ended: bool) -> Option<impl Future<Output = ()> + use<>> {
         let (output, name) = self.record.clone()?;
         let seconds = self.seconds();
-        let outlived = self.running.values().map(|running| Attempt { end_s: seconds as f32, ..running.attempt });
-        let attempts = if ended { self.ended.iter().cloned().chain(outlived).collect() } else { Vec::new() };
-        let session =
-            Session { started_at: self.started_at, seconds, ended, usage: self.session_usage(true), attempts };
-        Some(async move { drop(output.put(&name, &seal(&session).into(), &Condition::Any).await) })
+        let outlived = self.running.values().map(|running| Attempt {
+            end_s: seconds as f32,
+            ..running.attempt
+        });
+        let attempts = if ended {
+            self.ended.iter().cloned().chain(outlived).collect()
+        } else {
+            Vec::new()
+        };
+        let session = Session {
+            started_at: self.started_at,
+            seconds,
+            ended,
+            usage: self.session_usage(true),
+            attempts,
+        };
+        Some(async move {
+            drop(
+                output
+                    .put(&name, &seal(&session).into(), &Condition::Any)
+                    .await,
+            )
+        })
     }
 
     fn session_usage(&self, projected: bool) -> Usage {
@@ -164,17 +225,31 @@ impl Ledger {
         usage += self.stores.usage();
         for running in self.running.values() {
             let so_far = self.so_far(running);
-            let rest = Usage { gb_seconds: so_far.gb_seconds.max(running.expected.gb_seconds), ..so_far };
-            usage += if projected { Usage { requests: running.expected.requests, ..rest } } else { so_far };
+            let rest = Usage {
+                gb_seconds: so_far.gb_seconds.max(running.expected.gb_seconds),
+                ..so_far
+            };
+            usage += if projected {
+                Usage {
+                    requests: running.expected.requests,
+                    ..rest
+                }
+            } else {
+                so_far
+            };
         }
         usage
     }
 
     /// An invocation's time, and a guess at its requests for as long as it has not reported them.
     fn so_far(&self, running: &Running) -> Usage {
-        let mut usage = Usage { invocations: 1, ..Usage::default() };
+        let mut usage = Usage {
+            invocations: 1,
+            ..Usage::default()
+        };
         usage.requests.get = running.expected.requests.get;
-        let seconds = (self.seconds() - f64::from(running.attempt.start_s)).clamp(0.0, self.platform.timeout_s);
+        let seconds = (self.seconds() - f64::from(running.attempt.start_s))
+            .clamp(0.0, self.platform.timeout_s);
         usage.add_time(self.platform.billed_memory_bytes, seconds);
         usage
     }

@@ -35,19 +35,38 @@ impl Client {
     /// Looks at the latest job at `output`, and changes nothing.
     pub async fn status(&self, output: &Location) -> Result<Status> {
         self.managing(output, async |output| {
-            let Claim { generation, job, outcome } = output.existing().await?;
-            let steps = Shape::new(job.layout, Input::new(&job.files), &job.plan).steps().to_vec();
+            let Claim {
+                generation,
+                job,
+                outcome,
+            } = output.existing().await?;
+            let steps = Shape::new(job.layout, Input::new(&job.files), &job.plan)
+                .steps()
+                .to_vec();
             let (stored, manifest) = match outcome {
                 // The last step has one cell, and with it done, no other is wanted.
-                Some(Outcome::Committed { .. }) => {
-                    (steps.len().checked_sub(1).map(|last| (last, 0)).into_iter().collect(), output.manifest().await?)
-                }
+                Some(Outcome::Committed { .. }) => (
+                    steps
+                        .len()
+                        .checked_sub(1)
+                        .map(|last| (last, 0))
+                        .into_iter()
+                        .collect(),
+                    output.manifest().await?,
+                ),
                 _ => (output.stored(&job, &steps).await?, None),
             };
             let sessions = output.sessions(generation).await?;
             let mut usage = Usage::default();
             sessions.iter().for_each(|session| usage += session.usage);
-            Ok(Status { job, outcome, manifest, passes: scheduler::progress(steps, stored), sessions, usage })
+            Ok(Status {
+                job,
+                outcome,
+                manifest,
+                passes: scheduler::progress(steps, stored),
+                sessions,
+                usage,
+            })
         })
         .await
     }
@@ -55,9 +74,13 @@ impl Client {
     /// Ends the job at `output` for good, unless it has ended, and cleans up. Returns the outcome that stands.
     pub async fn cancel(&self, output: &Location) -> Result<Outcome> {
         self.managing(output, async |output| {
-            let Claim { generation, job, .. } = output.existing().await?;
+            let Claim {
+                generation, job, ..
+            } = output.existing().await?;
             let outcome = output.decide(generation, &job, Outcome::Cancelled).await?;
-            output.clean(&job, &output.finish(&job, outcome.clone()).await?).await?;
+            output
+                .clean(&job, &output.finish(&job, outcome.clone()).await?)
+                .await?;
             Ok(outcome)
         })
         .await
@@ -82,8 +105,17 @@ impl Client {
         .await
     }
 
-    async fn managing<T>(&self, output: &Location, work: impl AsyncFnOnce(Output) -> Result<T>) -> Result<T> {
-        self.interruptible(async { work(Output { store: self.access(output, None).await?.stores.open(output) }).await })
+    async fn managing<T>(
+        &self,
+        output: &Location,
+        work: impl AsyncFnOnce(Output) -> Result<T>,
+    ) -> Result<T> {
+        self.interruptible(async {
+            work(Output {
+                store: self.access(output, None).await?.stores.open(output),
+            })
             .await
+        })
+        .await
     }
 }

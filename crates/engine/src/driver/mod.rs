@@ -121,7 +121,11 @@ impl Client {
         observer: impl Fn(Event) + Send + Sync + 'static,
         interrupt: CancellationToken,
     ) -> Self {
-        Self { settings, observer: Arc::new(observer), interrupt }
+        Self {
+            settings,
+            observer: Arc::new(observer),
+            interrupt,
+        }
     }
 
     fn notice(&self, text: String) {
@@ -130,37 +134,52 @@ impl Client {
 
     /// Every write of the driver's is atomic and can be repeated, so it may be dropped at any point.
     async fn interruptible<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        self.interrupt.run_until_cancelled(work).await.unwrap_or(Err(Error::Interrupted))
+        self.interrupt
+            .run_until_cancelled(work)
+            .await
+            .unwrap_or(Err(Error::Interrupted))
     }
 
     async fn access(&self, output: &Location, input: Option<&Location>) -> Result<Access> {
         if let Some(input) = input.filter(|input| input.is_s3() != output.is_s3()) {
             return Err(mixed_locations(input, output));
         }
-        let config = if output.is_s3() { Some(aws::load(&self.settings.aws).await?) } else { None };
-        let client = config.as_ref().map(|config| aws::s3_client(config, Tuning::default()));
+        let config = if output.is_s3() {
+            Some(aws::load(&self.settings.aws).await?)
+        } else {
+            None
+        };
+        let client = config
+            .as_ref()
+            .map(|config| aws::s3_client(config, Tuning::default()));
         let observer = self.observer.clone();
         let notify = Box::new(move |text| observer(Event::Notice(text)));
-        Ok(Access { stores: Stores::new(client, self.settings.patience, notify), config })
+        Ok(Access {
+            stores: Stores::new(client, self.settings.patience, notify),
+            config,
+        })
     }
 
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
-        let (workers, mut platform): (Arc<dyn Workers>, _) = match (&access.config, settings.function.as_deref()) {
-            (Some(config), function) if !settings.local => {
-                let (lambda, platform) = Lambda::connect(config, function.unwrap_or(DEFAULT_FUNCTION)).await?;
-                (Arc::new(lambda), platform)
-            }
-            (None, Some(_)) => {
-                return Err(Error::Usage(
-                    "--function needs s3:// locations; Lambda cannot reach local files".to_owned(),
-                ));
-            }
-            (config, _) => {
-                let (processes, platform) = Processes::new(settings, config.is_some())?;
-                (Arc::new(processes), platform)
-            }
-        };
+        let (workers, mut platform): (Arc<dyn Workers>, _) =
+            match (&access.config, settings.function.as_deref()) {
+                (Some(config), function) if !settings.local => {
+                    let (lambda, platform) =
+                        Lambda::connect(config, function.unwrap_or(DEFAULT_FUNCTION)).await?;
+                    (Arc::new(lambda), platform)
+                }
+                (None, Some(_)) => {
+                    return Err(Error::Usage(
+                        "--function needs s3:// locations; Lambda cannot reach local files"
+                            .to_owned(),
+                    ));
+                }
+                (config, _) => {
+                    let (processes, platform) = Processes::new(settings, config.is_some())?;
+                    (Arc::new(processes), platform)
+                }
+            };
         if let Some(memory_bytes) = settings.memory_bytes {
             if memory_bytes > platform.memory_bytes {
                 let has = platform.memory_bytes >> 20;
@@ -170,7 +189,9 @@ impl Client {
             }
             platform.memory_bytes = memory_bytes;
         }
-        platform.link_bytes_per_s = settings.link_bytes_per_s.unwrap_or(platform.link_bytes_per_s);
+        platform.link_bytes_per_s = settings
+            .link_bytes_per_s
+            .unwrap_or(platform.link_bytes_per_s);
         platform.reads_per_s = settings.reads_per_s.unwrap_or(platform.reads_per_s);
         platform.writes_per_s = settings.writes_per_s.unwrap_or(platform.writes_per_s);
         Ok(Fleet { workers, platform })
@@ -178,7 +199,10 @@ impl Client {
 
     /// The most workers to run at once, where nothing else limits them.
     fn most_workers(&self, platform: &Platform) -> u32 {
-        self.settings.workers.unwrap_or(u32::MAX).min(platform.concurrency)
+        self.settings
+            .workers
+            .unwrap_or(u32::MAX)
+            .min(platform.concurrency)
     }
 }
 
@@ -189,18 +213,28 @@ fn mixed_locations(input: &Location, output: &Location) -> Error {
         None if input.as_file().is_some() => format!("aws s3 cp '{input}' FOLDER/"),
         None => format!("aws s3 cp --recursive '{input}' FOLDER/"),
     };
-    Error::Usage(format!("{input} and {output} must both be local or both be in S3; copy the input first: {copy}"))
+    Error::Usage(format!(
+        "{input} and {output} must both be local or both be in S3; copy the input first: {copy}"
+    ))
 }
 
 /// Fails unless a local `folder`, which need not exist yet, has room for `bytes`.
 fn check_disk(folder: &Location, bytes: u64) -> Result<()> {
-    let Some(existing) = folder.path().and_then(|path| path.ancestors().find(|path| path.exists())) else {
+    let Some(existing) = folder
+        .path()
+        .and_then(|path| path.ancestors().find(|path| path.exists()))
+    else {
         return Ok(());
     };
     match fs4::available_space(existing)? {
         free if free < bytes => {
-            let (bytes, free) = (ByteSize(bytes).display().si(), ByteSize(free).display().si());
-            Err(Error::Failed(format!("{folder} needs {bytes} of free disk space for this job, but has {free}")))
+            let (bytes, free) = (
+                ByteSize(bytes).display().si(),
+                ByteSize(free).display().si(),
+            );
+            Err(Error::Failed(format!(
+                "{folder} needs {bytes} of free disk space for this job, but has {free}"
+            )))
         }
         _ => Ok(()),
     }

@@ -41,7 +41,9 @@ impl Client {
             )));
         }
         let access = self.access(&request.output, Some(input)).await?;
-        let output = Output { store: access.stores.open(&request.output) };
+        let output = Output {
+            store: access.stores.open(&request.output),
+        };
         let latest = async {
             // In this order, the files of a job that another driver starts meanwhile are not taken for a stranger's.
             let stray = output.store.find(|file| !is_harmless(file)).await?;
@@ -50,8 +52,11 @@ impl Client {
                 (_, latest) => Ok(latest),
             }
         };
-        let (listing, latest, fleet) =
-            tokio::join!(Listing::read(&access.stores, input, layout), latest, self.fleet(&access));
+        let (listing, latest, fleet) = tokio::join!(
+            Listing::read(&access.stores, input, layout),
+            latest,
+            self.fleet(&access)
+        );
         let (listing, latest, fleet) = (listing?, latest?, fleet?);
         for path in &listing.skipped {
             self.notice(format!(
@@ -63,23 +68,58 @@ impl Client {
         match latest {
             Some(claim) if !request.restart || committed(&claim) => {
                 check_same(&output, &claim, layout, &listing)?;
-                Ok(Situation { access, fleet, output, listing, claim, fresh: false, before: None })
+                Ok(Situation {
+                    access,
+                    fleet,
+                    output,
+                    listing,
+                    claim,
+                    fresh: false,
+                    before: None,
+                })
             }
             before => {
-                let generation = Generation(before.as_ref().map_or(1, |before| before.generation.0 + 1));
-                let claim = Claim { generation, job: self.design(request, &listing, &fleet.platform)?, outcome: None };
-                Ok(Situation { access, fleet, output, listing, claim, fresh: true, before })
+                let generation =
+                    Generation(before.as_ref().map_or(1, |before| before.generation.0 + 1));
+                let claim = Claim {
+                    generation,
+                    job: self.design(request, &listing, &fleet.platform)?,
+                    outcome: None,
+                };
+                Ok(Situation {
+                    access,
+                    fleet,
+                    output,
+                    listing,
+                    claim,
+                    fresh: true,
+                    before,
+                })
             }
         }
     }
 
     fn design(&self, request: &SortRequest, listing: &Listing, platform: &Platform) -> Result<Job> {
-        let SortRequest { layout, passes, file_bytes, .. } = *request;
+        let SortRequest {
+            layout,
+            passes,
+            file_bytes,
+            ..
+        } = *request;
         let workers = self.settings.workers;
-        let problem = Problem { workers, passes, file_bytes, ..Problem::new(layout, &Input::new(&listing.files)) };
-        let plan = planner::plan(&problem, platform).map_err(|error| Error::Failed(error.to_string()))?;
+        let problem = Problem {
+            workers,
+            passes,
+            file_bytes,
+            ..Problem::new(layout, &Input::new(&listing.files))
+        };
+        let plan =
+            planner::plan(&problem, platform).map_err(|error| Error::Failed(error.to_string()))?;
         let quota = platform.concurrency;
-        if platform.billed_memory_bytes > 0 && plan.workers == quota && quota < workers.unwrap_or(AMPLE_QUOTA) {
+        if platform.billed_memory_bytes > 0
+            && plan.workers == quota
+            && quota < workers.unwrap_or(AMPLE_QUOTA)
+        {
             self.notice(format!(
                 "Lambda's concurrency quota allows only {quota} workers at once; a higher quota would be faster"
             ));
@@ -95,7 +135,10 @@ impl Client {
             plan,
         };
         let dollars = forecast(&job, platform).usage.dollars();
-        match request.max_dollars.filter(|max_dollars| request.output.is_s3() && dollars > *max_dollars) {
+        match request
+            .max_dollars
+            .filter(|max_dollars| request.output.is_s3() && dollars > *max_dollars)
+        {
             Some(max) => Err(Error::Failed(format!(
                 "the job would cost about ${dollars:.4}, and --max-cost is ${max}; nothing was started"
             ))),
@@ -104,14 +147,28 @@ impl Client {
     }
 
     /// Stores the record of a fresh job, after ending the one before. Another driver may get there first.
-    pub(super) async fn begin(&self, mut situation: Situation, request: &SortRequest) -> Result<Situation> {
-        let Situation { output, listing, claim, fresh, before, .. } = &mut situation;
+    pub(super) async fn begin(
+        &self,
+        mut situation: Situation,
+        request: &SortRequest,
+    ) -> Result<Situation> {
+        let Situation {
+            output,
+            listing,
+            claim,
+            fresh,
+            before,
+            ..
+        } = &mut situation;
         if !*fresh {
             return Ok(situation);
         }
         let mut committed = None;
         if let Some(before) = before {
-            match output.end(before.generation, &before.job, Outcome::Cancelled).await? {
+            match output
+                .end(before.generation, &before.job, Outcome::Cancelled)
+                .await?
+            {
                 Ending::Committed(_) => committed = Some(output.claim_of(before.generation).await?),
                 ending => drop(output.clean(&before.job, &ending).await?),
             }
@@ -121,7 +178,10 @@ impl Client {
             Some(committed) => *claim = committed,
             None => {
                 // What one pass reads is deleted only once the next has written it all.
-                check_disk(&request.output, claim.job.bytes() * claim.job.plan.passes().min(2) as u64)?;
+                check_disk(
+                    &request.output,
+                    claim.job.bytes() * claim.job.plan.passes().min(2) as u64,
+                )?;
                 claim.job = output.claim(claim.generation, claim.job.clone()).await?;
             }
         }
@@ -135,14 +195,28 @@ impl Client {
 }
 
 pub(super) fn forecast(job: &Job, platform: &Platform) -> Forecast {
-    Forecast::new(&Problem::new(job.layout, &Input::new(&job.files)), platform, &job.plan)
+    Forecast::new(
+        &Problem::new(job.layout, &Input::new(&job.files)),
+        platform,
+        &job.plan,
+    )
 }
 
 fn check_same(output: &Output, claim: &Claim, layout: &Layout, listing: &Listing) -> Result<()> {
-    let Some(difference) = claim.job.difference(layout, &listing.store.url(""), &listing.files) else { return Ok(()) };
+    let Some(difference) = claim
+        .job
+        .difference(layout, &listing.store.url(""), &listing.files)
+    else {
+        return Ok(());
+    };
     let advice = match claim.outcome {
-        Some(Outcome::Committed { .. }) => "it has committed and is never replaced, so choose another OUTPUT",
+        Some(Outcome::Committed { .. }) => {
+            "it has committed and is never replaced, so choose another OUTPUT"
+        }
         _ => "choose another OUTPUT, or pass --restart to abandon it",
     };
-    Err(Error::Failed(format!("{} holds a different job: {difference}; {advice}", output.url())))
+    Err(Error::Failed(format!(
+        "{} holds a different job: {difference}; {advice}",
+        output.url()
+    )))
 }

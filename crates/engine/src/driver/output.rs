@@ -35,28 +35,43 @@ impl Output {
 
     /// Every generation, oldest first.
     pub async fn generations(&self) -> Result<Vec<Generation>> {
-        Ok(self.store.list(RECORDS).await?.iter().filter_map(|file| Generation::of_job(&file.path)).collect())
+        Ok(self
+            .store
+            .list(RECORDS)
+            .await?
+            .iter()
+            .filter_map(|file| Generation::of_job(&file.path))
+            .collect())
     }
 
     pub async fn latest(&self) -> Result<Option<Claim>> {
-        let Some(&generation) = self.generations().await?.last() else { return Ok(None) };
+        let Some(&generation) = self.generations().await?.last() else {
+            return Ok(None);
+        };
         self.claim_of(generation).await.map(Some)
     }
 
     /// The latest generation, where there must be one.
     pub async fn existing(&self) -> Result<Claim> {
-        self.latest().await?.ok_or_else(|| Error::Failed(format!("there is no job at {}", self.url())))
+        self.latest()
+            .await?
+            .ok_or_else(|| Error::Failed(format!("there is no job at {}", self.url())))
     }
 
     pub async fn claim_of(&self, generation: Generation) -> Result<Claim> {
         let job = async { Ok(self.read(&generation.job()).await?) };
         let (job, outcome) = tokio::try_join!(job, self.outcome(generation))?;
-        Ok(Claim { generation, job, outcome })
+        Ok(Claim {
+            generation,
+            job,
+            outcome,
+        })
     }
 
     /// Offers `job` as `generation`, and returns the job that has it.
     pub async fn claim(&self, generation: Generation, job: Job) -> Result<Job> {
-        self.create(&generation.job(), Some(job.id.to_string()), job).await
+        self.create(&generation.job(), Some(job.id.to_string()), job)
+            .await
     }
 
     pub async fn outcome(&self, generation: Generation) -> Result<Option<Outcome>> {
@@ -64,22 +79,36 @@ impl Output {
     }
 
     /// Offers `outcome` for `job`, and returns the one that stands.
-    pub async fn decide(&self, generation: Generation, job: &Job, outcome: Outcome) -> Result<Outcome> {
+    pub async fn decide(
+        &self,
+        generation: Generation,
+        job: &Job,
+        outcome: Outcome,
+    ) -> Result<Outcome> {
         // Someone may have emptied OUTPUT while this driver slept, and started another job with the same number.
         // The label saves reading a large record, but in a folder it may be that of a driver that lost the claim.
-        let Some(record) = self.store.head(&generation.job()).await? else { return Err(self.removed()) };
-        if record.label != Some(job.id.to_string()) && self.read::<Job>(&generation.job()).await?.id != job.id {
+        let Some(record) = self.store.head(&generation.job()).await? else {
+            return Err(self.removed());
+        };
+        if record.label != Some(job.id.to_string())
+            && self.read::<Job>(&generation.job()).await?.id != job.id
+        {
             return Err(self.removed());
         }
         self.create(&generation.outcome(), None, outcome).await
     }
 
     pub fn removed(&self) -> Error {
-        Error::Failed(format!("the records of the job at {} have been removed", self.url()))
+        Error::Failed(format!(
+            "the records of the job at {} have been removed",
+            self.url()
+        ))
     }
 
     pub async fn manifest(&self) -> Result<Option<Manifest>> {
-        Ok(optional(self.store.fetch(MANIFEST, 0..END, Manifest::decode).await)?)
+        Ok(optional(
+            self.store.fetch(MANIFEST, 0..END, Manifest::decode).await,
+        )?)
     }
 
     /// The sessions of `generation`, oldest first. Nothing depends on them, so a damaged one is left out.
@@ -88,8 +117,17 @@ impl Output {
             Err(StoreError::Damaged(..)) => Ok(None),
             other => optional(other),
         };
-        let names = self.store.list(&generation.sessions()).await?.into_iter().map(|file| file.path);
-        let mut sessions: Vec<_> = try_join_all(names.map(read)).await?.into_iter().flatten().collect();
+        let names = self
+            .store
+            .list(&generation.sessions())
+            .await?
+            .into_iter()
+            .map(|file| file.path);
+        let mut sessions: Vec<_> = try_join_all(names.map(read))
+            .await?
+            .into_iter()
+            .flatten()
+            .collect();
         sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
         Ok(sessions)
     }
@@ -97,20 +135,43 @@ impl Output {
     /// The cells of `steps` that are in the store.
     pub async fn stored(&self, job: &Job, steps: &[Step]) -> Result<Vec<(StepId, u32)>> {
         let look = async |(id, step): (StepId, &Step)| {
-            let Some(series) = step.series else { return Ok(Vec::new()) };
+            let Some(series) = step.series else {
+                return Ok(Vec::new());
+            };
             let cells = self.store.stored(job.id, series, 0..step.cells).await?;
             Ok::<_, Error>(cells.into_iter().map(|cell| (id, cell)).collect())
         };
-        Ok(try_join_all(steps.iter().enumerate().map(look)).await?.concat())
+        Ok(try_join_all(steps.iter().enumerate().map(look))
+            .await?
+            .concat())
     }
 
     async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T, StoreError> {
         self.store.fetch(name, 0..END, unseal).await
     }
 
-    async fn create<T: Serialize + DeserializeOwned>(&self, name: &str, label: Option<String>, record: T) -> Result<T> {
-        let created = self.store.put(name, &Payload { label, ..seal(&record).into() }, &Condition::Absent).await?;
-        Ok(if created { record } else { self.read(name).await? })
+    async fn create<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        label: Option<String>,
+        record: T,
+    ) -> Result<T> {
+        let created = self
+            .store
+            .put(
+                name,
+                &Payload {
+                    label,
+                    ..seal(&record).into()
+                },
+                &Condition::Absent,
+            )
+            .await?;
+        Ok(if created {
+            record
+        } else {
+            self.read(name).await?
+        })
     }
 }
 

@@ -48,55 +48,121 @@ enum Answer {
 
 impl Client {
     /// Runs the steps to their end, or to a [`Stop::Halt`], [`Stop::Abort`] or [`Stop::Ended`].
-    pub(super) async fn run(&self, fleet: &Fleet, run: Run<'_>, ledger: &mut Ledger) -> Result<Harvest, Stop> {
+    pub(super) async fn run(
+        &self,
+        fleet: &Fleet,
+        run: Run<'_>,
+        ledger: &mut Ledger,
+    ) -> Result<Harvest, Stop> {
         let result = self.drive(fleet, run, ledger).await;
         fleet.workers.stop().await;
         result
     }
 
     /// [`run`](Self::run), for work that has no outcome and is not resumed.
-    pub(super) async fn run_once(&self, fleet: &Fleet, run: Run<'_>, ledger: &mut Ledger) -> Result<Harvest> {
-        self.run(fleet, run, ledger).await.map_err(|stop| Error::Failed(stop.to_string()))
+    pub(super) async fn run_once(
+        &self,
+        fleet: &Fleet,
+        run: Run<'_>,
+        ledger: &mut Ledger,
+    ) -> Result<Harvest> {
+        self.run(fleet, run, ledger)
+            .await
+            .map_err(|stop| Error::Failed(stop.to_string()))
     }
 
-    async fn drive(&self, fleet: &Fleet, run: Run<'_>, ledger: &mut Ledger) -> Result<Harvest, Stop> {
-        let Run { output, job, generation, layout, memory_bytes, workers, steps, stored, work } = run;
-        let (engine, patience_s) =
-            (ENGINE_VERSION.to_owned(), self.settings.patience.as_secs_f64().min(WORKER_PATIENCE_S));
-        let context = Context { engine, output: output.url(""), job, generation, layout, memory_bytes, patience_s };
-        let mut scheduler = Scheduler::new(steps.to_vec(), stored, &fleet.platform, workers, self.settings.patience);
+    async fn drive(
+        &self,
+        fleet: &Fleet,
+        run: Run<'_>,
+        ledger: &mut Ledger,
+    ) -> Result<Harvest, Stop> {
+        let Run {
+            output,
+            job,
+            generation,
+            layout,
+            memory_bytes,
+            workers,
+            steps,
+            stored,
+            work,
+        } = run;
+        let (engine, patience_s) = (
+            ENGINE_VERSION.to_owned(),
+            self.settings.patience.as_secs_f64().min(WORKER_PATIENCE_S),
+        );
+        let context = Context {
+            engine,
+            output: output.url(""),
+            job,
+            generation,
+            layout,
+            memory_bytes,
+            patience_s,
+        };
+        let mut scheduler = Scheduler::new(
+            steps.to_vec(),
+            stored,
+            &fleet.platform,
+            workers,
+            self.settings.patience,
+        );
         let (mut answers, mut chores) = (JoinSet::new(), JoinSet::new());
         let (mut harvest, mut shown) = (Harvest::default(), Vec::new());
-        let [mut tick, mut progress_tick, mut session_tick] =
-            [TICK, PROGRESS_PERIOD, Duration::from_secs_f64(SESSION_PERIOD_S)].map(|period| {
-                let mut interval = tokio::time::interval(period);
-                interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-                interval
-            });
+        let [mut tick, mut progress_tick, mut session_tick] = [
+            TICK,
+            PROGRESS_PERIOD,
+            Duration::from_secs_f64(SESSION_PERIOD_S),
+        ]
+        .map(|period| {
+            let mut interval = tokio::time::interval(period);
+            interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            interval
+        });
         let origin = Instant::now();
         loop {
             while let Some(action) = scheduler.poll(origin.elapsed()) {
                 match action {
-                    Action::Invoke { ticket, span, replace, repeat } => {
+                    Action::Invoke {
+                        ticket,
+                        span,
+                        replace,
+                        repeat,
+                    } => {
                         ledger.check_limit()?;
                         ledger.handle_start(ticket, &steps[span.step], &span, repeat);
-                        let due_s = conduct::due_s(&steps[span.step], &span, &fleet.platform, repeat);
-                        let task =
-                            Task { context: context.clone(), work: work(&span), cells: span.cells, replace, due_s };
-                        let (workers, task) =
-                            (fleet.workers.clone(), serde_json::to_vec(&task).expect("a task serializes"));
-                        answers.spawn(async move { Answer::Reply(ticket, workers.invoke(task).await) });
+                        let due_s =
+                            conduct::due_s(&steps[span.step], &span, &fleet.platform, repeat);
+                        let task = Task {
+                            context: context.clone(),
+                            work: work(&span),
+                            cells: span.cells,
+                            replace,
+                            due_s,
+                        };
+                        let (workers, task) = (
+                            fleet.workers.clone(),
+                            serde_json::to_vec(&task).expect("a task serializes"),
+                        );
+                        answers.spawn(
+                            async move { Answer::Reply(ticket, workers.invoke(task).await) },
+                        );
                     }
                     Action::Survey { ticket, span } => {
                         let (output, series) = (output.clone(), steps[span.step].series);
                         answers.spawn(async move {
-                            let Some(series) = series else { return Answer::Survey(ticket, Ok(Vec::new())) };
+                            let Some(series) = series else {
+                                return Answer::Survey(ticket, Ok(Vec::new()));
+                            };
                             Answer::Survey(ticket, output.stored(job, series, span.cells).await)
                         });
                     }
                     Action::Release(step) => {
                         let Step { series, cells, .. } = steps[step];
-                        let names: Vec<_> = (0..cells).filter_map(|cell| Some(series?.name(job, cell))).collect();
+                        let names: Vec<_> = (0..cells)
+                            .filter_map(|cell| Some(series?.name(job, cell)))
+                            .collect();
                         let output = output.clone();
                         // What stays is deleted when the job ends.
                         chores.spawn(async move { output.delete(&names).await });
@@ -133,12 +199,18 @@ impl Client {
 
     /// Running workers' progress is an estimate, so a correction is not allowed to take back what was `shown`.
     fn show_progress(&self, shown: &mut Vec<PassProgress>, scheduler: &Scheduler, ledger: &Ledger) {
-        let (mut passes, running, seconds) = (scheduler.progress(), ledger.running(), ledger.seconds());
+        let (mut passes, running, seconds) =
+            (scheduler.progress(), ledger.running(), ledger.seconds());
         passes
             .iter_mut()
             .zip(&*shown)
             .for_each(|(pass, shown)| pass.done_bytes = pass.done_bytes.max(shown.done_bytes));
         shown.clone_from(&passes);
-        (self.observer)(Event::Progress(Progress { passes, running, seconds, usage: ledger.usage() }));
+        (self.observer)(Event::Progress(Progress {
+            passes,
+            running,
+            seconds,
+            usage: ledger.usage(),
+        }));
     }
 }

@@ -80,22 +80,48 @@ pub struct Sorted {
 impl Client {
     /// Plans a sort, and writes nothing.
     pub async fn preview(&self, request: &SortRequest) -> Result<Preview> {
-        let Situation { fleet, claim: Claim { job, outcome, .. }, output, fresh, .. } =
-            self.interruptible(self.look(request)).await?;
+        let Situation {
+            fleet,
+            claim: Claim { job, outcome, .. },
+            output,
+            fresh,
+            ..
+        } = self.interruptible(self.look(request)).await?;
         if !fresh {
-            let state = if outcome.is_some() { "has ended" } else { "would be resumed" };
-            self.notice(format!("the job at {} {state}; this is the plan that it began with", output.url()));
+            let state = if outcome.is_some() {
+                "has ended"
+            } else {
+                "would be resumed"
+            };
+            self.notice(format!(
+                "the job at {} {state}; this is the plan that it began with",
+                output.url()
+            ));
         }
         let parts = Shape::new(job.layout, Input::new(&job.files), &job.plan).parts();
         let forecast = forecast(&job, &fleet.platform);
-        Ok(Preview { forecast, bytes: job.bytes(), files: job.files.len() as u64, parts, plan: job.plan })
+        Ok(Preview {
+            forecast,
+            bytes: job.bytes(),
+            files: job.files.len() as u64,
+            parts,
+            plan: job.plan,
+        })
     }
 
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, request: &SortRequest) -> Result<Sorted> {
         let started = Instant::now();
-        let situation = self.interruptible(async { self.begin(self.look(request).await?, request).await }).await?;
-        let Situation { access, fleet, output, claim, .. } = &situation;
+        let situation = self
+            .interruptible(async { self.begin(self.look(request).await?, request).await })
+            .await?;
+        let Situation {
+            access,
+            fleet,
+            output,
+            claim,
+            ..
+        } = &situation;
         let mut ledger = Ledger::new(started, &access.stores, &fleet.platform);
         ledger.max_dollars = request.max_dollars.filter(|_| request.output.is_s3());
 
@@ -104,7 +130,10 @@ impl Client {
         if let Ok(ending) = &ending
             && let Err(error) = self.interruptible(output.clean(&claim.job, ending)).await
         {
-            self.notice(format!("intermediates are left ({error}); remove them with `skysort clean {}`", output.url()));
+            self.notice(format!(
+                "intermediates are left ({error}); remove them with `skysort clean {}`",
+                output.url()
+            ));
         }
         ledger.close().await;
         let url = output.url();
@@ -122,20 +151,35 @@ impl Client {
                 usage: ledger.usage(),
                 already: claim.outcome.is_some(),
             }),
-            Ending::Cancelled => {
-                Err(Error::Failed(format!("the job at {url} was cancelled; pass --restart to start afresh")))
-            }
-            Ending::Failed(error) => {
-                Err(Error::Failed(format!("the job at {url} failed: {error}; pass --restart to start afresh")))
-            }
+            Ending::Cancelled => Err(Error::Failed(format!(
+                "the job at {url} was cancelled; pass --restart to start afresh"
+            ))),
+            Ending::Failed(error) => Err(Error::Failed(format!(
+                "the job at {url} failed: {error}; pass --restart to start afresh"
+            ))),
         }
     }
 
     async fn work(&self, situation: &Situation, ledger: &mut Ledger) -> Result<Ending> {
-        let Situation { fleet, output, claim: Claim { generation, job, outcome }, fresh, .. } = situation;
+        let Situation {
+            fleet,
+            output,
+            claim:
+                Claim {
+                    generation,
+                    job,
+                    outcome,
+                },
+            fresh,
+            ..
+        } = situation;
         let generation = *generation;
         if !fresh {
-            output.sessions(generation).await?.iter().for_each(|session| ledger.earlier += session.usage);
+            output
+                .sessions(generation)
+                .await?
+                .iter()
+                .for_each(|session| ledger.earlier += session.usage);
         }
         if let Some(outcome) = outcome {
             let ending = output.finish(job, outcome.clone()).await?;
@@ -153,10 +197,16 @@ impl Client {
         let shape = Shape::new(job.layout, Input::new(&job.files), &job.plan);
         let mut stored = Vec::new();
         if !fresh {
-            self.notice(format!("resuming the job at {}, by the plan that it began with", output.url()));
+            self.notice(format!(
+                "resuming the job at {}, by the plan that it began with",
+                output.url()
+            ));
             stored = output.stored(job, shape.steps()).await?;
         }
-        (self.observer)(Event::Planned { plan: job.plan.clone(), forecast: forecast(job, &fleet.platform) });
+        (self.observer)(Event::Planned {
+            plan: job.plan.clone(),
+            forecast: forecast(job, &fleet.platform),
+        });
         ledger.join(&output.store, generation);
         let run = Run {
             output: &output.store,
@@ -165,13 +215,25 @@ impl Client {
             layout: job.layout,
             memory_bytes: job.plan.memory_bytes,
             // Beyond the planned number, workers still serve to take over from stragglers.
-            workers: self.most_workers(&fleet.platform).min(job.plan.most_workers()),
+            workers: self
+                .most_workers(&fleet.platform)
+                .min(job.plan.most_workers()),
             steps: shape.steps(),
             stored,
             work: &|span| shape.work(&job.input, span),
         };
         match self.run(fleet, run, ledger).await {
-            Ok(harvest) => output.commit(generation, job, shape.parts(), harvest.summaries, harvest.read).await,
+            Ok(harvest) => {
+                output
+                    .commit(
+                        generation,
+                        job,
+                        shape.parts(),
+                        harvest.summaries,
+                        harvest.read,
+                    )
+                    .await
+            }
             Err(Stop::Abort(error)) => output.end(generation, job, Outcome::Failed { error }).await,
             Err(Stop::Ended) => match output.outcome(generation).await? {
                 Some(outcome) => output.finish(job, outcome).await,
@@ -184,11 +246,19 @@ impl Client {
 
 fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
     let obstacle = if job.engine != ENGINE_VERSION {
-        format!("was started by skysort {}, and this is {ENGINE_VERSION}; resume it with that version", job.engine)
+        format!(
+            "was started by skysort {}, and this is {ENGINE_VERSION}; resume it with that version",
+            job.engine
+        )
     } else if job.plan.memory_bytes > platform.memory_bytes {
-        format!("was planned for workers with {} of memory; give them that much", ByteSize(job.plan.memory_bytes))
+        format!(
+            "was planned for workers with {} of memory; give them that much",
+            ByteSize(job.plan.memory_bytes)
+        )
     } else {
         return Ok(());
     };
-    Err(Error::Failed(format!("the job {obstacle}, or pass --restart")))
+    Err(Error::Failed(format!(
+        "the job {obstacle}, or pass --restart"
+    )))
 }

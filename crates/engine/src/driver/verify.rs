@@ -61,16 +61,34 @@ impl Client {
                     file_bytes: file.bytes,
                 }]
             };
-            let (cells, weight) = (result.files.iter().map(whole).collect(), Input::new(&result.files).weight());
-            let found = self.scan(&fleet, &result.store, layout, cells, weight, &mut ledger).await?;
-            manifest.files.iter().zip(&found).try_for_each(|(file, found)| compare(&result.store, file, found))?;
+            let (cells, weight) = (
+                result.files.iter().map(whole).collect(),
+                Input::new(&result.files).weight(),
+            );
+            let found = self
+                .scan(&fleet, &result.store, layout, cells, weight, &mut ledger)
+                .await?;
+            manifest
+                .files
+                .iter()
+                .zip(&found)
+                .try_for_each(|(file, found)| compare(&result.store, file, found))?;
 
             if let Some(Listing { store, files, .. }) = input {
                 let input = Input::new(&files);
-                let platform = Platform { concurrency: self.most_workers(&fleet.platform), ..fleet.platform };
-                let stretches = input.stretches(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
-                let cells = stretches.iter().map(|stretch| input.pieces(stretch)).collect();
-                let found = self.scan(&fleet, &store, layout, cells, input.weight(), &mut ledger).await?;
+                let platform = Platform {
+                    concurrency: self.most_workers(&fleet.platform),
+                    ..fleet.platform
+                };
+                let stretches =
+                    input.stretches(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
+                let cells = stretches
+                    .iter()
+                    .map(|stretch| input.pieces(stretch))
+                    .collect();
+                let found = self
+                    .scan(&fleet, &store, layout, cells, input.weight(), &mut ledger)
+                    .await?;
                 let read: Totals = found.iter().map(|summary| summary.totals).sum();
                 if read != manifest.totals() {
                     return Err(Error::Failed(format!(
@@ -79,7 +97,11 @@ impl Client {
                     )));
                 }
             }
-            Ok(Verified { manifest, seconds: ledger.seconds(), usage: ledger.usage() })
+            Ok(Verified {
+                manifest,
+                seconds: ledger.seconds(),
+                usage: ledger.usage(),
+            })
         })
         .await
     }
@@ -125,18 +147,37 @@ impl Client {
         if memory_bytes < Budget::MIN_MEMORY_BYTES {
             return Err(Error::Failed(PlanError::Memory(memory_bytes).to_string()));
         }
-        let step = Step::new(Kind::Scan, cells.len() as u32, weight / (cells.len() as u64).max(1)).naming_input();
+        let step = Step::new(
+            Kind::Scan,
+            cells.len() as u32,
+            weight / (cells.len() as u64).max(1),
+        )
+        .naming_input();
         let work = |span: &Span| {
             let pieces = cells[span.cells.start as usize..span.cells.end as usize].to_vec();
-            Work::Scan(Stretches { folder: store.url(""), pieces })
+            Work::Scan(Stretches {
+                folder: store.url(""),
+                pieces,
+            })
         };
         let workers = self.most_workers(&fleet.platform);
         let (job, steps, stored) = (JobId(rand::random()), &[step], Vec::new());
-        let run =
-            Run { output: store, job, generation: None, layout, memory_bytes, workers, steps, stored, work: &work };
+        let run = Run {
+            output: store,
+            job,
+            generation: None,
+            layout,
+            memory_bytes,
+            workers,
+            steps,
+            stored,
+            work: &work,
+        };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
         if summaries.len() != cells.len() {
-            return Err(Error::Failed("the workers did not report on all that they were given".to_owned()));
+            return Err(Error::Failed(
+                "the workers did not report on all that they were given".to_owned(),
+            ));
         }
         Ok(summaries.into_values().collect())
     }
@@ -145,9 +186,16 @@ impl Client {
 /// The manifest at `output` and its files, all of which exist and have their sizes.
 async fn committed(access: &Access, output: &Location) -> Result<(Manifest, Listing)> {
     let store = access.stores.open(output);
-    let manifest = Output { store: store.clone() }.manifest().await?;
-    let manifest =
-        manifest.ok_or_else(|| Error::Failed(format!("{output} has no manifest, so no job has committed there")))?;
+    let manifest = Output {
+        store: store.clone(),
+    }
+    .manifest()
+    .await?;
+    let manifest = manifest.ok_or_else(|| {
+        Error::Failed(format!(
+            "{output} has no manifest, so no job has committed there"
+        ))
+    })?;
     let all = store.list("").await?;
     Listing::result(store, &manifest, all, &manifest.layout).map(|listing| (manifest, listing))
 }
@@ -157,9 +205,14 @@ fn compare(store: &Store, file: &File, found: &Summary) -> Result<()> {
     let fault = match found.disorder {
         Some(record) => format!("record {record} is out of order"),
         None if found.totals != listed.totals => {
-            format!("it holds {}, but the manifest says {}", found.totals, listed.totals)
+            format!(
+                "it holds {}, but the manifest says {}",
+                found.totals, listed.totals
+            )
         }
-        None if *found != listed => "its first and last keys are not those in the manifest".to_owned(),
+        None if *found != listed => {
+            "its first and last keys are not those in the manifest".to_owned()
+        }
         None => return Ok(()),
     };
     Err(Error::Failed(format!("{}: {fault}", store.url(&file.path))))

@@ -17,7 +17,12 @@ pub(crate) const END: u64 = u64::MAX;
 #[async_trait]
 pub(super) trait Backend: Send + Sync {
     /// Starts to read `range`, which may reach past the end, of an object that must have `etag`.
-    async fn get(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Download, Fault>;
+    async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download, Fault>;
 
     async fn head(&self, name: &str) -> Result<Head, Fault>;
 
@@ -88,7 +93,12 @@ pub(crate) struct Payload {
 
 impl Payload {
     pub fn new(chunks: Vec<Bytes>, crc32: u32) -> Self {
-        Self { chunks, crc32, label: None, abandon: CancellationToken::new() }
+        Self {
+            chunks,
+            crc32,
+            label: None,
+            abandon: CancellationToken::new(),
+        }
     }
 
     pub fn bytes(&self) -> u64 {

@@ -20,7 +20,10 @@ pub(crate) struct CrcCheck {
 
 impl CrcCheck {
     pub fn new(crc: Crc) -> Self {
-        Self { crc, digest: Digest::new(crc.algorithm) }
+        Self {
+            crc,
+            digest: Digest::new(crc.algorithm),
+        }
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
@@ -29,8 +32,13 @@ impl CrcCheck {
 
     /// The residue of a piece that starts at `offset` and is followed by `bytes_after` bytes.
     pub fn residue(self, offset: u64, bytes_after: u64) -> u64 {
-        let moved = crc_fast::checksum_combine(self.crc.algorithm, self.digest.finalize(), 0, bytes_after);
-        if offset == 0 { moved ^ self.crc.value } else { moved }
+        let moved =
+            crc_fast::checksum_combine(self.crc.algorithm, self.digest.finalize(), 0, bytes_after);
+        if offset == 0 {
+            moved ^ self.crc.value
+        } else {
+            moved
+        }
     }
 }
 
@@ -40,15 +48,26 @@ mod tests {
 
     #[test]
     fn residues_cancel_only_if_every_piece_was_read_right() {
-        let object: Vec<u8> = (0..5000_u32).map(|number| (number * number % 251) as u8).collect();
-        for algorithm in [CrcAlgorithm::Crc32IsoHdlc, CrcAlgorithm::Crc32Iscsi, CrcAlgorithm::Crc64Nvme] {
-            let crc = Crc { algorithm, value: crc_fast::checksum(algorithm, &object) };
+        let object: Vec<u8> = (0..5000_u32)
+            .map(|number| (number * number % 251) as u8)
+            .collect();
+        for algorithm in [
+            CrcAlgorithm::Crc32IsoHdlc,
+            CrcAlgorithm::Crc32Iscsi,
+            CrcAlgorithm::Crc64Nvme,
+        ] {
+            let crc = Crc {
+                algorithm,
+                value: crc_fast::checksum(algorithm, &object),
+            };
             let residue = |read: &[u8], piece_bytes: usize| {
-                read.chunks(piece_bytes).zip((0..).step_by(piece_bytes)).fold(0, |sum, (piece, offset)| {
-                    let mut check = CrcCheck::new(crc);
-                    check.update(piece);
-                    sum ^ check.residue(offset, read.len() as u64 - offset - piece.len() as u64)
-                })
+                read.chunks(piece_bytes)
+                    .zip((0..).step_by(piece_bytes))
+                    .fold(0, |sum, (piece, offset)| {
+                        let mut check = CrcCheck::new(crc);
+                        check.update(piece);
+                        sum ^ check.residue(offset, read.len() as u64 - offset - piece.len() as u64)
+                    })
             };
             for piece_bytes in [100, 1234, 5000] {
                 assert_eq!(residue(&object, piece_bytes), 0);

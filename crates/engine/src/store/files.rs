@@ -27,7 +27,12 @@ pub(super) struct Files {
 
 #[async_trait]
 impl Backend for Files {
-    async fn get(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Download, Fault> {
+    async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download, Fault> {
         let file = File::open(self.root.join(name))?;
         let metadata = file.metadata()?;
         let found = etag_of(&metadata);
@@ -38,7 +43,15 @@ impl Backend for Files {
             return Err(Fault::Range);
         }
         let range = range.start..range.end.min(metadata.len());
-        Ok(Download { end: range.end, crc: None, body: Box::pin(Body { file, range, etag: etag.map(|_| found) }) })
+        Ok(Download {
+            end: range.end,
+            crc: None,
+            body: Box::pin(Body {
+                file,
+                range,
+                etag: etag.map(|_| found),
+            }),
+        })
     }
 
     async fn head(&self, name: &str) -> Result<Head, Fault> {
@@ -82,14 +95,21 @@ impl Backend for Files {
         // Freeing a large file's pages takes a good part of the time that writing them did.
         let remove = |path: PathBuf| blocking(move || unless_gone(fs::remove_file(path)));
         let paths: Vec<_> = names.iter().map(|name| self.root.join(name)).collect();
-        stream::iter(paths).map(remove).buffer_unordered(REMOVALS_AT_ONCE).try_collect().await.map(|()| Vec::new())
+        stream::iter(paths)
+            .map(remove)
+            .buffer_unordered(REMOVALS_AT_ONCE)
+            .try_collect()
+            .await
+            .map(|()| Vec::new())
     }
 
     async fn flush(&self) -> Result<(), Fault> {
         let root = self.root.clone();
         // A folder that this user may pass through but not read was not made by this job.
         blocking(move || {
-            root.ancestors().filter_map(|folder| File::open(folder).ok()).try_for_each(|folder| sync_folder(&folder))
+            root.ancestors()
+                .filter_map(|folder| File::open(folder).ok())
+                .try_for_each(|folder| sync_folder(&folder))
         })
         .await
     }
@@ -102,8 +122,16 @@ impl Backend for Files {
             let _ = fs::remove_dir(path.parent().expect("a prefix is in a folder"));
             return Ok(());
         }
-        let hidden = list(&self.root, &Query { prefix: format!(".{prefix}"), ..Query::default() })?;
-        self.delete(&hidden.into_iter().map(|file| file.path).collect::<Vec<_>>()).await.map(drop)
+        let hidden = list(
+            &self.root,
+            &Query {
+                prefix: format!(".{prefix}"),
+                ..Query::default()
+            },
+        )?;
+        self.delete(&hidden.into_iter().map(|file| file.path).collect::<Vec<_>>())
+            .await
+            .map(drop)
     }
 }
 
@@ -116,9 +144,15 @@ struct Body {
 }
 
 impl AsyncRead for Body {
-    fn poll_read(mut self: Pin<&mut Self>, _: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         let wanted = (self.range.end - self.range.start).min(buf.remaining() as u64) as usize;
-        let read = self.file.read_at(buf.initialize_unfilled_to(wanted), self.range.start)?;
+        let read = self
+            .file
+            .read_at(buf.initialize_unfilled_to(wanted), self.range.start)?;
         self.range.start += read as u64;
         if self.range.is_empty()
             && let Some(etag) = &self.etag
@@ -135,7 +169,9 @@ impl AsyncRead for Body {
 fn write(path: &Path, object: &Path, chunks: &[Bytes], replace: bool) -> io::Result<()> {
     let stem = beside(object, "");
     let mut builder = tempfile::Builder::new();
-    builder.prefix(stem.file_name().expect("it was just named")).permissions(Permissions::from_mode(0o666));
+    builder
+        .prefix(stem.file_name().expect("it was just named"))
+        .permissions(Permissions::from_mode(0o666));
     let mut file = builder.tempfile_in(stem.parent().expect("an object is in a folder"))?;
     let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
     let mut rest = &mut slices[..];
@@ -144,30 +180,58 @@ fn write(path: &Path, object: &Path, chunks: &[Bytes], replace: bool) -> io::Res
         IoSlice::advance_slices(&mut rest, written);
     }
     file.as_file().sync_all()?;
-    if replace { file.persist(path) } else { file.persist_noclobber(path) }.map(drop).map_err(|error| error.error)
+    if replace {
+        file.persist(path)
+    } else {
+        file.persist_noclobber(path)
+    }
+    .map(drop)
+    .map_err(|error| error.error)
 }
 
 /// A file system that cannot be written, such as one that OUTPUT's is mounted on, has nothing to sync.
 fn sync_folder(folder: &File) -> io::Result<()> {
-    let is_moot = |error: &io::Error| matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem);
-    folder.sync_all().or_else(|error| if is_moot(&error) { Ok(()) } else { Err(error) })
+    let is_moot = |error: &io::Error| {
+        matches!(
+            error.kind(),
+            ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
+        )
+    };
+    folder
+        .sync_all()
+        .or_else(|error| if is_moot(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Creates a folder and those above it, durably.
 fn create_folder(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
+        return Ok(());
+    };
     create_folder(parent)?;
     fs::create_dir_all(folder).map_err(io::Error::other)?;
     File::open(parent)?.sync_all()
 }
 
 fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
-    let start = root.join(query.prefix.rsplit_once('/').map_or("", |(folder, _)| folder));
+    let start = root.join(
+        query
+            .prefix
+            .rsplit_once('/')
+            .map_or("", |(folder, _)| folder),
+    );
     let name_of = |path: &Path| path.strip_prefix(root).unwrap_or(path).to_owned();
-    let matches = |path: &Path| name_of(path).as_os_str().as_encoded_bytes().starts_with(query.prefix.as_bytes());
+    let matches = |path: &Path| {
+        name_of(path)
+            .as_os_str()
+            .as_encoded_bytes()
+            .starts_with(query.prefix.as_bytes())
+    };
     // An editor's lock link, or a socket under `.git`, is no reason to refuse a folder.
-    let is_no_input = |path: &Path| query.prefix.is_empty() && is_hidden(&name_of(path).to_string_lossy());
-    let walk = walkdir::WalkDir::new(&start).min_depth(1).follow_links(true);
+    let is_no_input =
+        |path: &Path| query.prefix.is_empty() && is_hidden(&name_of(path).to_string_lossy());
+    let walk = walkdir::WalkDir::new(&start)
+        .min_depth(1)
+        .follow_links(true);
     let mut files = Vec::new();
     for entry in walk.into_iter().filter_entry(|entry| matches(entry.path())) {
         let (metadata, entry) = match entry.and_then(|entry| Ok((entry.metadata()?, entry))) {
@@ -175,8 +239,13 @@ fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
             // It has gone since its folder was read, or was never there. A link that leads nowhere is still an error.
             Err(error) if was_absent(&error) || error.path().is_some_and(is_no_input) => continue,
             Err(error) => {
-                let cause = error.io_error().map_or("its links form a loop".to_owned(), ToString::to_string);
-                let path = error.path().filter(|path| *path != start).map(|path| format!("{}: ", path.display()));
+                let cause = error
+                    .io_error()
+                    .map_or("its links form a loop".to_owned(), ToString::to_string);
+                let path = error
+                    .path()
+                    .filter(|path| *path != start)
+                    .map(|path| format!("{}: ", path.display()));
                 return Err(io::Error::other(path.unwrap_or_default() + &cause));
             }
         };
@@ -184,7 +253,8 @@ fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
             continue;
         }
         let name = name_of(entry.path()).into_os_string().into_string();
-        let name = name.map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8")))?;
+        let name =
+            name.map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8")))?;
         if !metadata.is_dir() && query.after.as_ref().is_none_or(|after| name > *after) {
             files.push(describe(name, &metadata)?);
         }
@@ -195,32 +265,59 @@ fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
 
 fn describe(path: String, metadata: &Metadata) -> io::Result<InputFile> {
     if !metadata.is_file() {
-        return Err(io::Error::other(format!("{path} is a pipe, socket or device, and not a file")));
+        return Err(io::Error::other(format!(
+            "{path} is a pipe, socket or device, and not a file"
+        )));
     }
-    Ok(InputFile { path, bytes: metadata.len(), etag: etag_of(metadata) })
+    Ok(InputFile {
+        path,
+        bytes: metadata.len(),
+        etag: etag_of(metadata),
+    })
 }
 
 /// Any write changes it, even one that puts the modification time back.
 fn etag_of(metadata: &Metadata) -> String {
-    format!("{:x}-{:x}.{:x}-{:x}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec(), metadata.len())
+    format!(
+        "{:x}-{:x}.{:x}-{:x}",
+        metadata.ino(),
+        metadata.ctime(),
+        metadata.ctime_nsec(),
+        metadata.len()
+    )
 }
 
 fn beside(path: &Path, suffix: &str) -> PathBuf {
-    path.with_file_name(format!(".{}.{suffix}", path.file_name().unwrap_or_default().display()))
+    path.with_file_name(format!(
+        ".{}.{suffix}",
+        path.file_name().unwrap_or_default().display()
+    ))
 }
 
 /// It goes by the error and not by a second look, since another driver may have made the path meanwhile.
 fn was_absent(error: &walkdir::Error) -> bool {
-    error.io_error().is_some_and(|error| error.kind() == ErrorKind::NotFound)
+    error
+        .io_error()
+        .is_some_and(|error| error.kind() == ErrorKind::NotFound)
         && error.path().is_some_and(|path| !path.is_symlink())
 }
 
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result.or_else(|error| {
+        if error.kind() == ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T, Fault> {
-    Ok(tokio::task::spawn_blocking(work).await.map_err(io::Error::other)??)
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, Fault> {
+    Ok(tokio::task::spawn_blocking(work)
+        .await
+        .map_err(io::Error::other)??)
 }
 
 impl From<io::Error> for Fault {

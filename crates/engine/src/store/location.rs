@@ -27,18 +27,27 @@ impl Location {
     /// The folder of this name. A folder's text ends with a slash, so a name inside can be appended to it.
     pub(crate) fn as_folder(&self) -> Self {
         let name = self.name();
-        self.with_name(if name.is_empty() || name.ends_with('/') { name.to_owned() } else { format!("{name}/") })
+        self.with_name(if name.is_empty() || name.ends_with('/') {
+            name.to_owned()
+        } else {
+            format!("{name}/")
+        })
     }
 
     /// The folder that holds a file of this name, and the file's name in it. Nothing if only a folder can have this name.
     pub(crate) fn as_file(&self) -> Option<(Self, &str)> {
-        let (folder, file) = self.name().split_at(self.name().rfind('/').map_or(0, |slash| slash + 1));
+        let (folder, file) = self
+            .name()
+            .split_at(self.name().rfind('/').map_or(0, |slash| slash + 1));
         (!file.is_empty()).then(|| (self.with_name(folder.to_owned()), file))
     }
 
     /// Whether `other` is this folder, or is inside it.
     pub(crate) fn contains(&self, other: &Self) -> bool {
-        other.as_folder().to_string().starts_with(&self.as_folder().to_string())
+        other
+            .as_folder()
+            .to_string()
+            .starts_with(&self.as_folder().to_string())
     }
 
     pub(crate) fn path(&self) -> Option<&Path> {
@@ -53,7 +62,10 @@ impl Location {
     fn with_name(&self, name: String) -> Self {
         Self(match &self.0 {
             Address::Path(_) => Address::Path(name),
-            Address::S3 { bucket, .. } => Address::S3 { bucket: bucket.clone(), key: name },
+            Address::S3 { bucket, .. } => Address::S3 {
+                bucket: bucket.clone(),
+                key: name,
+            },
         })
     }
 }
@@ -66,14 +78,24 @@ impl FromStr for Location {
         match text.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
-                let address = Address::S3 { bucket: bucket.to_owned(), key: key.to_owned() };
-                if bucket.is_empty() { Err(EXPECTED.to_owned()) } else { Ok(Self(address)) }
+                let address = Address::S3 {
+                    bucket: bucket.to_owned(),
+                    key: key.to_owned(),
+                };
+                if bucket.is_empty() {
+                    Err(EXPECTED.to_owned())
+                } else {
+                    Ok(Self(address))
+                }
             }
             Some((scheme, _)) if !scheme.contains('/') => Err(EXPECTED.to_owned()),
             None if text.starts_with("s3:") => Err(EXPECTED.to_owned()),
             _ => {
                 let path = resolve(&std::path::absolute(text).map_err(|_| EXPECTED)?);
-                let path = path.into_os_string().into_string().map_err(|path| format!("{path:?} is not UTF-8"))?;
+                let path = path
+                    .into_os_string()
+                    .into_string()
+                    .map_err(|path| format!("{path:?} is not UTF-8"))?;
                 Ok(Self(Address::Path(path)))
             }
         }
@@ -82,14 +104,18 @@ impl FromStr for Location {
 
 /// Like `canonicalize`, for a path whose end need not exist yet. A link to a file keeps its own name.
 fn resolve(path: &Path) -> PathBuf {
-    path.components().fold(PathBuf::new(), |mut path, component| {
-        if component == Component::ParentDir {
-            path.pop();
-        } else {
-            path.push(component);
-        }
-        path.canonicalize().ok().filter(|real| real.is_dir()).unwrap_or(path)
-    })
+    path.components()
+        .fold(PathBuf::new(), |mut path, component| {
+            if component == Component::ParentDir {
+                path.pop();
+            } else {
+                path.push(component);
+            }
+            path.canonicalize()
+                .ok()
+                .filter(|real| real.is_dir())
+                .unwrap_or(path)
+        })
 }
 
 impl fmt::Display for Location {

@@ -58,19 +58,36 @@ pub(crate) struct Stores {
 impl Stores {
     /// Without a client, only local folders can be opened.
     pub fn new(s3: Option<aws_sdk_s3::Client>, patience: Duration, notify: Notify) -> Self {
-        Self { s3, retrier: Arc::new(Retrier::new(patience, notify)) }
+        Self {
+            s3,
+            retrier: Arc::new(Retrier::new(patience, notify)),
+        }
     }
 
     pub fn open(&self, folder: &Location) -> Store {
         let folder = folder.as_folder();
         let backend: Arc<dyn Backend> = match folder.0.clone() {
             Address::Path(root) => Arc::new(files::Files { root: root.into() }),
-            Address::S3 { bucket, key: prefix } => {
-                let client = self.s3.clone().expect("a job's locations are all in S3 or all local");
-                Arc::new(s3::S3 { client, bucket, prefix })
+            Address::S3 {
+                bucket,
+                key: prefix,
+            } => {
+                let client = self
+                    .s3
+                    .clone()
+                    .expect("a job's locations are all in S3 or all local");
+                Arc::new(s3::S3 {
+                    client,
+                    bucket,
+                    prefix,
+                })
             }
         };
-        Store { backend, retrier: self.retrier.clone(), folder: folder.to_string().into() }
+        Store {
+            backend,
+            retrier: self.retrier.clone(),
+            folder: folder.to_string().into(),
+        }
     }
 
     /// The requests made so far.
@@ -95,7 +112,13 @@ impl Store {
 
     /// Starts to read `range`, which may reach past the end, of an object that must have `etag` throughout.
     pub async fn open(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Reader> {
-        Reader::open(self.clone(), name.to_owned(), range, etag.map(str::to_owned)).await
+        Reader::open(
+            self.clone(),
+            name.to_owned(),
+            range,
+            etag.map(str::to_owned),
+        )
+        .await
     }
 
     /// Reads and parses `range`. Bytes that do not parse may have been damaged on the way, so they are read again.
@@ -108,7 +131,13 @@ impl Store {
         let mut reads = 0;
         loop {
             reads += 1;
-            match parse(&self.open(name, range.clone(), None).await?.read_to_end().await?) {
+            match parse(
+                &self
+                    .open(name, range.clone(), None)
+                    .await?
+                    .read_to_end()
+                    .await?,
+            ) {
                 Ok(value) => return Ok(value),
                 Err(damage) if reads == READS_OF_DAMAGE => {
                     return Err(StoreError::Damaged(self.url(name), damage.to_string()));
@@ -119,22 +148,48 @@ impl Store {
     }
 
     /// What a file plainly is, if that is not records.
-    pub async fn foreign_format(&self, layout: &Layout, name: &str, etag: &str) -> Result<Option<String>> {
-        let Some(suspect) = Suspect::by_name(name) else { return Ok(None) };
-        let start = self.open(name, 0..Suspect::evidence_bytes(layout), Some(etag)).await?.read_to_end().await?;
-        let complaint = |what| format!("{} is {what}; skysort sorts only plain fixed-width records", self.url(name));
+    pub async fn foreign_format(
+        &self,
+        layout: &Layout,
+        name: &str,
+        etag: &str,
+    ) -> Result<Option<String>> {
+        let Some(suspect) = Suspect::by_name(name) else {
+            return Ok(None);
+        };
+        let start = self
+            .open(name, 0..Suspect::evidence_bytes(layout), Some(etag))
+            .await?
+            .read_to_end()
+            .await?;
+        let complaint = |what| {
+            format!(
+                "{} is {what}; skysort sorts only plain fixed-width records",
+                self.url(name)
+            )
+        };
         Ok(suspect.confirm(layout, &start).map(complaint))
     }
 
     pub async fn head(&self, name: &str) -> Result<Option<Head>> {
-        optional(self.retrier.run(Op::Get, || self.url(name), || self.backend.head(name)).await)
+        optional(
+            self.retrier
+                .run(Op::Get, || self.url(name), || self.backend.head(name))
+                .await,
+        )
     }
 
     /// The summary that a file of plain records was labelled with.
     pub async fn summary(&self, name: &str) -> Result<Summary> {
-        let label = self.head(name).await?.ok_or_else(|| StoreError::Missing(self.url(name)))?.label;
+        let label = self
+            .head(name)
+            .await?
+            .ok_or_else(|| StoreError::Missing(self.url(name)))?
+            .label;
         let damaged = || StoreError::Damaged(self.url(name), "it has lost its summary".to_owned());
-        label.and_then(|label| label.try_into().ok()).ok_or_else(damaged)
+        label
+            .and_then(|label| label.try_into().ok())
+            .ok_or_else(damaged)
     }
 
     /// Writes an object, and returns false if `condition` did not hold. That can be because an earlier try took
@@ -158,7 +213,17 @@ impl Store {
                 result
             }) as _
         };
-        match self.retrier.run(Op::Put { bytes: payload.bytes() }, || self.url(name), put).await {
+        match self
+            .retrier
+            .run(
+                Op::Put {
+                    bytes: payload.bytes(),
+                },
+                || self.url(name),
+                put,
+            )
+            .await
+        {
             Ok(()) => Ok(true),
             Err(StoreError::Changed(_)) => Ok(false),
             Err(error) => Err(error),
@@ -167,12 +232,23 @@ impl Store {
 
     /// Every object whose name starts with `prefix`, in bytewise order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<InputFile>> {
-        self.list_until(Query { prefix: prefix.to_owned(), ..Query::default() }, |_| false).await
+        self.list_until(
+            Query {
+                prefix: prefix.to_owned(),
+                ..Query::default()
+            },
+            |_| false,
+        )
+        .await
     }
 
     /// The first object that is `wanted`.
     pub async fn find(&self, wanted: impl Fn(&InputFile) -> bool) -> Result<Option<InputFile>> {
-        Ok(self.list_until(Query::default(), &wanted).await?.into_iter().find(wanted))
+        Ok(self
+            .list_until(Query::default(), &wanted)
+            .await?
+            .into_iter()
+            .find(wanted))
     }
 
     /// Which of `cells` are stored, in order. Names are known in advance, so the pages are fetched side by side.
@@ -181,48 +257,85 @@ impl Store {
         let page = async |start: u32| {
             let cells = start..end.min(start + PAGE_KEYS);
             let after = start.checked_sub(1).map(|before| series.name(job, before));
-            let query = Query { prefix: series.prefix(job), after, limit: Some(cells.len() as u32) };
+            let query = Query {
+                prefix: series.prefix(job),
+                after,
+                limit: Some(cells.len() as u32),
+            };
             let last = series.name(job, cells.end - 1);
             let files = self.list_until(query, |file| file.path >= last).await?;
             let found = files.iter().filter_map(|file| series.cell(job, &file.path));
-            Ok(found.filter(|cell| cells.contains(cell)).collect::<Vec<_>>())
+            Ok(found
+                .filter(|cell| cells.contains(cell))
+                .collect::<Vec<_>>())
         };
         let pages: Vec<_> = cells.step_by(PAGE_KEYS as usize).map(page).collect();
-        stream::iter(pages).buffered(PAGES_AT_ONCE).try_concat().await
+        stream::iter(pages)
+            .buffered(PAGES_AT_ONCE)
+            .try_concat()
+            .await
     }
 
     pub async fn delete(&self, names: &[String]) -> Result<()> {
-        let batches: Vec<_> = names.chunks(PAGE_KEYS as usize).map(|batch| self.delete_batch(batch.to_vec())).collect();
-        stream::iter(batches).buffer_unordered(4).try_collect().await
+        let batches: Vec<_> = names
+            .chunks(PAGE_KEYS as usize)
+            .map(|batch| self.delete_batch(batch.to_vec()))
+            .collect();
+        stream::iter(batches)
+            .buffer_unordered(4)
+            .try_collect()
+            .await
     }
 
     /// Deletes every object whose name starts with `prefix`, and returns how many there were.
     pub async fn delete_all(&self, prefix: &str) -> Result<u64> {
-        let names: Vec<_> = self.list(prefix).await?.into_iter().map(|file| file.path).collect();
+        let names: Vec<_> = self
+            .list(prefix)
+            .await?
+            .into_iter()
+            .map(|file| file.path)
+            .collect();
         self.delete(&names).await?;
         self.tidy(prefix).await.map(|()| names.len() as u64)
     }
 
     /// Makes all that is in the folder durable, even if its writer died before it could.
     pub async fn flush(&self) -> Result<()> {
-        self.retrier.run(Op::Chore, || self.url(""), || self.backend.flush()).await
+        self.retrier
+            .run(Op::Chore, || self.url(""), || self.backend.flush())
+            .await
     }
 
     /// Removes what was needed only while objects that start with `prefix` were being written.
     pub async fn tidy(&self, prefix: &str) -> Result<()> {
-        self.retrier.run(Op::Chore, || self.url(prefix), || self.backend.tidy(prefix)).await
+        self.retrier
+            .run(Op::Chore, || self.url(prefix), || self.backend.tidy(prefix))
+            .await
     }
 
     async fn get(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Download> {
-        self.retrier.run(Op::Get, || self.url(name), || self.backend.get(name, range.clone(), etag)).await
+        self.retrier
+            .run(
+                Op::Get,
+                || self.url(name),
+                || self.backend.get(name, range.clone(), etag),
+            )
+            .await
     }
 
     /// Lists pages until one has an object that is `enough`. A page may be short, even empty, and not be the last.
-    async fn list_until(&self, query: Query, enough: impl Fn(&InputFile) -> bool) -> Result<Vec<InputFile>> {
+    async fn list_until(
+        &self,
+        query: Query,
+        enough: impl Fn(&InputFile) -> bool,
+    ) -> Result<Vec<InputFile>> {
         let (mut files, mut token) = (Vec::new(), None);
         loop {
             let list = || self.backend.list(&query, token.as_deref());
-            let page = self.retrier.run(Op::List, || self.url(&query.prefix), list).await?;
+            let page = self
+                .retrier
+                .run(Op::List, || self.url(&query.prefix), list)
+                .await?;
             token = page.next.filter(|_| !page.files.iter().any(&enough));
             files.extend(page.files);
             if token.is_none() {
@@ -237,11 +350,20 @@ impl Store {
     async fn delete_batch(&self, mut names: Vec<String>) -> Result<()> {
         let mut backoff = Backoff::default();
         loop {
-            let op = Op::Delete { keys: names.len() as u64 };
-            names = self.retrier.run(op, || self.url(&names[0]), || self.backend.delete(&names)).await?;
-            let Some(first) = names.first() else { return Ok(()) };
+            let op = Op::Delete {
+                keys: names.len() as u64,
+            };
+            names = self
+                .retrier
+                .run(op, || self.url(&names[0]), || self.backend.delete(&names))
+                .await?;
+            let Some(first) = names.first() else {
+                return Ok(());
+            };
             let fault = Fault::Transient("it could not be deleted".to_owned());
-            self.retrier.back_off(&mut backoff, fault, Duration::ZERO, self.url(first)).await?;
+            self.retrier
+                .back_off(&mut backoff, fault, Duration::ZERO, self.url(first))
+                .await?;
         }
     }
 }

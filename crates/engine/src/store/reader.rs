@@ -28,7 +28,13 @@ impl Reader {
         etag: Option<String>,
     ) -> Result<Self, StoreError> {
         let download = store.get(&name, range.clone(), etag.as_deref()).await?;
-        Ok(Self { store, name, etag, position: range.start, download })
+        Ok(Self {
+            store,
+            name,
+            etag,
+            position: range.start,
+            download,
+        })
     }
 
     /// The offset in the object of the next byte.
@@ -51,30 +57,44 @@ impl Reader {
         let mut backoff = None;
         while !buffer.is_empty() {
             if self.remaining() < buffer.len() as u64 {
-                return Err(StoreError::Damaged(self.store.url(&self.name), "it is too short".to_owned()));
+                return Err(StoreError::Damaged(
+                    self.store.url(&self.name),
+                    "it is too short".to_owned(),
+                ));
             }
             let started = Instant::now();
-            let cause = match timeout(self.store.retrier.stall(), self.download.body.read(buffer)).await {
-                Ok(Ok(read)) if read > 0 => {
-                    self.position += read as u64;
-                    buffer = &mut buffer[read..];
-                    backoff = None;
-                    continue;
-                }
-                Ok(Ok(_)) => "a download ended early".to_owned(),
-                Ok(Err(error)) => describe(&error),
-                Err(_) => "a download stalled".to_owned(),
-            };
+            let cause =
+                match timeout(self.store.retrier.stall(), self.download.body.read(buffer)).await {
+                    Ok(Ok(read)) if read > 0 => {
+                        self.position += read as u64;
+                        buffer = &mut buffer[read..];
+                        backoff = None;
+                        continue;
+                    }
+                    Ok(Ok(_)) => "a download ended early".to_owned(),
+                    Ok(Err(error)) => describe(&error),
+                    Err(_) => "a download stalled".to_owned(),
+                };
             // A stream that was giving bytes until now is reopened at once.
             match &mut backoff {
                 None => backoff = Some(Backoff::default()),
                 Some(backoff) => {
                     let url = self.store.url(&self.name);
-                    self.store.retrier.back_off(backoff, Fault::Transient(cause), started.elapsed(), url).await?;
+                    self.store
+                        .retrier
+                        .back_off(backoff, Fault::Transient(cause), started.elapsed(), url)
+                        .await?;
                 }
             }
             self.download.body = Box::pin(tokio::io::empty());
-            self.download = self.store.get(&self.name, self.position..self.download.end, self.etag.as_deref()).await?;
+            self.download = self
+                .store
+                .get(
+                    &self.name,
+                    self.position..self.download.end,
+                    self.etag.as_deref(),
+                )
+                .await?;
         }
         Ok(())
     }

@@ -71,7 +71,12 @@ pub(super) struct Backoff {
 
 impl Retrier {
     pub fn new(patience: Duration, notify: Notify) -> Self {
-        Self { patience, notify, reads: Semaphore::new(READS_AT_ONCE), seen: Mutex::default() }
+        Self {
+            patience,
+            notify,
+            reads: Semaphore::new(READS_AT_ONCE),
+            seen: Mutex::default(),
+        }
     }
 
     pub fn stall(&self) -> Duration {
@@ -89,7 +94,11 @@ impl Retrier {
         url: impl Fn() -> String,
         attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Result<T, StoreError> {
-        let _turn = if matches!(op, Op::Get | Op::List) { self.reads.acquire().await.ok() } else { None };
+        let _turn = if matches!(op, Op::Get | Op::List) {
+            self.reads.acquire().await.ok()
+        } else {
+            None
+        };
         let mut backoff = Backoff::default();
         loop {
             let started = Instant::now();
@@ -106,7 +115,10 @@ impl Retrier {
                     self.seen().notified &= backoff.waited < NOTICE_AFTER;
                     return Ok(value);
                 }
-                Err(fault) => self.back_off(&mut backoff, fault, started.elapsed(), url()).await?,
+                Err(fault) => {
+                    self.back_off(&mut backoff, fault, started.elapsed(), url())
+                        .await?
+                }
             }
         }
     }
@@ -125,7 +137,9 @@ impl Retrier {
             Fault::Condition => return Err(StoreError::Changed(url)),
             Fault::Range => return Err(StoreError::Damaged(url, "it is too short".to_owned())),
             Fault::Refused(cause) => return Err(StoreError::Refused(url, cause)),
-            Fault::Doubtful(cause) if backoff.tries >= DOUBTFUL_TRIES => return Err(StoreError::Refused(url, cause)),
+            Fault::Doubtful(cause) if backoff.tries >= DOUBTFUL_TRIES => {
+                return Err(StoreError::Refused(url, cause));
+            }
             Fault::Doubtful(cause) | Fault::Transient(cause) => cause,
             Fault::Throttled => "the store is throttling requests, or is down (503)".to_owned(),
         };
@@ -134,7 +148,11 @@ impl Retrier {
         // A try that took longer than it was allowed was asleep with the laptop, which is not the store's fault.
         backoff.waited += took.min(self.stall()) + pause;
         let stranger = self.usage() == Usage::default();
-        let patience = if stranger { self.patience.min(PATIENCE_WITH_A_STRANGER) } else { self.patience };
+        let patience = if stranger {
+            self.patience.min(PATIENCE_WITH_A_STRANGER)
+        } else {
+            self.patience
+        };
         if backoff.tries >= FEWEST_TRIES && backoff.waited >= patience {
             let seconds = backoff.waited.as_secs();
             return Err(StoreError::Unavailable(format!(
@@ -142,22 +160,33 @@ impl Retrier {
             )));
         }
         if backoff.waited >= NOTICE_AFTER && !std::mem::replace(&mut self.seen().notified, true) {
-            (self.notify)(format!("the store is not answering; trying for up to {} s: {cause}", patience.as_secs()));
+            (self.notify)(format!(
+                "the store is not answering; trying for up to {} s: {cause}",
+                patience.as_secs()
+            ));
         }
         sleep(pause).await;
         Ok(())
     }
 
-    async fn once<T>(&self, op: Op, failures: u32, attempt: BoxFuture<'_, Result<T, Fault>>) -> Result<T, Fault> {
+    async fn once<T>(
+        &self,
+        op: Op,
+        failures: u32,
+        attempt: BoxFuture<'_, Result<T, Fault>>,
+    ) -> Result<T, Fault> {
         let started = Instant::now();
         let allowed = match op {
-            Op::Put { bytes } => self.stall() + Duration::from_secs(bytes / SLOWEST_UPLOAD_BYTES_PER_S),
+            Op::Put { bytes } => {
+                self.stall() + Duration::from_secs(bytes / SLOWEST_UPLOAD_BYTES_PER_S)
+            }
             // A page cannot be taken up where it stopped, so on a slow link the same limit would cut it off every time.
             Op::List => self.stall() * (1 + failures.min(3)),
             _ => self.stall(),
         };
         let result = timeout(allowed, attempt).await;
-        let result = result.unwrap_or_else(|_| Err(Fault::Transient("the request timed out".to_owned())));
+        let result =
+            result.unwrap_or_else(|_| Err(Fault::Transient("the request timed out".to_owned())));
         let seen = &mut *self.seen();
         match (&result, op) {
             (Err(Fault::Throttled), _) => seen.usage.throttled += 1,
@@ -175,7 +204,10 @@ impl Retrier {
     }
 
     /// Makes a second try beside a slow first one. Few reads are hedged, so a slow store does not get twice the load.
-    async fn hedge<T, F: Future<Output = Result<T, Fault>>>(&self, once: impl Fn() -> F) -> Option<Result<T, Fault>> {
+    async fn hedge<T, F: Future<Output = Result<T, Fault>>>(
+        &self,
+        once: impl Fn() -> F,
+    ) -> Option<Result<T, Fault>> {
         let usual = self.seen().latency;
         sleep((usual * HEDGE_FACTOR).max(EARLIEST_HEDGE)).await;
         {

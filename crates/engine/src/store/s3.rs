@@ -7,7 +7,9 @@ use aws_sdk_s3::Client;
 use aws_sdk_s3::config::http::HttpResponse;
 use aws_sdk_s3::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_s3::primitives::ByteStream;
-use aws_sdk_s3::types::{ChecksumMode, ChecksumType, Delete, EncodingType, Object, ObjectIdentifier};
+use aws_sdk_s3::types::{
+    ChecksumMode, ChecksumType, Delete, EncodingType, Object, ObjectIdentifier,
+};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use crc_fast::CrcAlgorithm;
 use skysort_core::input::InputFile;
@@ -34,16 +36,28 @@ impl S3 {
         let mut key = object.key?;
         if encoded {
             // S3 encodes a space as a plus sign.
-            key = percent_encoding::percent_decode_str(&key.replace('+', " ")).decode_utf8().ok()?.into_owned();
+            key = percent_encoding::percent_decode_str(&key.replace('+', " "))
+                .decode_utf8()
+                .ok()?
+                .into_owned();
         }
         let path = key.strip_prefix(&self.prefix)?.to_owned();
-        Some(InputFile { path, bytes: object.size?.try_into().ok()?, etag: object.e_tag? })
+        Some(InputFile {
+            path,
+            bytes: object.size?.try_into().ok()?,
+            etag: object.e_tag?,
+        })
     }
 }
 
 #[async_trait]
 impl Backend for S3 {
-    async fn get(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Download, Fault> {
+    async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download, Fault> {
         let header = match (range.start, range.end) {
             (0, END) => None,
             (start, END) => Some(format!("bytes={start}-")),
@@ -58,54 +72,126 @@ impl Backend for S3 {
             .key(self.key(name))
             .set_range(header)
             .set_checksum_mode(checksum_mode);
-        let reply = request.set_if_match(etag.map(str::to_owned)).send().await.map_err(fault("s3:GetObject"))?;
+        let reply = request
+            .set_if_match(etag.map(str::to_owned))
+            .send()
+            .await
+            .map_err(fault("s3:GetObject"))?;
         // A store that ignores Range answers with the whole object and no Content-Range.
-        let start =
-            reply.content_range().map_or(Some(0), |text| text.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok());
-        match reply.content_length().and_then(|length| range.start.checked_add_signed(length)) {
+        let start = reply.content_range().map_or(Some(0), |text| {
+            text.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()
+        });
+        match reply
+            .content_length()
+            .and_then(|length| range.start.checked_add_signed(length))
+        {
             Some(end) if start == Some(range.start) && end <= range.end => {
                 let crc = crc(
                     reply.checksum_type(),
-                    [reply.checksum_crc64_nvme(), reply.checksum_crc32(), reply.checksum_crc32_c()],
+                    [
+                        reply.checksum_crc64_nvme(),
+                        reply.checksum_crc32(),
+                        reply.checksum_crc32_c(),
+                    ],
                 );
-                Ok(Download { end, crc, body: Box::pin(reply.body.into_async_read()) })
+                Ok(Download {
+                    end,
+                    crc,
+                    body: Box::pin(reply.body.into_async_read()),
+                })
             }
-            _ => Err(Fault::Doubtful("the store answered with other bytes than those asked for".to_owned())),
+            _ => Err(Fault::Doubtful(
+                "the store answered with other bytes than those asked for".to_owned(),
+            )),
         }
     }
 
     async fn head(&self, name: &str) -> Result<Head, Fault> {
-        let request = self.client.head_object().bucket(&self.bucket).key(self.key(name));
-        let reply = request.checksum_mode(ChecksumMode::Enabled).send().await.map_err(fault("s3:GetObject"))?;
-        let crc =
-            crc(reply.checksum_type(), [reply.checksum_crc64_nvme(), reply.checksum_crc32(), reply.checksum_crc32_c()]);
-        let label = reply.metadata().and_then(|metadata| metadata.get(LABEL)).cloned();
-        let bytes = reply.content_length.and_then(|length| length.try_into().ok());
-        bytes.zip(reply.e_tag).map(|(bytes, etag)| Head { bytes, etag, crc, label }).ok_or_else(incomplete)
+        let request = self
+            .client
+            .head_object()
+            .bucket(&self.bucket)
+            .key(self.key(name));
+        let reply = request
+            .checksum_mode(ChecksumMode::Enabled)
+            .send()
+            .await
+            .map_err(fault("s3:GetObject"))?;
+        let crc = crc(
+            reply.checksum_type(),
+            [
+                reply.checksum_crc64_nvme(),
+                reply.checksum_crc32(),
+                reply.checksum_crc32_c(),
+            ],
+        );
+        let label = reply
+            .metadata()
+            .and_then(|metadata| metadata.get(LABEL))
+            .cloned();
+        let bytes = reply
+            .content_length
+            .and_then(|length| length.try_into().ok());
+        bytes
+            .zip(reply.e_tag)
+            .map(|(bytes, etag)| Head {
+                bytes,
+                etag,
+                crc,
+                label,
+            })
+            .ok_or_else(incomplete)
     }
 
     async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<(), Fault> {
-        let Payload { chunks, abandon, .. } = payload.clone();
+        let Payload {
+            chunks, abandon, ..
+        } = payload.clone();
         let frames = chunks.into_iter().map(move |chunk| {
-            if abandon.is_cancelled() { Err("abandoned") } else { Ok(http_body::Frame::data(chunk)) }
+            if abandon.is_cancelled() {
+                Err("abandoned")
+            } else {
+                Ok(http_body::Frame::data(chunk))
+            }
         });
-        let request = self.client.put_object().bucket(&self.bucket).key(self.key(name));
+        let request = self
+            .client
+            .put_object()
+            .bucket(&self.bucket)
+            .key(self.key(name));
         let request = match condition {
             Condition::Absent => request.if_none_match("*"),
             Condition::Matches(etag) => request.if_match(etag),
             Condition::Any => request,
         };
         let request = request
-            .set_metadata(payload.label.clone().map(|label| [(LABEL.to_owned(), label)].into()))
+            .set_metadata(
+                payload
+                    .label
+                    .clone()
+                    .map(|label| [(LABEL.to_owned(), label)].into()),
+            )
             .content_length(payload.bytes() as i64)
             .checksum_crc32(BASE64_STANDARD.encode(payload.crc32.to_be_bytes()))
-            .body(ByteStream::from_body_1_x(http_body_util::StreamBody::new(futures::stream::iter(frames))));
+            .body(ByteStream::from_body_1_x(http_body_util::StreamBody::new(
+                futures::stream::iter(frames),
+            )));
         // The signature covers the CRC, which costs a fraction of a signed SHA-256 of the body.
-        request.customize().disable_payload_signing().send().await.map(drop).map_err(fault("s3:PutObject"))
+        request
+            .customize()
+            .disable_payload_signing()
+            .send()
+            .await
+            .map(drop)
+            .map_err(fault("s3:PutObject"))
     }
 
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
-        let request = self.client.list_objects_v2().bucket(&self.bucket).prefix(self.key(&query.prefix));
+        let request = self
+            .client
+            .list_objects_v2()
+            .bucket(&self.bucket)
+            .prefix(self.key(&query.prefix));
         let request = request
             // XML cannot carry every character that a key can.
             .encoding_type(EncodingType::Url)
@@ -114,22 +200,46 @@ impl Backend for S3 {
             .set_continuation_token(token.map(str::to_owned));
         let reply = request.send().await.map_err(fault("s3:ListBucket"))?;
         let encoded = reply.encoding_type == Some(EncodingType::Url);
-        let files = reply.contents.into_iter().flatten().map(|object| self.file(object, encoded));
+        let files = reply
+            .contents
+            .into_iter()
+            .flatten()
+            .map(|object| self.file(object, encoded));
         let next = match reply.is_truncated.ok_or_else(incomplete)? {
             true => Some(reply.next_continuation_token.ok_or_else(incomplete)?),
             false => None,
         };
-        Ok(Page { files: files.collect::<Option<_>>().ok_or_else(incomplete)?, next })
+        Ok(Page {
+            files: files.collect::<Option<_>>().ok_or_else(incomplete)?,
+            next,
+        })
     }
 
     async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault> {
-        let object = |name: &String| ObjectIdentifier::builder().key(self.key(name)).build().expect("the key is set");
-        let objects = Delete::builder().quiet(true).set_objects(Some(names.iter().map(object).collect()));
-        let request =
-            self.client.delete_objects().bucket(&self.bucket).delete(objects.build().expect("objects are set"));
+        let object = |name: &String| {
+            ObjectIdentifier::builder()
+                .key(self.key(name))
+                .build()
+                .expect("the key is set")
+        };
+        let objects = Delete::builder()
+            .quiet(true)
+            .set_objects(Some(names.iter().map(object).collect()));
+        let request = self
+            .client
+            .delete_objects()
+            .bucket(&self.bucket)
+            .delete(objects.build().expect("objects are set"));
         let reply = request.send().await.map_err(fault("s3:DeleteObject"))?;
-        if let Some(error) = reply.errors().iter().find(|error| error.code() == Some("AccessDenied")) {
-            return Err(denied("s3:DeleteObject", error.message().unwrap_or_default()));
+        if let Some(error) = reply
+            .errors()
+            .iter()
+            .find(|error| error.code() == Some("AccessDenied"))
+        {
+            return Err(denied(
+                "s3:DeleteObject",
+                error.message().unwrap_or_default(),
+            ));
         }
         Ok(reply
             .errors()
@@ -143,11 +253,22 @@ impl Backend for S3 {
 /// parts' CRCs instead, which is of no use here.
 fn crc(kind: Option<&ChecksumType>, fields: [Option<&str>; 3]) -> Option<Crc> {
     kind.filter(|kind| **kind == ChecksumType::FullObject)?;
-    let algorithms = [CrcAlgorithm::Crc64Nvme, CrcAlgorithm::Crc32IsoHdlc, CrcAlgorithm::Crc32Iscsi];
-    algorithms.into_iter().zip(fields).find_map(|(algorithm, text)| {
-        let value = BASE64_STANDARD.decode(text?).ok()?.into_iter().fold(0, |value, byte| value << 8 | u64::from(byte));
-        Some(Crc { algorithm, value })
-    })
+    let algorithms = [
+        CrcAlgorithm::Crc64Nvme,
+        CrcAlgorithm::Crc32IsoHdlc,
+        CrcAlgorithm::Crc32Iscsi,
+    ];
+    algorithms
+        .into_iter()
+        .zip(fields)
+        .find_map(|(algorithm, text)| {
+            let value = BASE64_STANDARD
+                .decode(text?)
+                .ok()?
+                .into_iter()
+                .fold(0, |value, byte| value << 8 | u64::from(byte));
+            Some(Crc { algorithm, value })
+        })
 }
 
 /// Classifies the failure of a request that needs `permission`.
@@ -158,34 +279,48 @@ where
     move |error| {
         let response = match &error {
             SdkError::ServiceError(service) => service.raw(),
-            SdkError::DispatchFailure(failure) if failure.is_user() => return Fault::Refused(describe(&error)),
+            SdkError::DispatchFailure(failure) if failure.is_user() => {
+                return Fault::Refused(describe(&error));
+            }
             // Credentials that cannot be refreshed end up here.
-            SdkError::DispatchFailure(failure) if failure.is_other() => return Fault::Doubtful(describe(&error)),
+            SdkError::DispatchFailure(failure) if failure.is_other() => {
+                return Fault::Doubtful(describe(&error));
+            }
             SdkError::ConstructionFailure(_) => return Fault::Refused(describe(&error)),
             _ => return Fault::Transient(describe(&error)),
         };
         let (status, code) = (response.status().as_u16(), error.code().unwrap_or_default());
-        let text = format!("{status} {code} {}", error.message().unwrap_or_default()).trim_end().to_owned();
+        let text = format!("{status} {code} {}", error.message().unwrap_or_default())
+            .trim_end()
+            .to_owned();
         match (status, code, response.headers().get("x-amz-bucket-region")) {
-            (301 | 307, _, Some(region)) | (400, "AuthorizationHeaderMalformed", Some(region)) => elsewhere(region),
+            (301 | 307, _, Some(region)) | (400, "AuthorizationHeaderMalformed", Some(region)) => {
+                elsewhere(region)
+            }
             (404, "NoSuchBucket", _) => Fault::Refused("the bucket does not exist".to_owned()),
             (404, ..) => Fault::Missing,
             (412, ..) => Fault::Condition,
             (416, ..) => Fault::Range,
             (429 | 503, ..) => Fault::Throttled,
             // 409 is a clash of conditional writes. A 200 can have an error in its body.
-            (200 | 408 | 409 | 500.., ..) if status != 501 && status != 507 => Fault::Transient(text),
-            (400, "RequestTimeout" | "IncompleteBody" | "BadDigest" | "XAmzContentChecksumMismatch", _) => {
+            (200 | 408 | 409 | 500.., ..) if status != 501 && status != 507 => {
                 Fault::Transient(text)
             }
+            (
+                400,
+                "RequestTimeout" | "IncompleteBody" | "BadDigest" | "XAmzContentChecksumMismatch",
+                _,
+            ) => Fault::Transient(text),
             // The answer to a HEAD has no body, and so no code.
-            (400, "ExpiredToken" | "TokenRefreshRequired" | "", _) => {
-                Fault::Doubtful(format!("the AWS credentials have expired or are not valid ({text})"))
-            }
+            (400, "ExpiredToken" | "TokenRefreshRequired" | "", _) => Fault::Doubtful(format!(
+                "the AWS credentials have expired or are not valid ({text})"
+            )),
             // A request that was signed before the laptop slept arrives stale.
             (403, "RequestTimeTooSkewed", _) => Fault::Doubtful(text),
             (403, "AccessDenied" | "", _) => denied(permission, &text),
-            (403, "InvalidObjectState", _) => Fault::Refused("it is archived; restore it first".to_owned()),
+            (403, "InvalidObjectState", _) => {
+                Fault::Refused("it is archived; restore it first".to_owned())
+            }
             (403, ..) => Fault::Refused(format!("the AWS credentials were refused ({text})")),
             _ => Fault::Refused(text),
         }

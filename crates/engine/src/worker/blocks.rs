@@ -25,7 +25,10 @@ impl Iterator for Blocks {
 
     fn next(&mut self) -> Option<Self::Item> {
         // A download that was dropped must not look like one that is complete.
-        self.0.blocking_recv().unwrap_or(Err(Stop::Yield)).transpose()
+        self.0
+            .blocking_recv()
+            .unwrap_or(Err(Stop::Yield))
+            .transpose()
     }
 }
 
@@ -42,11 +45,20 @@ impl Sources {
     pub fn new(store: Store, job: JobId, group: &Group) -> Self {
         // A block that is being merged and one that is arriving for each source, and one to expand a block into.
         let pool = Pool::new(group.block_bytes, 2 * u64::from(group.fan_in()) + 1);
-        Self { store, job, group: group.clone(), pool }
+        Self {
+            store,
+            job,
+            group: group.clone(),
+            pool,
+        }
     }
 
     /// The download of `range` of `source`, which stays one block ahead of its reader.
-    pub fn download(&self, source: u32, range: Range<Place>) -> (impl Future<Output = ()> + use<>, Blocks) {
+    pub fn download(
+        &self,
+        source: u32,
+        range: Range<Place>,
+    ) -> (impl Future<Output = ()> + use<>, Blocks) {
         let (sender, receiver) = mpsc::channel(1);
         let sources = self.clone();
         let download = async move {
@@ -56,27 +68,50 @@ impl Sources {
         (download, Blocks(receiver))
     }
 
-    async fn pump(&self, source: u32, range: Range<Place>, sender: &mpsc::Sender<Message>) -> Result<(), Stop> {
+    async fn pump(
+        &self,
+        source: u32,
+        range: Range<Place>,
+        sender: &mpsc::Sender<Message>,
+    ) -> Result<(), Stop> {
         let mut place = range.start;
         let (mut reader, mut reads) = (None, 0);
         while place < range.end {
             let (series, cell) = self.group.source_object(source, place.object);
             let name = series.name(self.job, cell);
-            let end = if place.object == range.end.object { range.end.offset.into() } else { END };
+            let end = if place.object == range.end.object {
+                range.end.offset.into()
+            } else {
+                END
+            };
             let slot = sender.reserve().await.map_err(|_| Stop::Yield)?;
             let next = async {
                 let mut open = match reader.take() {
                     Some(open) => open,
-                    None => self.store.open(&name, place.offset.into()..end, None).await?,
+                    None => {
+                        self.store
+                            .open(&name, place.offset.into()..end, None)
+                            .await?
+                    }
                 };
-                self.block(&name, &mut open).await.map(|block| (block, open))
+                self.block(&name, &mut open)
+                    .await
+                    .map(|block| (block, open))
             };
             match next.await {
                 Ok((Some(records), open)) => {
                     slot.send(Ok(Some(Block { place, records })));
                     (place.offset, reader, reads) = (open.position() as u32, Some(open), 0);
                 }
-                Ok((None, _)) => (place, reads) = (Place { object: place.object + 1, offset: 0 }, 0),
+                Ok((None, _)) => {
+                    (place, reads) = (
+                        Place {
+                            object: place.object + 1,
+                            offset: 0,
+                        },
+                        0,
+                    )
+                }
                 Err(StoreError::Damaged(..)) if reads + 1 < READS_OF_DAMAGE => reads += 1,
                 Err(error) => return Err(intermediate_stop(series, cell)(error)),
             }
@@ -86,7 +121,8 @@ impl Sources {
 
     /// The records of the next block, or nothing at the end of the object.
     async fn block(&self, name: &str, reader: &mut Reader) -> Result<Option<Page>, StoreError> {
-        let damaged = |damage: Damage| StoreError::Damaged(self.store.url(name), damage.to_string());
+        let damaged =
+            |damage: Damage| StoreError::Damaged(self.store.url(name), damage.to_string());
         let mut page = self.pool.page().await;
         let header = loop {
             let (at_start, mut bytes) = (reader.position() == 0, [0; HEADER_BYTES]);
@@ -103,7 +139,8 @@ impl Sources {
             }
         };
         let payload = page.room().get_mut(..header.payload_bytes);
-        let payload = payload.ok_or_else(|| damaged(Damage::new("a block is larger than planned")))?;
+        let payload =
+            payload.ok_or_else(|| damaged(Damage::new("a block is larger than planned")))?;
         reader.read_exact(payload).await?;
         Framer::new(name).check(&header, payload).map_err(damaged)?;
         page.advance(header.payload_bytes);

@@ -49,7 +49,10 @@ impl CellWriter {
     ) -> Result<Cell, Stop> {
         let series = self.target.series;
         let (payload, summary) = match self.target.blocks {
-            Some(blocks) => (self.blocks(&series.name(self.job, number), blocks, intake, fill)?, None),
+            Some(blocks) => (
+                self.blocks(&series.name(self.job, number), blocks, intake, fill)?,
+                None,
+            ),
             None => {
                 let (mut payload, summary) = self.plain(fill)?;
                 // The driver needs a file's summary even if this worker's reply is lost.
@@ -57,11 +60,19 @@ impl CellWriter {
                 (payload, Some(summary))
             }
         };
-        Ok(Cell { number, object: Some(payload), summary })
+        Ok(Cell {
+            number,
+            object: Some(payload),
+            summary,
+        })
     }
 
-    fn plain(&self, mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>) -> Result<(Payload, Summary), Stop> {
-        let (mut chunks, mut crc, mut summary) = (Vec::new(), crc32fast::Hasher::new(), Summary::default());
+    fn plain(
+        &self,
+        mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
+    ) -> Result<(Payload, Summary), Stop> {
+        let (mut chunks, mut crc, mut summary) =
+            (Vec::new(), crc32fast::Hasher::new(), Summary::default());
         loop {
             let mut page = self.pool.blocking_page();
             match fill(page.room())? {
@@ -83,7 +94,8 @@ impl CellWriter {
         mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
     ) -> Result<Payload, Stop> {
         let framer = Framer::new(name);
-        let (mut rope, mut rope_crc, mut index) = (Rope::default(), crc32fast::Hasher::new(), Index::default());
+        let (mut rope, mut rope_crc, mut index) =
+            (Rope::default(), crc32fast::Hasher::new(), Index::default());
         let mut put = |kind, payload: &[u8]| {
             for bytes in [&framer.header(kind, payload), payload] {
                 rope_crc.update(bytes);
@@ -93,12 +105,26 @@ impl CellWriter {
         // A short first block gives each object's samples a phase of their own. In step, they would bunch up.
         let phase = u64::from(crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b9));
         let mut room = self.layout.fit((blocks.bytes * phase) >> 32) as usize;
-        let mut tries_left = if blocks.compress { COMPRESSION_TRIES } else { 0 };
+        let mut tries_left = if blocks.compress {
+            COMPRESSION_TRIES
+        } else {
+            0
+        };
         while let filled @ 1.. = fill(&mut self.block[..room])? {
             let records = &self.block[..filled];
-            let compressed = if tries_left > 0 { frame::compress(records, &mut self.compressed) } else { None };
-            tries_left = if compressed.is_some() { COMPRESSION_TRIES } else { tries_left.saturating_sub(1) };
-            let (kind, payload) = compressed.map_or((Kind::Plain, records), |payload| (Kind::Compressed, payload));
+            let compressed = if tries_left > 0 {
+                frame::compress(records, &mut self.compressed)
+            } else {
+                None
+            };
+            tries_left = if compressed.is_some() {
+                COMPRESSION_TRIES
+            } else {
+                tries_left.saturating_sub(1)
+            };
+            let (kind, payload) = compressed.map_or((Kind::Plain, records), |payload| {
+                (Kind::Compressed, payload)
+            });
             index.push(&self.layout, records, payload.len());
             put(kind, payload);
             room = self.block.len();
@@ -113,7 +139,10 @@ impl CellWriter {
         framer.put(&index, &mut head);
         crc.update(&head);
         crc.combine(&rope_crc);
-        let chunks = [head.into()].into_iter().chain(rope.0.into_iter().map(Bytes::from_owner)).collect();
+        let chunks = [head.into()]
+            .into_iter()
+            .chain(rope.0.into_iter().map(Bytes::from_owner))
+            .collect();
         Ok(Payload::new(chunks, crc.finalize()))
     }
 }

@@ -35,7 +35,11 @@ pub(super) struct Outbox {
 impl Outbox {
     /// Fails if the invocation is stopping.
     pub fn send(&self, cell: Cell) -> Result<(), Stop> {
-        if self.halted.is_cancelled() { Err(Stop::Yield) } else { self.cells.send(cell).map_err(|_| Stop::Yield) }
+        if self.halted.is_cancelled() {
+            Err(Stop::Yield)
+        } else {
+            self.cells.send(cell).map_err(|_| Stop::Yield)
+        }
     }
 }
 
@@ -56,12 +60,24 @@ impl Invocation {
         let layout = task.context.layout;
         let budget = Budget::new(layout, task.context.memory_bytes);
         let (report, written, halted) = Default::default();
-        Self { task, layout, budget, output: stores.open(output), stores, report, written, halted }
+        Self {
+            task,
+            layout,
+            budget,
+            output: stores.open(output),
+            stores,
+            report,
+            written,
+            halted,
+        }
     }
 
     pub async fn run(self, time_left: Duration) -> Report {
         let (cells, mut finished) = mpsc::unbounded_channel();
-        let produce = self.produce(Outbox { cells, halted: self.halted.clone() });
+        let produce = self.produce(Outbox {
+            cells,
+            halted: self.halted.clone(),
+        });
         let produce = async {
             if let Some(Err(stop)) = self.halted.run_until_cancelled(produce).await {
                 // Cells that were finished before it failed are still worth storing.
@@ -70,11 +86,16 @@ impl Invocation {
         };
         // An upload that was dropped could land after the look at the outcome below, so each one is seen to its end.
         // The stream ends once the computing thread has, so that is gone too before the next invocation.
-        let upload = stream::poll_fn(|cx| finished.poll_recv(cx)).for_each_concurrent(UPLOADS_AT_ONCE, |cell| async {
-            if !self.halted.is_cancelled() {
-                self.store(cell).await.unwrap_or_else(|stop| self.halt(stop));
-            }
-        });
+        let upload = stream::poll_fn(|cx| finished.poll_recv(cx)).for_each_concurrent(
+            UPLOADS_AT_ONCE,
+            |cell| async {
+                if !self.halted.is_cancelled() {
+                    self.store(cell)
+                        .await
+                        .unwrap_or_else(|stop| self.halt(stop));
+                }
+            },
+        );
         let watch = async {
             self.halt(tokio::select! {
                 () = self.until_ended() => Stop::Ended,
@@ -91,7 +112,10 @@ impl Invocation {
             self.report().stop = None;
         }
         self.remove_late_writes().await;
-        Report { usage: self.stores.usage(), ..std::mem::take(&mut *self.report()) }
+        Report {
+            usage: self.stores.usage(),
+            ..std::mem::take(&mut *self.report())
+        }
     }
 
     /// The name of an object of this job.
@@ -113,22 +137,41 @@ impl Invocation {
             Work::Cut(group) => indexes::cut(self, group, outbox).await,
             Work::Merge(group) => merge::run(self, group, outbox).await,
             Work::Digest(group) => indexes::digest(self, group, outbox).await,
-            Work::Tally { parts, last } => indexes::tally(self, *parts, last.as_ref(), outbox).await,
-            Work::Generate { generator, files } => sweep::generate(self, *generator, *files, outbox).await,
+            Work::Tally { parts, last } => {
+                indexes::tally(self, *parts, last.as_ref(), outbox).await
+            }
+            Work::Generate { generator, files } => {
+                sweep::generate(self, *generator, *files, outbox).await
+            }
             Work::Scan(stretches) => sweep::scan(self, stretches, outbox).await,
         }
     }
 
-    async fn store(&self, Cell { number, object, mut summary }: Cell) -> Result<(), Stop> {
+    async fn store(
+        &self,
+        Cell {
+            number,
+            object,
+            mut summary,
+        }: Cell,
+    ) -> Result<(), Stop> {
         let mut beaten_in = None;
         if let Some((series, mut payload)) = self.task.work.series().zip(object) {
             payload.abandon = self.halted.clone();
             let name = self.name(series, number);
-            let damaged = if self.task.replace { self.output.head(&name).await.map_err(store_stop)? } else { None };
+            let damaged = if self.task.replace {
+                self.output.head(&name).await.map_err(store_stop)?
+            } else {
+                None
+            };
             let condition = damaged.map_or(Condition::Absent, |head| Condition::Matches(head.etag));
             self.written().push(number);
             // Whoever got there first wrote the same bytes, so the cell is done either way.
-            let first = self.output.put(&name, &payload, &condition).await.map_err(store_stop)?;
+            let first = self
+                .output
+                .put(&name, &payload, &condition)
+                .await
+                .map_err(store_stop)?;
             beaten_in = (!first).then_some(series);
             if !first && summary.is_some() {
                 // The proof must be of the bytes that are in the store, all the same.
@@ -142,7 +185,12 @@ impl Invocation {
         }
         // If the other worker has the next cell too, it is ahead, and can have the rest.
         if let Some(series) = beaten_in.filter(|_| number + 1 < self.task.cells.end)
-            && self.output.head(&self.name(series, number + 1)).await.map_err(store_stop)?.is_some()
+            && self
+                .output
+                .head(&self.name(series, number + 1))
+                .await
+                .map_err(store_stop)?
+                .is_some()
         {
             return Err(Stop::Yield);
         }
@@ -157,7 +205,9 @@ impl Invocation {
     /// A store that does not answer counts as no outcome. Then the work is failing too, and will say so.
     async fn outcome(&self) -> Option<Outcome> {
         let name = self.task.context.generation?.outcome();
-        optional(self.output.fetch(&name, 0..END, unseal).await).ok().flatten()
+        optional(self.output.fetch(&name, 0..END, unseal).await)
+            .ok()
+            .flatten()
     }
 
     async fn until_ended(&self) {
@@ -174,11 +224,18 @@ impl Invocation {
         let (last, started) = (self.task.cells.end - 1, Instant::now());
         sleep(Duration::from_secs_f64(self.task.due_s)).await;
         loop {
-            let pause_s = rival_pause_s(started.elapsed().as_secs_f64(), self.stores.usage().throttled);
+            let pause_s = rival_pause_s(
+                started.elapsed().as_secs_f64(),
+                self.stores.usage().throttled,
+            );
             sleep(Duration::from_secs_f64(pause_s)).await;
-            let stored = matches!(self.output.head(&self.name(series, last)).await, Ok(Some(_)));
+            let stored = matches!(
+                self.output.head(&self.name(series, last)).await,
+                Ok(Some(_))
+            );
             // Its own upload of the last cell can finish ahead of an earlier one, which must not be abandoned for that.
-            let earlier_done = (self.task.cells.start..last).all(|cell| self.report().done.contains(&cell));
+            let earlier_done =
+                (self.task.cells.start..last).all(|cell| self.report().done.contains(&cell));
             if stored && (earlier_done || !self.written().contains(&last)) {
                 return;
             }
@@ -192,19 +249,33 @@ impl Invocation {
         if written.is_empty() && self.report().stop.is_none() {
             return;
         }
-        let Some(outcome) = self.outcome().await else { return };
-        self.report().stop = Some(Stop::Ended);
-        let committed = matches!(outcome, Outcome::Committed { .. });
-        let Some(series) = self.task.work.series().filter(|series| series.is_intermediate() || !committed) else {
+        let Some(outcome) = self.outcome().await else {
             return;
         };
-        let late: Vec<_> = written.into_iter().map(|cell| self.name(series, cell)).collect();
+        self.report().stop = Some(Stop::Ended);
+        let committed = matches!(outcome, Outcome::Committed { .. });
+        let Some(series) = self
+            .task
+            .work
+            .series()
+            .filter(|series| series.is_intermediate() || !committed)
+        else {
+            return;
+        };
+        let late: Vec<_> = written
+            .into_iter()
+            .map(|cell| self.name(series, cell))
+            .collect();
         // There is nobody left to tell of a failure. `skysort clean` removes what stays.
         let _ = self.output.delete(&late).await;
     }
 }
 
 /// Runs the computing part of an invocation on its own thread.
-pub(super) async fn compute(work: impl FnOnce() -> Result<(), Stop> + Send + 'static) -> Result<(), Stop> {
-    tokio::task::spawn_blocking(work).await.unwrap_or_else(|panic| Err(Stop::Retry(panic.to_string())))
+pub(super) async fn compute(
+    work: impl FnOnce() -> Result<(), Stop> + Send + 'static,
+) -> Result<(), Stop> {
+    tokio::task::spawn_blocking(work)
+        .await
+        .unwrap_or_else(|panic| Err(Stop::Retry(panic.to_string())))
 }

@@ -12,18 +12,33 @@ use super::cell::CellWriter;
 use super::indexes;
 use super::invocation::{Invocation, Outbox, compute};
 
-pub(super) async fn run(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result<(), Stop> {
+pub(super) async fn run(
+    invocation: &Invocation,
+    group: &Group,
+    outbox: Outbox,
+) -> Result<(), Stop> {
     let (layout, cells) = (invocation.layout, invocation.task.cells.clone());
     let cuts = indexes::cuts(invocation, group, cells.start..cells.end + 1).await?;
-    let sources = Sources::new(invocation.output.clone(), invocation.task.context.job, group);
+    let sources = Sources::new(
+        invocation.output.clone(),
+        invocation.task.context.job,
+        group,
+    );
     let (mut downloads, mut streams) = (JoinSet::new(), Vec::new());
-    for ((from, to), source) in cuts[0].straddles.iter().zip(&cuts[cells.len()].straddles).zip(0..) {
+    for ((from, to), source) in cuts[0]
+        .straddles
+        .iter()
+        .zip(&cuts[cells.len()].straddles)
+        .zip(0..)
+    {
         let (download, blocks) = sources.download(source, from.start..to.end);
         downloads.spawn(download);
         streams.push(blocks);
     }
     let points: Vec<_> = cuts.into_iter().map(|cut| cut.point).collect();
-    let pool_bytes = invocation.budget.merge_pool_bytes(group.fan_in(), group.block_bytes);
+    let pool_bytes = invocation
+        .budget
+        .merge_pool_bytes(group.fan_in(), group.block_bytes);
     let mut writer = CellWriter::new(invocation, group.target, pool_bytes);
     compute(move || {
         let mut merger = Merger::new(layout, streams)?;
@@ -32,7 +47,9 @@ pub(super) async fn run(invocation: &Invocation, group: &Group, outbox: Outbox) 
         while merger.fill(page.room(), points[0].as_ref())? > 0 {}
         drop(page);
         for (number, until) in cells.zip(&points[1..]) {
-            outbox.send(writer.write(number, Intake::default(), |out| merger.fill(out, until.as_ref()))?)?;
+            outbox.send(writer.write(number, Intake::default(), |out| {
+                merger.fill(out, until.as_ref())
+            })?)?;
         }
         Ok(())
     })

@@ -26,7 +26,9 @@ fn store_stop(error: StoreError) -> Stop {
     match error {
         StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
         StoreError::Refused(..) => Stop::Halt(error.to_string()),
-        StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..) => Stop::Retry(error.to_string()),
+        StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..) => {
+            Stop::Retry(error.to_string())
+        }
     }
 }
 
@@ -44,6 +46,10 @@ fn input_stop(error: StoreError) -> Stop {
 fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> Stop {
     move |error| match error {
         StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
-        _ => Stop::Repair { series, cell, error: error.to_string() },
+        _ => Stop::Repair {
+            series,
+            cell,
+            error: error.to_string(),
+        },
     }
 }

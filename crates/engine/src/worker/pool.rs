@@ -35,14 +35,29 @@ impl Pool {
         let mut memory = BytesMut::zeroed((page_bytes * pages).max(OWN_MAPPING_BYTES));
         #[cfg(target_os = "linux")]
         use_huge_pages(&mut memory[..page_bytes * pages]);
-        Self(Arc::new(Shared { page_bytes, available: Semaphore::new(pages), spare: Mutex::new((Vec::new(), memory)) }))
+        Self(Arc::new(Shared {
+            page_bytes,
+            available: Semaphore::new(pages),
+            spare: Mutex::new((Vec::new(), memory)),
+        }))
     }
 
     pub async fn page(&self) -> Page {
-        self.0.available.acquire().await.expect("a pool is never closed").forget();
+        self.0
+            .available
+            .acquire()
+            .await
+            .expect("a pool is never closed")
+            .forget();
         let (used, fresh) = &mut *self.0.spare.lock().unwrap_or_else(PoisonError::into_inner);
-        let memory = used.pop().unwrap_or_else(|| fresh.split_to(self.0.page_bytes));
-        Page { memory, used: 0, pool: self.0.clone() }
+        let memory = used
+            .pop()
+            .unwrap_or_else(|| fresh.split_to(self.0.page_bytes));
+        Page {
+            memory,
+            used: 0,
+            pool: self.0.clone(),
+        }
     }
 
     /// [`page`](Self::page), for the computing thread.
@@ -58,8 +73,13 @@ fn use_huge_pages(memory: &mut [u8]) {
     let unaligned = memory.as_ptr().align_offset(rustix::param::page_size());
     if let Some(memory) = memory.get_mut(unaligned..) {
         // SAFETY: the range is ours alone, and this advice changes neither its contents nor its validity.
-        let _ =
-            unsafe { rustix::mm::madvise(memory.as_mut_ptr().cast(), memory.len(), rustix::mm::Advice::LinuxHugepage) };
+        let _ = unsafe {
+            rustix::mm::madvise(
+                memory.as_mut_ptr().cast(),
+                memory.len(),
+                rustix::mm::Advice::LinuxHugepage,
+            )
+        };
     }
 }
 
@@ -92,7 +112,12 @@ impl AsRef<[u8]> for Page {
 
 impl Drop for Page {
     fn drop(&mut self) {
-        self.pool.spare.lock().unwrap_or_else(PoisonError::into_inner).0.push(std::mem::take(&mut self.memory));
+        self.pool
+            .spare
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .0
+            .push(std::mem::take(&mut self.memory));
         self.pool.available.add_permits(1);
     }
 }

@@ -21,11 +21,17 @@ use crate::store::{Location, Stores};
 pub fn serve_lambda() -> Result<()> {
     let worker = Worker::default();
     let handler = lambda_runtime::service_fn(|event: LambdaEvent<Box<RawValue>>| {
-        let left = event.context.deadline().duration_since(SystemTime::now()).unwrap_or_default();
+        let left = event
+            .context
+            .deadline()
+            .duration_since(SystemTime::now())
+            .unwrap_or_default();
         let worker = &worker;
         async move { Ok::<_, lambda_runtime::Error>(worker.handle(event.payload.get(), left).await) }
     });
-    runtime()?.block_on(lambda_runtime::run(handler)).map_err(|error| Error::Failed(describe(&*error)))
+    runtime()?
+        .block_on(lambda_runtime::run(handler))
+        .map_err(|error| Error::Failed(describe(&*error)))
 }
 
 /// Serves a driver on this machine. It sends its [`aws::Settings`] and then tasks, a line each, and gets a line back
@@ -33,21 +39,39 @@ pub fn serve_lambda() -> Result<()> {
 pub fn serve_stdio() -> Result<()> {
     let (sender, lines) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
-        let _ = io::stdin().lock().lines().map_while(io::Result::ok).try_for_each(|line| sender.send(line));
+        let _ = io::stdin()
+            .lock()
+            .lines()
+            .map_while(io::Result::ok)
+            .try_for_each(|line| sender.send(line));
         std::process::exit(0);
     });
-    let settings = serde_json::from_str(&lines.recv().unwrap_or_default()).map_err(io::Error::from)?;
-    let (worker, runtime) = (Worker { settings, config: OnceCell::new() }, runtime()?);
+    let settings =
+        serde_json::from_str(&lines.recv().unwrap_or_default()).map_err(io::Error::from)?;
+    let (worker, runtime) = (
+        Worker {
+            settings,
+            config: OnceCell::new(),
+        },
+        runtime()?,
+    );
     for task in lines {
         let report = runtime.block_on(worker.handle(&task, Duration::MAX));
-        writeln!(io::stdout(), "{}", serde_json::to_string(&report).map_err(io::Error::from)?)?;
+        writeln!(
+            io::stdout(),
+            "{}",
+            serde_json::to_string(&report).map_err(io::Error::from)?
+        )?;
     }
     Ok(())
 }
 
 fn runtime() -> io::Result<tokio::runtime::Runtime> {
     // One thread to compute, and the others for writing files and looking up hosts.
-    tokio::runtime::Builder::new_current_thread().max_blocking_threads(5).enable_all().build()
+    tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(5)
+        .enable_all()
+        .build()
 }
 
 /// What a process keeps between invocations. Connections are not kept: they die while it is frozen.
@@ -61,7 +85,10 @@ impl Worker {
     async fn handle(&self, payload: &str, time_left: Duration) -> Report {
         match self.prepare(payload).await {
             Ok(invocation) => invocation.run(time_left).await,
-            Err(error) => Report { stop: Some(Stop::Retry(error)), ..Report::default() },
+            Err(error) => Report {
+                stop: Some(Stop::Retry(error)),
+                ..Report::default()
+            },
         }
     }
 
@@ -81,12 +108,23 @@ impl Worker {
         let output: Location = task.context.output.parse()?;
         let mut client = None;
         if output.is_s3() {
-            let config = self.config.get_or_try_init(|| aws::load(&self.settings)).await.map_err(|e| describe(&e))?;
+            let config = self
+                .config
+                .get_or_try_init(|| aws::load(&self.settings))
+                .await
+                .map_err(|e| describe(&e))?;
             let buffer_bytes = Some(Budget::socket_bytes(task.context.memory_bytes) as usize);
-            let tuning = Tuning { receive_buffer_bytes: buffer_bytes, read_buffer_bytes: buffer_bytes };
+            let tuning = Tuning {
+                receive_buffer_bytes: buffer_bytes,
+                read_buffer_bytes: buffer_bytes,
+            };
             client = Some(aws::s3_client(config, tuning));
         }
-        let stores = Stores::new(client, Duration::from_secs_f64(task.context.patience_s), Box::new(drop));
+        let stores = Stores::new(
+            client,
+            Duration::from_secs_f64(task.context.patience_s),
+            Box::new(drop),
+        );
         Ok(Invocation::new(task, stores, &output))
     }
 }

@@ -29,14 +29,35 @@ pub(super) async fn run(
             let residue = chunks.stretch(|chunk| {
                 read.absorb(&layout, chunk);
                 let mut rope = Rope::default();
-                sorter.sort(chunk).for_each(|record| rope.append(&writer.pool, record));
-                sorted.push(rope.0.into_iter().map(|records| Ok(Block { place: Place::default(), records })));
+                sorter
+                    .sort(chunk)
+                    .for_each(|record| rope.append(&writer.pool, record));
+                sorted.push(rope.0.into_iter().map(|records| {
+                    Ok(Block {
+                        place: Place::default(),
+                        records,
+                    })
+                }));
             })?;
             let mut merger = Merger::new(layout, sorted)?;
-            let cell = writer.write(number, Intake { totals: read, residue }, |out| merger.fill(out, None))?;
+            let cell = writer.write(
+                number,
+                Intake {
+                    totals: read,
+                    residue,
+                },
+                |out| merger.fill(out, None),
+            )?;
             // A job of one pass has no index to carry the input's checksum to the driver.
-            if let Some(summary) = cell.summary.as_ref().filter(|summary| summary.totals != read) {
-                return Err(Stop::Retry(format!("a worker read {read}, but sorted {}", summary.totals)));
+            if let Some(summary) = cell
+                .summary
+                .as_ref()
+                .filter(|summary| summary.totals != read)
+            {
+                return Err(Stop::Retry(format!(
+                    "a worker read {read}, but sorted {}",
+                    summary.totals
+                )));
             }
             outbox.send(cell)?;
         }

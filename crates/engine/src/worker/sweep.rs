@@ -17,11 +17,17 @@ pub(super) async fn generate(
     outbox: Outbox,
 ) -> Result<(), Stop> {
     let (layout, cells) = (invocation.layout, invocation.task.cells.clone());
-    let target = Target { series: Series::Generated, blocks: None };
+    let target = Target {
+        series: Series::Generated,
+        blocks: None,
+    };
     let mut writer = CellWriter::new(invocation, target, invocation.budget.sort_pool_bytes());
     compute(move || {
         for number in cells {
-            let (mut next, end) = (rank(generator.records, files, number), rank(generator.records, files, number + 1));
+            let (mut next, end) = (
+                rank(generator.records, files, number),
+                rank(generator.records, files, number + 1),
+            );
             let fill = |out: &mut [u8]| {
                 let records = layout.count(out.len() as u64).min(end - next);
                 let bytes = records as usize * layout.record_size();
@@ -36,7 +42,11 @@ pub(super) async fn generate(
     .await
 }
 
-pub(super) async fn scan(invocation: &Invocation, stretches: &Stretches, outbox: Outbox) -> Result<(), Stop> {
+pub(super) async fn scan(
+    invocation: &Invocation,
+    stretches: &Stretches,
+    outbox: Outbox,
+) -> Result<(), Stop> {
     let (_download, mut chunks) = pieces::download(invocation, stretches)?;
     let (layout, cells) = (invocation.layout, invocation.task.cells.clone());
     compute(move || {
@@ -44,7 +54,11 @@ pub(super) async fn scan(invocation: &Invocation, stretches: &Stretches, outbox:
             let mut summary = Summary::default();
             // A misread here can only make a comparison fail, so the residue is not needed.
             chunks.stretch(|chunk| summary.absorb(&layout, chunk))?;
-            outbox.send(Cell { number, object: None, summary: Some(summary) })?;
+            outbox.send(Cell {
+                number,
+                object: None,
+                summary: Some(summary),
+            })?;
         }
         Ok(())
     })

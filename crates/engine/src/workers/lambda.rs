@@ -33,17 +33,33 @@ impl Lambda {
     pub async fn connect(config: &SdkConfig, function: &str) -> Result<(Self, Platform)> {
         let client = Client::new(config);
         let (settings, reserved, account) = tokio::join!(
-            client.get_function_configuration().function_name(function).send(),
+            client
+                .get_function_configuration()
+                .function_name(function)
+                .send(),
             // Concurrency belongs to the function itself, not to an alias or a version of it.
-            client.get_function_concurrency().function_name(unqualified(function)).send(),
+            client
+                .get_function_concurrency()
+                .function_name(unqualified(function))
+                .send(),
             client.get_account_settings().send(),
         );
-        let settings = settings.map_err(|e| Error::Failed(explain(&e, function, "GetFunctionConfiguration")))?;
-        let reserved = reserved.map_err(|e| Error::Failed(explain(&e, function, "GetFunctionConcurrency")))?;
-        let account = account.map_err(|e| Error::Failed(explain(&e, function, "GetAccountSettings")))?;
-        let unreserved = account.account_limit.and_then(|limit| limit.unreserved_concurrent_executions);
-        let limits = (reserved.reserved_concurrent_executions.or(unreserved), settings.memory_size, settings.timeout);
-        let (Some(concurrency @ 1..), Some(memory_mib @ 1..), Some(timeout_s @ 1..)) = limits else {
+        let settings = settings
+            .map_err(|e| Error::Failed(explain(&e, function, "GetFunctionConfiguration")))?;
+        let reserved =
+            reserved.map_err(|e| Error::Failed(explain(&e, function, "GetFunctionConcurrency")))?;
+        let account =
+            account.map_err(|e| Error::Failed(explain(&e, function, "GetAccountSettings")))?;
+        let unreserved = account
+            .account_limit
+            .and_then(|limit| limit.unreserved_concurrent_executions);
+        let limits = (
+            reserved.reserved_concurrent_executions.or(unreserved),
+            settings.memory_size,
+            settings.timeout,
+        );
+        let (Some(concurrency @ 1..), Some(memory_mib @ 1..), Some(timeout_s @ 1..)) = limits
+        else {
             return Err(Error::Failed(format!(
                 "the function {function} is allowed no concurrency; raise its reserved concurrency"
             )));
@@ -52,18 +68,34 @@ impl Lambda {
         let lambda = Self {
             function: function.to_owned(),
             timeout: Duration::from_secs(timeout_s as u64),
-            clients: (0..clients).map(|_| Arc::new(aws::lambda_client(config))).collect(),
+            clients: (0..clients)
+                .map(|_| Arc::new(aws::lambda_client(config)))
+                .collect(),
         };
-        Ok((lambda, Platform::lambda(concurrency as u32, (memory_mib as u64) << 20, timeout_s.into())))
+        Ok((
+            lambda,
+            Platform::lambda(
+                concurrency as u32,
+                (memory_mib as u64) << 20,
+                timeout_s.into(),
+            ),
+        ))
     }
 }
 
 #[async_trait]
 impl Workers for Lambda {
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
-        let with_room = self.clients.iter().find(|client| Arc::strong_count(client) <= INVOCATIONS_PER_CLIENT);
+        let with_room = self
+            .clients
+            .iter()
+            .find(|client| Arc::strong_count(client) <= INVOCATIONS_PER_CLIENT);
         let client = with_room.unwrap_or(&self.clients[0]).clone();
-        let invoke = client.invoke().function_name(&self.function).payload(task.into()).send();
+        let invoke = client
+            .invoke()
+            .function_name(&self.function)
+            .payload(task.into())
+            .send();
         let error = match tokio::time::timeout(self.timeout + REPLY_GRACE, invoke).await {
             Ok(Ok(reply)) => {
                 let payload = reply.payload().map_or(&[][..], AsRef::as_ref);
@@ -77,10 +109,17 @@ impl Workers for Lambda {
             Err(_) => return Ok(Reply::Died("the worker never replied".to_owned())),
         };
         let text = explain(&error, &self.function, "InvokeFunction");
-        match (&error, error.raw_response().map(|response| response.status().as_u16())) {
+        match (
+            &error,
+            error
+                .raw_response()
+                .map(|response| response.status().as_u16()),
+        ) {
             (_, Some(429)) => Ok(Reply::Refused),
             // 409 is a function that is being updated. A request that was signed before the laptop slept arrives stale.
-            (_, Some(400..500)) if error.code() != Some("InvalidSignatureException") && !is_passing(&error) => {
+            (_, Some(400..500))
+                if error.code() != Some("InvalidSignatureException") && !is_passing(&error) =>
+            {
                 Err(Stop::Halt(text))
             }
             (SdkError::DispatchFailure(failure), _) if failure.is_user() => Err(Stop::Halt(text)),
@@ -90,13 +129,19 @@ impl Workers for Lambda {
 }
 
 fn is_passing<E>(error: &SdkError<E, HttpResponse>) -> bool {
-    error.raw_response().is_some_and(|response| matches!(response.status().as_u16(), 408 | 409))
+    error
+        .raw_response()
+        .is_some_and(|response| matches!(response.status().as_u16(), 408 | 409))
 }
 
 /// `name:alias` and `arn:…:function:name:alias`, without the alias.
 fn unqualified(function: &str) -> &str {
-    let name_start = function.find("function:").map_or(0, |at| at + "function:".len());
-    function[name_start..].find(':').map_or(function, |colon| &function[..name_start + colon])
+    let name_start = function
+        .find("function:")
+        .map_or(0, |at| at + "function:".len());
+    function[name_start..]
+        .find(':')
+        .map_or(function, |colon| &function[..name_start + colon])
 }
 
 fn cause_of_death(payload: &[u8]) -> String {
@@ -106,7 +151,10 @@ fn cause_of_death(payload: &[u8]) -> String {
         error_type: String,
         error_message: String,
     }
-    let Cause { error_type, error_message } = serde_json::from_slice(payload).unwrap_or_default();
+    let Cause {
+        error_type,
+        error_message,
+    } = serde_json::from_slice(payload).unwrap_or_default();
     format!("the worker died: {error_type} {error_message}")
 }
 
@@ -117,9 +165,13 @@ where
     let message = error.message().unwrap_or_default();
     match error.code() {
         Some("ResourceNotFoundException") => {
-            format!("there is no Lambda function {function} in this region; run `skysort deploy --function {function}`")
+            format!(
+                "there is no Lambda function {function} in this region; run `skysort deploy --function {function}`"
+            )
         }
-        Some("AccessDeniedException") => format!("the credentials lack the permission lambda:{action} ({message})"),
+        Some("AccessDeniedException") => {
+            format!("the credentials lack the permission lambda:{action} ({message})")
+        }
         Some("ExpiredTokenException") => format!("the AWS credentials have expired ({message})"),
         Some(code) => format!("Lambda refused {action} on {function}: {code} {message}"),
         None => format!("Lambda did not answer: {}", describe(error)),

@@ -38,15 +38,22 @@ struct Pipes {
 impl Processes {
     /// Sizes the workers to this machine, for data that is in S3 or in local files.
     pub fn new(settings: &Settings, s3: bool) -> Result<(Self, Platform)> {
-        let system =
-            System::new_with_specifics(RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()));
-        let machine_bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+        let system = System::new_with_specifics(
+            RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()),
+        );
+        let machine_bytes = system
+            .cgroup_limits()
+            .map_or(system.total_memory(), |limits| limits.total_memory);
         let cores = std::thread::available_parallelism()?.get() as u64;
         let fair_share = machine_bytes / 2 / settings.workers.map_or(cores, u64::from).max(1);
-        let memory_bytes =
-            settings.memory_bytes.unwrap_or(fair_share.clamp(DEFAULT_MEMORY_BYTES.0, DEFAULT_MEMORY_BYTES.1));
+        let memory_bytes = settings
+            .memory_bytes
+            .unwrap_or(fair_share.clamp(DEFAULT_MEMORY_BYTES.0, DEFAULT_MEMORY_BYTES.1));
         let that_fit = machine_bytes / memory_bytes.max(1);
-        let count = settings.workers.map_or(cores.min(that_fit / 2).max(1), u64::from).min(that_fit) as u32;
+        let count = settings
+            .workers
+            .map_or(cores.min(that_fit / 2).max(1), u64::from)
+            .min(that_fit) as u32;
         if count == 0 {
             return Err(Error::Failed(format!(
                 "--memory is {}, but this machine has only {}",
@@ -55,11 +62,19 @@ impl Processes {
             )));
         }
         let greeting = serde_json::to_vec(&settings.aws).map_err(io::Error::from)?;
-        let processes =
-            Self { program: settings.program.clone(), greeting, idle: Mutex::default(), children: Mutex::default() };
+        let processes = Self {
+            program: settings.program.clone(),
+            greeting,
+            idle: Mutex::default(),
+            children: Mutex::default(),
+        };
         Ok((
             processes,
-            if s3 { Platform::processes(count, memory_bytes) } else { Platform::files(count, memory_bytes) },
+            if s3 {
+                Platform::processes(count, memory_bytes)
+            } else {
+                Platform::files(count, memory_bytes)
+            },
         ))
     }
 
@@ -73,9 +88,16 @@ impl Processes {
             .process_group(0)
             .kill_on_drop(true)
             .spawn()?;
-        let (tasks, reports) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+        let (tasks, reports) = child
+            .stdin
+            .take()
+            .zip(child.stdout.take())
+            .expect("both are piped");
         lock(&self.children).push(child);
-        let mut pipes = Pipes { tasks, reports: BufReader::new(reports) };
+        let mut pipes = Pipes {
+            tasks,
+            reports: BufReader::new(reports),
+        };
         // If it has died already, sending its task will show that.
         let _ = pipes.send(&self.greeting).await;
         Ok(pipes)
@@ -101,13 +123,14 @@ impl Workers for Processes {
         let idle = lock(&self.idle).pop();
         let mut pipes = match idle {
             Some(pipes) => pipes,
-            None => self
-                .spawn()
-                .await
-                .map_err(|error| Stop::Halt(format!("a worker process cannot be started: {error}")))?,
+            None => self.spawn().await.map_err(|error| {
+                Stop::Halt(format!("a worker process cannot be started: {error}"))
+            })?,
         };
         let Some(report) = pipes.exchange(&task).await else {
-            return Ok(Reply::Died("a worker process was killed, perhaps for lack of memory".to_owned()));
+            return Ok(Reply::Died(
+                "a worker process was killed, perhaps for lack of memory".to_owned(),
+            ));
         };
         lock(&self.idle).push(pipes);
         Ok(reported(&report))

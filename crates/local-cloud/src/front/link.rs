@@ -47,8 +47,18 @@ impl Link {
     /// With `shared`, both directions draw on the one rate.
     pub fn new(bytes_per_second: f64, shared: bool) -> Self {
         let now = Instant::now();
-        let state = State { slowdown: 1.0, lanes: [Lane { all: now, small: now }; 2] };
-        Self { bytes_per_second, shared, state: Mutex::new(state) }
+        let state = State {
+            slowdown: 1.0,
+            lanes: [Lane {
+                all: now,
+                small: now,
+            }; 2],
+        };
+        Self {
+            bytes_per_second,
+            shared,
+            state: Mutex::new(state),
+        }
     }
 
     pub fn is_limited(&self) -> bool {
@@ -84,11 +94,19 @@ mod tests {
     const MB: usize = 1_000_000;
 
     /// Milliseconds until each booking has passed, on a rested link of 1 MB a second.
-    fn waits_ms<const N: usize>(shared: bool, slowdown: f64, bookings: [(Direction, usize); N]) -> [u128; N] {
+    fn waits_ms<const N: usize>(
+        shared: bool,
+        slowdown: f64,
+        bookings: [(Direction, usize); N],
+    ) -> [u128; N] {
         let link = Link::new(MB as f64, shared);
         link.set_slowdown(slowdown);
         let now = Instant::now() + Duration::from_secs(60);
-        bookings.map(|(direction, bytes)| link.book(direction, bytes, now).duration_since(now).as_millis())
+        bookings.map(|(direction, bytes)| {
+            link.book(direction, bytes, now)
+                .duration_since(now)
+                .as_millis()
+        })
     }
 
     #[test]
@@ -101,6 +119,13 @@ mod tests {
 
     #[test]
     fn a_small_message_passes_ahead_but_is_paid_for() {
-        assert_eq!(waits_ms(false, 1.0, [(ToClient, MB), (ToClient, 2000), (ToClient, MB)]), [980, 0, 1982]);
+        assert_eq!(
+            waits_ms(
+                false,
+                1.0,
+                [(ToClient, MB), (ToClient, 2000), (ToClient, MB)]
+            ),
+            [980, 0, 1982]
+        );
     }
 }

@@ -58,22 +58,39 @@ pub struct Front {
 }
 
 impl Front {
-    async fn handle(self: Arc<Self>, line: Arc<Line>, request: Request<Incoming>) -> Result<Response<Body>, HangUp> {
+    async fn handle(
+        self: Arc<Self>,
+        line: Arc<Line>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, HangUp> {
         if let Some(errand) = self.fleet.errand(request.headers()) {
             return Ok(match errand {
-                Ok(errand) => self.member.as_ref().ok_or(HangUp)?.serve(errand, request.map(Body::from)).await,
+                Ok(errand) => {
+                    self.member
+                        .as_ref()
+                        .ok_or(HangUp)?
+                        .serve(errand, request.map(Body::from))
+                        .await
+                }
                 Err(refusal) => member::refuse(&refusal),
             });
         }
         let claim = Authorization::parse(request.headers());
-        let for_lambda = claim.as_ref().is_some_and(|claim| claim.service == "lambda");
-        let client = self.state.client(claim.and_then(|claim| claim.access_key.strip_prefix(WORKER_KEY_PREFIX)));
+        let for_lambda = claim
+            .as_ref()
+            .is_some_and(|claim| claim.service == "lambda");
+        let client = self
+            .state
+            .client(claim.and_then(|claim| claim.access_key.strip_prefix(WORKER_KEY_PREFIX)));
         let is_first = line.attach(&client.link);
 
         let round_trip = self.state.conditions.client_round_trip;
         let is_far = client.worker.is_none() && !round_trip.is_zero();
         if is_far {
-            tokio::time::sleep(round_trip / 2 + round_trip * if is_first { self.handshakes } else { 0 }).await;
+            tokio::time::sleep(
+                round_trip / 2 + round_trip * if is_first { self.handshakes } else { 0 },
+            )
+            .await;
         }
         line.arrived().await;
         let response = match for_lambda {
@@ -86,29 +103,53 @@ impl Front {
         Ok(response)
     }
 
-    async fn invoke(&self, client: &Client, line: &Line, request: Request<Incoming>) -> Result<Response<Body>, HangUp> {
+    async fn invoke(
+        &self,
+        client: &Client,
+        line: &Line,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, HangUp> {
         let (head, body) = request.into_parts();
         let Ok(body) = Limited::new(body, MAX_INVOKE_BYTES).collect().await else {
             let status = StatusCode::PAYLOAD_TOO_LARGE;
-            return Ok(lambda_error(status, "RequestTooLargeException", "The payload is too large."));
+            return Ok(lambda_error(
+                status,
+                "RequestTooLargeException",
+                "The payload is too large.",
+            ));
         };
         line.arrived().await;
         let request = Request::from_parts(head, body.to_bytes());
         if !self.secret.has_signed(&request) {
-            return Ok(lambda_error(StatusCode::FORBIDDEN, "InvalidSignatureException", "The signature is wrong."));
+            return Ok(lambda_error(
+                StatusCode::FORBIDDEN,
+                "InvalidSignatureException",
+                "The signature is wrong.",
+            ));
         }
         if client.worker.is_none() && self.state.faults().expired_credentials {
-            return Ok(lambda_error(StatusCode::FORBIDDEN, "ExpiredTokenException", "The security token has expired."));
+            return Ok(lambda_error(
+                StatusCode::FORBIDDEN,
+                "ExpiredTokenException",
+                "The security token has expired.",
+            ));
         }
         let member = self.member.clone().ok_or(HangUp)?;
         // An invocation runs on when its caller disconnects.
-        let response = tokio::spawn(async move { member.functions.handle(request).await }).await.map_err(|_| HangUp)?;
+        let response = tokio::spawn(async move { member.functions.handle(request).await })
+            .await
+            .map_err(|_| HangUp)?;
         Ok(response.map(Body::http_body))
     }
 }
 
 fn lambda_error(status: StatusCode, kind: &str, message: &str) -> Response<Body> {
-    let response = Response::builder().status(status).header("x-amzn-errortype", kind);
+    let response = Response::builder()
+        .status(status)
+        .header("x-amzn-errortype", kind);
     let body = serde_json::json!({ "message": message }).to_string();
-    response.header("content-type", "application/json").body(body.into()).expect("the response is well formed")
+    response
+        .header("content-type", "application/json")
+        .body(body.into())
+        .expect("the response is well formed")
 }

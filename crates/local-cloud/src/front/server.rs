@@ -29,7 +29,11 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
@@ -52,7 +56,11 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, front: Arc<F
     }
 }
 
-async fn connection(stream: TcpStream, tls: Option<TlsAcceptor>, front: Arc<Front>) -> Result<(), StdError> {
+async fn connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    front: Arc<Front>,
+) -> Result<(), StdError> {
     let conditions = &front.state.conditions;
     let (idle_timeout, buffer_bytes) = (conditions.idle_timeout, super::buffer_bytes(conditions));
     stream.set_nodelay(true)?;
@@ -66,8 +74,12 @@ async fn connection(stream: TcpStream, tls: Option<TlsAcceptor>, front: Arc<Fron
     let tls = tls.filter(|_| first[0] == TLS_HANDSHAKE_BYTE);
 
     let mut http = Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_buf_size(buffer_bytes);
-    http.http2().max_concurrent_streams(tls.as_ref().map(|_| INVOKE_STREAMS));
+    http.http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(idle_timeout)
+        .max_buf_size(buffer_bytes);
+    http.http2()
+        .max_concurrent_streams(tls.as_ref().map(|_| INVOKE_STREAMS));
     // A member that gives up on many calls at once is not flooding.
     http.http2().max_pending_accept_reset_streams(usize::MAX);
 
@@ -75,7 +87,10 @@ async fn connection(stream: TcpStream, tls: Option<TlsAcceptor>, front: Arc<Fron
     let socket = Socket::new(stream, line.clone(), idle_timeout);
     let service = service_fn(|request| front.clone().handle(line.clone(), request));
     match tls {
-        Some(tls) => http.serve_connection(TokioIo::new(Box::pin(tls.accept(socket)).await?), service).await,
+        Some(tls) => {
+            http.serve_connection(TokioIo::new(Box::pin(tls.accept(socket)).await?), service)
+                .await
+        }
         None => http.serve_connection(TokioIo::new(socket), service).await,
     }
 }

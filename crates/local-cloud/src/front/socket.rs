@@ -42,7 +42,10 @@ impl Line {
     }
 
     fn limit(&self) -> Option<&Link> {
-        self.link.get().map(Arc::as_ref).filter(|link| link.is_limited())
+        self.link
+            .get()
+            .map(Arc::as_ref)
+            .filter(|link| link.is_limited())
     }
 }
 
@@ -62,16 +65,31 @@ pub struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream, line: Arc<Line>, idle_timeout: Duration) -> Self {
         let (read_turn, write_turn, idle) = Default::default();
-        Self { stream, line, idle_timeout, unbooked_bytes: 0, credit_bytes: 0, read_turn, write_turn, idle }
+        Self {
+            stream,
+            line,
+            idle_timeout,
+            unbooked_bytes: 0,
+            credit_bytes: 0,
+            read_turn,
+            write_turn,
+            idle,
+        }
     }
 
-    fn poll_send(&mut self, cx: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_send(
+        &mut self,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         let sent = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
         if sent.is_ready() {
             self.idle.0 = None;
         } else if self.line.link.get().is_some() {
             // Only clients have links. A fellow member's stream lasts for as long as its own client's does.
-            self.idle.0.get_or_insert_with(|| Box::pin(sleep(self.idle_timeout)));
+            self.idle
+                .0
+                .get_or_insert_with(|| Box::pin(sleep(self.idle_timeout)));
             ready!(self.idle.poll(cx));
             return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
         }
@@ -80,7 +98,11 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         ready!(this.read_turn.poll(cx));
         let before = buffer.filled().len();
@@ -89,7 +111,11 @@ impl AsyncRead for Socket {
         if let Some(link) = this.line.limit() {
             // The size of a read is known only afterwards, so it is the next read, or the reply, that waits.
             let now = Instant::now();
-            let arrival = link.book(Direction::FromClient, std::mem::take(&mut this.unbooked_bytes), now);
+            let arrival = link.book(
+                Direction::FromClient,
+                std::mem::take(&mut this.unbooked_bytes),
+                now,
+            );
             *this.line.arrival.lock().unwrap() = Some(arrival);
             this.read_turn.set(arrival, now);
         }
@@ -98,7 +124,11 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
@@ -108,11 +138,18 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        let Some(link) = this.line.limit() else { return this.poll_send(cx, slices) };
+        let Some(link) = this.line.limit() else {
+            return this.poll_send(cx, slices);
+        };
         if this.credit_bytes == 0 {
             let now = Instant::now();
-            this.credit_bytes = slices.iter().map(|slice| slice.len()).sum::<usize>().min(link.quantum_bytes());
-            this.write_turn.set(link.book(Direction::ToClient, this.credit_bytes, now), now);
+            this.credit_bytes = slices
+                .iter()
+                .map(|slice| slice.len())
+                .sum::<usize>()
+                .min(link.quantum_bytes());
+            this.write_turn
+                .set(link.book(Direction::ToClient, this.credit_bytes, now), now);
         }
         ready!(this.write_turn.poll(cx));
         let within_credit = slices.iter().scan(this.credit_bytes, |left, slice| {

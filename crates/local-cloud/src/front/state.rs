@@ -48,31 +48,57 @@ impl FrontState {
         Self {
             faults: RwLock::new(Arc::new(conditions.faults.clone())),
             workers: RwLock::default(),
-            others: Arc::new(Client { worker: None, link, watched: false.into() }),
-            dice: Mutex::new(StdRng::seed_from_u64(XxHash3_64::oneshot_with_seed(conditions.seed, name.as_bytes()))),
+            others: Arc::new(Client {
+                worker: None,
+                link,
+                watched: false.into(),
+            }),
+            dice: Mutex::new(StdRng::seed_from_u64(XxHash3_64::oneshot_with_seed(
+                conditions.seed,
+                name.as_bytes(),
+            ))),
             conditions,
         }
     }
 
     pub fn obey(&self, order: Order) {
         match order {
-            Order::Enrol(name) => drop(self.workers.write().unwrap().insert(name.clone(), self.new_worker(name))),
+            Order::Enrol(name) => drop(
+                self.workers
+                    .write()
+                    .unwrap()
+                    .insert(name.clone(), self.new_worker(name)),
+            ),
             Order::Slow(name, factor) => self.client(Some(&name)).link.set_slowdown(factor),
-            Order::WatchUploads(name) => self.client(Some(&name)).watched.store(true, Ordering::Relaxed),
+            Order::WatchUploads(name) => self
+                .client(Some(&name))
+                .watched
+                .store(true, Ordering::Relaxed),
             Order::Dismiss(name) => drop(self.workers.write().unwrap().remove(&name)),
             Order::SetFaults(faults) => *self.faults.write().unwrap() = faults.into(),
         }
     }
 
     pub fn client(&self, worker: Option<&str>) -> Arc<Client> {
-        let Some(name) = worker else { return self.others.clone() };
+        let Some(name) = worker else {
+            return self.others.clone();
+        };
         // A dismissed worker's last requests may still be on their way.
-        self.workers.read().unwrap().get(name).cloned().unwrap_or_else(|| self.new_worker(name.to_owned()))
+        self.workers
+            .read()
+            .unwrap()
+            .get(name)
+            .cloned()
+            .unwrap_or_else(|| self.new_worker(name.to_owned()))
     }
 
     fn new_worker(&self, name: String) -> Arc<Client> {
         let link = Arc::new(Link::new(self.conditions.link, self.conditions.shared_link));
-        Arc::new(Client { worker: Some(name), link, watched: false.into() })
+        Arc::new(Client {
+            worker: Some(name),
+            link,
+            watched: false.into(),
+        })
     }
 
     pub fn faults(&self) -> Arc<StoreFaults> {

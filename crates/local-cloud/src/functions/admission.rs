@@ -44,14 +44,24 @@ impl<W> Admission<W> {
     }
 
     /// Takes a slot, with the most recently used worker that `fits`, or with leave to start a new one.
-    pub fn admit(&mut self, now: Instant, fits: impl Fn(&W) -> bool) -> Result<Option<W>, Throttle> {
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        fits: impl Fn(&W) -> bool,
+    ) -> Result<Option<W>, Throttle> {
         if self.running >= self.slots {
             return Err(Throttle::Concurrency);
         }
-        let warm = self.idle.iter().rposition(|(_, worker)| fits(worker)).map(|index| self.idle.remove(index).1);
+        let warm = self
+            .idle
+            .iter()
+            .rposition(|(_, worker)| fits(worker))
+            .map(|index| self.idle.remove(index).1);
         if warm.is_none() {
-            let periods = (now - self.refilled_at).div_duration_f64(FunctionConditions::SCALE_UP_PERIOD);
-            self.starts_left = (self.starts_left + periods * self.starts_per_period).min(self.starts_per_period);
+            let periods =
+                (now - self.refilled_at).div_duration_f64(FunctionConditions::SCALE_UP_PERIOD);
+            self.starts_left =
+                (self.starts_left + periods * self.starts_per_period).min(self.starts_per_period);
             self.refilled_at = now;
             if self.starts_left < 1.0 {
                 return Err(Throttle::ScaleUp);
@@ -70,8 +80,13 @@ impl<W> Admission<W> {
 
     /// Removes the workers that have been idle for `limit` or longer.
     pub fn expire(&mut self, now: Instant, limit: Duration) -> Vec<W> {
-        let expired = self.idle.partition_point(|&(since, _)| now - since >= limit);
-        self.idle.drain(..expired).map(|(_, worker)| worker).collect()
+        let expired = self
+            .idle
+            .partition_point(|&(since, _)| now - since >= limit);
+        self.idle
+            .drain(..expired)
+            .map(|(_, worker)| worker)
+            .collect()
     }
 
     pub fn running(&self) -> usize {
@@ -84,7 +99,9 @@ mod tests {
     use super::*;
 
     fn admit_all(admission: &mut Admission<u32>, now: Instant) -> (usize, Throttle) {
-        (0..).find_map(|admitted| Some((admitted, admission.admit(now, |_| true).err()?))).unwrap()
+        (0..)
+            .find_map(|admitted| Some((admitted, admission.admit(now, |_| true).err()?)))
+            .unwrap()
     }
 
     #[test]
@@ -92,8 +109,14 @@ mod tests {
         let start = Instant::now() + Duration::from_secs(3600);
         let mut admission = Admission::new(2000, 1000, Instant::now());
         assert_eq!(admit_all(&mut admission, start), (1000, Throttle::ScaleUp));
-        assert_eq!(admit_all(&mut admission, start + Duration::from_millis(2505)), (250, Throttle::ScaleUp));
-        assert_eq!(admit_all(&mut admission, start + Duration::from_secs(60)), (750, Throttle::Concurrency));
+        assert_eq!(
+            admit_all(&mut admission, start + Duration::from_millis(2505)),
+            (250, Throttle::ScaleUp)
+        );
+        assert_eq!(
+            admit_all(&mut admission, start + Duration::from_secs(60)),
+            (750, Throttle::Concurrency)
+        );
     }
 
     #[test]
@@ -111,7 +134,12 @@ mod tests {
     #[test]
     fn the_launchers_shares_make_up_the_quota() {
         for (quota, launchers) in [(2000, 1), (2000, 16), (2000, 997), (3, 10), (0, 4)] {
-            assert_eq!((0..launchers).map(|index| share_of(quota, index, launchers)).sum::<usize>(), quota as usize);
+            assert_eq!(
+                (0..launchers)
+                    .map(|index| share_of(quota, index, launchers))
+                    .sum::<usize>(),
+                quota as usize
+            );
         }
     }
 }

@@ -32,15 +32,24 @@ pub fn parse(request: Request<Bytes>, conditions: &FunctionConditions) -> Operat
     let route: Vec<_> = path.trim_matches('/').split('/').collect();
     let found = |document| json_response(StatusCode::OK, &document);
     Operation::Answered(match (&head.method, route.as_slice()) {
-        (_, [_, "functions", name, ..]) if !names_the_function(name) => {
-            error(StatusCode::NOT_FOUND, "ResourceNotFoundException", &format!("Function not found: {name}"))
-        }
+        (_, [_, "functions", name, ..]) if !names_the_function(name) => error(
+            StatusCode::NOT_FOUND,
+            "ResourceNotFoundException",
+            &format!("Function not found: {name}"),
+        ),
         (&Method::POST, ["2015-03-31", "functions", _, "invocations"]) => {
-            let kind = head.headers.get("x-amz-invocation-type").map_or(&b"RequestResponse"[..], HeaderValue::as_bytes);
+            let kind = head
+                .headers
+                .get("x-amz-invocation-type")
+                .map_or(&b"RequestResponse"[..], HeaderValue::as_bytes);
             return parse_invoke(kind, payload);
         }
-        (&Method::GET, ["2015-03-31", "functions", _, "configuration"]) => found(configuration(conditions)),
-        (&Method::GET, ["2015-03-31", "functions", _]) => found(json!({"Configuration": configuration(conditions)})),
+        (&Method::GET, ["2015-03-31", "functions", _, "configuration"]) => {
+            found(configuration(conditions))
+        }
+        (&Method::GET, ["2015-03-31", "functions", _]) => {
+            found(json!({"Configuration": configuration(conditions)}))
+        }
         // No concurrency is reserved for the function.
         (&Method::GET, ["2019-09-30", "functions", _, "concurrency"]) => found(json!({})),
         (&Method::GET, ["2016-08-19", "account-settings"]) => found(json!({
@@ -60,19 +69,38 @@ pub fn parse(request: Request<Bytes>, conditions: &FunctionConditions) -> Operat
 /// Accepts the name, the ARN or the ARN's tail, each with or without the version.
 fn names_the_function(name: &str) -> bool {
     let name = name.strip_suffix(":$LATEST").unwrap_or(name);
-    name.rsplit_once(":function:").map_or(name, |(_, name)| name) == FUNCTION_NAME
+    name.rsplit_once(":function:")
+        .map_or(name, |(_, name)| name)
+        == FUNCTION_NAME
 }
 
 fn parse_invoke(kind: &[u8], payload: Bytes) -> Operation {
-    let limit = if kind == b"Event" { MAX_EVENT_BYTES } else { MAX_PAYLOAD_BYTES };
+    let limit = if kind == b"Event" {
+        MAX_EVENT_BYTES
+    } else {
+        MAX_PAYLOAD_BYTES
+    };
     if payload.len() > limit {
-        let message = format!("Request must be smaller than {limit} bytes for the InvokeFunction operation");
-        return Operation::Answered(error(StatusCode::PAYLOAD_TOO_LARGE, "RequestTooLargeException", &message));
+        let message =
+            format!("Request must be smaller than {limit} bytes for the InvokeFunction operation");
+        return Operation::Answered(error(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "RequestTooLargeException",
+            &message,
+        ));
     }
-    let payload = if payload.is_empty() { Bytes::from_static(b"{}") } else { payload };
+    let payload = if payload.is_empty() {
+        Bytes::from_static(b"{}")
+    } else {
+        payload
+    };
     if let Err(cause) = serde_json::from_slice::<serde::de::IgnoredAny>(&payload) {
         let message = format!("Could not parse request body into json: {cause}");
-        return Operation::Answered(error(StatusCode::BAD_REQUEST, "InvalidRequestContentException", &message));
+        return Operation::Answered(error(
+            StatusCode::BAD_REQUEST,
+            "InvalidRequestContentException",
+            &message,
+        ));
     }
     match kind {
         b"RequestResponse" => Operation::Invoke(payload),
@@ -80,7 +108,11 @@ fn parse_invoke(kind: &[u8], payload: Bytes) -> Operation {
         b"DryRun" => Operation::Answered(empty(StatusCode::NO_CONTENT)),
         _ => {
             let message = "The invocation type must be RequestResponse, Event or DryRun";
-            Operation::Answered(error(StatusCode::BAD_REQUEST, "InvalidParameterValueException", message))
+            Operation::Answered(error(
+                StatusCode::BAD_REQUEST,
+                "InvalidParameterValueException",
+                message,
+            ))
         }
     }
 }
@@ -116,20 +148,36 @@ pub fn invoked(reply: Reply) -> Answer {
 /// Lambda gives the same reason for its scaling rate as for the account's quota.
 pub fn throttled() -> Answer {
     let document = json!({"Reason": "ConcurrentInvocationLimitExceeded", "Type": "User", "message": "Rate Exceeded."});
-    with_error_type(json_response(StatusCode::TOO_MANY_REQUESTS, &document), "TooManyRequestsException")
+    with_error_type(
+        json_response(StatusCode::TOO_MANY_REQUESTS, &document),
+        "TooManyRequestsException",
+    )
 }
 
 pub fn service_error(message: &str) -> Answer {
-    error(StatusCode::INTERNAL_SERVER_ERROR, "ServiceException", message)
+    error(
+        StatusCode::INTERNAL_SERVER_ERROR,
+        "ServiceException",
+        message,
+    )
 }
 
 fn error(status: StatusCode, kind: &'static str, message: &str) -> Answer {
-    let blame = if status.is_server_error() { "Service" } else { "User" };
-    with_error_type(json_response(status, &json!({"Type": blame, "message": message})), kind)
+    let blame = if status.is_server_error() {
+        "Service"
+    } else {
+        "User"
+    };
+    with_error_type(
+        json_response(status, &json!({"Type": blame, "message": message})),
+        kind,
+    )
 }
 
 fn with_error_type(mut answer: Answer, kind: &'static str) -> Answer {
-    answer.headers_mut().insert("x-amzn-errortype", HeaderValue::from_static(kind));
+    answer
+        .headers_mut()
+        .insert("x-amzn-errortype", HeaderValue::from_static(kind));
     answer
 }
 
@@ -141,6 +189,8 @@ pub fn empty(status: StatusCode) -> Answer {
 
 pub fn json_response(status: StatusCode, document: &Value) -> Answer {
     let mut answer = empty(status).map(|_| Bytes::from(document.to_string()));
-    answer.headers_mut().insert("content-type", HeaderValue::from_static("application/json"));
+    answer
+        .headers_mut()
+        .insert("content-type", HeaderValue::from_static("application/json"));
     answer
 }

@@ -42,7 +42,12 @@ pub struct Draw {
 }
 
 impl Draw {
-    pub fn new(conditions: &FunctionConditions, seed: u64, launcher: usize, invocation: u64) -> Self {
+    pub fn new(
+        conditions: &FunctionConditions,
+        seed: u64,
+        launcher: usize,
+        invocation: u64,
+    ) -> Self {
         let mut rng = StdRng::seed_from_u64(hash((seed, launcher, invocation)));
         // Every option takes its numbers even at 0%, so that adding one fault does not move the others.
         let timed = [
@@ -58,9 +63,19 @@ impl Draw {
             (roll < share).then_some((fault, fraction))
         })
         .collect();
-        let [slow, other_version, mass_kill] =
-            [conditions.slow, conditions.other_version, conditions.mass_kill].map(|share| rng.random::<f64>() < share);
-        Self { slow, other_version, mass_kill, timed, rng }
+        let [slow, other_version, mass_kill] = [
+            conditions.slow,
+            conditions.other_version,
+            conditions.mass_kill,
+        ]
+        .map(|share| rng.random::<f64>() < share);
+        Self {
+            slow,
+            other_version,
+            mass_kill,
+            timed,
+            rng,
+        }
     }
 }
 
@@ -71,7 +86,11 @@ pub struct Kind(u64);
 impl Kind {
     pub fn of(payload: &[u8]) -> Self {
         let tokens = payload.split(|byte| !byte.is_ascii_alphanumeric());
-        Self(hash(tokens.filter(|token| token.iter().all(u8::is_ascii_alphabetic)).collect::<BTreeSet<_>>()))
+        Self(hash(
+            tokens
+                .filter(|token| token.iter().all(u8::is_ascii_alphabetic))
+                .collect::<BTreeSet<_>>(),
+        ))
     }
 }
 
@@ -97,7 +116,10 @@ impl Lengths {
     /// short would strike before any work is at stake, which is the easy case.
     pub fn guess(&self, kind: Kind) -> Option<Duration> {
         let alike = self.recent.iter().filter(|(other, _)| *other == kind);
-        let mut lengths: Vec<_> = alike.map(|&(_, length)| length).take(Self::COMPARED).collect();
+        let mut lengths: Vec<_> = alike
+            .map(|&(_, length)| length)
+            .take(Self::COMPARED)
+            .collect();
         lengths.sort();
         lengths.get(lengths.len() / 2).copied().or(self.longest)
     }
@@ -114,7 +136,12 @@ mod tests {
     use super::*;
 
     fn kills(conditions: &FunctionConditions, seed: u64) -> Vec<(u64, f64)> {
-        let timed = |number| Draw::new(conditions, seed, 0, number).timed.into_iter().map(move |timed| (number, timed));
+        let timed = |number| {
+            Draw::new(conditions, seed, 0, number)
+                .timed
+                .into_iter()
+                .map(move |timed| (number, timed))
+        };
         (0..20_000)
             .flat_map(timed)
             .filter(|(_, (fault, _))| *fault == Fault::Kill)
@@ -124,18 +151,34 @@ mod tests {
 
     #[test]
     fn kills_hit_their_share_evenly_over_a_life() {
-        let kills = kills(&FunctionConditions { kill: 0.05, ..Default::default() }, 1);
+        let kills = kills(
+            &FunctionConditions {
+                kill: 0.05,
+                ..Default::default()
+            },
+            1,
+        );
         assert!((900..1100).contains(&kills.len()), "{}", kills.len());
         for quarter in 0..4 {
-            let hits = kills.iter().filter(|(_, fraction)| (fraction * 4.0) as u32 == quarter).count();
+            let hits = kills
+                .iter()
+                .filter(|(_, fraction)| (fraction * 4.0) as u32 == quarter)
+                .count();
             assert!((200..300).contains(&hits), "{hits} in quarter {quarter}");
         }
     }
 
     #[test]
     fn the_seed_alone_picks_the_victims() {
-        let alone = FunctionConditions { kill: 0.05, ..Default::default() };
-        let with_others = FunctionConditions { pause: 0.5, slow: 0.5, ..alone.clone() };
+        let alone = FunctionConditions {
+            kill: 0.05,
+            ..Default::default()
+        };
+        let with_others = FunctionConditions {
+            pause: 0.5,
+            slow: 0.5,
+            ..alone.clone()
+        };
         assert_eq!(kills(&alone, 1), kills(&with_others, 1));
         assert_ne!(kills(&alone, 1), kills(&alone, 2));
     }
@@ -145,14 +188,29 @@ mod tests {
         let mut lengths = Lengths::default();
         assert_eq!(lengths.guess(Kind::of(b"{}")), None);
         for number in 0..10 {
-            lengths.record(Kind::of(format!(r#"{{"map":{number}}}"#).as_bytes()), Duration::from_secs(60));
-            lengths.record(Kind::of(format!(r#"{{"probe":"a{number}f"}}"#).as_bytes()), Duration::from_millis(50));
+            lengths.record(
+                Kind::of(format!(r#"{{"map":{number}}}"#).as_bytes()),
+                Duration::from_secs(60),
+            );
+            lengths.record(
+                Kind::of(format!(r#"{{"probe":"a{number}f"}}"#).as_bytes()),
+                Duration::from_millis(50),
+            );
         }
-        assert_eq!(lengths.guess(Kind::of(br#"{"probe":"77c"}"#)), Some(Duration::from_millis(50)));
-        assert_eq!(lengths.guess(Kind::of(br#"{"map":1234}"#)), Some(Duration::from_secs(60)));
+        assert_eq!(
+            lengths.guess(Kind::of(br#"{"probe":"77c"}"#)),
+            Some(Duration::from_millis(50))
+        );
+        assert_eq!(
+            lengths.guess(Kind::of(br#"{"map":1234}"#)),
+            Some(Duration::from_secs(60))
+        );
         for _ in 0..Lengths::KEPT {
             lengths.record(Kind::of(b"{}"), Duration::from_millis(50));
         }
-        assert_eq!(lengths.guess(Kind::of(br#"{"merge":1}"#)), Some(Duration::from_secs(60)));
+        assert_eq!(
+            lengths.guess(Kind::of(br#"{"merge":1}"#)),
+            Some(Duration::from_secs(60))
+        );
     }
 }

@@ -26,8 +26,15 @@ pub struct Front {
 
 impl Front {
     pub fn new(workers: Arc<Workers>, launcher: Arc<Launcher>) -> Self {
-        let routes = Routes::new(launcher.conditions.concurrency, workers.fleet().launchers().len());
-        Self { workers, launcher, routes: Mutex::new(routes) }
+        let routes = Routes::new(
+            launcher.conditions.concurrency,
+            workers.fleet().launchers().len(),
+        );
+        Self {
+            workers,
+            launcher,
+            routes: Mutex::new(routes),
+        }
     }
 
     /// Runs a synchronous invocation. The future must not be dropped early, or its launcher stays counted as busy.
@@ -51,9 +58,15 @@ impl Front {
 
     /// Answers an offer that another member's front makes to this machine's launcher.
     pub async fn accept(&self, offer: Request<Bytes>) -> Answer {
-        let trigger = if offer.headers().contains_key(EVENT_HEADER) { Trigger::Event } else { Trigger::Synchronous };
+        let trigger = if offer.headers().contains_key(EVENT_HEADER) {
+            Trigger::Event
+        } else {
+            Trigger::Synchronous
+        };
         match self.launcher.invoke(offer.into_body(), trigger) {
-            Ok(reply) => reply.await.map_or_else(|_| api::empty(VANISHED), api::invoked),
+            Ok(reply) => reply
+                .await
+                .map_or_else(|_| api::empty(VANISHED), api::invoked),
             Err(_) => api::throttled(),
         }
     }
@@ -69,16 +82,29 @@ impl Front {
                 offer = offer.header(EVENT_HEADER, "true");
             }
             let offer = offer.body(payload.clone()).expect("the request is valid");
-            let result =
-                if member == fleet.me() { Ok(self.accept(offer).await) } else { fleet.send(member, offer).await };
-            let (outcome, answer) = match result {
-                Ok(answer) if answer.status() == StatusCode::TOO_MANY_REQUESTS => (Outcome::Refused, None),
-                Ok(answer) => (Outcome::Ran, Some(answer)),
-                Err(error) if error.kind() == io::ErrorKind::NotConnected => (Outcome::Unreachable, None),
-                // It may have run, or be running still, so whether to try again is the caller's decision.
-                Err(error) => (Outcome::Unreachable, Some(api::service_error(&format!("Lost the launcher: {error}")))),
+            let result = if member == fleet.me() {
+                Ok(self.accept(offer).await)
+            } else {
+                fleet.send(member, offer).await
             };
-            self.routes.lock().unwrap().settle(index, outcome, Instant::now());
+            let (outcome, answer) = match result {
+                Ok(answer) if answer.status() == StatusCode::TOO_MANY_REQUESTS => {
+                    (Outcome::Refused, None)
+                }
+                Ok(answer) => (Outcome::Ran, Some(answer)),
+                Err(error) if error.kind() == io::ErrorKind::NotConnected => {
+                    (Outcome::Unreachable, None)
+                }
+                // It may have run, or be running still, so whether to try again is the caller's decision.
+                Err(error) => (
+                    Outcome::Unreachable,
+                    Some(api::service_error(&format!("Lost the launcher: {error}"))),
+                ),
+            };
+            self.routes
+                .lock()
+                .unwrap()
+                .settle(index, outcome, Instant::now());
             if answer.is_some() {
                 return answer;
             }

@@ -92,12 +92,19 @@ impl Invocation {
     /// Runs to the end. Unless the fate spares the worker, the caller must end it.
     pub async fn run(&mut self, worker: &mut Worker, launcher: &Arc<Launcher>) -> Ending {
         let conditions = &launcher.conditions;
-        for (drawn, fault) in [(self.draw.slow, Fault::Slow), (worker.other_version, Fault::OtherVersion)] {
+        for (drawn, fault) in [
+            (self.draw.slow, Fault::Slow),
+            (worker.other_version, Fault::OtherVersion),
+        ] {
             if drawn {
                 self.note(fault);
             }
         }
-        worker.pass.handle.set_slowdown(if self.draw.slow { FunctionConditions::SLOWDOWN.into() } else { 1.0 });
+        worker.pass.handle.set_slowdown(if self.draw.slow {
+            FunctionConditions::SLOWDOWN.into()
+        } else {
+            1.0
+        });
         worker.process.thaw();
         let ending = self.supervise(worker, launcher).await;
         // As on Lambda, nothing runs between invocations.
@@ -116,7 +123,8 @@ impl Invocation {
             deadline: SystemTime::now() + deadline.saturating_duration_since(Instant::now()),
             payload: self.payload.clone(),
         });
-        let (mut measure_at, mut switch_at) = (Instant::now() + launcher.measuring_period(), Instant::now());
+        let (mut measure_at, mut switch_at) =
+            (Instant::now() + launcher.measuring_period(), Instant::now());
         let (mut frozen, mut resting) = (false, true);
         loop {
             let now = Instant::now();
@@ -125,7 +133,10 @@ impl Invocation {
                 event = event.and_then(|event| next.send(event).err());
             }
             if now >= deadline {
-                let cause = format!("Task timed out after {:.2} seconds", conditions.timeout.as_secs_f64());
+                let cause = format!(
+                    "Task timed out after {:.2} seconds",
+                    conditions.timeout.as_secs_f64()
+                );
                 return self.failure(Fate::TimedOut, "Sandbox.Timedout", &cause);
             }
             if now >= measure_at {
@@ -146,20 +157,34 @@ impl Invocation {
 
             if self.draw.slow && now >= switch_at {
                 resting = !resting;
-                switch_at = now + SLOW_SLICE * if resting { FunctionConditions::SLOWDOWN - 1 } else { 1 };
+                switch_at = now
+                    + SLOW_SLICE
+                        * if resting {
+                            FunctionConditions::SLOWDOWN - 1
+                        } else {
+                            1
+                        };
             }
             if frozen != (self.paused_until.is_some() || self.draw.slow && resting) {
                 frozen = !frozen;
-                if frozen { worker.process.freeze() } else { worker.process.thaw() }
+                if frozen {
+                    worker.process.freeze()
+                } else {
+                    worker.process.thaw()
+                }
             }
 
             let wake_at = [
                 self.paused_until,
                 self.draw.slow.then_some(switch_at),
-                (!self.draw.timed.is_empty()).then_some(now + FAULT_POLL.max(self.started.elapsed() / 200)),
+                (!self.draw.timed.is_empty())
+                    .then_some(now + FAULT_POLL.max(self.started.elapsed() / 200)),
                 self.mass_kill_at(launcher),
             ];
-            let wake_at = wake_at.into_iter().flatten().fold(deadline.min(measure_at), Instant::min);
+            let wake_at = wake_at
+                .into_iter()
+                .flatten()
+                .fold(deadline.min(measure_at), Instant::min);
             tokio::select! {
                 biased;
                 Some(fault) = worker.upload_faults.recv() => {
@@ -188,20 +213,27 @@ impl Invocation {
 
     fn checked(&self, failed: bool, payload: Bytes) -> Ending {
         if payload.len() > MAX_PAYLOAD_BYTES {
-            let cause =
-                format!("Response payload size exceeded maximum allowed payload size ({MAX_PAYLOAD_BYTES} bytes).");
+            let cause = format!(
+                "Response payload size exceeded maximum allowed payload size ({MAX_PAYLOAD_BYTES} bytes)."
+            );
             return self.failure(Fate::Error, "Function.ResponseSizeTooLarge", &cause);
         }
         (if failed { Fate::Error } else { Fate::Ok }, payload)
     }
 
     fn mass_kill_at(&self, launcher: &Launcher) -> Option<Instant> {
-        self.draw.mass_kill.then(|| launcher.mass_kill_at()).filter(|moment| *moment >= self.started)
+        self.draw
+            .mass_kill
+            .then(|| launcher.mass_kill_at())
+            .filter(|moment| *moment >= self.started)
     }
 
     /// Applies every fault whose moment has come. Gives the ending if one of them is fatal.
     fn strike_what_is_due(&mut self, launcher: &Arc<Launcher>) -> Option<Ending> {
-        if self.mass_kill_at(launcher).is_some_and(|moment| moment <= Instant::now()) {
+        if self
+            .mass_kill_at(launcher)
+            .is_some_and(|moment| moment <= Instant::now())
+        {
             self.note(Fault::MassKill);
             return Some(self.killed());
         }
@@ -210,18 +242,27 @@ impl Invocation {
         }
         let lived = match launcher.guess_length(self.kind) {
             _ if self.result.is_some() => 1.0,
-            Some(usual) if self.draw.slow => {
-                self.started.elapsed().div_duration_f64(usual * FunctionConditions::SLOWDOWN)
-            }
+            Some(usual) if self.draw.slow => self
+                .started
+                .elapsed()
+                .div_duration_f64(usual * FunctionConditions::SLOWDOWN),
             Some(usual) => self.started.elapsed().div_duration_f64(usual),
             None => return None,
         };
-        let due: Vec<_> = self.draw.timed.extract_if(.., |&mut (_, fraction)| fraction <= lived).collect();
+        let due: Vec<_> = self
+            .draw
+            .timed
+            .extract_if(.., |&mut (_, fraction)| fraction <= lived)
+            .collect();
         for (fault, _) in due {
             self.note(fault);
             match fault {
-                Fault::InvokeTwice => launcher.invoke_again(self.request_id.clone(), self.payload.clone()),
-                Fault::Pause => self.paused_until = Some(Instant::now() + launcher.conditions.pause_for),
+                Fault::InvokeTwice => {
+                    launcher.invoke_again(self.request_id.clone(), self.payload.clone())
+                }
+                Fault::Pause => {
+                    self.paused_until = Some(Instant::now() + launcher.conditions.pause_for)
+                }
                 Fault::OutOfMemory => return Some(self.out_of_memory()),
                 Fault::Vanish => return Some((Fate::Vanished, Bytes::new())),
                 _ => return Some(self.killed()),
@@ -232,7 +273,11 @@ impl Invocation {
 
     fn note(&mut self, fault: Fault) {
         let after_seconds = self.started.elapsed().as_secs_f64();
-        self.hits.push(Hit { fault, after_seconds, at_reply: self.result.is_some() });
+        self.hits.push(Hit {
+            fault,
+            after_seconds,
+            at_reply: self.result.is_some(),
+        });
     }
 
     fn killed(&self) -> Ending {
@@ -240,16 +285,29 @@ impl Invocation {
     }
 
     fn out_of_memory(&self) -> Ending {
-        self.failure(Fate::OutOfMemory, "Runtime.OutOfMemory", "Runtime exited with error: signal: killed")
+        self.failure(
+            Fate::OutOfMemory,
+            "Runtime.OutOfMemory",
+            "Runtime exited with error: signal: killed",
+        )
     }
 
     fn exit_error(&self, fate: Fate, status: &str) -> Ending {
-        self.failure(fate, "Runtime.ExitError", &format!("Runtime exited with error: {status}"))
+        self.failure(
+            fate,
+            "Runtime.ExitError",
+            &format!("Runtime exited with error: {status}"),
+        )
     }
 
     pub fn failure(&self, fate: Fate, error_type: &str, cause: &str) -> Ending {
         let message = format!("RequestId: {} Error: {cause}", self.request_id);
-        (fate, json!({"errorType": error_type, "errorMessage": message}).to_string().into())
+        (
+            fate,
+            json!({"errorType": error_type, "errorMessage": message})
+                .to_string()
+                .into(),
+        )
     }
 }
 

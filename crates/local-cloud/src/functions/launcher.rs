@@ -59,20 +59,36 @@ impl Launcher {
             "--other-version needs --other-worker, the program of that version"
         );
         if let Some(other) = &conditions.other_worker {
-            ensure!(other.is_file(), "--other-worker {} is not a file", other.display());
+            ensure!(
+                other.is_file(),
+                "--other-worker {} is not a file",
+                other.display()
+            );
         }
         let (member, launchers) = (store.fleet().me(), store.fleet().launchers());
         let index = launchers.iter().position(|&launcher| launcher == member);
         let share = |total| index.map_or(0, |index| share_of(total, index, launchers.len()));
-        let admission = Admission::new(share(conditions.concurrency), share(conditions.scale_up), Instant::now());
+        let admission = Admission::new(
+            share(conditions.concurrency),
+            share(conditions.scale_up),
+            Instant::now(),
+        );
         let launcher = Arc::new(Self {
             seed,
             member,
             program,
             store,
             group: Group::start().context("cannot start the workers' process group")?,
-            log: conditions.invocation_log.as_deref().map(InvocationLog::open).transpose()?,
-            state: Mutex::new(State { admission, admitted: 0, lengths: Lengths::default() }),
+            log: conditions
+                .invocation_log
+                .as_deref()
+                .map(InvocationLog::open)
+                .transpose()?,
+            state: Mutex::new(State {
+                admission,
+                admitted: 0,
+                lengths: Lengths::default(),
+            }),
             workers_started: AtomicU64::new(0),
             first_invocation: OnceLock::new(),
             tasks: TaskTracker::new(),
@@ -91,7 +107,11 @@ impl Launcher {
 
     /// Starts an invocation, which runs to its end whether or not anyone waits for the reply.
     /// If it vanishes, or the launcher stops, the channel closes without one.
-    pub fn invoke(self: &Arc<Self>, payload: Bytes, trigger: Trigger) -> Result<oneshot::Receiver<Reply>, Throttle> {
+    pub fn invoke(
+        self: &Arc<Self>,
+        payload: Bytes,
+        trigger: Trigger,
+    ) -> Result<oneshot::Receiver<Reply>, Throttle> {
         self.admit(payload, trigger, uuid::Uuid::new_v4().to_string())
     }
 
@@ -99,7 +119,10 @@ impl Launcher {
     pub fn invoke_again(self: &Arc<Self>, request_id: String, payload: Bytes) {
         let this = self.clone();
         self.spawn(async move {
-            while this.admit(payload.clone(), Trigger::Duplicate, request_id.clone()).is_err() {
+            while this
+                .admit(payload.clone(), Trigger::Duplicate, request_id.clone())
+                .is_err()
+            {
                 sleep(QUEUE_POLL).await;
             }
         });
@@ -133,7 +156,8 @@ impl Launcher {
 
     /// Runs `task` until it ends or the launcher stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(self.stopping.clone().run_until_cancelled_owned(task));
+        self.tasks
+            .spawn(self.stopping.clone().run_until_cancelled_owned(task));
     }
 
     fn admit(
@@ -144,25 +168,37 @@ impl Launcher {
     ) -> Result<oneshot::Receiver<Reply>, Throttle> {
         let mut state = self.state.lock().unwrap();
         let mut draw = Draw::new(&self.conditions, self.seed, self.member, state.admitted);
-        let warm = state.admission.admit(Instant::now(), |worker| worker.other_version == draw.other_version)?;
+        let warm = state.admission.admit(Instant::now(), |worker| {
+            worker.other_version == draw.other_version
+        })?;
         state.admitted += 1;
         drop(state);
 
         self.first_invocation.get_or_init(Instant::now);
-        draw.timed.retain(|&(fault, _)| fault != Fault::InvokeTwice || trigger != Trigger::Duplicate);
+        draw.timed
+            .retain(|&(fault, _)| fault != Fault::InvokeTwice || trigger != Trigger::Duplicate);
         let (this, (caller, reply)) = (self.clone(), oneshot::channel());
         self.spawn(async move {
             let mut invocation = Invocation::new(request_id, payload, draw);
             let (fate, payload) = this.run(&mut invocation, warm, trigger).await;
             if fate != Fate::Vanished {
-                let _ = caller.send(Reply { request_id: invocation.request_id, failed: fate != Fate::Ok, payload });
+                let _ = caller.send(Reply {
+                    request_id: invocation.request_id,
+                    failed: fate != Fate::Ok,
+                    payload,
+                });
             }
         });
         Ok(reply)
     }
 
     /// Runs an admitted invocation, logs it and frees its slot.
-    async fn run(self: &Arc<Self>, invocation: &mut Invocation, warm: Option<Worker>, trigger: Trigger) -> Ending {
+    async fn run(
+        self: &Arc<Self>,
+        invocation: &mut Invocation,
+        warm: Option<Worker>,
+        trigger: Trigger,
+    ) -> Ending {
         let start = log::unix_seconds();
         let warm = warm.and_then(|mut worker| (!worker.process.has_exited()).then_some(worker));
         let cold = warm.is_none();
@@ -170,10 +206,17 @@ impl Launcher {
             Some(worker) => Ok(worker),
             None => self.start_worker(&mut invocation.draw).await,
         };
-        let (pid, before) = worker.as_ref().map(|worker| (worker.process.id(), worker.usage)).unwrap_or_default();
+        let (pid, before) = worker
+            .as_ref()
+            .map(|worker| (worker.process.id(), worker.usage))
+            .unwrap_or_default();
         let (fate, response) = match &mut worker {
             Ok(worker) => invocation.run(worker, self).await,
-            Err(error) => invocation.failure(Fate::Crashed, "Runtime.InvalidEntrypoint", &format!("{error:#}")),
+            Err(error) => invocation.failure(
+                Fate::Crashed,
+                "Runtime.InvalidEntrypoint",
+                &format!("{error:#}"),
+            ),
         };
         let length = invocation.started.elapsed();
         let mut worker = worker.ok();
@@ -204,10 +247,14 @@ impl Launcher {
         let mut state = self.state.lock().unwrap();
         state.admission.release(Instant::now(), survivor);
         // An invocation that was hit only as it replied has shown its full length too.
-        match invocation.hits.iter().find(|hit| !matches!(hit.fault, Fault::InvokeTwice | Fault::OtherVersion)) {
-            Some(hit) if hit.at_reply => {
-                state.lengths.record(invocation.kind, Duration::from_secs_f64(hit.after_seconds))
-            }
+        match invocation
+            .hits
+            .iter()
+            .find(|hit| !matches!(hit.fault, Fault::InvokeTwice | Fault::OtherVersion))
+        {
+            Some(hit) if hit.at_reply => state
+                .lengths
+                .record(invocation.kind, Duration::from_secs_f64(hit.after_seconds)),
             None if fate == Fate::Ok => state.lengths.record(invocation.kind, length),
             _ => {}
         }
@@ -215,8 +262,16 @@ impl Launcher {
     }
 
     async fn start_worker(&self, draw: &mut Draw) -> anyhow::Result<Worker> {
-        let name = format!("w{}-{}", self.member, self.workers_started.fetch_add(1, Ordering::Relaxed));
-        let other = self.conditions.other_worker.as_ref().filter(|_| draw.other_version);
+        let name = format!(
+            "w{}-{}",
+            self.member,
+            self.workers_started.fetch_add(1, Ordering::Relaxed)
+        );
+        let other = self
+            .conditions
+            .other_worker
+            .as_ref()
+            .filter(|_| draw.other_version);
         let blueprint = Blueprint {
             pass: self.store.enrol(&name).await?,
             name,
@@ -229,8 +284,17 @@ impl Launcher {
     }
 
     async fn retire_idle(&self, idle_for: Duration) {
-        let expired = self.state.lock().unwrap().admission.expire(Instant::now(), idle_for);
-        futures::future::join_all(expired.into_iter().map(|mut worker| async move { worker.process.end().await }))
-            .await;
+        let expired = self
+            .state
+            .lock()
+            .unwrap()
+            .admission
+            .expire(Instant::now(), idle_for);
+        futures::future::join_all(
+            expired
+                .into_iter()
+                .map(|mut worker| async move { worker.process.end().await }),
+        )
+        .await;
     }
 }

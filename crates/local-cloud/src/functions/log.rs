@@ -43,7 +43,8 @@ pub struct InvocationLog(File);
 impl InvocationLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = File::options().create(true).append(true).open(path);
-        file.map(Self).with_context(|| format!("cannot open the invocation log {}", path.display()))
+        file.map(Self)
+            .with_context(|| format!("cannot open the invocation log {}", path.display()))
     }
 
     pub fn write(&self, entry: &Entry) {
@@ -59,10 +60,14 @@ impl InvocationLog {
 pub fn readable(payload: &[u8]) -> Value {
     match payload {
         [] => Value::Null,
-        _ => serde_json::from_slice(payload).unwrap_or_else(|_| String::from_utf8_lossy(payload).into()),
+        _ => serde_json::from_slice(payload)
+            .unwrap_or_else(|_| String::from_utf8_lossy(payload).into()),
     }
 }
 
 pub fn unix_seconds() -> f64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs_f64()
 }

@@ -42,8 +42,16 @@ impl Functions {
         worker_program: PathBuf,
         workers: Arc<Workers>,
     ) -> anyhow::Result<Self> {
-        let launcher = Launcher::start(conditions.functions.clone(), conditions.seed, worker_program, workers.clone())?;
-        Ok(Self { front: Arc::new(Front::new(workers, launcher.clone())), launcher })
+        let launcher = Launcher::start(
+            conditions.functions.clone(),
+            conditions.seed,
+            worker_program,
+            workers.clone(),
+        )?;
+        Ok(Self {
+            front: Arc::new(Front::new(workers, launcher.clone())),
+            launcher,
+        })
     }
 
     /// Answers a request whose signature for the service `lambda` has been checked.

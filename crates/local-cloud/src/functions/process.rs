@@ -31,8 +31,14 @@ impl Group {
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .spawn()?;
-        let id = pid_of(&leader).expect("a child that was never awaited has an id").as_raw_nonzero().get();
-        Ok(Self { id, _lifeline: leader.stdin.take().expect("standard input is piped") })
+        let id = pid_of(&leader)
+            .expect("a child that was never awaited has an id")
+            .as_raw_nonzero()
+            .get();
+        Ok(Self {
+            id,
+            _lifeline: leader.stdin.take().expect("standard input is piped"),
+        })
     }
 
     pub fn id(&self) -> i32 {
@@ -65,7 +71,14 @@ impl Process {
         {
             use rustix::process::{Resource, Rlimit, prlimit};
             const DESCRIPTORS: Option<u64> = Some(1024);
-            prlimit(pid_of(&child), Resource::Nofile, Rlimit { current: DESCRIPTORS, maximum: DESCRIPTORS })?;
+            prlimit(
+                pid_of(&child),
+                Resource::Nofile,
+                Rlimit {
+                    current: DESCRIPTORS,
+                    maximum: DESCRIPTORS,
+                },
+            )?;
         }
         // A real store has machines of its own. Here thousands of busy workers would starve it of CPU.
         setpriority_process(pid_of(&child), getpriority_process(None)? + NICENESS)?;
@@ -110,12 +123,23 @@ impl Process {
     pub fn usage(&self) -> Option<Usage> {
         let read = |file| std::fs::read_to_string(format!("/proc/{}/{file}", self.id()?)).ok();
         let status = read("status")?;
-        let peak_kib: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+        let peak_kib: u64 = status
+            .split_once("VmHWM:")?
+            .1
+            .split_whitespace()
+            .next()?
+            .parse()
+            .ok()?;
         // User and system time are the 12th and 13th fields after the name, in hundredths of a second.
         let stat = read("stat")?;
         let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
-        Some(Usage { peak_memory_bytes: peak_kib * 1024, cpu_seconds: ticks as f64 / 100.0 })
+        let ticks: u64 = times
+            .map(|field| field.parse::<u64>().ok())
+            .sum::<Option<_>>()?;
+        Some(Usage {
+            peak_memory_bytes: peak_kib * 1024,
+            cpu_seconds: ticks as f64 / 100.0,
+        })
     }
 }
 

@@ -33,14 +33,24 @@ struct Route {
 
 impl Routes {
     pub fn new(concurrency: u32, launchers: usize) -> Self {
-        let route = |index| Route { slots: share_of(concurrency, index, launchers), offered: 0, avoid_until: None };
+        let route = |index| Route {
+            slots: share_of(concurrency, index, launchers),
+            offered: 0,
+            avoid_until: None,
+        };
         Self((0..launchers).map(route).collect())
     }
 
     /// Picks the least busy launcher that may have room. Each pick must be settled.
     pub fn pick(&mut self, now: Instant) -> Option<usize> {
-        let open = |route: &Route| route.offered < route.slots && route.avoid_until.is_none_or(|until| until <= now);
-        let candidates = self.0.iter_mut().enumerate().filter(|(_, route)| open(route));
+        let open = |route: &Route| {
+            route.offered < route.slots && route.avoid_until.is_none_or(|until| until <= now)
+        };
+        let candidates = self
+            .0
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, route)| open(route));
         let (index, route) = candidates.min_by_key(|(_, route)| route.offered)?;
         route.offered += 1;
         Some(index)
@@ -67,7 +77,10 @@ mod tests {
 
     #[test]
     fn offers_spread_evenly_up_to_the_quota() {
-        assert_eq!(pick_all(&mut Routes::new(7, 3), Instant::now()), [0, 1, 2, 0, 1, 2, 0]);
+        assert_eq!(
+            pick_all(&mut Routes::new(7, 3), Instant::now()),
+            [0, 1, 2, 0, 1, 2, 0]
+        );
     }
 
     #[test]

@@ -31,7 +31,12 @@ pub enum Call {
     /// It is idle, and waits for an event.
     Next(oneshot::Sender<Event>),
     /// It has a result, or with `failed` an error document. The sender says whether that request was its own.
-    Finished { request_id: String, failed: bool, payload: Bytes, accepted: oneshot::Sender<bool> },
+    Finished {
+        request_id: String,
+        failed: bool,
+        payload: Bytes,
+        accepted: oneshot::Sender<bool>,
+    },
     /// It could not start.
     InitError(Bytes),
 }
@@ -50,7 +55,11 @@ impl RuntimeApi {
         let (sender, calls) = mpsc::channel(1);
         let mut server = JoinSet::new();
         server.spawn(serve(listener, sender));
-        Ok(Self { address, calls, _server: server })
+        Ok(Self {
+            address,
+            calls,
+            _server: server,
+        })
     }
 }
 
@@ -68,7 +77,12 @@ async fn serve(listener: TcpListener, calls: mpsc::Sender<Call>) {
             let calls = calls.clone();
             async move {
                 let gone = || error(StatusCode::INTERNAL_SERVER_ERROR, "InternalServerError");
-                Ok::<_, Infallible>(answer(request, &calls).await.unwrap_or_else(gone).map(Full::new))
+                Ok::<_, Infallible>(
+                    answer(request, &calls)
+                        .await
+                        .unwrap_or_else(gone)
+                        .map(Full::new),
+                )
             }
         });
         connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
@@ -80,7 +94,13 @@ async fn serve(listener: TcpListener, calls: mpsc::Sender<Call>) {
 async fn answer(request: Request<Incoming>, calls: &mpsc::Sender<Call>) -> Option<Answer> {
     let (head, body) = request.into_parts();
     let payload = body.collect().await.ok()?.to_bytes();
-    let route: Vec<_> = head.uri.path().strip_prefix("/2018-06-01/runtime/").unwrap_or("").split('/').collect();
+    let route: Vec<_> = head
+        .uri
+        .path()
+        .strip_prefix("/2018-06-01/runtime/")
+        .unwrap_or("")
+        .split('/')
+        .collect();
     let ok = || json_response(StatusCode::ACCEPTED, &json!({"status": "OK"}));
     match (&head.method, route.as_slice()) {
         (&Method::GET, ["invocation", "next"]) => {
@@ -100,10 +120,18 @@ async fn answer(request: Request<Incoming>, calls: &mpsc::Sender<Call>) -> Optio
         }
         (&Method::POST, ["invocation", request_id, kind @ ("response" | "error")]) => {
             let (accepted, verdict) = oneshot::channel();
-            let call =
-                Call::Finished { request_id: request_id.to_string(), failed: *kind == "error", payload, accepted };
+            let call = Call::Finished {
+                request_id: request_id.to_string(),
+                failed: *kind == "error",
+                payload,
+                accepted,
+            };
             calls.send(call).await.ok()?;
-            Some(if verdict.await.ok()? { ok() } else { error(StatusCode::BAD_REQUEST, "InvalidRequestID") })
+            Some(if verdict.await.ok()? {
+                ok()
+            } else {
+                error(StatusCode::BAD_REQUEST, "InvalidRequestID")
+            })
         }
         (&Method::POST, ["init", "error"]) => {
             calls.send(Call::InitError(payload)).await.ok()?;
@@ -114,5 +142,8 @@ async fn answer(request: Request<Incoming>, calls: &mpsc::Sender<Call>) -> Optio
 }
 
 fn error(status: StatusCode, kind: &str) -> Answer {
-    json_response(status, &json!({"errorType": kind, "errorMessage": status.canonical_reason()}))
+    json_response(
+        status,
+        &json!({"errorType": kind, "errorMessage": status.canonical_reason()}),
+    )
 }

@@ -43,18 +43,36 @@ pub struct Blueprint<'a> {
 }
 
 impl Worker {
-    pub async fn start(blueprint: Blueprint<'_>, conditions: &FunctionConditions) -> anyhow::Result<Self> {
-        let Blueprint { name, program, other_version, process_group, pass, rng } = blueprint;
-        let runtime = RuntimeApi::start().await.context("cannot open a port for the Runtime API")?;
+    pub async fn start(
+        blueprint: Blueprint<'_>,
+        conditions: &FunctionConditions,
+    ) -> anyhow::Result<Self> {
+        let Blueprint {
+            name,
+            program,
+            other_version,
+            process_group,
+            pass,
+            rng,
+        } = blueprint;
+        let runtime = RuntimeApi::start()
+            .await
+            .context("cannot open a port for the Runtime API")?;
         let upload_faults = arm_upload_faults(&pass, conditions, rng);
 
         let lambda = [
             ("AWS_LAMBDA_RUNTIME_API", &*runtime.address.to_string()),
             ("AWS_LAMBDA_FUNCTION_NAME", FUNCTION_NAME),
             ("AWS_LAMBDA_FUNCTION_VERSION", VERSION),
-            ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &conditions.memory_mib().to_string()),
+            (
+                "AWS_LAMBDA_FUNCTION_MEMORY_SIZE",
+                &conditions.memory_mib().to_string(),
+            ),
             ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
-            ("AWS_LAMBDA_LOG_GROUP_NAME", &format!("/aws/lambda/{FUNCTION_NAME}")),
+            (
+                "AWS_LAMBDA_LOG_GROUP_NAME",
+                &format!("/aws/lambda/{FUNCTION_NAME}"),
+            ),
             ("AWS_LAMBDA_LOG_STREAM_NAME", &name),
             ("AWS_EC2_METADATA_DISABLED", "true"),
             ("_HANDLER", "bootstrap"),
@@ -63,13 +81,30 @@ impl Worker {
             ("TZ", ":UTC"),
         ]
         .map(|(key, value)| (OsString::from(key), OsString::from(value)));
-        let env = lambda.into_iter().chain(pass.env.iter().map(|(key, value)| (key.into(), value.into()))).collect();
+        let env = lambda
+            .into_iter()
+            .chain(
+                pass.env
+                    .iter()
+                    .map(|(key, value)| (key.into(), value.into())),
+            )
+            .collect();
 
         let path = program.to_owned();
-        let process = tokio::task::spawn_blocking(move || Process::spawn(&path, env, process_group))
-            .await?
-            .with_context(|| format!("cannot start the worker {}", program.display()))?;
-        Ok(Self { name, other_version, process, runtime, pass, waiting: None, usage: Usage::default(), upload_faults })
+        let process =
+            tokio::task::spawn_blocking(move || Process::spawn(&path, env, process_group))
+                .await?
+                .with_context(|| format!("cannot start the worker {}", program.display()))?;
+        Ok(Self {
+            name,
+            other_version,
+            process,
+            runtime,
+            pass,
+            waiting: None,
+            usage: Usage::default(),
+            upload_faults,
+        })
     }
 }
 
@@ -79,7 +114,11 @@ fn arm_upload_faults(
     rng: StdRng,
 ) -> mpsc::UnboundedReceiver<Fault> {
     let (sender, faults) = mpsc::unbounded_channel();
-    let &FunctionConditions { kill_mid_upload, kill_after_put, .. } = conditions;
+    let &FunctionConditions {
+        kill_mid_upload,
+        kill_after_put,
+        ..
+    } = conditions;
     if kill_mid_upload > 0.0 || kill_after_put > 0.0 {
         let rng = Mutex::new(rng);
         pass.handle.on_upload(Box::new(move |moment| {

@@ -26,20 +26,37 @@ pub struct Buckets {
 
 impl Buckets {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, seen: Mutex::default() }
+        Self {
+            store,
+            seen: Mutex::default(),
+        }
     }
 
     /// Creating a bucket again succeeds, as it does in S3's first region.
     pub async fn create(&self, bucket: &str) -> Result<()> {
-        self.store.put(Put { name: record(bucket), ..Put::default() }, stream::empty().boxed()).await.map(drop)
+        self.store
+            .put(
+                Put {
+                    name: record(bucket),
+                    ..Put::default()
+                },
+                stream::empty().boxed(),
+            )
+            .await
+            .map(drop)
     }
 
     pub async fn delete(&self, bucket: &str) -> Result<()> {
         self.require(bucket).await?;
         if self.any_name(object_name(bucket, "")).await? {
-            return Err(Refusal::new(S3ErrorCode::BucketNotEmpty, format_args!("The bucket {bucket} holds objects.")));
+            return Err(Refusal::new(
+                S3ErrorCode::BucketNotEmpty,
+                format_args!("The bucket {bucket} holds objects."),
+            ));
         }
-        self.store.delete([record(bucket)], Condition::Always).await?;
+        self.store
+            .delete([record(bucket)], Condition::Always)
+            .await?;
         self.seen.lock().unwrap().remove(bucket);
         Ok(())
     }
@@ -55,19 +72,40 @@ impl Buckets {
     }
 
     pub async fn require(&self, bucket: &str) -> Result<()> {
-        if self.seen.lock().unwrap().get(bucket).is_some_and(|seen| seen.elapsed() < TRUST) {
+        if self
+            .seen
+            .lock()
+            .unwrap()
+            .get(bucket)
+            .is_some_and(|seen| seen.elapsed() < TRUST)
+        {
             return Ok(());
         }
         // A bucket outlives the loss of the shard that held its record.
         if !self.any_name(record(bucket)).await? && !self.any_name(object_name(bucket, "")).await? {
-            return Err(Refusal::new(S3ErrorCode::NoSuchBucket, format_args!("The bucket {bucket} does not exist.")));
+            return Err(Refusal::new(
+                S3ErrorCode::NoSuchBucket,
+                format_args!("The bucket {bucket} does not exist."),
+            ));
         }
-        self.seen.lock().unwrap().insert(bucket.to_owned(), Instant::now());
+        self.seen
+            .lock()
+            .unwrap()
+            .insert(bucket.to_owned(), Instant::now());
         Ok(())
     }
 
     async fn any_name(&self, prefix: String) -> Result<bool> {
-        Ok(!self.store.list(Query { prefix, limit: 1, ..Query::default() }).await?.objects.is_empty())
+        Ok(!self
+            .store
+            .list(Query {
+                prefix,
+                limit: 1,
+                ..Query::default()
+            })
+            .await?
+            .objects
+            .is_empty())
     }
 }
 

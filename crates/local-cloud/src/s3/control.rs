@@ -16,9 +16,15 @@ const MAX_BODY_BYTES: usize = 4 << 10;
 pub async fn set_faults(exchange: &Exchange, body: Option<StreamingBlob>) -> Result<()> {
     exchange.note(|record| record.op = "control".to_owned());
     if exchange.client.worker.is_some() {
-        return Err(Refusal::new(S3ErrorCode::AccessDenied, "Workers cannot switch faults."));
+        return Err(Refusal::new(
+            S3ErrorCode::AccessDenied,
+            "Workers cannot switch faults.",
+        ));
     }
-    let body = body.map_or_else(Body::empty, Body::from).store_all_limited(MAX_BODY_BYTES).await;
+    let body = body
+        .map_or_else(Body::empty, Body::from)
+        .store_all_limited(MAX_BODY_BYTES)
+        .await;
     let body = body.map_err(|error| Refusal::new(S3ErrorCode::InvalidArgument, error))?;
     let faults: StoreFaults = match String::from_utf8_lossy(&body).trim() {
         "" => exchange.shared.state.conditions.faults.clone(),
@@ -26,5 +32,8 @@ pub async fn set_faults(exchange: &Exchange, body: Option<StreamingBlob>) -> Res
             .map_err(|error| Refusal::new(S3ErrorCode::InvalidArgument, error))?,
     };
     let (fleet, call) = (&exchange.shared.fleet, Call::SetFaults(Box::new(faults)));
-    join_all((0..fleet.peers().len()).map(|member| fleet.call::<()>(member, &call))).await.into_iter().collect()
+    join_all((0..fleet.peers().len()).map(|member| fleet.call::<()>(member, &call)))
+        .await
+        .into_iter()
+        .collect()
 }

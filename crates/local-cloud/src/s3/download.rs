@@ -44,25 +44,52 @@ pub struct Found {
 
 impl Wanted {
     pub async fn find(&self, exchange: &Exchange) -> Result<Found> {
-        let Some(entry) = exchange.shared.store.stat(&object_name(&self.bucket, &self.key)).await? else {
+        let Some(entry) = exchange
+            .shared
+            .store
+            .stat(&object_name(&self.bucket, &self.key))
+            .await?
+        else {
             exchange.shared.buckets.require(&self.bucket).await?;
             return Err(Refusal::no_such_key());
         };
         exchange.note(|record| record.etag = Some(entry.summary.etag.clone()));
         self.check(&entry.summary)?;
         let bytes = entry.summary.bytes;
-        let Some(range) = self.range else { return Ok(Found { entry, range: 0..bytes, content_range: None }) };
-        let range = range.check(bytes).ok().filter(|range| !range.is_empty()).ok_or_else(|| {
-            Refusal::new(S3ErrorCode::InvalidRange, format_args!("The range lies outside the object's {bytes} bytes."))
-        })?;
-        Ok(Found { entry, content_range: Some(format!("bytes {}-{}/{bytes}", range.start, range.end - 1)), range })
+        let Some(range) = self.range else {
+            return Ok(Found {
+                entry,
+                range: 0..bytes,
+                content_range: None,
+            });
+        };
+        let range = range
+            .check(bytes)
+            .ok()
+            .filter(|range| !range.is_empty())
+            .ok_or_else(|| {
+                Refusal::new(
+                    S3ErrorCode::InvalidRange,
+                    format_args!("The range lies outside the object's {bytes} bytes."),
+                )
+            })?;
+        Ok(Found {
+            entry,
+            content_range: Some(format!("bytes {}-{}/{bytes}", range.start, range.end - 1)),
+            range,
+        })
     }
 
     pub async fn open(&self, exchange: &Exchange) -> Result<(Found, Chunks)> {
         let name = object_name(&self.bucket, &self.key);
         for _ in 0..OPEN_TRIES {
             let found = self.find(exchange).await?;
-            match exchange.shared.store.read(&name, &found.entry, found.range.clone()).await {
+            match exchange
+                .shared
+                .store
+                .read(&name, &found.entry, found.range.clone())
+                .await
+            {
                 Err(refusal) if refusal.is(S3ErrorCode::NoSuchKey) => {}
                 opened => return Ok((found, opened?)),
             }
@@ -72,17 +99,30 @@ impl Wanted {
 
     /// As RFC 9110 has it, a condition on the ETag overrides its counterpart on the date.
     fn check(&self, summary: &Summary) -> Result<()> {
-        let matches = |condition: &ETagCondition| condition.as_etag().is_none_or(|etag| etag.value() == summary.etag);
-        let seconds = summary.modified.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let matches = |condition: &ETagCondition| {
+            condition
+                .as_etag()
+                .is_none_or(|etag| etag.value() == summary.etag)
+        };
+        let seconds = summary
+            .modified
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs();
         let modified = Timestamp::from(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
         let is_unchanged = |etag: &Option<ETagCondition>, since: &Option<Timestamp>| {
-            etag.as_ref().map(matches).or(since.as_ref().map(|since| modified <= *since))
+            etag.as_ref()
+                .map(matches)
+                .or(since.as_ref().map(|since| modified <= *since))
         };
         if is_unchanged(&self.if_match, &self.if_unmodified_since) == Some(false) {
             return Err(Refusal::precondition_failed());
         }
         if is_unchanged(&self.if_none_match, &self.if_modified_since) == Some(true) {
-            return Err(Refusal::new(S3ErrorCode::NotModified, "The object has not changed."));
+            return Err(Refusal::new(
+                S3ErrorCode::NotModified,
+                "The object has not changed.",
+            ));
         }
         Ok(())
     }
@@ -117,7 +157,9 @@ struct Delivery {
 impl Delivery {
     async fn next(mut self) -> Result<Option<(Bytes, Self)>> {
         while self.held.is_empty() {
-            let Some(chunk) = self.chunks.try_next().await? else { return Ok(None) };
+            let Some(chunk) = self.chunks.try_next().await? else {
+                return Ok(None);
+            };
             self.held = chunk;
         }
         if self.stall_at == Some(self.sent) {
@@ -127,9 +169,13 @@ impl Delivery {
             sleep(FLUSH_PAUSE).await;
             return Err(Refusal::unavailable("The body was cut."));
         }
-        let faults_ahead =
-            [self.stall_at, self.flip_at, self.cut_at].into_iter().flatten().filter(|&at| at > self.sent);
-        let bytes = faults_ahead.map(|at| at - self.sent).fold(self.held.len() as u64, u64::min);
+        let faults_ahead = [self.stall_at, self.flip_at, self.cut_at]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > self.sent);
+        let bytes = faults_ahead
+            .map(|at| at - self.sent)
+            .fold(self.held.len() as u64, u64::min);
         let mut chunk = self.held.split_to(bytes as usize);
         if self.flip_at == Some(self.sent) {
             let mut flipped = Vec::from(chunk);

@@ -62,8 +62,9 @@ impl Exchange {
     /// Rolls for a fault, and logs it if it strikes.
     pub fn strikes(&self, fault: &'static str, share: f64) -> bool {
         let mut record = self.record.lock().unwrap();
-        let strikes =
-            share > 0.0 && record.key.contains(&self.faults.fault_keys) && self.dice.lock().unwrap().random_bool(share);
+        let strikes = share > 0.0
+            && record.key.contains(&self.faults.fault_keys)
+            && self.dice.lock().unwrap().random_bool(share);
         if strikes {
             record.fault = Some(fault);
         }
@@ -72,7 +73,8 @@ impl Exchange {
 
     /// Rolls for a fault that strikes one of `count` places, and returns the place.
     pub fn strikes_at(&self, fault: &'static str, share: f64, count: u64) -> Option<u64> {
-        (count > 0 && self.strikes(fault, share)).then(|| self.dice.lock().unwrap().random_range(0..count))
+        (count > 0 && self.strikes(fault, share))
+            .then(|| self.dice.lock().unwrap().random_range(0..count))
     }
 
     /// Admits a request that has no large body, and waits out its latency.
@@ -100,20 +102,36 @@ impl Exchange {
         });
         if self.faults.expired_credentials && self.client.worker.is_none() {
             self.note(|record| record.fault = Some("expired-credentials"));
-            Err(Refusal::new(S3ErrorCode::ExpiredToken, "The security token has expired."))
+            Err(Refusal::new(
+                S3ErrorCode::ExpiredToken,
+                "The security token has expired.",
+            ))
         } else if self.strikes("slow-down", self.faults.slow_down) {
             Err(slow_down())
         } else if self.strikes("internal-error", self.faults.internal_error) {
-            Err(Refusal::new(S3ErrorCode::InternalError, "The store failed. Try again."))
-        } else if access == Access::Write && is_conditional && self.strikes("conflict", self.faults.conflict) {
-            Err(Refusal::new(S3ErrorCode::ConditionalRequestConflict, "Another write to this key is under way."))
+            Err(Refusal::new(
+                S3ErrorCode::InternalError,
+                "The store failed. Try again.",
+            ))
+        } else if access == Access::Write
+            && is_conditional
+            && self.strikes("conflict", self.faults.conflict)
+        {
+            Err(Refusal::new(
+                S3ErrorCode::ConditionalRequestConflict,
+                "Another write to this key is under way.",
+            ))
         } else {
             Ok(())
         }
     }
 
     pub async fn charge(&self, partition: u64, access: Access, requests: usize) -> Result<()> {
-        let admitted = self.shared.limits.admit(partition, access, requests, self.faults.rate_left).await;
+        let admitted = self
+            .shared
+            .limits
+            .admit(partition, access, requests, self.faults.rate_left)
+            .await;
         admitted.then_some(()).ok_or_else(slow_down)
     }
 
@@ -135,12 +153,23 @@ impl Exchange {
 
     /// Tells the launcher how far a watched worker's upload is. Fails if the launcher kills the worker there.
     pub async fn upload_reached(&self, moment: UploadMoment) -> Result<()> {
-        if let Some(worker) = self.client.worker.clone().filter(|_| self.client.watched.load(Relaxed)) {
+        if let Some(worker) = self
+            .client
+            .worker
+            .clone()
+            .filter(|_| self.client.watched.load(Relaxed))
+        {
             let fleet = &self.shared.fleet;
-            if fleet.call(fleet.me(), &Call::Upload { worker, moment }).await? {
+            if fleet
+                .call(fleet.me(), &Call::Upload { worker, moment })
+                .await?
+            {
                 self.worker_killed.store(true, Relaxed);
                 self.note(|record| record.fault = Some("worker-killed"));
-                return Err(Refusal::new(S3ErrorCode::IncompleteBody, "The worker was killed."));
+                return Err(Refusal::new(
+                    S3ErrorCode::IncompleteBody,
+                    "The worker was killed.",
+                ));
             }
         }
         Ok(())
@@ -150,7 +179,9 @@ impl Exchange {
     pub async fn finish(&self, status: StatusCode) -> std::result::Result<(), HangUp> {
         self.note(|record| record.status = status.as_u16());
         let has_landed = status.is_success() && self.is_write.load(Relaxed);
-        if self.worker_killed.load(Relaxed) || has_landed && self.strikes("lost-reply", self.faults.lost_reply) {
+        if self.worker_killed.load(Relaxed)
+            || has_landed && self.strikes("lost-reply", self.faults.lost_reply)
+        {
             return Err(HangUp);
         }
         if has_landed && self.strikes("slow-ack", self.faults.slow_ack) {
@@ -189,8 +220,9 @@ mod tests {
     #[test]
     fn latency_has_the_documented_median_and_tail() {
         let mut dice = StdRng::seed_from_u64(1);
-        let mut ms: Vec<_> =
-            (0..500_000).map(|_| draw_latency(Duration::from_millis(30), &mut dice).as_millis()).collect();
+        let mut ms: Vec<_> = (0..500_000)
+            .map(|_| draw_latency(Duration::from_millis(30), &mut dice).as_millis())
+            .collect();
         ms.sort_unstable();
         assert!((29..=30).contains(&ms[250_000]));
         assert!((74..=76).contains(&ms[475_000]));

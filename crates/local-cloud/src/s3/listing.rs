@@ -4,8 +4,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::{
     S3ErrorCode,
     dto::{
-        CommonPrefix, ETag, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, Object,
-        ObjectStorageClass,
+        CommonPrefix, ETag, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input,
+        ListObjectsV2Output, Object, ObjectStorageClass,
     },
 };
 
@@ -17,16 +17,25 @@ use crate::{
 
 const MAX_PAGE_KEYS: i32 = 1000;
 /// What `encoding-type=url` escapes, less the space: S3 writes that as `+`, which clients must be ready for.
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'/').remove(b' ');
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-')
+    .remove(b'_')
+    .remove(b'.')
+    .remove(b'/')
+    .remove(b' ');
 
-pub async fn list_v2(exchange: &Exchange, input: ListObjectsV2Input) -> Result<ListObjectsV2Output> {
+pub async fn list_v2(
+    exchange: &Exchange,
+    input: ListObjectsV2Input,
+) -> Result<ListObjectsV2Output> {
     let prefix = input.prefix.unwrap_or_default();
     exchange.note(|record| record.key = prefix.clone());
     exchange.begin("list", Access::Read).await?;
     exchange.shared.buckets.require(&input.bucket).await?;
 
     let after = match &input.continuation_token {
-        Some(token) => key_of_token(token).ok_or_else(|| invalid("The continuation token is not from this store."))?,
+        Some(token) => key_of_token(token)
+            .ok_or_else(|| invalid("The continuation token is not from this store."))?,
         None => input.start_after.clone().unwrap_or_default(),
     };
     let max_keys = input.max_keys.unwrap_or(MAX_PAGE_KEYS).min(MAX_PAGE_KEYS);
@@ -34,12 +43,16 @@ pub async fn list_v2(exchange: &Exchange, input: ListObjectsV2Input) -> Result<L
     let mut query = Query {
         prefix: object_name(&input.bucket, &prefix),
         after: object_name(&input.bucket, &after),
-        delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
+        delimiter: input
+            .delimiter
+            .clone()
+            .filter(|delimiter| !delimiter.is_empty()),
         limit,
     };
     let mut page = exchange.shared.store.list(query.clone()).await?;
     let items = page.objects.len() + page.folders.len();
-    if let Some(kept) = exchange.strikes_at("short-page", exchange.faults.short_page, items as u64) {
+    if let Some(kept) = exchange.strikes_at("short-page", exchange.faults.short_page, items as u64)
+    {
         // Only a first page may be empty: the SDKs stop when a token comes back unchanged.
         query.limit = (kept as usize).max(input.continuation_token.is_some().into());
         page = exchange.shared.store.list(query).await?;
@@ -53,10 +66,14 @@ pub async fn list_v2(exchange: &Exchange, input: ListObjectsV2Input) -> Result<L
         size: Some(summary.bytes as i64),
         e_tag: Some(ETag::Strong(summary.etag.clone())),
         last_modified: Some(summary.modified.into()),
-        storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+        storage_class: Some(ObjectStorageClass::from_static(
+            ObjectStorageClass::STANDARD,
+        )),
         ..Object::default()
     });
-    let folders = page.folders.iter().map(|name| CommonPrefix { prefix: Some(encode(&name[key_start..])) });
+    let folders = page.folders.iter().map(|name| CommonPrefix {
+        prefix: Some(encode(&name[key_start..])),
+    });
     Ok(ListObjectsV2Output {
         key_count: Some((objects.len() + folders.len()) as i32),
         contents: Some(objects.collect()),
@@ -76,7 +93,10 @@ pub async fn list_v2(exchange: &Exchange, input: ListObjectsV2Input) -> Result<L
 
 pub async fn list_v1(exchange: &Exchange, input: ListObjectsInput) -> Result<ListObjectsOutput> {
     let page = list_v2(exchange, input.into()).await?;
-    let next_key = page.next_continuation_token.as_deref().and_then(key_of_token);
+    let next_key = page
+        .next_continuation_token
+        .as_deref()
+        .and_then(key_of_token);
     let next_marker = next_key.map(|key| encode_key(&key, page.encoding_type.is_some()));
     Ok(ListObjectsOutput {
         name: page.name,
@@ -95,11 +115,23 @@ pub async fn list_v1(exchange: &Exchange, input: ListObjectsInput) -> Result<Lis
 
 /// A token is the last name listed, in hex. It includes the bucket, so that it is never empty.
 fn key_of_token(token: &str) -> Option<String> {
-    Some(String::from_utf8(hex::decode(token).ok()?).ok()?.split_once('/')?.1.to_owned())
+    Some(
+        String::from_utf8(hex::decode(token).ok()?)
+            .ok()?
+            .split_once('/')?
+            .1
+            .to_owned(),
+    )
 }
 
 fn encode_key(key: &str, as_url: bool) -> String {
-    if as_url { utf8_percent_encode(key, ESCAPED).to_string().replace(' ', "+") } else { key.to_owned() }
+    if as_url {
+        utf8_percent_encode(key, ESCAPED)
+            .to_string()
+            .replace(' ', "+")
+    } else {
+        key.to_owned()
+    }
 }
 
 fn invalid(message: &str) -> Refusal {

@@ -60,7 +60,11 @@ pub struct RequestLog(File);
 
 impl RequestLog {
     pub fn open(path: &Path) -> io::Result<Self> {
-        File::options().append(true).create(true).open(path).map(Self)
+        File::options()
+            .append(true)
+            .create(true)
+            .open(path)
+            .map(Self)
     }
 
     /// Each line is one append, so that several processes can share the file.
@@ -74,5 +78,8 @@ impl RequestLog {
 }
 
 fn unix_seconds() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs_f64()
 }

@@ -54,14 +54,34 @@ struct Shared {
 }
 
 impl S3Endpoint {
-    pub fn new(setup: &Setup, state: Arc<FrontState>, fleet: Arc<Fleet>, store: Arc<Store>) -> anyhow::Result<Self> {
-        let open = |path: &_| RequestLog::open(path).with_context(|| format!("cannot write to {}", path.display()));
+    pub fn new(
+        setup: &Setup,
+        state: Arc<FrontState>,
+        fleet: Arc<Fleet>,
+        store: Arc<Store>,
+    ) -> anyhow::Result<Self> {
+        let open = |path: &_| {
+            RequestLog::open(path).with_context(|| format!("cannot write to {}", path.display()))
+        };
         let log = setup.options.request_log.as_deref().map(open).transpose()?;
-        let limits = RateLimits { fleet: fleet.clone(), conditions: state.conditions.clone() };
-        let shared = Arc::new(Shared { buckets: Buckets::new(store.clone()), state, fleet, store, limits, log });
+        let limits = RateLimits {
+            fleet: fleet.clone(),
+            conditions: state.conditions.clone(),
+        };
+        let shared = Arc::new(Shared {
+            buckets: Buckets::new(store.clone()),
+            state,
+            fleet,
+            store,
+            limits,
+            log,
+        });
         let mut service = S3ServiceBuilder::new(Service);
         service.set_auth(setup.secret.clone());
-        Ok(Self { service: service.build(), shared })
+        Ok(Self {
+            service: service.build(),
+            shared,
+        })
     }
 
     pub async fn create_bucket(&self, bucket: &str) -> crate::refusal::Result<()> {
@@ -88,9 +108,17 @@ impl S3Endpoint {
             let body = body.clone();
             stream::poll_fn(move |cx| Pin::new(&mut *body.lock().unwrap()).poll_frame(cx))
         };
-        let lent = if is_empty { Body::empty() } else { Body::http_body(StreamBody::new(frames())) };
+        let lent = if is_empty {
+            Body::empty()
+        } else {
+            Body::http_body(StreamBody::new(frames()))
+        };
 
-        let response = self.service.call(Request::from_parts(head, lent)).await.map_err(|_| HangUp)?;
+        let response = self
+            .service
+            .call(Request::from_parts(head, lent))
+            .await
+            .map_err(|_| HangUp)?;
         exchange.finish(response.status()).await?;
         // A client that is still sending would see a broken connection in place of the refusal.
         if !response.status().is_success() && !asks_first {

@@ -30,13 +30,19 @@ const CHECKSUM_HEADERS: [&str; 6] = [
     "content-md5",
 ];
 
-pub fn condition(if_match: Option<ETagCondition>, if_none_match: Option<ETagCondition>) -> Result<Condition> {
+pub fn condition(
+    if_match: Option<ETagCondition>,
+    if_none_match: Option<ETagCondition>,
+) -> Result<Condition> {
     match (if_match, if_none_match) {
         (None, None) => Ok(Condition::Always),
         (None, Some(ETagCondition::Any)) => Ok(Condition::Absent),
         (Some(ETagCondition::Any), None) => Ok(Condition::Present),
         (Some(ETagCondition::ETag(etag)), None) => Ok(Condition::ETag(etag.into_value())),
-        _ => Err(Refusal::new(S3ErrorCode::NotImplemented, "A write takes either If-Match or If-None-Match: *.")),
+        _ => Err(Refusal::new(
+            S3ErrorCode::NotImplemented,
+            "A write takes either If-Match or If-None-Match: *.",
+        )),
     }
 }
 
@@ -62,14 +68,35 @@ impl Upload {
             return Err(refusal);
         }
         // Over TLS, boto3 sends chunks and no Content-Length.
-        let decoded = || request.headers.get("x-amz-decoded-content-length")?.to_str().ok()?.parse().ok();
-        let bytes = content_length.and_then(|bytes| u64::try_from(bytes).ok()).or_else(decoded);
-        let bytes = bytes.ok_or_else(|| Refusal::new(S3ErrorCode::MissingContentLength, "The length is missing."))?;
+        let decoded = || {
+            request
+                .headers
+                .get("x-amz-decoded-content-length")?
+                .to_str()
+                .ok()?
+                .parse()
+                .ok()
+        };
+        let bytes = content_length
+            .and_then(|bytes| u64::try_from(bytes).ok())
+            .or_else(decoded);
+        let bytes = bytes.ok_or_else(|| {
+            Refusal::new(S3ErrorCode::MissingContentLength, "The length is missing.")
+        })?;
         if bytes > MAX_UPLOAD_BYTES {
-            return Err(Refusal::new(S3ErrorCode::EntityTooLarge, "One upload holds at most 5 GiB."));
+            return Err(Refusal::new(
+                S3ErrorCode::EntityTooLarge,
+                "One upload holds at most 5 GiB.",
+            ));
         }
         let checksums = Checksums::new(request.headers.clone(), request.trailing_headers.clone());
-        Ok(Self { exchange, body: body.unwrap_or_else(|| Body::empty().into()), bytes, received: 0, checksums })
+        Ok(Self {
+            exchange,
+            body: body.unwrap_or_else(|| Body::empty().into()),
+            bytes,
+            received: 0,
+            checksums,
+        })
     }
 
     /// Reads the body into the store. With `may_damage`, the object may be lost or corrupted there.
@@ -80,9 +107,13 @@ impl Upload {
             return Err(request_timeout());
         }
         if may_damage {
-            put.corrupt_at = exchange.strikes_at("corrupt-object", faults.corrupt_object, self.bytes);
+            put.corrupt_at =
+                exchange.strikes_at("corrupt-object", faults.corrupt_object, self.bytes);
         }
-        let etag = store.put(put, stream::try_unfold(self, Self::next).boxed()).await?.etag;
+        let etag = store
+            .put(put, stream::try_unfold(self, Self::next).boxed())
+            .await?
+            .etag;
         exchange.note(|record| record.etag = Some(etag.clone()));
         if may_damage && exchange.strikes("lose-object", faults.lose_object) {
             store.delete([name], Condition::Always).await?;
@@ -96,10 +127,15 @@ impl Upload {
     /// The stream ends well only if the body is whole and sound, so nothing else is ever stored.
     async fn next(mut self) -> Result<Option<(Bytes, Self)>> {
         let idle_timeout = self.exchange.shared.state.conditions.idle_timeout;
-        let Some(chunk) = tokio::time::timeout(idle_timeout, self.body.next()).await.map_err(|_| request_timeout())?
+        let Some(chunk) = tokio::time::timeout(idle_timeout, self.body.next())
+            .await
+            .map_err(|_| request_timeout())?
         else {
             if self.received != self.bytes {
-                return Err(Refusal::new(S3ErrorCode::IncompleteBody, "The body differs from its declared length."));
+                return Err(Refusal::new(
+                    S3ErrorCode::IncompleteBody,
+                    "The body differs from its declared length.",
+                ));
             }
             self.checksums.verify()?;
             self.exchange.line.arrived().await;
@@ -119,7 +155,10 @@ impl Upload {
 }
 
 fn request_timeout() -> Refusal {
-    Refusal::new(S3ErrorCode::RequestTimeout, "The upload stood still for too long.")
+    Refusal::new(
+        S3ErrorCode::RequestTimeout,
+        "The upload stood still for too long.",
+    )
 }
 
 /// The checksums that a request carries in its headers, or promises for its trailers.
@@ -131,8 +170,12 @@ struct Checksums {
 
 impl Checksums {
     fn new(headers: HeaderMap, trailers: Option<TrailingHeaders>) -> Self {
-        let [crc32, crc32c, crc64nvme, sha1, sha256, md5] = CHECKSUM_HEADERS
-            .map(|name| headers.contains_key(name) || headers.get("x-amz-trailer").is_some_and(|next| next == name));
+        let [crc32, crc32c, crc64nvme, sha1, sha256, md5] = CHECKSUM_HEADERS.map(|name| {
+            headers.contains_key(name)
+                || headers
+                    .get("x-amz-trailer")
+                    .is_some_and(|next| next == name)
+        });
         let hasher = ChecksumHasher {
             crc32: crc32.then(Checksum::new),
             crc32c: crc32c.then(Checksum::new),
@@ -140,7 +183,11 @@ impl Checksums {
             sha1: sha1.then(Checksum::new),
             sha256: sha256.then(Checksum::new),
         };
-        Self { headers, trailers, hashers: Box::new((hasher, md5.then(Checksum::new))) }
+        Self {
+            headers,
+            trailers,
+            hashers: Box::new((hasher, md5.then(Checksum::new))),
+        }
     }
 
     fn update(&mut self, bytes: &[u8]) {
@@ -151,9 +198,16 @@ impl Checksums {
     }
 
     fn verify(mut self) -> Result<()> {
-        self.headers.extend(self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default());
+        self.headers.extend(
+            self.trailers
+                .and_then(|trailers| trailers.take())
+                .unwrap_or_default(),
+        );
         let (hasher, md5) = *self.hashers;
-        let (own, md5) = (hasher.finalize(), md5.map(|md5| BASE64_STANDARD.encode(md5.finalize())));
+        let (own, md5) = (
+            hasher.finalize(),
+            md5.map(|md5| BASE64_STANDARD.encode(md5.finalize())),
+        );
         let computed = [
             own.checksum_crc32,
             own.checksum_crc32c,
@@ -163,8 +217,15 @@ impl Checksums {
             md5,
         ];
         for (name, computed) in CHECKSUM_HEADERS.into_iter().zip(computed) {
-            if computed.is_some_and(|computed| self.headers.get(name).is_none_or(|claimed| *claimed != computed)) {
-                return Err(Refusal::new(S3ErrorCode::BadDigest, format_args!("The body does not match its {name}.")));
+            if computed.is_some_and(|computed| {
+                self.headers
+                    .get(name)
+                    .is_none_or(|claimed| *claimed != computed)
+            }) {
+                return Err(Refusal::new(
+                    S3ErrorCode::BadDigest,
+                    format_args!("The body does not match its {name}."),
+                ));
             }
         }
         Ok(())

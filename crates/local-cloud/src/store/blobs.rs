@@ -38,7 +38,12 @@ impl Blobs {
     pub fn new(dir: &Path, durable: bool, chunk_bytes: usize) -> io::Result<Self> {
         let folder = dir.join("blobs");
         fs::create_dir_all(&folder)?;
-        Ok(Self { folder, durable, chunk_bytes, open: Mutex::default() })
+        Ok(Self {
+            folder,
+            durable,
+            chunk_bytes,
+            open: Mutex::default(),
+        })
     }
 
     fn path(&self, blob: BlobId) -> PathBuf {
@@ -46,7 +51,11 @@ impl Blobs {
     }
 
     /// Writes a new blob. A failed or abandoned write leaves nothing.
-    pub async fn write(&self, mut chunks: Chunks, corrupt_at: Option<u64>) -> Result<(BlobId, Summary)> {
+    pub async fn write(
+        &self,
+        mut chunks: Chunks,
+        corrupt_at: Option<u64>,
+    ) -> Result<(BlobId, Summary)> {
         let blob = BlobId(rand::random());
         let path = self.path(blob);
         let mut draft = access(self.durable, || Draft::create(path)).await?;
@@ -84,7 +93,9 @@ impl Blobs {
         let starts = range.clone().step_by(self.chunk_bytes);
         let chunks = stream::iter(starts).then(move |start| {
             let file = file.clone();
-            access(durable, move || read_exactly(&file, start, chunk_bytes.min(range.end - start) as usize))
+            access(durable, move || {
+                read_exactly(&file, start, chunk_bytes.min(range.end - start) as usize)
+            })
         });
         Ok(chunks.err_into().boxed())
     }
@@ -108,7 +119,11 @@ impl Blobs {
         let paths: Vec<_> = blobs.into_iter().map(|blob| self.path(blob)).collect();
         if !paths.is_empty() {
             // What cannot be removed now is swept at the next start.
-            tokio::task::spawn_blocking(|| paths.into_iter().for_each(|path| drop(fs::remove_file(path))));
+            tokio::task::spawn_blocking(|| {
+                paths
+                    .into_iter()
+                    .for_each(|path| drop(fs::remove_file(path)))
+            });
         }
     }
 
@@ -116,7 +131,9 @@ impl Blobs {
     pub fn sweep(&self, keep: &HashSet<BlobId>) -> io::Result<()> {
         for file in fs::read_dir(&self.folder)? {
             let file = file?;
-            if hex::FromHex::from_hex(file.file_name().as_encoded_bytes()).is_ok_and(|id| !keep.contains(&BlobId(id))) {
+            if hex::FromHex::from_hex(file.file_name().as_encoded_bytes())
+                .is_ok_and(|id| !keep.contains(&BlobId(id)))
+            {
                 fs::remove_file(file.path())?;
             }
         }
@@ -158,7 +175,13 @@ impl Draft {
     fn create(path: PathBuf) -> io::Result<Self> {
         let file = File::create_new(&path)?;
         let crc = Box::new(crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme));
-        Ok(Self { file, path: tempfile::TempPath::try_from_path(path)?, hasher: Box::default(), crc, bytes: 0 })
+        Ok(Self {
+            file,
+            path: tempfile::TempPath::try_from_path(path)?,
+            hasher: Box::default(),
+            crc,
+            bytes: 0,
+        })
     }
 
     fn append(mut self, chunks: &[Bytes]) -> io::Result<Self> {
@@ -172,13 +195,19 @@ impl Draft {
     }
 
     fn flip_bit(&self, offset: u64) -> io::Result<()> {
-        self.file.write_all_at(&[read_exactly(&self.file, offset, 1)?[0] ^ 1], offset)
+        self.file
+            .write_all_at(&[read_exactly(&self.file, offset, 1)?[0] ^ 1], offset)
     }
 
     fn keep(self) -> io::Result<Summary> {
         self.path.keep()?;
         // The suffix of a multipart upload tells clients that this ETag is not an MD5.
         let etag = format!("{:032x}-1", self.hasher.finish_128());
-        Ok(Summary { bytes: self.bytes, etag, crc64: self.crc.finalize(), modified: SystemTime::now() })
+        Ok(Summary {
+            bytes: self.bytes,
+            etag,
+            crc64: self.crc.finalize(),
+            modified: SystemTime::now(),
+        })
     }
 }

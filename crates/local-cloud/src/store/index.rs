@@ -70,7 +70,8 @@ struct VersionsFile {
 
 impl VersionsFile {
     fn write(&self, shard: usize, version: u64) -> io::Result<()> {
-        self.file.write_all_at(&version.to_le_bytes(), shard as u64 * 8)?;
+        self.file
+            .write_all_at(&version.to_le_bytes(), shard as u64 * 8)?;
         self.writes.fetch_add(1, SeqCst);
         Ok(())
     }
@@ -102,38 +103,68 @@ struct Progress {
 
 impl Index {
     pub fn open(dir: &Path, shards: usize) -> io::Result<Self> {
-        let mut state = State { names: BTreeMap::new(), shards: vec![Progress::default(); shards] };
+        let mut state = State {
+            names: BTreeMap::new(),
+            shards: vec![Progress::default(); shards],
+        };
         let mut versions_file = None;
         if shards > 1 {
-            let mut file =
-                File::options().read(true).write(true).create(true).truncate(false).open(dir.join("versions"))?;
+            let mut file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(dir.join("versions"))?;
             File::open(dir)?.sync_all()?;
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
             for (progress, version) in state.shards.iter_mut().zip(bytes.as_chunks().0) {
                 progress.version = u64::from_le_bytes(*version);
             }
-            versions_file = Some(VersionsFile { file: Arc::new(file), writes: 0.into(), synced_writes: 0.into() });
+            versions_file = Some(VersionsFile {
+                file: Arc::new(file),
+                writes: 0.into(),
+                synced_writes: 0.into(),
+            });
         }
-        Ok(Self { state: Mutex::new(state), versions_file })
+        Ok(Self {
+            state: Mutex::new(state),
+            versions_file,
+        })
     }
 
     pub async fn receive(&self, report: Report) -> Result<Verdict> {
         let has_news = report.since != Some(report.version);
         {
             let State { names, shards } = &mut *self.state.lock().unwrap();
-            let Report { shard, since, version, changes } = report;
-            let progress = shards.get_mut(shard).ok_or_else(|| Refusal::unavailable("The members' lists differ."))?;
+            let Report {
+                shard,
+                since,
+                version,
+                changes,
+            } = report;
+            let progress = shards
+                .get_mut(shard)
+                .ok_or_else(|| Refusal::unavailable("The members' lists differ."))?;
             match since {
-                _ if version < progress.version => return Ok(Verdict::Behind { acknowledged: progress.version }),
-                Some(since) if !progress.complete || since != progress.version => return Ok(Verdict::SendEverything),
+                _ if version < progress.version => {
+                    return Ok(Verdict::Behind {
+                        acknowledged: progress.version,
+                    });
+                }
+                Some(since) if !progress.complete || since != progress.version => {
+                    return Ok(Verdict::SendEverything);
+                }
                 None if progress.complete => names.retain(|_, (owner, _)| *owner != shard),
                 _ => {}
             }
             if has_news && let Some(file) = &self.versions_file {
                 file.write(shard, version)?;
             }
-            *progress = Progress { version, complete: true };
+            *progress = Progress {
+                version,
+                complete: true,
+            };
             for (name, summary) in changes {
                 match summary {
                     Some(summary) => names.insert(name, (shard, summary)),
@@ -150,15 +181,21 @@ impl Index {
     pub fn list(&self, query: &Query) -> Result<Page> {
         let state = self.state.lock().unwrap();
         if let Some(shard) = state.shards.iter().position(|progress| !progress.complete) {
-            return Err(Refusal::unavailable(format_args!("Shard {} has not reported its objects.", shard + 1)));
+            return Err(Refusal::unavailable(format_args!(
+                "Shard {} has not reported its objects.",
+                shard + 1
+            )));
         }
         let mut page = Page::default();
         let mut last = query.after.as_str();
         let mut from = Bound::Included(query.prefix.as_str().max(last).to_owned());
         while let Some((name, (_, summary))) = state.names.range((from, Bound::Unbounded)).next() {
-            let Some(rest) = name.strip_prefix(&query.prefix) else { break };
+            let Some(rest) = name.strip_prefix(&query.prefix) else {
+                break;
+            };
             let folder = query.delimiter.as_ref().and_then(|delimiter| {
-                rest.find(delimiter).map(|at| &name[..query.prefix.len() + at + delimiter.len()])
+                rest.find(delimiter)
+                    .map(|at| &name[..query.prefix.len() + at + delimiter.len()])
             });
             let end_of_folder = folder.map(|folder| format!("{folder}{}", char::MAX));
             from = Bound::Excluded(end_of_folder.unwrap_or_default().max(name.clone()));

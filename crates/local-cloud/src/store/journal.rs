@@ -43,7 +43,11 @@ impl Journal {
     /// Reads the version and the entries that `dir` holds.
     pub fn replay(dir: &Path, place: Place) -> anyhow::Result<(u64, HashMap<String, Entry>)> {
         let path = dir.join(FILE_NAME);
-        let text = if path.try_exists()? { fs::read(&path)? } else { Vec::new() };
+        let text = if path.try_exists()? {
+            fs::read(&path)?
+        } else {
+            Vec::new()
+        };
         let (mut version, mut entries) = (0, HashMap::new());
         let mut lines = text.split_inclusive(|&byte| byte == b'\n').peekable();
         while let Some(line) = lines.next() {
@@ -53,7 +57,11 @@ impl Journal {
                 parsed => parsed.with_context(|| format!("{} is damaged", path.display()))?,
             };
             let Place { shard, shards } = line.place;
-            ensure!(line.place == place, "it holds shard {} of {shards}, but the fleet's list has changed", shard + 1);
+            ensure!(
+                line.place == place,
+                "it holds shard {} of {shards}, but the fleet's list has changed",
+                shard + 1
+            );
             version = line.version;
             for (name, entry) in line.changes {
                 match entry {
@@ -73,18 +81,31 @@ impl Journal {
         version: u64,
         entries: &HashMap<String, Entry>,
     ) -> io::Result<Self> {
-        let line = encode(&Line { place, version, changes: Vec::from_iter(entries) })?;
+        let line = encode(&Line {
+            place,
+            version,
+            changes: Vec::from_iter(entries),
+        })?;
         let mut draft = tempfile::NamedTempFile::new_in(dir)?;
         draft.write_all(&line)?;
         draft.as_file().sync_data()?;
         let file = draft.persist(dir.join(FILE_NAME))?;
         File::open(dir)?.sync_all()?;
-        Ok(Self { file, bytes: line.len() as u64, place, durable })
+        Ok(Self {
+            file,
+            bytes: line.len() as u64,
+            place,
+            durable,
+        })
     }
 
     /// After a failure, the same batch may be appended again.
     pub fn append(&mut self, version: u64, changes: &Batch) -> io::Result<()> {
-        let line = encode(&Line { place: self.place, version, changes })?;
+        let line = encode(&Line {
+            place: self.place,
+            version,
+            changes,
+        })?;
         self.file.write_all_at(&line, self.bytes)?;
         if self.durable {
             self.file.sync_data()?;
@@ -104,7 +125,10 @@ fn encode(line: &impl Serialize) -> io::Result<Vec<u8>> {
 mod tests {
     use super::*;
 
-    const PLACE: Place = Place { shard: 0, shards: 2 };
+    const PLACE: Place = Place {
+        shard: 0,
+        shards: 2,
+    };
 
     fn journal_with(tail: &[u8]) -> tempfile::TempDir {
         let dir = tempfile::tempdir().unwrap();
@@ -116,12 +140,26 @@ mod tests {
 
     #[test]
     fn a_torn_last_line_is_dropped_but_earlier_damage_is_an_error() {
-        assert_eq!(Journal::replay(journal_with(b"{\"place\":{\"sh").path(), PLACE).unwrap().0, 7);
+        assert_eq!(
+            Journal::replay(journal_with(b"{\"place\":{\"sh").path(), PLACE)
+                .unwrap()
+                .0,
+            7
+        );
         assert!(Journal::replay(journal_with(b"junk\nmore\n").path(), PLACE).is_err());
     }
 
     #[test]
     fn a_disk_from_another_place_in_the_fleet_is_refused() {
-        assert!(Journal::replay(journal_with(b"").path(), Place { shard: 0, shards: 3 }).is_err());
+        assert!(
+            Journal::replay(
+                journal_with(b"").path(),
+                Place {
+                    shard: 0,
+                    shards: 3
+                }
+            )
+            .is_err()
+        );
     }
 }

@@ -55,25 +55,47 @@ impl RateLimits {
     }
 
     /// Whether the partition has room for these requests, with `rate_left` of its rate.
-    pub async fn admit(&self, partition: u64, access: Access, requests: usize, rate_left: f64) -> bool {
+    pub async fn admit(
+        &self,
+        partition: u64,
+        access: Access,
+        requests: usize,
+        rate_left: f64,
+    ) -> bool {
         let per_second = match access {
             Access::Read => self.conditions.reads_per_second,
             Access::Write => self.conditions.writes_per_second,
         };
         let stores = self.fleet.stores();
-        let slices = (per_second as usize / MIN_SLICE_PER_SECOND).clamp(1, stores.len().min(MAX_SLICES));
+        let slices =
+            (per_second as usize / MIN_SLICE_PER_SECOND).clamp(1, stores.len().min(MAX_SLICES));
         let slice_per_second = f64::from(per_second) * rate_left / slices as f64;
-        let call = Call::Charge(Charge { partition, access, requests, slice_per_second });
-        let (home, first) = ((partition % stores.len() as u64) as usize, rand::random_range(0..slices));
-        let ask = |slice| self.fleet.call(stores[(home + slice) % stores.len()], &call);
-        first_answer((first..slices).chain(0..first).map(ask)).await.unwrap_or(false)
+        let call = Call::Charge(Charge {
+            partition,
+            access,
+            requests,
+            slice_per_second,
+        });
+        let (home, first) = (
+            (partition % stores.len() as u64) as usize,
+            rand::random_range(0..slices),
+        );
+        let ask = |slice| {
+            self.fleet
+                .call(stores[(home + slice) % stores.len()], &call)
+        };
+        first_answer((first..slices).chain(0..first).map(ask))
+            .await
+            .unwrap_or(false)
     }
 }
 
 /// Asks one slice after another, so that a store that is down takes its slice with it, but not the requests that
 /// picked it. A late answer still counts: refusing for lateness would bring retries, and an overloaded machine would
 /// never catch up.
-async fn first_answer<E>(mut untried: impl Iterator<Item: Future<Output = Result<bool, E>>>) -> Option<bool> {
+async fn first_answer<E>(
+    mut untried: impl Iterator<Item: Future<Output = Result<bool, E>>>,
+) -> Option<bool> {
     let mut asked = FuturesUnordered::new();
     loop {
         asked.extend(untried.next());
@@ -99,8 +121,11 @@ impl Limiter {
     fn charge_at(&self, charge: Charge, now: Instant) -> bool {
         let burst = (charge.slice_per_second * BURST_SECONDS).ceil();
         let mut slices = self.tokens.lock().unwrap();
-        let (tokens, filled) = slices.entry((charge.partition, charge.access)).or_insert((burst, now));
-        *tokens = burst.min(*tokens + now.duration_since(*filled).as_secs_f64() * charge.slice_per_second);
+        let (tokens, filled) = slices
+            .entry((charge.partition, charge.access))
+            .or_insert((burst, now));
+        *tokens = burst
+            .min(*tokens + now.duration_since(*filled).as_secs_f64() * charge.slice_per_second);
         *filled = now.max(*filled);
         let admitted = *tokens >= 1.0;
         if admitted {
@@ -117,8 +142,15 @@ mod tests {
 
     fn admitted_in_ten_seconds(requests: usize) -> usize {
         let (limiter, start) = (Limiter::default(), Instant::now());
-        let charge = Charge { partition: 0, access: Access::Write, requests, slice_per_second: 100.0 };
-        (0..10_000).filter(|&ms| limiter.charge_at(charge, start + Duration::from_millis(ms))).count()
+        let charge = Charge {
+            partition: 0,
+            access: Access::Write,
+            requests,
+            slice_per_second: 100.0,
+        };
+        (0..10_000)
+            .filter(|&ms| limiter.charge_at(charge, start + Duration::from_millis(ms)))
+            .count()
     }
 
     #[test]
@@ -137,9 +169,18 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             answer
         };
-        assert_eq!(first_answer([(9, Ok(true))].into_iter().map(after)).await, Some(true));
+        assert_eq!(
+            first_answer([(9, Ok(true))].into_iter().map(after)).await,
+            Some(true)
+        );
         let slices = [(3600, Ok(false)), (0, Err(())), (0, Ok(true))];
-        assert_eq!(first_answer(slices.into_iter().map(after)).await, Some(true));
-        assert_eq!(first_answer([(0, Err(()))].into_iter().map(after)).await, None);
+        assert_eq!(
+            first_answer(slices.into_iter().map(after)).await,
+            Some(true)
+        );
+        assert_eq!(
+            first_answer([(0, Err(()))].into_iter().map(after)).await,
+            None
+        );
     }
 }

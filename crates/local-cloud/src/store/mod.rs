@@ -112,16 +112,27 @@ impl Store {
     }
 
     pub async fn stat(&self, name: &str) -> Result<Option<Entry>> {
-        self.fleet.call(self.owner(name), &Call::Stat(name.to_owned())).await
+        self.fleet
+            .call(self.owner(name), &Call::Stat(name.to_owned()))
+            .await
     }
 
     pub async fn list(&self, query: Query) -> Result<Page> {
-        self.fleet.call(self.fleet.stores()[0], &Call::List(query)).await
+        self.fleet
+            .call(self.fleet.stores()[0], &Call::List(query))
+            .await
     }
 
     /// Every name that starts with `prefix`.
     pub async fn list_all(&self, prefix: String) -> Result<Vec<(String, Summary)>> {
-        Ok(self.list(Query { prefix, limit: usize::MAX, ..Query::default() }).await?.objects)
+        Ok(self
+            .list(Query {
+                prefix,
+                limit: usize::MAX,
+                ..Query::default()
+            })
+            .await?
+            .objects)
     }
 
     /// Fails with `NoSuchKey` if the entry has been replaced or deleted since it was looked up.
@@ -131,8 +142,13 @@ impl Store {
             return self.read_here(entry.blob, range).await;
         }
         let errand = Errand::Read(entry.blob, range);
-        let opening = tokio::time::timeout(OPEN_TIMEOUT, self.fleet.open(owner, &errand, Body::empty()));
-        Ok(opening.await.map_err(Refusal::unavailable)??.map_err(Refusal::unavailable).boxed())
+        let opening =
+            tokio::time::timeout(OPEN_TIMEOUT, self.fleet.open(owner, &errand, Body::empty()));
+        Ok(opening
+            .await
+            .map_err(Refusal::unavailable)??
+            .map_err(Refusal::unavailable)
+            .boxed())
     }
 
     pub async fn read_here(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
@@ -143,24 +159,54 @@ impl Store {
     pub async fn put(&self, put: Put, chunks: Chunks) -> Result<Summary> {
         match self.owner(&put.name) {
             owner if owner == self.fleet.me() => self.put_here(put, chunks).await,
-            owner => self.fleet.ask(owner, &Errand::Put(put), into_body(chunks)).await,
+            owner => {
+                self.fleet
+                    .ask(owner, &Errand::Put(put), into_body(chunks))
+                    .await
+            }
         }
     }
 
     pub async fn put_here(&self, put: Put, chunks: Chunks) -> Result<Summary> {
         let (blob, summary) = self.blobs.write(chunks, put.corrupt_at).await?;
-        let entry = Some(Entry { blob, summary: summary.clone(), labels: put.labels });
-        self.change(self.fleet.me(), vec![Change { name: put.name, condition: put.condition, entry }]).await?;
+        let entry = Some(Entry {
+            blob,
+            summary: summary.clone(),
+            labels: put.labels,
+        });
+        self.change(
+            self.fleet.me(),
+            vec![Change {
+                name: put.name,
+                condition: put.condition,
+                entry,
+            }],
+        )
+        .await?;
         Ok(summary)
     }
 
-    pub async fn delete(&self, names: impl IntoIterator<Item = String>, condition: Condition) -> Result<()> {
+    pub async fn delete(
+        &self,
+        names: impl IntoIterator<Item = String>,
+        condition: Condition,
+    ) -> Result<()> {
         let mut by_owner = BTreeMap::<usize, Vec<Change>>::new();
         for name in names {
             let changes = by_owner.entry(self.owner(&name)).or_default();
-            changes.push(Change { name, condition: condition.clone(), entry: None });
+            changes.push(Change {
+                name,
+                condition: condition.clone(),
+                entry: None,
+            });
         }
-        try_join_all(by_owner.into_iter().map(|(owner, changes)| self.change(owner, changes))).await.map(drop)
+        try_join_all(
+            by_owner
+                .into_iter()
+                .map(|(owner, changes)| self.change(owner, changes)),
+        )
+        .await
+        .map(drop)
     }
 
     async fn change(&self, owner: usize, changes: Vec<Change>) -> Result<()> {
@@ -173,6 +219,8 @@ pub fn into_body(chunks: Chunks) -> Body {
 }
 
 /// Runs disk work off the threads that serve sockets.
-async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+async fn on_disk<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await?
 }

@@ -63,18 +63,44 @@ struct State {
 }
 
 impl Shard {
-    pub fn open(dir: PathBuf, durable: bool, fleet: Arc<Fleet>, blobs: Arc<Blobs>) -> anyhow::Result<Self> {
+    pub fn open(
+        dir: PathBuf,
+        durable: bool,
+        fleet: Arc<Fleet>,
+        blobs: Arc<Blobs>,
+    ) -> anyhow::Result<Self> {
         let lock = File::open(&dir)?;
         lock.try_lock().context("another local-cloud is using it")?;
         let stores = fleet.stores();
-        let place = Place { shard: stores.partition_point(|&member| member < fleet.me()), shards: stores.len() };
+        let place = Place {
+            shard: stores.partition_point(|&member| member < fleet.me()),
+            shards: stores.len(),
+        };
         let (version, entries) = Journal::replay(&dir, place)?;
         let journal = Mutex::new(Journal::create(&dir, place, durable, version, &entries)?);
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
-        let entries = entries.into_iter().map(|(name, entry)| (name, (0, entry))).collect();
-        let state = Mutex::new(State { entries, version, ..State::default() });
+        let entries = entries
+            .into_iter()
+            .map(|(name, entry)| (name, (0, entry)))
+            .collect();
+        let state = Mutex::new(State {
+            entries,
+            version,
+            ..State::default()
+        });
         let (changed, settled) = Default::default();
-        Ok(Self { dir, place, durable, fleet, blobs, state, journal, changed, settled, lock })
+        Ok(Self {
+            dir,
+            place,
+            durable,
+            fleet,
+            blobs,
+            state,
+            journal,
+            changed,
+            settled,
+            lock,
+        })
     }
 
     /// Lets another shard open the folder. Call it only once [`Self::settle`] has been dropped.
@@ -91,7 +117,9 @@ impl Shard {
             state
                 .entries
                 .get(name)
-                .map_or((state.last_delete, None), |(version, entry)| (*version, Some(entry.clone())))
+                .map_or((state.last_delete, None), |(version, entry)| {
+                    (*version, Some(entry.clone()))
+                })
         };
         self.await_settled(version, SETTLE_TIMEOUT).await?;
         Ok(entry)
@@ -100,12 +128,19 @@ impl Shard {
     /// Applies each change whose condition holds, and fails if any does not. The shard takes over the blobs.
     pub async fn change(&self, changes: Vec<Change>) -> Result<()> {
         if let Err(refusal) = self.started().await {
-            self.blobs.discard(changes.into_iter().filter_map(|change| Some(change.entry?.blob)));
+            self.blobs.discard(
+                changes
+                    .into_iter()
+                    .filter_map(|change| Some(change.entry?.blob)),
+            );
             return Err(refusal);
         }
         let (version, outcome) = {
             let mut state = self.state.lock().unwrap();
-            let outcome = changes.into_iter().map(|change| state.apply(change)).fold(Ok(()), Result::and);
+            let outcome = changes
+                .into_iter()
+                .map(|change| state.apply(change))
+                .fold(Ok(()), Result::and);
             (state.version, outcome)
         };
         self.changed.notify_one();
@@ -121,9 +156,10 @@ impl Shard {
         let mut settled = self.settled.subscribe();
         match timeout(limit, settled.wait_for(|settled| *settled >= Some(version))).await {
             Ok(_) => Ok(()),
-            Err(_) => {
-                Err(Refusal::unavailable(format_args!("Shard {} cannot vouch for its data.", self.place.shard + 1)))
-            }
+            Err(_) => Err(Refusal::unavailable(format_args!(
+                "Shard {} cannot vouch for its data.",
+                self.place.shard + 1
+            ))),
         }
     }
 
@@ -143,14 +179,21 @@ impl Shard {
                 }
                 Ok(Verdict::SendEverything) => {}
                 Ok(Verdict::Behind { acknowledged }) => {
-                    eprintln!("{} holds {version} of {acknowledged} acknowledged changes", self.dir.display());
+                    eprintln!(
+                        "{} holds {version} of {acknowledged} acknowledged changes",
+                        self.dir.display()
+                    );
                     if !declare_lost {
-                        eprintln!("this shard answers 503: restore its disk, or restart it with --declare-lost");
+                        eprintln!(
+                            "this shard answers 503: restore its disk, or restart it with --declare-lost"
+                        );
                         return;
                     }
                     match self.give_up(acknowledged + 1) {
                         Ok(()) => eprintln!("this shard is declared lost and starts empty"),
-                        Err(error) => return eprintln!("cannot empty {}: {error}", self.dir.display()),
+                        Err(error) => {
+                            return eprintln!("cannot empty {}: {error}", self.dir.display());
+                        }
                     }
                 }
                 Err(_) => sleep(RETRY_PAUSE).await,
@@ -164,17 +207,34 @@ impl Shard {
             let mut state = self.state.lock().unwrap();
             let batch = Arc::new(std::mem::take(&mut state.unjournaled));
             let changes = match since {
-                Some(_) => batch.iter().map(|(name, new)| (name.clone(), new.clone().map(|new| new.summary))).collect(),
-                None => state.entries.iter().map(|(name, (_, e))| (name.clone(), Some(e.summary.clone()))).collect(),
+                Some(_) => batch
+                    .iter()
+                    .map(|(name, new)| (name.clone(), new.clone().map(|new| new.summary)))
+                    .collect(),
+                None => state
+                    .entries
+                    .iter()
+                    .map(|(name, (_, e))| (name.clone(), Some(e.summary.clone())))
+                    .collect(),
             };
-            let report = Report { shard: self.place.shard, since, version: state.version, changes };
+            let report = Report {
+                shard: self.place.shard,
+                since,
+                version: state.version,
+                changes,
+            };
             (batch, std::mem::take(&mut state.replaced), report)
         };
         while !batch.is_empty() {
             let (shard, batch) = (self.clone(), batch.clone());
-            match on_disk(move || shard.journal.lock().unwrap().append(report.version, &batch)).await {
+            match on_disk(move || shard.journal.lock().unwrap().append(report.version, &batch))
+                .await
+            {
                 Ok(()) => break,
-                Err(error) => eprintln!("cannot write the journal in {}: {error}", self.dir.display()),
+                Err(error) => eprintln!(
+                    "cannot write the journal in {}: {error}",
+                    self.dir.display()
+                ),
             }
             sleep(REPORT_INTERVAL).await;
         }
@@ -196,15 +256,35 @@ impl Shard {
 
     /// Drops every object: an old disk could otherwise bring back deleted or replaced ones.
     fn give_up(&self, version: u64) -> std::io::Result<()> {
-        *self.journal.lock().unwrap() = Journal::create(&self.dir, self.place, self.durable, version, &HashMap::new())?;
-        let old = std::mem::replace(&mut *self.state.lock().unwrap(), State { version, ..State::default() });
-        self.blobs.discard(old.entries.into_values().map(|(_, entry)| entry.blob));
+        *self.journal.lock().unwrap() = Journal::create(
+            &self.dir,
+            self.place,
+            self.durable,
+            version,
+            &HashMap::new(),
+        )?;
+        let old = std::mem::replace(
+            &mut *self.state.lock().unwrap(),
+            State {
+                version,
+                ..State::default()
+            },
+        );
+        self.blobs
+            .discard(old.entries.into_values().map(|(_, entry)| entry.blob));
         Ok(())
     }
 }
 
 impl State {
-    fn apply(&mut self, Change { name, condition, entry }: Change) -> Result<()> {
+    fn apply(
+        &mut self,
+        Change {
+            name,
+            condition,
+            entry,
+        }: Change,
+    ) -> Result<()> {
         let refusal = match (&condition, self.entries.get(&name)) {
             (Condition::Absent, Some(_)) => Some(Refusal::precondition_failed()),
             (Condition::ETag(etag), Some((_, old))) if *etag != old.summary.etag => {

@@ -6,5 +6,8 @@ use std::net::TcpListener;
 /// down. Ports this low are never handed out to outgoing connections.
 pub fn claim_port() -> TcpListener {
     let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-    (21_000..32_000).step_by(2).find_map(|port| bind(port + 1).filter(|_| bind(port).is_some())).unwrap()
+    (21_000..32_000)
+        .step_by(2)
+        .find_map(|port| bind(port + 1).filter(|_| bind(port).is_some()))
+        .unwrap()
 }

@@ -7,24 +7,44 @@ use serde_json::{Value, json};
 use crate::harness::{Rig, eventually, s3_client};
 
 fn faults(entry: &Value) -> Vec<&str> {
-    entry["faults"].as_array().unwrap().iter().map(|hit| hit["fault"].as_str().unwrap()).collect()
+    entry["faults"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|hit| hit["fault"].as_str().unwrap())
+        .collect()
 }
 
 pub async fn every_victim_is_hit_however_short_its_life() {
-    for (fault, error_type) in [("kill", "Runtime.ExitError"), ("out-of-memory", "Runtime.OutOfMemory")] {
+    for (fault, error_type) in [
+        ("kill", "Runtime.ExitError"),
+        ("out-of-memory", "Runtime.OutOfMemory"),
+    ] {
         let rig = Rig::start(&format!("--{fault} 100%")).await;
         for _ in 0..5 {
             assert_eq!(rig.error_type(json!({})).await, error_type);
         }
-        assert!(rig.log(5).await.iter().all(|entry| faults(entry) == [fault]));
+        assert!(
+            rig.log(5)
+                .await
+                .iter()
+                .all(|entry| faults(entry) == [fault])
+        );
     }
 }
 
 pub async fn a_kill_strikes_in_mid_run() {
     let rig = Rig::start("--kill 100%").await;
     rig.invoke(json!({"sleep_ms": 20})).await.unwrap_err();
-    rig.invoke(json!({"wait_for": rig.path("never")})).await.unwrap_err();
-    let at_reply: Vec<_> = rig.log(2).await.iter().map(|entry| entry["faults"][0]["at_reply"].clone()).collect();
+    rig.invoke(json!({"wait_for": rig.path("never")}))
+        .await
+        .unwrap_err();
+    let at_reply: Vec<_> = rig
+        .log(2)
+        .await
+        .iter()
+        .map(|entry| entry["faults"][0]["at_reply"].clone())
+        .collect();
     assert_eq!(at_reply, [true, false]);
 }
 
@@ -41,7 +61,12 @@ pub async fn slow_and_paused_workers_are_frozen_and_then_finish() {
     let rig = Rig::start("--slow 100%").await;
     let (pid, held) = rig.hold("a").await;
     if cfg!(target_os = "linux") {
-        eventually(|| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().find(") T ")).await;
+        eventually(|| {
+            std::fs::read_to_string(format!("/proc/{pid}/stat"))
+                .unwrap()
+                .find(") T ")
+        })
+        .await;
     }
     rig.release();
     assert!(held.await.unwrap());
@@ -52,7 +77,10 @@ pub async fn slow_and_paused_workers_are_frozen_and_then_finish() {
     }
     for entry in rig.log(2).await {
         let length = entry["end"].as_f64().unwrap() - entry["start"].as_f64().unwrap();
-        assert!(faults(&entry) == ["pause"] && Duration::from_secs_f64(length) >= Duration::from_millis(300));
+        assert!(
+            faults(&entry) == ["pause"]
+                && Duration::from_secs_f64(length) >= Duration::from_millis(300)
+        );
     }
 }
 
@@ -60,9 +88,15 @@ pub async fn a_duplicate_runs_once_more() {
     let rig = Rig::start("--invoke-twice 100%").await;
     rig.invoke(json!({"sleep_ms": 1})).await.unwrap();
     let log = rig.log(2).await;
-    let copy = log.iter().find(|entry| entry["trigger"] == "duplicate").unwrap();
+    let copy = log
+        .iter()
+        .find(|entry| entry["trigger"] == "duplicate")
+        .unwrap();
     assert!(faults(copy).is_empty());
-    assert_eq!((&log[0]["request_id"], &log[0]["request"]), (&log[1]["request_id"], &log[1]["request"]));
+    assert_eq!(
+        (&log[0]["request_id"], &log[0]["request"]),
+        (&log[1]["request_id"], &log[1]["request"])
+    );
 }
 
 pub async fn upload_kills_fall_on_either_side_of_the_write() {
@@ -70,16 +104,31 @@ pub async fn upload_kills_fall_on_either_side_of_the_write() {
         let rig = Rig::start(&format!("--{fault} 100%")).await;
         let store = s3_client(&rig.cloud.env());
         store.create_bucket().bucket("data").send().await.unwrap();
-        assert_eq!(rig.error_type(json!({"put": "part"})).await, "Runtime.ExitError");
+        assert_eq!(
+            rig.error_type(json!({"put": "part"})).await,
+            "Runtime.ExitError"
+        );
         assert_eq!(faults(&rig.log(1).await[0]), [fault]);
-        assert_eq!(store.head_object().bucket("data").key("part").send().await.is_ok(), stored);
+        assert_eq!(
+            store
+                .head_object()
+                .bucket("data")
+                .key("part")
+                .send()
+                .await
+                .is_ok(),
+            stored
+        );
     }
 }
 
 pub async fn a_mass_kill_strikes_once() {
     let rig = Rig::start("--mass-kill 100% --mass-kill-after 2s").await;
     let endless = || rig.error_type(json!({"wait_for": rig.path("never")}));
-    assert_eq!(tokio::join!(endless(), endless()), (json!("Runtime.ExitError"), json!("Runtime.ExitError")));
+    assert_eq!(
+        tokio::join!(endless(), endless()),
+        (json!("Runtime.ExitError"), json!("Runtime.ExitError"))
+    );
     rig.invoke(json!({})).await.unwrap();
 }
 
@@ -87,11 +136,29 @@ pub async fn another_version_runs_another_program() {
     let dir = tempfile::tempdir().unwrap();
     let other = dir.path().join("other");
     std::os::unix::fs::symlink(std::env::current_exe().unwrap(), &other).unwrap();
-    let rig = Rig::start(&format!("--other-version 50% --other-worker {}", other.display())).await;
+    let rig = Rig::start(&format!(
+        "--other-version 50% --other-worker {}",
+        other.display()
+    ))
+    .await;
     for _ in 0..20 {
         rig.invoke(json!({})).await.unwrap();
     }
-    let (hit, spared): (Vec<_>, Vec<_>) = rig.log(20).await.into_iter().partition(|entry| !faults(entry).is_empty());
-    assert!(!hit.is_empty() && hit.iter().all(|entry| entry["response"]["program"] == json!(other)));
-    assert!(!spared.is_empty() && spared.iter().all(|entry| entry["response"]["program"] != json!(other)));
+    let (hit, spared): (Vec<_>, Vec<_>) = rig
+        .log(20)
+        .await
+        .into_iter()
+        .partition(|entry| !faults(entry).is_empty());
+    assert!(
+        !hit.is_empty()
+            && hit
+                .iter()
+                .all(|entry| entry["response"]["program"] == json!(other))
+    );
+    assert!(
+        !spared.is_empty()
+            && spared
+                .iter()
+                .all(|entry| entry["response"]["program"] != json!(other))
+    );
 }

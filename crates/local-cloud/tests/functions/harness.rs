@@ -55,10 +55,23 @@ impl Rig {
     pub async fn start(options: &str) -> Self {
         let dir = TempDir::new().unwrap();
         let (objects, log) = (dir.path().join("objects"), dir.path().join("log"));
-        let fixed = ["--latency", "0ms", "--dir", objects.to_str().unwrap(), "--invocation-log", log.to_str().unwrap()];
+        let fixed = [
+            "--latency",
+            "0ms",
+            "--dir",
+            objects.to_str().unwrap(),
+            "--invocation-log",
+            log.to_str().unwrap(),
+        ];
         let options = from_arguments(fixed.into_iter().chain(options.split_whitespace())).unwrap();
-        let cloud = Cloud::start(options, std::env::current_exe().unwrap()).await.unwrap();
-        Self { lambda: lambda_client(&cloud.env()), cloud, dir }
+        let cloud = Cloud::start(options, std::env::current_exe().unwrap())
+            .await
+            .unwrap();
+        Self {
+            lambda: lambda_client(&cloud.env()),
+            cloud,
+            dir,
+        }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -66,14 +79,21 @@ impl Rig {
     }
 
     pub fn request(&self, order: Value) -> InvokeFluentBuilder {
-        self.lambda.invoke().function_name("skysort").payload(order.to_string().into_bytes().into())
+        self.lambda
+            .invoke()
+            .function_name("skysort")
+            .payload(order.to_string().into_bytes().into())
     }
 
     /// The function's response, or its error document.
     pub async fn invoke(&self, order: Value) -> Result<Value, Value> {
         let output = self.request(order).send().await.unwrap();
         let document = serde_json::from_slice(output.payload().unwrap().as_ref()).unwrap();
-        if output.function_error().is_some() { Err(document) } else { Ok(document) }
+        if output.function_error().is_some() {
+            Err(document)
+        } else {
+            Ok(document)
+        }
     }
 
     pub async fn error_type(&self, order: Value) -> Value {
@@ -81,14 +101,24 @@ impl Rig {
     }
 
     pub async fn refusal(&self, order: Value) -> InvokeError {
-        self.request(order).send().await.unwrap_err().into_service_error()
+        self.request(order)
+            .send()
+            .await
+            .unwrap_err()
+            .into_service_error()
     }
 
     /// Starts an invocation that lasts until `release`, and returns once it runs.
     pub async fn hold(&self, name: &str) -> (i32, tokio::task::JoinHandle<bool>) {
-        let order = serde_json::json!({"started": self.path(name), "wait_for": self.path("release")});
+        let order =
+            serde_json::json!({"started": self.path(name), "wait_for": self.path("release")});
         let request = self.request(order);
-        let succeeded = tokio::spawn(async { request.send().await.is_ok_and(|out| out.function_error().is_none()) });
+        let succeeded = tokio::spawn(async {
+            request
+                .send()
+                .await
+                .is_ok_and(|out| out.function_error().is_none())
+        });
         (read_pid(self.path(name)).await, succeeded)
     }
 
@@ -100,7 +130,10 @@ impl Rig {
     pub async fn log(&self, lines: usize) -> Vec<Value> {
         eventually(|| {
             let text = std::fs::read_to_string(self.path("log")).unwrap();
-            let entries: Vec<_> = text.lines().map_while(|line| serde_json::from_str(line).ok()).collect();
+            let entries: Vec<_> = text
+                .lines()
+                .map_while(|line| serde_json::from_str(line).ok())
+                .collect();
             (entries.len() >= lines).then_some(entries)
         })
         .await
@@ -113,8 +146,13 @@ pub async fn read_pid(path: PathBuf) -> i32 {
 
 /// Waits until the process is gone, or dead and waiting for `init` to collect it.
 pub async fn wait_for_death(pid: i32) {
-    let is_zombie = || std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") Z "));
-    eventually(|| (test_kill_process(Pid::from_raw(pid).unwrap()).is_err() || is_zombie()).then_some(())).await;
+    let is_zombie = || {
+        std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") Z "))
+    };
+    eventually(|| {
+        (test_kill_process(Pid::from_raw(pid).unwrap()).is_err() || is_zombie()).then_some(())
+    })
+    .await;
 }
 
 pub async fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {

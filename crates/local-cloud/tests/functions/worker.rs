@@ -30,7 +30,13 @@ async fn handle(event: LambdaEvent<Value>) -> Result<Value, Error> {
     }
     if let Some(key) = order["put"].as_str() {
         let store = s3_client(&std::env::vars().collect());
-        store.put_object().bucket("data").key(key).body(vec![7; 1 << 20].into()).send().await?;
+        store
+            .put_object()
+            .bucket("data")
+            .key(key)
+            .body(vec![7; 1 << 20].into())
+            .send()
+            .await?;
     }
     if let Some(code) = order["exit"].as_i64() {
         std::process::exit(code as i32);
@@ -39,7 +45,9 @@ async fn handle(event: LambdaEvent<Value>) -> Result<Value, Error> {
         return Err(message.into());
     }
     let opened = order["open_files"].as_u64().map(|most| {
-        let files: Vec<_> = (0..most).map_while(|_| std::fs::File::open("/dev/null").ok()).collect();
+        let files: Vec<_> = (0..most)
+            .map_while(|_| std::fs::File::open("/dev/null").ok())
+            .collect();
         files.len()
     });
     Ok(json!({

@@ -27,28 +27,69 @@ async fn refusals_store_nothing_and_can_be_switched_off() {
         ("--outage", NO_REPLY),
     ] {
         bucket.set_faults(faults).await;
-        assert_eq!(code(bucket.put("key", pattern(4 << 20)).if_none_match("*").send().await), expected, "{faults}");
+        assert_eq!(
+            code(
+                bucket
+                    .put("key", pattern(4 << 20))
+                    .if_none_match("*")
+                    .send()
+                    .await
+            ),
+            expected,
+            "{faults}"
+        );
         bucket.set_faults("").await;
         assert_eq!(code(bucket.read("key").await), "NoSuchKey", "{faults}");
     }
-    assert_eq!(code(bucket.put("faults", "--nonsense").bucket("local-cloud-control").send().await), "InvalidArgument");
+    assert_eq!(
+        code(
+            bucket
+                .put("faults", "--nonsense")
+                .bucket("local-cloud-control")
+                .send()
+                .await
+        ),
+        "InvalidArgument"
+    );
 }
 
 #[tokio::test]
 async fn a_write_lands_though_its_reply_is_lost() {
     let machine = Machine::start("--lost-reply 100% --fault-keys manifest").await;
     assert_eq!(code(machine.bucket.put("other", "data").send().await), "ok");
-    assert_eq!(code(machine.bucket.put("manifest", "data").if_none_match("*").send().await), NO_REPLY);
+    assert_eq!(
+        code(
+            machine
+                .bucket
+                .put("manifest", "data")
+                .if_none_match("*")
+                .send()
+                .await
+        ),
+        NO_REPLY
+    );
     let line = machine.log().pop().unwrap();
-    let fields =
-        ["op", "key", "bytes", "status", "worker", "if_none_match", "fault"].map(|field| line[field].to_string());
-    assert_eq!(fields.join(" "), r#""put" "manifest" 4 200 null "*" "lost-reply""#);
+    let fields = [
+        "op",
+        "key",
+        "bytes",
+        "status",
+        "worker",
+        "if_none_match",
+        "fault",
+    ]
+    .map(|field| line[field].to_string());
+    assert_eq!(
+        fields.join(" "),
+        r#""put" "manifest" 4 200 null "*" "lost-reply""#
+    );
     assert_eq!(machine.bucket.read("manifest").await.unwrap(), b"data");
 }
 
 #[tokio::test]
 async fn a_slowly_acknowledged_write_is_visible_first() {
-    let Machine { bucket, .. } = &Machine::start("--slow-ack 100% --stall-time 1h --fault-keys key").await;
+    let Machine { bucket, .. } =
+        &Machine::start("--slow-ack 100% --stall-time 1h --fault-keys key").await;
     tokio::select! {
         answer = bucket.put("key", "data").send() => panic!("acknowledged early: {answer:?}"),
         () = async { while bucket.read("key").await.is_err() {} } => {}
@@ -61,10 +102,20 @@ async fn downloads_are_stalled_flipped_or_cut_but_the_object_stays_sound() {
     bucket.put("key", data.clone()).send().await.unwrap();
 
     bucket.set_faults("--flip-byte 100%").await;
-    assert_eq!(differing_bytes(&bucket.read("key").await.unwrap(), &data), 1);
+    assert_eq!(
+        differing_bytes(&bucket.read("key").await.unwrap(), &data),
+        1
+    );
 
     bucket.set_faults("--cut-body 100%").await;
-    let download = bucket.s3.get_object().bucket("data").key("key").send().await.unwrap();
+    let download = bucket
+        .s3
+        .get_object()
+        .bucket("data")
+        .key("key")
+        .send()
+        .await
+        .unwrap();
     assert!(download.body.collect().await.is_err());
 
     bucket.set_faults("--stall 100% --stall-time 300ms").await;
@@ -75,11 +126,33 @@ async fn downloads_are_stalled_flipped_or_cut_but_the_object_stays_sound() {
 
 #[tokio::test]
 async fn only_intermediates_are_lost_or_corrupted() {
-    let (Machine { bucket, .. }, data) = (&Machine::start("--corrupt-object 100%").await, pattern(1 << 20));
-    let sound = bucket.put("input", data.clone()).send().await.unwrap().e_tag;
-    assert_eq!(bucket.put("_work/run", data.clone()).send().await.unwrap().e_tag, sound);
-    assert_eq!(differing_bytes(&bucket.read("input").await.unwrap(), &data), 0);
-    assert_eq!(differing_bytes(&bucket.read("_work/run").await.unwrap(), &data), 1);
+    let (Machine { bucket, .. }, data) = (
+        &Machine::start("--corrupt-object 100%").await,
+        pattern(1 << 20),
+    );
+    let sound = bucket
+        .put("input", data.clone())
+        .send()
+        .await
+        .unwrap()
+        .e_tag;
+    assert_eq!(
+        bucket
+            .put("_work/run", data.clone())
+            .send()
+            .await
+            .unwrap()
+            .e_tag,
+        sound
+    );
+    assert_eq!(
+        differing_bytes(&bucket.read("input").await.unwrap(), &data),
+        0
+    );
+    assert_eq!(
+        differing_bytes(&bucket.read("_work/run").await.unwrap(), &data),
+        1
+    );
 
     bucket.set_faults("--lose-object 100%").await;
     for key in ["input", "_work/run"] {
@@ -93,16 +166,26 @@ async fn short_pages_and_failed_deletes_lose_no_key() {
     let machine = Machine::start("--short-page 70% --failed-delete 50%").await;
     let keys = machine.bucket.fill(40).await;
     let bulk = machine.bucket.delete(&keys).send().await.unwrap();
-    let failed: Vec<_> = bulk.errors().iter().map(|error| error.key().unwrap()).collect();
+    let failed: Vec<_> = bulk
+        .errors()
+        .iter()
+        .map(|error| error.key().unwrap())
+        .collect();
     assert!((1..40).contains(&failed.len()));
     assert_eq!(machine.bucket.list("", None, 5).await, failed);
-    assert!(machine.log().iter().any(|line| line["fault"] == "short-page"));
+    assert!(
+        machine
+            .log()
+            .iter()
+            .any(|line| line["fault"] == "short-page")
+    );
 }
 
 #[tokio::test]
 async fn a_seed_repeats_its_faults() {
     async fn history(seed: u32) -> Vec<String> {
-        let machine = Machine::start(&format!("--slow-down 50% --fault-keys key --seed {seed}")).await;
+        let machine =
+            Machine::start(&format!("--slow-down 50% --fault-keys key --seed {seed}")).await;
         let mut codes = Vec::new();
         for _ in 0..32 {
             codes.push(code(machine.bucket.read("key").await));
@@ -116,8 +199,21 @@ async fn a_seed_repeats_its_faults() {
 #[tokio::test]
 async fn an_unread_download_is_closed() {
     let machine = Machine::start("--idle-timeout 1s").await;
-    machine.bucket.put("key", pattern(64 << 20)).send().await.unwrap();
-    let download = machine.bucket.s3.get_object().bucket("data").key("key").send().await.unwrap();
+    machine
+        .bucket
+        .put("key", pattern(64 << 20))
+        .send()
+        .await
+        .unwrap();
+    let download = machine
+        .bucket
+        .s3
+        .get_object()
+        .bucket("data")
+        .key("key")
+        .send()
+        .await
+        .unwrap();
     while !machine.log().iter().any(|line| line["op"] == "get") {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
@@ -127,10 +223,28 @@ async fn an_unread_download_is_closed() {
 #[tokio::test]
 async fn a_worker_killed_during_an_upload_stores_all_or_nothing() {
     let machine = Machine::start("").await;
-    for (moment, expected) in [(UploadMoment::Midway, "NoSuchKey"), (UploadMoment::Stored, "ok")] {
-        let pass = machine.cloud.workers().unwrap().enrol("doomed").await.unwrap();
-        pass.handle.on_upload(Box::new(move |reached| reached == moment));
-        assert_eq!(code(Bucket::new(&pass.env, "data").put("key", pattern(1 << 20)).send().await), NO_REPLY);
+    for (moment, expected) in [
+        (UploadMoment::Midway, "NoSuchKey"),
+        (UploadMoment::Stored, "ok"),
+    ] {
+        let pass = machine
+            .cloud
+            .workers()
+            .unwrap()
+            .enrol("doomed")
+            .await
+            .unwrap();
+        pass.handle
+            .on_upload(Box::new(move |reached| reached == moment));
+        assert_eq!(
+            code(
+                Bucket::new(&pass.env, "data")
+                    .put("key", pattern(1 << 20))
+                    .send()
+                    .await
+            ),
+            NO_REPLY
+        );
         assert_eq!(code(machine.bucket.read("key").await), expected);
     }
 }
@@ -166,12 +280,30 @@ async fn invoke_needs_sound_and_current_credentials() {
             .behavior_version(BehaviorVersion::latest())
             .region(Region::new("us-east-1"))
             .endpoint_url(&env["AWS_ENDPOINT_URL"])
-            .credentials_provider(Credentials::new(&env["AWS_ACCESS_KEY_ID"], secret, None, None, "test"))
+            .credentials_provider(Credentials::new(
+                &env["AWS_ACCESS_KEY_ID"],
+                secret,
+                None,
+                None,
+                "test",
+            ))
             .http_client(aws_smithy_http_client::Builder::new().build_http());
-        code(aws_sdk_lambda::Client::from_conf(config.build()).invoke().function_name("absent").send().await)
+        code(
+            aws_sdk_lambda::Client::from_conf(config.build())
+                .invoke()
+                .function_name("absent")
+                .send()
+                .await,
+        )
     };
-    assert_eq!(invoke(&env["AWS_SECRET_ACCESS_KEY"]).await, "ResourceNotFoundException");
+    assert_eq!(
+        invoke(&env["AWS_SECRET_ACCESS_KEY"]).await,
+        "ResourceNotFoundException"
+    );
     assert_eq!(invoke("wrong").await, "InvalidSignatureException");
     machine.bucket.set_faults("--expired-credentials").await;
-    assert_eq!(invoke(&env["AWS_SECRET_ACCESS_KEY"]).await, "ExpiredTokenException");
+    assert_eq!(
+        invoke(&env["AWS_SECRET_ACCESS_KEY"]).await,
+        "ExpiredTokenException"
+    );
 }

@@ -32,12 +32,23 @@ pub struct Members {
 impl Members {
     pub async fn start(arguments: &str) -> Self {
         let (root, claims) = (tempfile::tempdir().unwrap(), [(); 4].map(|()| claim_port()));
-        let ports = claims.each_ref().map(|claim| claim.local_addr().unwrap().port() - 1);
-        let list: String = ports.iter().zip(ROLES).map(|(port, role)| format!("127.0.0.1:{port} {role}\n")).collect();
+        let ports = claims
+            .each_ref()
+            .map(|claim| claim.local_addr().unwrap().port() - 1);
+        let list: String = ports
+            .iter()
+            .zip(ROLES)
+            .map(|(port, role)| format!("127.0.0.1:{port} {role}\n"))
+            .collect();
         fs::write(root.path().join("fleet"), list).unwrap();
         fs::write(root.path().join("secret"), "a secret of the fleet").unwrap();
-        let mut members =
-            Self { clouds: Default::default(), ports, arguments: arguments.to_owned(), root, _claims: claims };
+        let mut members = Self {
+            clouds: Default::default(),
+            ports,
+            arguments: arguments.to_owned(),
+            root,
+            _claims: claims,
+        };
         for member in 0..4 {
             members.boot(member, "").await;
         }
@@ -52,9 +63,14 @@ impl Members {
     }
 
     async fn boot(&mut self, member: usize, extra: &str) {
-        let (root, port, common) = (self.root.path().display(), self.ports[member], &self.arguments);
-        let arguments =
-            format!("--listen 127.0.0.1:{port} --fleet {root}/fleet --secret-file {root}/secret {common} {extra}");
+        let (root, port, common) = (
+            self.root.path().display(),
+            self.ports[member],
+            &self.arguments,
+        );
+        let arguments = format!(
+            "--listen 127.0.0.1:{port} --fleet {root}/fleet --secret-file {root}/secret {common} {extra}"
+        );
         // A child that another test is spawning holds this process's sockets, closed ones too, until it execs.
         eventually(async || TcpStream::connect(("127.0.0.1", port)).is_err()).await;
         self.clouds[member] = Some(harness::start(&self.dir(member), &arguments).await.unwrap());
@@ -75,13 +91,18 @@ async fn eventually(holds: impl AsyncFn() -> bool) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("the fleet recovers");
+    tokio::time::timeout(Duration::from_secs(120), waiting)
+        .await
+        .expect("the fleet recovers");
 }
 
 /// Reads every key, checks the bytes of those that are served, and groups the others under the one code that they get.
 async fn unserved(bucket: &Bucket, keys: &[String], expected: &str) -> Vec<String> {
     let mut unserved = Vec::new();
-    for (key, answer) in keys.iter().zip(join_all(keys.iter().map(|key| bucket.read(key))).await) {
+    for (key, answer) in keys
+        .iter()
+        .zip(join_all(keys.iter().map(|key| bucket.read(key))).await)
+    {
         match answer {
             Ok(bytes) => assert_eq!(bytes, key.as_bytes()),
             refusal => {
@@ -94,11 +115,24 @@ async fn unserved(bucket: &Bucket, keys: &[String], expected: &str) -> Vec<Strin
 }
 
 async fn can_list(bucket: &Bucket) -> bool {
-    bucket.s3.list_objects_v2().bucket("data").send().await.is_ok()
+    bucket
+        .s3
+        .list_objects_v2()
+        .bucket("data")
+        .send()
+        .await
+        .is_ok()
 }
 
 fn copy_disk(from: &Path, to: &Path) {
-    assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-R")
+            .args([from, to])
+            .status()
+            .unwrap()
+            .success()
+    );
 }
 
 #[tokio::test]
@@ -107,10 +141,21 @@ async fn every_member_serves_the_same_evenly_spread_objects() {
     let keys = members.through(1).fill(150).await;
     for member in 0..4 {
         assert_eq!(members.through(member).list("", None, 40).await, keys);
-        assert!(unserved(&members.through(member), &keys, "none").await.is_empty());
+        assert!(
+            unserved(&members.through(member), &keys, "none")
+                .await
+                .is_empty()
+        );
     }
-    let held = [0, 1, 2, 3].map(|member| fs::read_dir(members.dir(member).join("blobs")).unwrap().count());
-    assert!(held[0] == 0 && held[1..].iter().all(|count| (35..=65).contains(count)), "{held:?}");
+    let held = [0, 1, 2, 3].map(|member| {
+        fs::read_dir(members.dir(member).join("blobs"))
+            .unwrap()
+            .count()
+    });
+    assert!(
+        held[0] == 0 && held[1..].iter().all(|count| (35..=65).contains(count)),
+        "{held:?}"
+    );
 }
 
 #[tokio::test]
@@ -118,8 +163,19 @@ async fn creates_that_race_through_different_members_have_one_winner() {
     let members = Members::start("").await;
     let buckets = [0, 1, 2, 3].map(|member| members.through(member));
     for key in ["a", "b", "c", "d"] {
-        let racers = buckets.iter().cycle().take(16).map(|bucket| bucket.put(key, "").if_none_match("*").send());
-        assert_eq!(join_all(racers).await.iter().filter(|answer| answer.is_ok()).count(), 1);
+        let racers = buckets
+            .iter()
+            .cycle()
+            .take(16)
+            .map(|bucket| bucket.put(key, "").if_none_match("*").send());
+        assert_eq!(
+            join_all(racers)
+                .await
+                .iter()
+                .filter(|answer| answer.is_ok())
+                .count(),
+            1
+        );
     }
 }
 
@@ -127,10 +183,27 @@ async fn creates_that_race_through_different_members_have_one_winner() {
 async fn rate_limits_and_switched_faults_hold_across_the_fleet() {
     let members = Members::start("--reads-per-second 600").await;
     members.through(3).set_faults("--rate-left 2%").await;
-    let (buckets, start) = ([0, 1, 2, 3].map(|member| members.through(member)), Instant::now());
-    let answers = join_all(buckets.iter().cycle().take(100).map(|bucket| bucket.read("key"))).await;
-    let admitted = answers.into_iter().map(code).filter(|code| code != "SlowDown").count();
-    assert!(admitted > 0 && admitted as f64 <= 12.0 * (start.elapsed().as_secs_f64() + 0.25), "{admitted}");
+    let (buckets, start) = (
+        [0, 1, 2, 3].map(|member| members.through(member)),
+        Instant::now(),
+    );
+    let answers = join_all(
+        buckets
+            .iter()
+            .cycle()
+            .take(100)
+            .map(|bucket| bucket.read("key")),
+    )
+    .await;
+    let admitted = answers
+        .into_iter()
+        .map(code)
+        .filter(|code| code != "SlowDown")
+        .count();
+    assert!(
+        admitted > 0 && admitted as f64 <= 12.0 * (start.elapsed().as_secs_f64() + 0.25),
+        "{admitted}"
+    );
 }
 
 #[tokio::test]
@@ -141,10 +214,22 @@ async fn a_store_that_is_down_answers_503_and_returns_with_everything() {
     for store in STORES {
         members.halt(store).await;
         let away = unserved(&bucket, &keys, UNAVAILABLE).await;
-        assert_eq!(code(bucket.put(&away[0], "twice").if_none_match("*").send().await), UNAVAILABLE);
+        assert_eq!(
+            code(
+                bucket
+                    .put(&away[0], "twice")
+                    .if_none_match("*")
+                    .send()
+                    .await
+            ),
+            UNAVAILABLE
+        );
         // The option must not cost a sound disk its objects.
         members.boot(store, "--declare-lost").await;
-        eventually(async || unserved(&bucket, &keys, UNAVAILABLE).await.is_empty() && can_list(&bucket).await).await;
+        eventually(async || {
+            unserved(&bucket, &keys, UNAVAILABLE).await.is_empty() && can_list(&bucket).await
+        })
+        .await;
         assert_eq!(bucket.keys().await, keys);
     }
 }
@@ -168,20 +253,35 @@ async fn a_disk_that_is_behind_answers_503_until_declared_lost(store: usize, is_
 
     members.halt(store).await;
     members.boot(store, "--declare-lost").await;
-    eventually(async || can_list(&bucket).await && code(bucket.read(&lost[0]).await) == "NoSuchKey").await;
+    eventually(async || {
+        can_list(&bucket).await && code(bucket.read(&lost[0]).await) == "NoSuchKey"
+    })
+    .await;
     assert_eq!(unserved(&bucket, &keys, "NoSuchKey").await, lost);
-    assert_eq!(bucket.keys().await, keys.iter().filter(|key| !lost.contains(key)).cloned().collect::<Vec<_>>());
+    assert_eq!(
+        bucket.keys().await,
+        keys.iter()
+            .filter(|key| !lost.contains(key))
+            .cloned()
+            .collect::<Vec<_>>()
+    );
     assert_eq!(create(&lost[0]).await, "ok");
 }
 
 #[tokio::test]
 async fn an_empty_disk_is_found_out() {
-    join_all(STORES.map(|store| a_disk_that_is_behind_answers_503_until_declared_lost(store, true))).await;
+    join_all(
+        STORES.map(|store| a_disk_that_is_behind_answers_503_until_declared_lost(store, true)),
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn an_old_disk_is_found_out() {
-    join_all(STORES.map(|store| a_disk_that_is_behind_answers_503_until_declared_lost(store, false))).await;
+    join_all(
+        STORES.map(|store| a_disk_that_is_behind_answers_503_until_declared_lost(store, false)),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -189,11 +289,21 @@ async fn a_member_with_another_secret_is_refused() {
     let mut members = Members::start("").await;
     let keys = members.through(1).fill(5).await;
     members.halt(0).await;
-    fs::write(members.root.path().join("secret"), "a stranger's own secret").unwrap();
+    fs::write(
+        members.root.path().join("secret"),
+        "a stranger's own secret",
+    )
+    .unwrap();
     members.boot(0, "").await;
     let stranger = members.through(0);
     for key in &keys {
-        assert!(stranger.read(key).await.is_err() && stranger.put(key, "other").send().await.is_err());
+        assert!(
+            stranger.read(key).await.is_err() && stranger.put(key, "other").send().await.is_err()
+        );
     }
-    assert!(unserved(&members.through(1), &keys, "none").await.is_empty());
+    assert!(
+        unserved(&members.through(1), &keys, "none")
+            .await
+            .is_empty()
+    );
 }

@@ -14,9 +14,20 @@ use crate::support::Bucket;
 
 /// A cloud with no latency unless `arguments` ask for it.
 pub async fn start(dir: &Path, arguments: &str) -> anyhow::Result<Cloud> {
-    let latency = if arguments.contains("--latency") { "" } else { "--latency 0ms" };
-    let arguments = ["--dir", "."].into_iter().chain(latency.split_whitespace()).chain(arguments.split_whitespace());
-    let options = Options { dir: dir.into(), request_log: Some(dir.join("log")), ..from_arguments(arguments)? };
+    let latency = if arguments.contains("--latency") {
+        ""
+    } else {
+        "--latency 0ms"
+    };
+    let arguments = ["--dir", "."]
+        .into_iter()
+        .chain(latency.split_whitespace())
+        .chain(arguments.split_whitespace());
+    let options = Options {
+        dir: dir.into(),
+        request_log: Some(dir.join("log")),
+        ..from_arguments(arguments)?
+    };
     Cloud::start(options, std::env::current_exe()?).await
 }
 
@@ -29,25 +40,51 @@ pub struct Machine {
 impl Machine {
     pub async fn start(arguments: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let cloud = start(dir.path(), &format!("--bucket data {arguments}")).await.unwrap();
-        Self { bucket: Bucket::new(&cloud.env(), "data"), cloud, dir }
+        let cloud = start(dir.path(), &format!("--bucket data {arguments}"))
+            .await
+            .unwrap();
+        Self {
+            bucket: Bucket::new(&cloud.env(), "data"),
+            cloud,
+            dir,
+        }
     }
 
     pub fn log(&self) -> Vec<Value> {
         let log = std::fs::read_to_string(self.dir.path().join("log")).unwrap();
-        log.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+        log.lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
     }
 }
 
 impl Bucket {
     /// Every key and folder, page after page.
     pub async fn list(&self, prefix: &str, delimiter: Option<&str>, page_size: i32) -> Vec<String> {
-        let list = self.s3.list_objects_v2().bucket(&self.name).prefix(prefix).max_keys(page_size);
-        let pages = list.set_delimiter(delimiter.map(str::to_owned)).into_paginator().send().try_collect().await;
+        let list = self
+            .s3
+            .list_objects_v2()
+            .bucket(&self.name)
+            .prefix(prefix)
+            .max_keys(page_size);
+        let pages = list
+            .set_delimiter(delimiter.map(str::to_owned))
+            .into_paginator()
+            .send()
+            .try_collect()
+            .await;
         let mut items = Vec::new();
         for page in pages.unwrap() {
-            let folders = page.common_prefixes().iter().map(|folder| folder.prefix().unwrap().to_owned());
-            items.extend(page.contents().iter().map(|object| object.key().unwrap().to_owned()).chain(folders));
+            let folders = page
+                .common_prefixes()
+                .iter()
+                .map(|folder| folder.prefix().unwrap().to_owned());
+            items.extend(
+                page.contents()
+                    .iter()
+                    .map(|object| object.key().unwrap().to_owned())
+                    .chain(folders),
+            );
         }
         items
     }
@@ -58,14 +95,23 @@ impl Bucket {
 
     /// Stores `count` objects that each hold their own key, and returns the keys in order.
     pub async fn fill(&self, count: usize) -> Vec<String> {
-        let keys: Vec<_> = (0..count).map(|number| format!("key-{number:04}")).collect();
-        futures::future::try_join_all(keys.iter().map(|key| self.put(key, key.as_str()).send())).await.unwrap();
+        let keys: Vec<_> = (0..count)
+            .map(|number| format!("key-{number:04}"))
+            .collect();
+        futures::future::try_join_all(keys.iter().map(|key| self.put(key, key.as_str()).send()))
+            .await
+            .unwrap();
         keys
     }
 
     pub fn delete(&self, keys: &[String]) -> DeleteObjectsFluentBuilder {
-        let objects = keys.iter().map(|key| ObjectIdentifier::builder().key(key).build().unwrap());
-        let delete = Delete::builder().set_objects(Some(objects.collect())).build().unwrap();
+        let objects = keys
+            .iter()
+            .map(|key| ObjectIdentifier::builder().key(key).build().unwrap());
+        let delete = Delete::builder()
+            .set_objects(Some(objects.collect()))
+            .build()
+            .unwrap();
         self.s3.delete_objects().bucket(&self.name).delete(delete)
     }
 }

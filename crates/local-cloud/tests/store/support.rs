@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, fmt::Debug};
 
 use aws_sdk_s3::{
     Client,
-    config::{BehaviorVersion, Credentials, Region, StalledStreamProtectionConfig, retry::RetryConfig},
+    config::{
+        BehaviorVersion, Credentials, Region, StalledStreamProtectionConfig, retry::RetryConfig,
+    },
     error::{ProvideErrorMetadata, SdkError},
     operation::{get_object::GetObjectError, put_object::builders::PutObjectFluentBuilder},
 };
@@ -28,8 +30,19 @@ impl Bucket {
         }
         let http = aws_smithy_http_client::Builder::new()
             .tls_provider(Provider::Rustls(CryptoMode::Ring))
-            .tls_context(TlsContext::builder().with_trust_store(trusted).build().unwrap());
-        let keys = Credentials::new(&env["AWS_ACCESS_KEY_ID"], &env["AWS_SECRET_ACCESS_KEY"], None, None, "test");
+            .tls_context(
+                TlsContext::builder()
+                    .with_trust_store(trusted)
+                    .build()
+                    .unwrap(),
+            );
+        let keys = Credentials::new(
+            &env["AWS_ACCESS_KEY_ID"],
+            &env["AWS_SECRET_ACCESS_KEY"],
+            None,
+            None,
+            "test",
+        );
         let config = aws_sdk_s3::Config::builder()
             .behavior_version(BehaviorVersion::latest())
             .region(Region::new("us-east-1"))
@@ -38,29 +51,54 @@ impl Bucket {
             .credentials_provider(keys)
             .retry_config(RetryConfig::disabled())
             // The tests look at damaged bytes themselves.
-            .response_checksum_validation(aws_sdk_s3::config::ResponseChecksumValidation::WhenRequired)
+            .response_checksum_validation(
+                aws_sdk_s3::config::ResponseChecksumValidation::WhenRequired,
+            )
             .stalled_stream_protection(StalledStreamProtectionConfig::disabled())
             .http_client(http.build_https());
-        Self { s3: Client::from_conf(config.build()), name: name.to_owned(), env: env.clone() }
+        Self {
+            s3: Client::from_conf(config.build()),
+            name: name.to_owned(),
+            env: env.clone(),
+        }
     }
 
     pub async fn create(self) -> Self {
-        self.s3.create_bucket().bucket(&self.name).send().await.unwrap();
+        self.s3
+            .create_bucket()
+            .bucket(&self.name)
+            .send()
+            .await
+            .unwrap();
         self
     }
 
     pub fn put(&self, key: &str, body: impl Into<Vec<u8>>) -> PutObjectFluentBuilder {
-        self.s3.put_object().bucket(&self.name).key(key).body(body.into().into())
+        self.s3
+            .put_object()
+            .bucket(&self.name)
+            .key(key)
+            .body(body.into().into())
     }
 
     pub async fn read(&self, key: &str) -> Result<Vec<u8>, SdkError<GetObjectError>> {
-        let object = self.s3.get_object().bucket(&self.name).key(key).send().await?;
+        let object = self
+            .s3
+            .get_object()
+            .bucket(&self.name)
+            .key(key)
+            .send()
+            .await?;
         Ok(object.body.collect().await.unwrap().to_vec())
     }
 
     /// Sends fault options to the control object.
     pub async fn set_faults(&self, options: &str) {
-        self.put("faults", options).bucket("local-cloud-control").send().await.unwrap();
+        self.put("faults", options)
+            .bucket("local-cloud-control")
+            .send()
+            .await
+            .unwrap();
     }
 }
 
@@ -69,11 +107,16 @@ pub fn code<T, E: ProvideErrorMetadata + Debug>(result: Result<T, SdkError<E>>) 
     match result {
         Ok(_) => "ok".to_owned(),
         Err(SdkError::DispatchFailure(_)) => NO_REPLY.to_owned(),
-        Err(error) => error.code().unwrap_or_else(|| panic!("{error:?}")).to_owned(),
+        Err(error) => error
+            .code()
+            .unwrap_or_else(|| panic!("{error:?}"))
+            .to_owned(),
     }
 }
 
 /// Bytes in which a misplaced range shows.
 pub fn pattern(bytes: usize) -> Vec<u8> {
-    (0..bytes).map(|at| (at ^ at >> 8 ^ at >> 16) as u8).collect()
+    (0..bytes)
+        .map(|at| (at ^ at >> 8 ^ at >> 16) as u8)
+        .collect()
 }
