@@ -1,6 +1,6 @@
 """Crashes, pauses and destroys members of a fleet of processes under load, and has each job judged.
 
-Usage: python3 -m checks.members [SCENARIO ...]
+Usage: python3 -m tests.promises.members [SCENARIO ...]
 """
 
 import argparse
@@ -81,7 +81,7 @@ SCENARIOS: dict[str, tuple[Callable[[Fleet], None], bool]] = {
 def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
     binary, seed = options.binary.resolve(), options.seed
     strike, must_commit = SCENARIOS[name]
-    fleet, checker = Fleet(binary, folder, options.first_port), [sys.executable, "-m", "checks.fleet"]
+    fleet, checker = Fleet(binary, folder, options.first_port), [sys.executable, "-m", "tests.promises.fleet"]
     try:
         env = [fleet.start(member) for member in range(len(ROLES))][FRONT]
         run = [*checker, "run", str(folder / "job"), "--binary", str(binary), f"--sort-options={SORT}"]
@@ -104,7 +104,7 @@ def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m checks.members", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 -m tests.promises.members", description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=f"any of {', '.join(SCENARIOS)} [default: all]")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--seed", type=int, default=0)

@@ -62,7 +62,7 @@ def judge(options: argparse.Namespace) -> int:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m checks.fleet", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 -m tests.promises.fleet", description=__doc__)
     verbs = parser.add_subparsers(required=True)
     runner = verbs.add_parser("run", help="store input in a new bucket, sort until it succeeds, and save the record")
     runner.set_defaults(action=run)

@@ -1,4 +1,4 @@
-"""Runs the scenarios: python3 -m checks --help."""
+"""Runs the scenarios: python3 -m tests.promises --help."""
 
 import argparse
 import fnmatch
@@ -15,7 +15,7 @@ from .trial import SCENARIOS, Result, Scenario, run_trial
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m checks", description="Checks skysort's promises under faults.")
+    parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description="Checks skysort's promises under faults.")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--quick", action="store_true", help="one trial each of a few scenarios")
     parser.add_argument("--only", action="append", metavar="NAME", help="a scenario, or a pattern such as 'store-*'")
@@ -32,7 +32,7 @@ def report(result: Result, binary: Path) -> None:
     word = "FAIL" if result.findings else "skip" if result.skipped else "ok"
     print(f"{word:4} {result.name} seed {result.seed} ({result.skipped or f'{result.seconds:.0f} s'})", flush=True)
     if result.findings:
-        again = f"again: python3 -m checks --binary {binary} --only {result.name} --seed {result.seed} --repeats 1"
+        again = f"again: python3 -m tests.promises --binary {binary} --only {result.name} --seed {result.seed} --repeats 1"
         print(
             *(f"       {line}" for line in (*result.findings, again, f"record: {result.folder}")), sep="\n", flush=True
         )

@@ -1,6 +1,6 @@
 """Tests of the built binary against implementations that this project did not write.
 
-`.ci/run outside` installs them and runs these. SKYSORT names the binary and SKYSORT_WORKER the Lambda worker;
+`.ci/run interop` installs them and runs these. SKYSORT names the binary and SKYSORT_WORKER the Lambda worker;
 `minio`, `moto_server`, `aws` and `aws-lambda-rie` come from the PATH.
 """
 
