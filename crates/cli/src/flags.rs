@@ -8,7 +8,7 @@ use clap::{Args, value_parser};
 use skysort_core::planner::MAX_PASSES;
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, Settings, aws};
-use skysort_local_cloud::{parse_rate, parse_size, parse_time};
+use skysort_units::{parse_rate, parse_size, parse_time};
 
 use crate::exit;
 use crate::progress::Display;

@@ -4,7 +4,7 @@ use anstream::println;
 use clap::{Args, ValueHint};
 use skysort_core::records::Keys;
 use skysort_engine::{GenerateRequest, Generated, Location};
-use skysort_local_cloud::parse_size;
+use skysort_units::parse_size;
 
 use crate::figures::{self, Bill};
 use crate::flags::{self, AccessFlags, LayoutFlags, WorkerFlags, parse_positive_size};

@@ -3,24 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::HumanCount;
-
-/// A size of data, in powers of 1,000: `9.50 MB`.
-pub fn bytes(bytes: u64) -> String {
-    scaled(
-        bytes as f64,
-        1000.0,
-        ["B", "kB", "MB", "GB", "TB", "PB", "EB"],
-    )
-}
-
-/// A size of memory, in powers of 1,024: `128 MiB`.
-pub fn memory(bytes: u64) -> String {
-    scaled(
-        bytes as f64,
-        1024.0,
-        ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"],
-    )
-}
+use skysort_units::digits;
+pub use skysort_units::{bytes, memory};
 
 /// A speed: `75 MB/s`.
 pub fn rate(moved_bytes: u64, seconds: f64) -> String {
@@ -90,33 +74,9 @@ pub fn printable(text: &str) -> String {
     text.chars().map(spell).collect()
 }
 
-fn scaled(mut value: f64, step: f64, units: [&str; 7]) -> String {
-    let mut unit = 0;
-    while value.round() >= step {
-        (value, unit) = (value / step, unit + 1);
-    }
-    let decimals = [10.0, 100.0].iter().filter(|limit| value < **limit).count();
-    format!("{} {}", digits(value, decimals as i32), units[unit])
-}
-
-/// `value` to at most so many decimals, with no zeros at the end.
-fn digits(value: f64, decimals: i32) -> f64 {
-    (value * 10_f64.powi(decimals)).round() / 10_f64.powi(decimals)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn sizes_have_three_digits_at_most() {
-        let sizes = [0, 999, 1000, 9_504_000, 999_999, 10_u64.pow(13), u64::MAX].map(bytes);
-        assert_eq!(
-            sizes,
-            ["0 B", "999 B", "1 kB", "9.5 MB", "1 MB", "10 TB", "18.4 EB"]
-        );
-        assert_eq!([128 << 20, 2 << 30].map(memory), ["128 MiB", "2 GiB"]);
-    }
 
     #[test]
     fn times_and_prices_keep_the_digits_that_matter() {

@@ -7,9 +7,9 @@ pub mod aws;
 mod driver;
 mod error;
 pub mod http;
+mod invoker;
 mod store;
 pub mod worker;
-mod workers;
 
 pub use driver::{
     Client, Event, GenerateRequest, Generated, Preview, Progress, Settings, SortRequest, Sorted,

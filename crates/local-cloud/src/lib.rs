@@ -15,7 +15,6 @@ mod options;
 mod refusal;
 mod s3;
 mod store;
-mod units;
 mod workers;
 
 pub use cloud::Cloud;
@@ -23,5 +22,4 @@ use fleet::Fleet;
 use front::HangUp;
 pub use functions::FunctionConditions;
 pub use options::{Conditions, Options, Partitions, StoreFaults, from_arguments};
-pub use units::{parse_rate, parse_size, parse_time};
 pub use workers::{UploadMoment, WorkerHandle, WorkerPass, Workers};

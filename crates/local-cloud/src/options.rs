@@ -5,10 +5,9 @@ use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, str::FromStr, time::D
 use clap::{Args, Command, FromArgMatches, value_parser};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    functions::FunctionConditions,
-    units::{parse_rate, parse_share, parse_time},
-};
+use skysort_units::{parse_rate, parse_share, parse_time};
+
+use crate::functions::FunctionConditions;
 
 /// How to start a stand-in cloud.
 #[derive(Args, Clone, Debug, Deserialize, Serialize)]

@@ -5,11 +5,10 @@ mod forecast;
 
 pub use forecast::Forecast;
 
-use bytesize::ByteSize;
-
 use crate::plan::{Budget, Plan};
 use crate::platform::Platform;
 use crate::records::Layout;
+use skysort_units as units;
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
@@ -40,16 +39,16 @@ pub struct Problem {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
     /// Nothing fits.
-    #[error("{} of memory is too little for a worker of this job; raise --memory", ByteSize(*.0))]
+    #[error("{} of memory is too little for a worker of this job; raise --memory", units::memory(*.0))]
     Memory(u64),
     /// Nothing fits in the first size of memory, but a plan fits in the second.
-    #[error("{} of memory is too little for a worker of this job; raise --memory to {}", ByteSize(*.0), ByteSize(*.1))]
+    #[error("{} of memory is too little for a worker of this job; raise --memory to {}", units::memory(*.0), units::memory(*.1))]
     MemoryBelow(u64, u64),
     /// The forced number of passes does not work, but the second does.
     #[error("{0} pass(es) cannot sort this input with this memory; use --passes auto or {1}")]
     Passes(u8, usize),
     /// The forced file size does not fit.
-    #[error("files of {} do not fit in a worker's memory beside its streams; lower --file-size", ByteSize(*.0).display().si())]
+    #[error("files of {} do not fit in a worker's memory beside its streams; lower --file-size", units::bytes(*.0))]
     FileSize(u64),
 }
 

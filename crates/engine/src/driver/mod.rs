@@ -20,7 +20,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytesize::ByteSize;
 pub use generate::{GenerateRequest, Generated};
 pub use manage::Status;
 use skysort_core::cost::Usage;
@@ -28,6 +27,7 @@ use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::PassProgress;
+use skysort_units as units;
 pub use sort::{Preview, SortRequest, Sorted};
 use tokio_util::sync::CancellationToken;
 pub use verify::Verified;
@@ -35,8 +35,8 @@ pub use verify::Verified;
 use crate::aws::{self, SdkConfig};
 use crate::error::{Error, Result};
 use crate::http::Tuning;
+use crate::invoker::{Invoker, Lambda, Processes};
 use crate::store::{Location, Stores};
-use crate::workers::{Lambda, Processes, Workers};
 
 /// The function that `s3://` jobs run on, unless another is named.
 const DEFAULT_FUNCTION: &str = "skysort";
@@ -110,7 +110,7 @@ struct Access {
 
 /// The workers of one command.
 struct Fleet {
-    workers: Arc<dyn Workers>,
+    invoker: Arc<dyn Invoker>,
     platform: Platform,
 }
 
@@ -162,7 +162,7 @@ impl Client {
 
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
-        let (workers, mut platform): (Arc<dyn Workers>, _) =
+        let (invoker, mut platform): (Arc<dyn Invoker>, _) =
             match (&access.config, settings.function.as_deref()) {
                 (Some(config), function) if !settings.local => {
                     let (lambda, platform) =
@@ -194,7 +194,7 @@ impl Client {
             .unwrap_or(platform.link_bytes_per_s);
         platform.reads_per_s = settings.reads_per_s.unwrap_or(platform.reads_per_s);
         platform.writes_per_s = settings.writes_per_s.unwrap_or(platform.writes_per_s);
-        Ok(Fleet { workers, platform })
+        Ok(Fleet { invoker, platform })
     }
 
     /// The most workers to run at once, where nothing else limits them.
@@ -228,10 +228,7 @@ fn check_disk(folder: &Location, bytes: u64) -> Result<()> {
     };
     match fs4::available_space(existing)? {
         free if free < bytes => {
-            let (bytes, free) = (
-                ByteSize(bytes).display().si(),
-                ByteSize(free).display().si(),
-            );
+            let (bytes, free) = (units::bytes(bytes), units::bytes(free));
             Err(Error::Failed(format!(
                 "{folder} needs {bytes} of free disk space for this job, but has {free}"
             )))

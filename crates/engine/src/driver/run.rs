@@ -55,7 +55,7 @@ impl Client {
         ledger: &mut Ledger,
     ) -> Result<Harvest, Stop> {
         let result = self.drive(fleet, run, ledger).await;
-        fleet.workers.stop().await;
+        fleet.invoker.stop().await;
         result
     }
 
@@ -142,7 +142,7 @@ impl Client {
                             due_s,
                         };
                         let (workers, task) = (
-                            fleet.workers.clone(),
+                            fleet.invoker.clone(),
                             serde_json::to_vec(&task).expect("a task serializes"),
                         );
                         answers.spawn(

@@ -2,7 +2,6 @@
 
 use std::time::Instant;
 
-use bytesize::ByteSize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Usage;
 use skysort_core::formats::job::{Job, Outcome};
@@ -15,6 +14,7 @@ use skysort_core::platform::Platform;
 use skysort_core::records::Layout;
 use skysort_core::shape::Shape;
 use skysort_core::task::Stop;
+use skysort_units as units;
 
 use super::ending::Ending;
 use super::input::Listing;
@@ -253,7 +253,7 @@ fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
     } else if job.plan.memory_bytes > platform.memory_bytes {
         format!(
             "was planned for workers with {} of memory; give them that much",
-            ByteSize(job.plan.memory_bytes)
+            units::memory(job.plan.memory_bytes)
         )
     } else {
         return Ok(());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 
-use crate::units::{parse_share, parse_size, parse_time};
+use skysort_units::{parse_share, parse_size, parse_time};
 
 /// The function's limits and faults. A share is a probability from 0 to 1, drawn for each invocation.
 #[derive(Args, Clone, Debug)]

@@ -6,15 +6,15 @@ use std::process::Stdio;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use async_trait::async_trait;
-use bytesize::ByteSize;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
+use skysort_units as units;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
-use super::{Workers, reported};
+use super::{Invoker, reported};
 use crate::Settings;
 use crate::error::{Error, Result};
 
@@ -57,8 +57,8 @@ impl Processes {
         if count == 0 {
             return Err(Error::Failed(format!(
                 "--memory is {}, but this machine has only {}",
-                ByteSize(memory_bytes),
-                ByteSize(machine_bytes)
+                units::memory(memory_bytes),
+                units::memory(machine_bytes)
             )));
         }
         let greeting = serde_json::to_vec(&settings.aws).map_err(io::Error::from)?;
@@ -118,7 +118,7 @@ impl Pipes {
 }
 
 #[async_trait]
-impl Workers for Processes {
+impl Invoker for Processes {
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
         let idle = lock(&self.idle).pop();
         let mut pipes = match idle {

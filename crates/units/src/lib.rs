@@ -1,4 +1,4 @@
-//! Parsers for the sizes, rates, times and shares of the command line.
+//! Sizes, rates, times and shares, as people type and read them.
 
 use std::time::Duration;
 
@@ -37,9 +37,51 @@ pub fn parse_rate(text: &str) -> Result<f64, String> {
         })
 }
 
+/// A size of data, in powers of 1,000: `9.50 MB`.
+pub fn bytes(bytes: u64) -> String {
+    scaled(
+        bytes as f64,
+        1000.0,
+        ["B", "kB", "MB", "GB", "TB", "PB", "EB"],
+    )
+}
+
+/// A size of memory, in powers of 1,024: `128 MiB`.
+pub fn memory(bytes: u64) -> String {
+    scaled(
+        bytes as f64,
+        1024.0,
+        ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"],
+    )
+}
+
+fn scaled(mut value: f64, step: f64, units: [&str; 7]) -> String {
+    let mut unit = 0;
+    while value.round() >= step {
+        (value, unit) = (value / step, unit + 1);
+    }
+    let decimals = [10.0, 100.0].iter().filter(|limit| value < **limit).count();
+    format!("{} {}", digits(value, decimals as i32), units[unit])
+}
+
+/// `value` to at most so many decimals, with no zeros at the end.
+pub fn digits(value: f64, decimals: i32) -> f64 {
+    (value * 10_f64.powi(decimals)).round() / 10_f64.powi(decimals)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sizes_have_three_digits_at_most() {
+        let sizes = [0, 999, 1000, 9_504_000, 999_999, 10_u64.pow(13), u64::MAX].map(bytes);
+        assert_eq!(
+            sizes,
+            ["0 B", "999 B", "1 kB", "9.5 MB", "1 MB", "10 TB", "18.4 EB"]
+        );
+        assert_eq!([128 << 20, 2 << 30].map(memory), ["128 MiB", "2 GiB"]);
+    }
 
     #[test]
     fn rates_read_as_bytes_a_second() {

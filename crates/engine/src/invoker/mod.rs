@@ -10,7 +10,7 @@ use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
 #[async_trait]
-pub(crate) trait Workers: Send + Sync {
+pub(crate) trait Invoker: Send + Sync {
     /// Runs one task, once, and waits for its end. It fails only if no task can be run until a person acts.
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop>;
 

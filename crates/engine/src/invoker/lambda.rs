@@ -12,7 +12,7 @@ use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
-use super::{Workers, reported};
+use super::{Invoker, reported};
 use crate::aws::{self, SdkConfig};
 use crate::error::{Error, Result, describe};
 
@@ -84,7 +84,7 @@ impl Lambda {
 }
 
 #[async_trait]
-impl Workers for Lambda {
+impl Invoker for Lambda {
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
         let with_room = self
             .clients
