@@ -141,11 +141,13 @@ impl Scenario {
 
     fn files(&self) -> Vec<InputFile> {
         let (records, count) = (self.layout.count(self.bytes), self.input_files() as u32);
-        let file = |number| InputFile {
-            path: format!("data-0123456789ab-{number:08}.dat"),
-            bytes: (rank(records, count, number + 1) - rank(records, count, number))
-                * self.layout.record_size() as u64,
-            etag: format!("\"{number:032x}\""),
+        let file = |number| {
+            InputFile::new(
+                format!("data-0123456789ab-{number:08}.dat"),
+                (rank(records, count, number + 1) - rank(records, count, number))
+                    * self.layout.record_size() as u64,
+                format!("\"{number:032x}\""),
+            )
         };
         (0..count).map(file).collect()
     }

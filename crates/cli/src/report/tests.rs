@@ -71,11 +71,10 @@ fn names_stay_text() {
     let name = "</td></svg></title><script>alert(1)</script><img src=x onerror=\"alert(1)\">&amp;";
     let mut status = status(Vec::new());
     status.job.input = name.into();
-    status.job.files.push(InputFile {
-        path: name.into(),
-        bytes: 100,
-        etag: String::new(),
-    });
+    status
+        .job
+        .files
+        .push(InputFile::new(name, 100, String::new()));
     status.job.skipped.push(name.into());
     status.outcome = Some(Outcome::Failed { error: name.into() });
     let page = page::render(&"s3://lake/<script>/".parse().unwrap(), &status).into_string();

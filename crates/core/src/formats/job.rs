@@ -69,7 +69,7 @@ impl Job {
         for file in files {
             match pinned.remove(&file.path) {
                 None => return Some(format!("{input}{} is not part of its input", file.path)),
-                Some(then) if then != file => {
+                Some(then) if (then.bytes, &then.etag) != (file.bytes, &file.etag) => {
                     return Some(format!("{input}{} has changed since it began", file.path));
                 }
                 Some(_) => {}

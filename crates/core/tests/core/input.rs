@@ -8,11 +8,7 @@ use skysort_core::records::Layout;
 use crate::data::seeded;
 
 fn file(number: usize, bytes: u64) -> InputFile {
-    InputFile {
-        path: format!("{number:05}"),
-        bytes,
-        etag: format!("e{number}"),
-    }
+    InputFile::new(format!("{number:05}"), bytes, format!("e{number}"))
 }
 
 proptest! {
@@ -39,7 +35,7 @@ proptest! {
                 prop_assert!(!piece.range.is_empty() && piece.range.end % record_size == 0);
                 let so_far = spelled.pop_if(|file| file.path == piece.path).map_or(0, |file| file.bytes);
                 prop_assert_eq!(piece.range.start, so_far);
-                spelled.push(InputFile { path: piece.path, bytes: piece.range.end, etag: piece.etag });
+                spelled.push(InputFile::new(piece.path, piece.range.end, piece.etag));
             }
         }
         prop_assert_eq!(spelled, files.into_iter().filter(|file| file.bytes > 0).collect::<Vec<_>>());

@@ -48,7 +48,7 @@ proptest! {
     ) {
         let layout = Layout::new(record_size, 0, key_size).unwrap();
         let bytes = layout.fit(bytes / file_count);
-        let file = |number| InputFile { path: format!("{number}"), bytes, etag: "e".into() };
+        let file = |number| InputFile::new(format!("{number}"), bytes, "e");
         let files: Vec<_> = (0..file_count).map(file).collect();
         let input = Input::new(&files);
         let problem = Problem { workers, passes, file_bytes, ..Problem::new(layout, &input) };

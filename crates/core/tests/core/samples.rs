@@ -40,11 +40,7 @@ pub fn totals() -> Totals {
 }
 
 pub fn job() -> Job {
-    let file = |path: &str, bytes| InputFile {
-        path: path.into(),
-        bytes,
-        etag: format!("\"etag-{bytes}\""),
-    };
+    let file = |path: &str, bytes| InputFile::new(path, bytes, format!("\"etag-{bytes}\""));
     let merge = MergePass {
         fan_in: 2,
         blocks: Blocks {

@@ -39,11 +39,10 @@ impl Listing {
             return Ok(None);
         };
         let store = stores.open(&folder);
-        let file = store.head(name).await?.map(|head| InputFile {
-            path: name.to_owned(),
-            bytes: head.bytes,
-            etag: head.etag,
-        });
+        let file = store
+            .head(name)
+            .await?
+            .map(|head| InputFile::new(name, head.bytes, head.etag));
         Ok(file.map(|file| Self {
             store,
             files: vec![file],

@@ -53,14 +53,7 @@ impl Client {
             };
             let mut ledger = Ledger::new(started, &access.stores, &fleet.platform);
 
-            let whole = |file: &InputFile| {
-                vec![Piece {
-                    path: file.path.clone(),
-                    etag: file.etag.clone(),
-                    range: 0..file.bytes,
-                    file_bytes: file.bytes,
-                }]
-            };
+            let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
             let (cells, weight) = (
                 result.files.iter().map(whole).collect(),
                 Input::new(&result.files).weight(),

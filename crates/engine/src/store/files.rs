@@ -269,11 +269,7 @@ fn describe(path: String, metadata: &Metadata) -> io::Result<InputFile> {
             "{path} is a pipe, socket or device, and not a file"
         )));
     }
-    Ok(InputFile {
-        path,
-        bytes: metadata.len(),
-        etag: etag_of(metadata),
-    })
+    Ok(InputFile::new(path, metadata.len(), etag_of(metadata)))
 }
 
 /// Any write changes it, even one that puts the modification time back.

@@ -42,11 +42,11 @@ impl S3 {
                 .into_owned();
         }
         let path = key.strip_prefix(&self.prefix)?.to_owned();
-        Some(InputFile {
+        Some(InputFile::new(
             path,
-            bytes: object.size?.try_into().ok()?,
-            etag: object.e_tag?,
-        })
+            object.size?.try_into().ok()?,
+            object.e_tag?,
+        ))
     }
 }
 

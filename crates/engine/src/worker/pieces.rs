@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use skysort_core::conduct::READS_AT_ONCE;
-use skysort_core::input::Piece;
+use skysort_core::input::{Evidence, Piece};
 use skysort_core::records::Layout;
 use skysort_core::task::{Stop, Stretches};
 use tokio::sync::mpsc;
@@ -18,10 +18,8 @@ const OPEN_AHEAD_BYTES: u64 = 16 << 20;
 
 enum Arrival {
     Chunk(Page),
-    /// The end of a stretch, with the [residue](skysort_core::input::Intake::residue) of its pieces.
-    End {
-        residue: u64,
-    },
+    /// The end of a stretch, with what it showed of the files that it shares.
+    End(Evidence),
 }
 
 type Message = Result<Arrival, Stop>;
@@ -30,12 +28,12 @@ type Message = Result<Arrival, Stop>;
 pub(super) struct Chunks(mpsc::UnboundedReceiver<Message>);
 
 impl Chunks {
-    /// Gives each chunk of the next stretch to `take`, and returns the stretch's residue.
-    pub fn stretch(&mut self, mut take: impl FnMut(&[u8])) -> Result<u64, Stop> {
+    /// Gives each chunk of the next stretch to `take`, and returns the stretch's evidence.
+    pub fn stretch(&mut self, mut take: impl FnMut(&[u8])) -> Result<Evidence, Stop> {
         loop {
             match self.0.blocking_recv().unwrap_or(Err(Stop::Yield))? {
                 Arrival::Chunk(chunk) => take(chunk.as_ref()),
-                Arrival::End { residue } => return Ok(residue),
+                Arrival::End(evidence) => return Ok(evidence),
             }
         }
     }
@@ -82,7 +80,8 @@ async fn pump(
     let opening = |piece| AbortOnDropHandle::new(tokio::spawn(open(store.clone(), layout, piece)));
     let mut readers = stream::iter(pieces).map(opening).buffered(ahead as usize);
     for count in counts {
-        let (mut chunk, mut residue) = (pool.page().await, 0);
+        let mut chunk = pool.page().await;
+        let mut evidence = Evidence::default();
         let mut stretch = readers.by_ref().take(count);
         while let Some(opened) = stretch.next().await {
             let (piece, mut reader, mut check) =
@@ -112,11 +111,11 @@ async fn pump(
                         store.url(&piece.path)
                     )));
                 }
-                own => residue ^= own,
+                own => evidence.add(&piece, own),
             }
         }
         send(Ok(Arrival::Chunk(chunk)))?;
-        send(Ok(Arrival::End { residue }))?;
+        send(Ok(Arrival::End(evidence)))?;
     }
     Ok(())
 }

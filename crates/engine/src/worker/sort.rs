@@ -26,7 +26,7 @@ pub(super) async fn run(
         let mut sorter = Sorter::new(layout);
         for number in cells {
             let (mut read, mut sorted) = (Totals::default(), Vec::new());
-            let residue = chunks.stretch(|chunk| {
+            let evidence = chunks.stretch(|chunk| {
                 read.absorb(&layout, chunk);
                 let mut rope = Rope::default();
                 sorter
@@ -44,7 +44,7 @@ pub(super) async fn run(
                 number,
                 Intake {
                     totals: read,
-                    residue,
+                    residue: evidence.residue(),
                 },
                 |out| merger.fill(out, None),
             )?;

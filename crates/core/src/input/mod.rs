@@ -1,47 +1,16 @@
 //! The input as one sequence of bytes, and its division into stretches.
 
+mod evidence;
+mod file;
+
 use std::iter::Sum;
 use std::ops::Range;
 
+pub use evidence::{Evidence, Verdict};
+pub use file::{CrcKind, InputFile, Piece, StorageClass, is_hidden};
 use serde::{Deserialize, Serialize};
 
 use crate::records::{Layout, Totals};
-
-/// One input file, pinned to the version that the job began with.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InputFile {
-    /// Its name, relative to the input's folder.
-    pub path: String,
-    /// Its size.
-    pub bytes: u64,
-    /// Its ETag.
-    pub etag: String,
-}
-
-/// Whether a name in `path` starts with `_` or `.`, which keeps a file in a folder from being input.
-pub fn is_hidden(path: &str) -> bool {
-    path.split('/').any(|name| name.starts_with(['_', '.']))
-}
-
-/// Some whole records of one file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    /// The file's name, relative to the input's folder.
-    pub path: String,
-    /// The ETag that the file must still have.
-    pub etag: String,
-    /// Which bytes.
-    pub range: Range<u64>,
-    /// The size of the whole file.
-    pub file_bytes: u64,
-}
-
-impl Piece {
-    /// Whether it is all of its file.
-    pub fn is_whole(&self) -> bool {
-        self.range == (0..self.file_bytes)
-    }
-}
 
 /// What workers read of the input. It travels from the runs to the last merge, and is what the result must match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,11 +110,11 @@ impl Input {
             .zip(&self.starts[first..])
             .take_while(|(_, start)| start.0 < stretch.end);
         files
-            .map(|(file, &(start, _))| Piece {
-                path: file.path.clone(),
-                etag: file.etag.clone(),
-                range: stretch.start.saturating_sub(start)..file.bytes.min(stretch.end - start),
-                file_bytes: file.bytes,
+            .map(|(file, &(start, _))| {
+                Piece::new(
+                    file,
+                    stretch.start.saturating_sub(start)..file.bytes.min(stretch.end - start),
+                )
             })
             .collect()
     }

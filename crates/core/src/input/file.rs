@@ -1,0 +1,122 @@
+//! Input files, and the pieces of them that workers read.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// One input file, pinned to the version that the job began with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputFile {
+    /// Its name, relative to the input's folder.
+    pub path: String,
+    /// Its size.
+    pub bytes: u64,
+    /// Its ETag.
+    pub etag: String,
+    /// Its storage class when it was listed.
+    #[serde(default, skip_serializing_if = "StorageClass::is_standard")]
+    pub class: StorageClass,
+    /// The kind of CRC that the store keeps of it, if the listing says so. That saves its readers from asking.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crc: Option<CrcKind>,
+}
+
+impl InputFile {
+    /// A file of which no more is known than this.
+    pub fn new(path: impl Into<String>, bytes: u64, etag: impl Into<String>) -> Self {
+        Self {
+            path: path.into(),
+            bytes,
+            etag: etag.into(),
+            class: StorageClass::Standard,
+            crc: None,
+        }
+    }
+}
+
+/// S3's storage classes, grouped by what it takes to read from them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StorageClass {
+    /// No fee for the bytes. Local files and restored copies of archived objects count as this too.
+    #[default]
+    Standard,
+    /// Standard-IA and One Zone-IA.
+    InfrequentAccess,
+    /// Glacier Instant Retrieval.
+    GlacierInstant,
+    /// Glacier Flexible Retrieval and Deep Archive, which cannot be read until they are restored.
+    Archived,
+}
+
+impl StorageClass {
+    /// The class that S3 calls `name`, of an object that may have a `restored` copy.
+    pub fn from_s3(name: &str, restored: bool) -> Self {
+        match name {
+            "STANDARD_IA" | "ONEZONE_IA" => Self::InfrequentAccess,
+            "GLACIER_IR" => Self::GlacierInstant,
+            "GLACIER" | "DEEP_ARCHIVE" if !restored => Self::Archived,
+            _ => Self::Standard,
+        }
+    }
+
+    fn is_standard(&self) -> bool {
+        *self == Self::Standard
+    }
+}
+
+/// The CRCs that S3 keeps of objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CrcKind {
+    /// CRC-32, as in zlib.
+    Crc32,
+    /// CRC-32C.
+    Crc32c,
+    /// CRC-64/NVME.
+    Crc64Nvme,
+}
+
+/// Whether a name in `path` starts with `_` or `.`, which keeps a file in a folder from being input.
+pub fn is_hidden(path: &str) -> bool {
+    path.split('/').any(|name| name.starts_with(['_', '.']))
+}
+
+/// Some whole records of one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The file's name, relative to the input's folder.
+    pub path: String,
+    /// The ETag that the file must still have.
+    pub etag: String,
+    /// Which bytes.
+    pub range: Range<u64>,
+    /// The size of the whole file.
+    pub file_bytes: u64,
+    /// See [`InputFile::crc`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crc: Option<CrcKind>,
+}
+
+impl Piece {
+    /// The bytes `range` of `file`.
+    pub fn new(file: &InputFile, range: Range<u64>) -> Self {
+        Self {
+            path: file.path.clone(),
+            etag: file.etag.clone(),
+            range,
+            file_bytes: file.bytes,
+            crc: file.crc,
+        }
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    /// Whether it is all of its file.
+    pub fn is_whole(&self) -> bool {
+        self.range == (0..self.file_bytes)
+    }
+}
