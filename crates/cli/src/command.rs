@@ -2,6 +2,7 @@
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+use crate::log::{Clock, LogFlags};
 use crate::{demo, deploy, generate, job, local_cloud, report, simulate, sort, status, verify};
 
 const EXAMPLES: &str = "\
@@ -18,6 +19,8 @@ Examples:
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    log: LogFlags,
 }
 
 #[derive(Subcommand)]
@@ -68,6 +71,10 @@ impl Cli {
     pub fn run(self) -> anyhow::Result<()> {
         // Over plain HTTP each invocation holds a socket, and a laptop's soft limit is as low as 256.
         rlimit::increase_nofile_limit(u64::MAX)?;
+        self.log.start(match self.command {
+            Command::Simulate(_) => Clock::Virtual(tokio::time::Instant::now()),
+            _ => Clock::Wall,
+        })?;
         match self.command {
             Command::Demo(demo) => block_on(demo.run()),
             Command::Sort(sort) => block_on(sort.run()),

@@ -22,6 +22,7 @@ pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else {
         return ExitCode::SUCCESS;
     };
+    tracing::error!("{error:#}");
     let code = match error.downcast_ref() {
         Some(Error::Interrupted) => return INTERRUPTED.into(),
         Some(Error::Usage(_)) => WRONG_USAGE,

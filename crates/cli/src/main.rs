@@ -11,6 +11,7 @@ mod history;
 mod human;
 mod job;
 mod local_cloud;
+mod log;
 mod progress;
 mod report;
 mod simulate;

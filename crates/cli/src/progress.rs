@@ -1,6 +1,6 @@
 //! Live progress on standard error: a bar for each pass on a terminal, and a plain line now and then elsewhere.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use anstream::eprintln;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
@@ -12,6 +12,9 @@ use crate::{figures, human};
 const LINE_GAP_S: f64 = 5.0;
 /// Until this share of the work is done, the forecast says more about the time left than the pace so far does.
 const TELLING_SHARE: f64 = 0.2;
+
+/// The bars on standard error. Whatever else is written there while they show goes through this.
+pub static TERMINAL: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
 
 /// Shows what the engine reports.
 #[derive(Clone)]
@@ -29,7 +32,6 @@ struct Screen {
     work: Work,
     on_s3: bool,
     pace: Pace,
-    terminal: MultiProgress,
     /// One for each pass, and a last one that is only a line of totals.
     bars: Vec<ProgressBar>,
     next_line_s: f64,
@@ -38,12 +40,10 @@ struct Screen {
 impl Display {
     /// A display for `work` on `output`.
     pub fn new(work: Work, output: &Location) -> Self {
-        let (on_s3, terminal) = (output.is_s3(), MultiProgress::new());
         let screen = Screen {
             work,
-            on_s3,
+            on_s3: output.is_s3(),
             pace: Pace::default(),
-            terminal,
             bars: Vec::new(),
             next_line_s: LINE_GAP_S,
         };
@@ -54,18 +54,16 @@ impl Display {
     pub fn show(&self, event: Event) {
         let mut screen = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         match event {
-            Event::Notice(notice) => screen
-                .terminal
-                .suspend(|| eprintln!("Note: {}", human::printable(&notice))),
+            Event::Notice(notice) => {
+                TERMINAL.suspend(|| eprintln!("Note: {}", human::printable(&notice)))
+            }
             Event::Planned { plan, forecast } => {
                 let price = figures::Bill::new(&forecast.usage, screen.on_s3).price_clause();
                 let (plan, time) = (
                     figures::plan_headline(&plan),
                     human::seconds(forecast.seconds),
                 );
-                screen
-                    .terminal
-                    .suspend(|| eprintln!("Plan: {plan}, in about {time}{price}."));
+                TERMINAL.suspend(|| eprintln!("Plan: {plan}, in about {time}{price}."));
                 screen.pace.forecast_s = Some(forecast.seconds);
             }
             Event::Progress(progress) => screen.update(&progress),
@@ -84,7 +82,7 @@ impl Display {
 impl Screen {
     fn update(&mut self, progress: &Progress) {
         self.pace.note(progress);
-        if !self.terminal.is_hidden() {
+        if !TERMINAL.is_hidden() {
             self.draw(progress);
         } else if progress.seconds >= self.next_line_s {
             self.next_line_s = progress.seconds + LINE_GAP_S.max(progress.seconds / 20.0);
@@ -111,8 +109,7 @@ impl Screen {
         if self.bars.len() != progress.passes.len() + 1 {
             let bar = |template| {
                 let style = ProgressStyle::with_template(template).expect("the template is valid");
-                self.terminal
-                    .add(ProgressBar::no_length().with_style(style.progress_chars("━╸─")))
+                TERMINAL.add(ProgressBar::no_length().with_style(style.progress_chars("━╸─")))
             };
             let passes = progress
                 .passes

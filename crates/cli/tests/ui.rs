@@ -192,3 +192,22 @@ fn the_demo_ignores_the_users_aws_settings_and_leaves_nothing() {
     );
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn the_log_goes_to_a_file_by_flag_or_variable_and_keeps_earlier_runs() {
+    let dir = with_input();
+    ok(&dir, "sort raw out --log sort.log");
+    let failed = finish(command(dir.path(), "verify raw").env("SKYSORT_LOG", "sort.log"));
+    assert!(!failed.err.contains("INFO"), "{}", failed.err);
+    let log = std::fs::read_to_string(dir.path().join("sort.log")).unwrap();
+    assert!(log.contains(r#"["sort", "raw", "out""#), "{log}");
+    assert!(
+        log.contains("ERROR") && log.contains("no manifest"),
+        "{log}"
+    );
+
+    let shown = finish(command(dir.path(), "status out --json").env("SKYSORT_LOG", "info"));
+    assert!(shown.err.contains("INFO"), "{}", shown.err);
+    serde_json::from_str::<Value>(&shown.out).unwrap();
+    assert!(!dir.path().join("info").exists());
+}
