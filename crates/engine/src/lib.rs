@@ -7,8 +7,8 @@ pub mod aws;
 mod driver;
 mod error;
 pub mod http;
-mod invoker;
-mod store;
+pub mod invoker;
+pub mod store;
 pub mod worker;
 
 pub use driver::{
