@@ -9,8 +9,9 @@ pub(crate) use processes::Processes;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
+/// A way to run workers.
 #[async_trait]
-pub(crate) trait Invoker: Send + Sync {
+pub trait Invoker: Send + Sync {
     /// Runs one task, once, and waits for its end. It fails only if no task can be run until a person acts.
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop>;
 

@@ -1,21 +1,19 @@
 //! What a kind of storage must offer: single tries, with names relative to one folder.
 
+use std::io;
 use std::ops::Range;
-use std::pin::Pin;
 
 use async_trait::async_trait;
-use bytes::Bytes;
-use skysort_core::input::InputFile;
-use tokio::io::AsyncRead;
-use tokio_util::sync::CancellationToken;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::crc::Crc;
+use super::object::{Condition, Crc, Head, Page, Part, Payload, Query};
 
 /// The end of a range that runs to the end of its object.
-pub(crate) const END: u64 = u64::MAX;
+pub const END: u64 = u64::MAX;
 
+/// One folder of one kind of storage. Each call is one request; [`Store`](super::Store) retries, times and counts it.
 #[async_trait]
-pub(super) trait Backend: Send + Sync {
+pub trait Backend: Send + Sync {
     /// Starts to read `range`, which may reach past the end, of an object that must have `etag`.
     async fn get(
         &self,
@@ -24,10 +22,28 @@ pub(super) trait Backend: Send + Sync {
         etag: Option<&str>,
     ) -> Result<Download, Fault>;
 
+    /// Describes an object without reading it.
     async fn head(&self, name: &str) -> Result<Head, Fault>;
 
-    /// Stores the whole object durably, or nothing.
-    async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<(), Fault>;
+    /// One page of the parts that follow part number `after`, of an object that must have `etag`, and whether
+    /// more follow. Storage that keeps no CRCs of parts gives none.
+    async fn parts(
+        &self,
+        _name: &str,
+        _etag: &str,
+        _after: usize,
+    ) -> Result<(Vec<Part>, bool), Fault> {
+        Ok((Vec::new(), false))
+    }
+
+    /// Stores the whole object or nothing, and returns its ETag. [`Condition::Matches`] fails with
+    /// [`Fault::Missing`] if there is no object.
+    async fn put(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<String, Fault>;
 
     /// The page of the listing that `token` leads to. No name in it is after a name in a later page.
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault>;
@@ -48,89 +64,67 @@ pub(super) trait Backend: Send + Sync {
 
 /// Why one try failed.
 #[derive(Debug)]
-pub(super) enum Fault {
+pub enum Fault {
+    /// There is no such object (404).
     Missing,
-    /// The object is not as the request's condition demands.
+    /// The object is not as the request's condition demands (412).
     Condition,
-    /// The range starts after the object's end.
+    /// The range starts after the object's end (416).
     Range,
+    /// The store asks for fewer requests (503).
     Throttled,
     /// Likely to pass, and worth all of the caller's patience.
     Transient(String),
     /// Worth a few more tries, but likely to need a person.
     Doubtful(String),
+    /// No further try can succeed.
     Refused(String),
 }
 
-pub(super) struct Download {
+/// A read that the store has begun to serve.
+pub struct Download {
     /// Where the range really ends.
     pub end: u64,
     /// The store gives it only with a whole object, if at all.
     pub crc: Option<Crc>,
-    pub body: Pin<Box<dyn AsyncRead + Send>>,
+    /// As in [`Head`], and given only with a whole object.
+    pub composite: Option<Crc>,
+    /// The bytes.
+    pub body: Box<dyn Body>,
 }
 
-/// What is known of an object without reading it.
-#[derive(Debug)]
-pub(crate) struct Head {
-    pub bytes: u64,
-    pub etag: String,
-    pub crc: Option<Crc>,
-    pub label: Option<String>,
-}
-
-/// An object to store. Its bytes are held until the store has them, since any try may have to be repeated.
-#[derive(Clone, Debug)]
-pub(crate) struct Payload {
-    pub chunks: Vec<Bytes>,
-    /// Of all the chunks, for the store to check.
-    pub crc32: u32,
-    /// A short text to keep with the object.
-    pub label: Option<String>,
-    /// Once this is cancelled, an upload that has not sent its last byte fails, and is sure never to take effect.
-    pub abandon: CancellationToken,
-}
-
-impl Payload {
-    pub fn new(chunks: Vec<Bytes>, crc32: u32) -> Self {
+impl Download {
+    /// A download that comes with no checksum.
+    pub fn new(end: u64, body: impl Body + 'static) -> Self {
         Self {
-            chunks,
-            crc32,
-            label: None,
-            abandon: CancellationToken::new(),
+            end,
+            crc: None,
+            composite: None,
+            body: Box::new(body),
         }
     }
+}
 
-    pub fn bytes(&self) -> u64 {
-        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+/// The bytes of a download. Both calls return as soon as some have come, and return 0 at the end. A call that is
+/// dropped before it returns takes no bytes.
+#[async_trait]
+pub trait Body: Send {
+    /// Moves the next bytes into `buffer`.
+    async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize>;
+
+    /// Discards at most `bytes` of the next bytes.
+    async fn skip(&mut self, bytes: u64) -> io::Result<u64> {
+        let mut discarded = vec![0; bytes.min(64 << 10) as usize];
+        Ok(self.read(&mut discarded).await? as u64)
     }
 }
 
-impl From<Vec<u8>> for Payload {
-    fn from(bytes: Vec<u8>) -> Self {
-        let crc32 = crc32fast::hash(&bytes);
-        Self::new(vec![bytes.into()], crc32)
+/// Any asynchronous reader as a [`Body`].
+pub struct ReadBody<R>(pub R);
+
+#[async_trait]
+impl<R: AsyncRead + Send + Unpin> Body for ReadBody<R> {
+    async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).await
     }
-}
-
-/// What must be true of an object for a write to take effect.
-#[derive(Clone, Debug)]
-pub(crate) enum Condition {
-    Absent,
-    Matches(String),
-    Any,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Query {
-    pub prefix: String,
-    /// Only names after this one.
-    pub after: Option<String>,
-    /// How many names are enough for a page.
-    pub limit: Option<u32>,
-}
-
-pub(super) struct Page {
-    pub files: Vec<InputFile>,
-    pub next: Option<String>,
 }

@@ -1,13 +1,9 @@
 //! Checking what was read against the CRC that the store keeps of a whole object.
 
 use crc_fast::{CrcAlgorithm, Digest};
+use skysort_core::input::CrcKind;
 
-/// The CRC of a whole object.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Crc {
-    pub algorithm: CrcAlgorithm,
-    pub value: u64,
-}
+use super::Crc;
 
 /// One reader's part in the check of an object that several may share.
 ///
@@ -22,7 +18,7 @@ impl CrcCheck {
     pub fn new(crc: Crc) -> Self {
         Self {
             crc,
-            digest: Digest::new(crc.algorithm),
+            digest: Digest::new(algorithm(crc.kind)),
         }
     }
 
@@ -32,13 +28,25 @@ impl CrcCheck {
 
     /// The residue of a piece that starts at `offset` and is followed by `bytes_after` bytes.
     pub fn residue(self, offset: u64, bytes_after: u64) -> u64 {
-        let moved =
-            crc_fast::checksum_combine(self.crc.algorithm, self.digest.finalize(), 0, bytes_after);
+        let moved = crc_fast::checksum_combine(
+            algorithm(self.crc.kind),
+            self.digest.finalize(),
+            0,
+            bytes_after,
+        );
         if offset == 0 {
             moved ^ self.crc.value
         } else {
             moved
         }
+    }
+}
+
+fn algorithm(kind: CrcKind) -> CrcAlgorithm {
+    match kind {
+        CrcKind::Crc32 => CrcAlgorithm::Crc32IsoHdlc,
+        CrcKind::Crc32c => CrcAlgorithm::Crc32Iscsi,
+        CrcKind::Crc64Nvme => CrcAlgorithm::Crc64Nvme,
     }
 }
 
@@ -51,14 +59,10 @@ mod tests {
         let object: Vec<u8> = (0..5000_u32)
             .map(|number| (number * number % 251) as u8)
             .collect();
-        for algorithm in [
-            CrcAlgorithm::Crc32IsoHdlc,
-            CrcAlgorithm::Crc32Iscsi,
-            CrcAlgorithm::Crc64Nvme,
-        ] {
+        for kind in [CrcKind::Crc32, CrcKind::Crc32c, CrcKind::Crc64Nvme] {
             let crc = Crc {
-                algorithm,
-                value: crc_fast::checksum(algorithm, &object),
+                kind,
+                value: crc_fast::checksum(algorithm(kind), &object),
             };
             let residue = |read: &[u8], piece_bytes: usize| {
                 read.chunks(piece_bytes)

@@ -8,16 +8,17 @@ use std::io::{self, ErrorKind, IoSlice, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::pin::Pin;
-use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::input::{InputFile, is_hidden};
-use tokio::io::{AsyncRead, ReadBuf};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use skysort_core::input::is_hidden;
+use tempfile::NamedTempFile;
 
-use super::backend::{Backend, Condition, Download, Fault, Head, Page, Payload, Query};
+use super::backend::{Backend, Body, Download, Fault};
+use super::object::{Condition, Head, Object, Page, Payload, Query};
 
 const REMOVALS_AT_ONCE: usize = 8;
 
@@ -43,15 +44,14 @@ impl Backend for Files {
             return Err(Fault::Range);
         }
         let range = range.start..range.end.min(metadata.len());
-        Ok(Download {
-            end: range.end,
-            crc: None,
-            body: Box::pin(Body {
+        Ok(Download::new(
+            range.end,
+            FileBody {
                 file,
                 range,
                 etag: etag.map(|_| found),
-            }),
-        })
+            },
+        ))
     }
 
     async fn head(&self, name: &str) -> Result<Head, Fault> {
@@ -64,31 +64,26 @@ impl Backend for Files {
         Ok(Head {
             bytes: file.bytes,
             etag: file.etag,
-            crc: None,
             label: fs::read_to_string(beside(&path, "label")).ok(),
+            ..Head::default()
         })
     }
 
-    async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<(), Fault> {
-        let (path, payload) = (self.root.join(name), payload.clone());
-        // There is no race to lose: a damaged object gets the bytes that it should have had, and a session has one writer.
-        let replace = !matches!(condition, Condition::Absent);
-        blocking(move || {
-            let folder = path.parent().expect("an object is in a folder");
-            create_folder(folder)?;
-            if let Some(label) = payload.label {
-                write(&beside(&path, "label"), &path, &[label.into()], true)?;
-            }
-            let written = write(&path, &path, &payload.chunks, replace);
-            // The caller relies on the object even if it was there already, and its writer may not have got this far.
-            File::open(folder)?.sync_all().and(written)
-        })
-        .await
+    async fn put(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<String, Fault> {
+        let path = self.root.join(name);
+        let payload = payload.clone();
+        let condition = condition.clone();
+        blocking(move || put(&path, &payload, &condition)).await
     }
 
     async fn list(&self, query: &Query, _token: Option<&str>) -> Result<Page, Fault> {
         let (root, query) = (self.root.clone(), query.clone());
-        blocking(move || list(&root, &query).map(|files| Page { files, next: None })).await
+        blocking(move || list(&root, &query)).await
     }
 
     async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault> {
@@ -129,44 +124,86 @@ impl Backend for Files {
                 ..Query::default()
             },
         )?;
-        self.delete(&hidden.into_iter().map(|file| file.path).collect::<Vec<_>>())
-            .await
-            .map(drop)
+        self.delete(
+            &hidden
+                .objects
+                .into_iter()
+                .map(|file| file.path)
+                .collect::<Vec<_>>(),
+        )
+        .await
+        .map(drop)
     }
 }
 
 /// Reads in place, without a thread to hand each read to: the kernel reads ahead, and the caller has nothing else to do.
-struct Body {
+struct FileBody {
     file: File,
     range: Range<u64>,
     /// Checked again after the last read, since a file, unlike an object, can change while it is open.
     etag: Option<String>,
 }
 
-impl AsyncRead for Body {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-        buf: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let wanted = (self.range.end - self.range.start).min(buf.remaining() as u64) as usize;
-        let read = self
-            .file
-            .read_at(buf.initialize_unfilled_to(wanted), self.range.start)?;
+#[async_trait]
+impl Body for FileBody {
+    async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let wanted = (self.range.end - self.range.start).min(buffer.len() as u64) as usize;
+        let read = self.file.read_at(&mut buffer[..wanted], self.range.start)?;
         self.range.start += read as u64;
         if self.range.is_empty()
             && let Some(etag) = &self.etag
             && *etag != etag_of(&self.file.metadata()?)
         {
-            return Poll::Ready(Err(io::Error::other("the file changed while it was read")));
+            return Err(io::Error::other("the file changed while it was read"));
         }
-        buf.advance(read);
-        Poll::Ready(Ok(()))
+        Ok(read)
     }
 }
 
-/// Writes `path` through a temporary file that is named after `object`.
-fn write(path: &Path, object: &Path, chunks: &[Bytes], replace: bool) -> io::Result<()> {
+/// Stores an object and its label, and returns its ETag.
+fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::Result<String> {
+    let folder = path.parent().expect("an object is in a folder");
+    match condition {
+        Condition::Matches(etag) if *etag != etag_of(&fs::metadata(path)?) => {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        Condition::Matches(_) => {}
+        Condition::Absent | Condition::Any => create_folder(folder)?,
+    }
+    if let Some(label) = &payload.label {
+        write_temporary(path, &[label.clone().into()], payload.durable)?
+            .persist(beside(path, "label"))?;
+    }
+    let file = write_temporary(path, &payload.chunks, payload.durable)?;
+    let stored = match condition {
+        Condition::Absent => file.persist_noclobber(path).map_err(io::Error::from),
+        Condition::Matches(_) => replace(file, path),
+        Condition::Any => file.persist(path).map_err(io::Error::from),
+    };
+    // The caller relies on the object even if it was there already, and its writer may not have got this far.
+    if payload.durable {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(etag_of(&stored?.metadata()?))
+}
+
+/// Puts `file` in the place of `path`, unless that has been deleted. Two writers that replace one version can both
+/// succeed, which does no harm: a lease has one writer, and every repair of an object gives it the same bytes.
+fn replace(file: NamedTempFile, path: &Path) -> io::Result<File> {
+    match renameat_with(CWD, file.path(), CWD, path, RenameFlags::EXCHANGE) {
+        // The temporary name now leads to the old version, and is removed.
+        Ok(()) => Ok(file.into_file()),
+        // Network file systems cannot exchange names.
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+            fs::metadata(path)?;
+            Ok(file.persist(path)?)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Writes a temporary file that is named after `object`.
+fn write_temporary(object: &Path, chunks: &[Bytes], durable: bool) -> io::Result<NamedTempFile> {
     let stem = beside(object, "");
     let mut builder = tempfile::Builder::new();
     builder
@@ -179,14 +216,10 @@ fn write(path: &Path, object: &Path, chunks: &[Bytes], replace: bool) -> io::Res
         let written = file.as_file_mut().write_vectored(rest)?;
         IoSlice::advance_slices(&mut rest, written);
     }
-    file.as_file().sync_all()?;
-    if replace {
-        file.persist(path)
-    } else {
-        file.persist_noclobber(path)
+    if durable {
+        file.as_file().sync_all()?;
     }
-    .map(drop)
-    .map_err(|error| error.error)
+    Ok(file)
 }
 
 /// A file system that cannot be written, such as one that OUTPUT's is mounted on, has nothing to sync.
@@ -212,7 +245,7 @@ fn create_folder(folder: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
+fn list(root: &Path, query: &Query) -> io::Result<Page> {
     let start = root.join(
         query
             .prefix
@@ -231,8 +264,9 @@ fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
         |path: &Path| query.prefix.is_empty() && is_hidden(&name_of(path).to_string_lossy());
     let walk = walkdir::WalkDir::new(&start)
         .min_depth(1)
+        .max_depth(if query.delimited { 1 } else { usize::MAX })
         .follow_links(true);
-    let mut files = Vec::new();
+    let mut page = Page::default();
     for entry in walk.into_iter().filter_entry(|entry| matches(entry.path())) {
         let (metadata, entry) = match entry.and_then(|entry| Ok((entry.metadata()?, entry))) {
             Ok(found) => found,
@@ -255,21 +289,29 @@ fn list(root: &Path, query: &Query) -> io::Result<Vec<InputFile>> {
         let name = name_of(entry.path()).into_os_string().into_string();
         let name =
             name.map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8")))?;
-        if !metadata.is_dir() && query.after.as_ref().is_none_or(|after| name > *after) {
-            files.push(describe(name, &metadata)?);
+        let is_wanted = |name: &String| query.after.as_ref().is_none_or(|after| name > after);
+        if metadata.is_dir() {
+            page.folders
+                .extend(Some(name + "/").filter(|name| query.delimited && is_wanted(name)));
+        } else if is_wanted(&name) {
+            page.objects.push(describe(name, &metadata)?);
         }
     }
-
-    Ok(files)
+    Ok(page)
 }
 
-fn describe(path: String, metadata: &Metadata) -> io::Result<InputFile> {
+fn describe(path: String, metadata: &Metadata) -> io::Result<Object> {
     if !metadata.is_file() {
         return Err(io::Error::other(format!(
             "{path} is a pipe, socket or device, and not a file"
         )));
     }
-    Ok(InputFile::new(path, metadata.len(), etag_of(metadata)))
+    Ok(Object {
+        path,
+        bytes: metadata.len(),
+        etag: etag_of(metadata),
+        ..Object::default()
+    })
 }
 
 /// Any write changes it, even one that puts the modification time back.

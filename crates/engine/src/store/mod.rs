@@ -4,6 +4,7 @@ mod backend;
 mod crc;
 mod files;
 mod location;
+mod object;
 mod reader;
 mod retry;
 mod s3;
@@ -13,14 +14,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use backend::{Backend, Download, Fault, Query};
-pub(crate) use backend::{Condition, END, Head, Payload};
+pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
 pub(crate) use crc::CrcCheck;
 use futures::{StreamExt, TryStreamExt, stream};
 use location::Address;
 pub use location::Location;
-pub(crate) use reader::Reader;
-use retry::{Backoff, Notify, Op, Retrier};
+pub use object::{Condition, Crc, Head, Object, Page, Part, Payload, Query, Written};
+pub use reader::Reader;
+pub use retry::Notify;
+use retry::{Backoff, Op, Retrier};
 use skysort_core::conduct::{PAGES_AT_ONCE, READS_OF_DAMAGE};
 use skysort_core::cost::Usage;
 use skysort_core::formats::Damage;
@@ -33,56 +35,72 @@ const PAGE_KEYS: u32 = 1000;
 
 /// Why a request failed for good. Each names its object.
 #[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum StoreError {
+pub enum StoreError {
+    /// There is no such object.
     #[error("{0} does not exist")]
     Missing(String),
+    /// It no longer has the ETag that it was asked for by.
     #[error("{0} has changed since it was listed")]
     Changed(String),
+    /// Its bytes are wrong each time that they are read.
     #[error("{0} is damaged: {1}")]
     Damaged(String, String),
+    /// The store will not do it until a person acts.
     #[error("{0}: {1}")]
     Refused(String, String),
+    /// The store did not serve it within the patience.
     #[error("{0}")]
     Unavailable(String),
 }
 
 type Result<T> = std::result::Result<T, StoreError>;
 
+/// Gives the backend of a folder.
+type Backends = dyn Fn(&Location) -> Arc<dyn Backend> + Send + Sync;
+
 /// Opens folders that share one client, one retry policy and one count of requests.
 #[derive(Clone)]
-pub(crate) struct Stores {
-    s3: Option<aws_sdk_s3::Client>,
+pub struct Stores {
+    backends: Arc<Backends>,
     retrier: Arc<Retrier>,
 }
 
 impl Stores {
     /// Without a client, only local folders can be opened.
     pub fn new(s3: Option<aws_sdk_s3::Client>, patience: Duration, notify: Notify) -> Self {
+        let backends = move |folder: &Location| -> Arc<dyn Backend> {
+            match folder.0.clone() {
+                Address::Path(root) => Arc::new(files::Files { root: root.into() }),
+                Address::S3 { bucket, key } => Arc::new(s3::S3 {
+                    client: s3
+                        .clone()
+                        .expect("a job's locations are all in S3 or all local"),
+                    bucket,
+                    prefix: key,
+                }),
+            }
+        };
+        Self::with_backends(backends, patience, notify, rand::random())
+    }
+
+    /// Stores over any kind of storage. `backends` is given a folder, whose text ends with a slash.
+    /// With the same `seed`, and tokio's clock paused, the same answers lead to the same requests.
+    pub fn with_backends(
+        backends: impl Fn(&Location) -> Arc<dyn Backend> + Send + Sync + 'static,
+        patience: Duration,
+        notify: Notify,
+        seed: u64,
+    ) -> Self {
         Self {
-            s3,
-            retrier: Arc::new(Retrier::new(patience, notify)),
+            backends: Arc::new(backends),
+            retrier: Arc::new(Retrier::new(patience, notify, seed)),
         }
     }
 
+    /// The folder of this name.
     pub fn open(&self, folder: &Location) -> Store {
         let folder = folder.as_folder();
-        let backend: Arc<dyn Backend> = match folder.0.clone() {
-            Address::Path(root) => Arc::new(files::Files { root: root.into() }),
-            Address::S3 {
-                bucket,
-                key: prefix,
-            } => {
-                let client = self
-                    .s3
-                    .clone()
-                    .expect("a job's locations are all in S3 or all local");
-                Arc::new(s3::S3 {
-                    client,
-                    bucket,
-                    prefix,
-                })
-            }
-        };
+        let backend = (self.backends)(&folder);
         Store {
             backend,
             retrier: self.retrier.clone(),
@@ -98,7 +116,7 @@ impl Stores {
 
 /// One folder. Names are relative to it.
 #[derive(Clone)]
-pub(crate) struct Store {
+pub struct Store {
     backend: Arc<dyn Backend>,
     retrier: Arc<Retrier>,
     folder: Arc<str>,
@@ -171,6 +189,7 @@ impl Store {
         Ok(suspect.confirm(layout, &start).map(complaint))
     }
 
+    /// Describes an object, if it exists.
     pub async fn head(&self, name: &str) -> Result<Option<Head>> {
         optional(
             self.retrier
@@ -192,9 +211,35 @@ impl Store {
             .ok_or_else(damaged)
     }
 
-    /// Writes an object, and returns false if `condition` did not hold. That can be because an earlier try took
-    /// effect and its reply was lost, so a caller that must know who won reads the object back.
+    /// Each part's size and CRC, of an object that must have `etag`. Empty if the store keeps none.
+    pub async fn parts(&self, name: &str, etag: &str) -> Result<Vec<Part>> {
+        let mut parts = Vec::new();
+        loop {
+            let request = || self.backend.parts(name, etag, parts.len());
+            let (page, more) = self
+                .retrier
+                .run(Op::Get, || self.url(name), request)
+                .await?;
+            parts.extend(page);
+            if !more {
+                return Ok(parts);
+            }
+        }
+    }
+
+    /// Like [`write`](Self::write), for a caller that needs to know only whether the object was stored.
     pub async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<bool> {
+        let written = self.write(name, payload, condition).await?;
+        Ok(matches!(written, Written::Stored { .. }))
+    }
+
+    /// Writes an object if `condition` holds.
+    pub async fn write(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<Written> {
         let unanswered = AtomicBool::new(false);
         let put = || {
             Box::pin(async {
@@ -224,10 +269,26 @@ impl Store {
             )
             .await
         {
-            Ok(()) => Ok(true),
-            Err(StoreError::Changed(_)) => Ok(false),
+            Ok(etag) => Ok(Written::Stored { etag }),
+            Err(StoreError::Changed(_)) => Ok(Written::Conflict),
+            Err(StoreError::Missing(_)) if matches!(condition, Condition::Matches(_)) => {
+                Ok(Written::Missing)
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order.
+    pub async fn list_page(&self, query: &Query, token: Option<&str>) -> Result<Page> {
+        let list = || self.backend.list(query, token);
+        let mut page = self
+            .retrier
+            .run(Op::List, || self.url(&query.prefix), list)
+            .await?;
+        // The order of the input decides the order of equal keys, so it is not left to the store.
+        page.objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        page.folders.sort_unstable();
+        Ok(page)
     }
 
     /// Every object whose name starts with `prefix`, in bytewise order.
@@ -261,6 +322,7 @@ impl Store {
                 prefix: series.prefix(job),
                 after,
                 limit: Some(cells.len() as u32),
+                delimited: false,
             };
             let last = series.name(job, cells.end - 1);
             let files = self.list_until(query, |file| file.path >= last).await?;
@@ -276,6 +338,7 @@ impl Store {
             .await
     }
 
+    /// Deletes objects. One that is not there counts as deleted.
     pub async fn delete(&self, names: &[String]) -> Result<()> {
         let batches: Vec<_> = names
             .chunks(PAGE_KEYS as usize)
@@ -331,13 +394,16 @@ impl Store {
     ) -> Result<Vec<InputFile>> {
         let (mut files, mut token) = (Vec::new(), None);
         loop {
-            let list = || self.backend.list(&query, token.as_deref());
-            let page = self
-                .retrier
-                .run(Op::List, || self.url(&query.prefix), list)
-                .await?;
-            token = page.next.filter(|_| !page.files.iter().any(&enough));
-            files.extend(page.files);
+            let page = self.list_page(&query, token.as_deref()).await?;
+            let start = files.len();
+            files.extend(page.objects.into_iter().map(|object| InputFile {
+                path: object.path,
+                bytes: object.bytes,
+                etag: object.etag,
+                class: object.class,
+                crc: object.crc,
+            }));
+            token = page.next.filter(|_| !files[start..].iter().any(&enough));
             if token.is_none() {
                 // The order of the input decides the order of equal keys, so it is not left to the store.
                 files.sort_unstable_by(|a: &InputFile, b| a.path.cmp(&b.path));
@@ -369,7 +435,7 @@ impl Store {
 }
 
 /// Nothing in place of the error that an object is missing.
-pub(crate) fn optional<T>(result: Result<T>) -> Result<Option<T>> {
+pub fn optional<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(StoreError::Missing(_)) => Ok(None),
         other => other.map(Some),

@@ -2,17 +2,15 @@
 
 use std::ops::Range;
 
-use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout};
 
-use super::backend::{Download, Fault};
-use super::crc::Crc;
+use super::backend::{Download, Fault, ReadBody};
 use super::retry::Backoff;
-use super::{Store, StoreError};
+use super::{Crc, Store, StoreError};
 use crate::error::describe;
 
 /// Reads one range of one object. The store closes streams that sit unread, and cuts others; this reopens them.
-pub(crate) struct Reader {
+pub struct Reader {
     store: Store,
     name: String,
     etag: Option<String>,
@@ -47,34 +45,59 @@ impl Reader {
         self.download.crc
     }
 
+    /// The store's CRC of the parts' CRCs, on the same terms as [`crc`](Self::crc).
+    pub fn composite(&self) -> Option<Crc> {
+        self.download.composite
+    }
+
     /// How many bytes of the range the object has left.
     pub fn remaining(&self) -> u64 {
         self.download.end - self.position
     }
 
     /// Fills `buffer` with the next bytes.
-    pub async fn read_exact(&mut self, mut buffer: &mut [u8]) -> Result<(), StoreError> {
+    pub async fn read_exact(&mut self, buffer: &mut [u8]) -> Result<(), StoreError> {
+        self.advance(buffer.len() as u64, Some(buffer)).await
+    }
+
+    /// Discards the next `bytes`.
+    pub async fn skip(&mut self, bytes: u64) -> Result<(), StoreError> {
+        self.advance(bytes, None).await
+    }
+
+    async fn advance(
+        &mut self,
+        bytes: u64,
+        mut buffer: Option<&mut [u8]>,
+    ) -> Result<(), StoreError> {
+        let start = self.position;
         let mut backoff = None;
-        while !buffer.is_empty() {
-            if self.remaining() < buffer.len() as u64 {
+        while self.position < start + bytes {
+            let done = self.position - start;
+            if self.remaining() < bytes - done {
                 return Err(StoreError::Damaged(
                     self.store.url(&self.name),
                     "it is too short".to_owned(),
                 ));
             }
             let started = Instant::now();
-            let cause =
-                match timeout(self.store.retrier.stall(), self.download.body.read(buffer)).await {
-                    Ok(Ok(read)) if read > 0 => {
-                        self.position += read as u64;
-                        buffer = &mut buffer[read..];
-                        backoff = None;
-                        continue;
-                    }
-                    Ok(Ok(_)) => "a download ended early".to_owned(),
-                    Ok(Err(error)) => describe(&error),
-                    Err(_) => "a download stalled".to_owned(),
-                };
+            let body = &mut self.download.body;
+            let next = async {
+                match &mut buffer {
+                    Some(buffer) => Ok(body.read(&mut buffer[done as usize..]).await? as u64),
+                    None => body.skip(bytes - done).await,
+                }
+            };
+            let cause = match timeout(self.store.retrier.stall(), next).await {
+                Ok(Ok(read)) if read > 0 => {
+                    self.position += read;
+                    backoff = None;
+                    continue;
+                }
+                Ok(Ok(_)) => "a download ended early".to_owned(),
+                Ok(Err(error)) => describe(&error),
+                Err(_) => "a download stalled".to_owned(),
+            };
             // A stream that was giving bytes until now is reopened at once.
             match &mut backoff {
                 None => backoff = Some(Backoff::default()),
@@ -86,7 +109,7 @@ impl Reader {
                         .await?;
                 }
             }
-            self.download.body = Box::pin(tokio::io::empty());
+            self.download.body = Box::new(ReadBody(tokio::io::empty()));
             self.download = self
                 .store
                 .get(

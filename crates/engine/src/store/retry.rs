@@ -4,6 +4,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use skysort_core::conduct::{BACK_OFF_S, READS_AT_ONCE};
 use skysort_core::cost::Usage;
 use tokio::sync::Semaphore;
@@ -42,7 +44,7 @@ pub(super) enum Op {
 }
 
 /// Tells the user why nothing is happening.
-pub(crate) type Notify = Box<dyn Fn(String) + Send + Sync>;
+pub type Notify = Box<dyn Fn(String) + Send + Sync>;
 
 /// The policy, and what it has seen. One serves all the stores of a command or an invocation.
 pub(super) struct Retrier {
@@ -50,6 +52,7 @@ pub(super) struct Retrier {
     notify: Notify,
     reads: Semaphore,
     seen: Mutex<Seen>,
+    jitter: Mutex<SmallRng>,
 }
 
 #[derive(Debug, Default)]
@@ -70,12 +73,13 @@ pub(super) struct Backoff {
 }
 
 impl Retrier {
-    pub fn new(patience: Duration, notify: Notify) -> Self {
+    pub fn new(patience: Duration, notify: Notify, seed: u64) -> Self {
         Self {
             patience,
             notify,
             reads: Semaphore::new(READS_AT_ONCE),
             seen: Mutex::default(),
+            jitter: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
 
@@ -105,6 +109,7 @@ impl Retrier {
             let once = || self.once(op, backoff.tries, attempt());
             let result = match op {
                 Op::Get => tokio::select! {
+                    biased;
                     result = once() => result,
                     Some(result) = self.hedge(once) => result,
                 },
@@ -144,7 +149,12 @@ impl Retrier {
             Fault::Throttled => "the store is throttling requests, or is down (503)".to_owned(),
         };
         let pause_s = (BACK_OFF_S.0 * 2_f64.powi(backoff.tries as i32 - 1)).min(BACK_OFF_S.1);
-        let pause = Duration::from_secs_f64(pause_s * rand::random_range(0.25..1.0));
+        let jitter = self
+            .jitter
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .random_range(0.25..1.0);
+        let pause = Duration::from_secs_f64(pause_s * jitter);
         // A try that took longer than it was allowed was asleep with the laptop, which is not the store's fault.
         backoff.waited += took.min(self.stall()) + pause;
         let stranger = self.usage() == Usage::default();
@@ -233,7 +243,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_page_that_takes_longer_than_a_stall_still_arrives() {
-        let retrier = Retrier::new(Duration::from_secs(75), Box::new(|_| {}));
+        let retrier = Retrier::new(Duration::from_secs(75), Box::new(|_| {}), 0);
         let page = || sleep(retrier.stall() * 3 / 2).map(Ok).boxed();
         retrier.run(Op::List, String::new, page).await.unwrap();
     }

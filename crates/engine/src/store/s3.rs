@@ -8,14 +8,14 @@ use aws_sdk_s3::config::http::HttpResponse;
 use aws_sdk_s3::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_s3::primitives::ByteStream;
 use aws_sdk_s3::types::{
-    ChecksumMode, ChecksumType, Delete, EncodingType, Object, ObjectIdentifier,
+    ChecksumAlgorithm, ChecksumMode, ChecksumType, Delete, EncodingType, Object as Listed,
+    ObjectAttributes, ObjectIdentifier, ObjectPart, OptionalObjectAttributes,
 };
 use base64::prelude::{BASE64_STANDARD, Engine as _};
-use crc_fast::CrcAlgorithm;
-use skysort_core::input::InputFile;
+use skysort_core::input::{CrcKind, StorageClass};
 
-use super::backend::{Backend, Condition, Download, END, Fault, Head, Page, Payload, Query};
-use super::crc::Crc;
+use super::backend::{Backend, Download, END, Fault, ReadBody};
+use super::object::{Condition, Crc, Head, Object, Page, Part, Payload, Query};
 use crate::error::describe;
 
 /// The metadata field that holds a payload's label.
@@ -32,8 +32,7 @@ impl S3 {
         format!("{}{name}", self.prefix)
     }
 
-    fn file(&self, object: Object, encoded: bool) -> Option<InputFile> {
-        let mut key = object.key?;
+    fn name(&self, mut key: String, encoded: bool) -> Option<String> {
         if encoded {
             // S3 encodes a space as a plus sign.
             key = percent_encoding::percent_decode_str(&key.replace('+', " "))
@@ -41,12 +40,30 @@ impl S3 {
                 .ok()?
                 .into_owned();
         }
-        let path = key.strip_prefix(&self.prefix)?.to_owned();
-        Some(InputFile::new(
-            path,
-            object.size?.try_into().ok()?,
-            object.e_tag?,
-        ))
+        Some(key.strip_prefix(&self.prefix)?.to_owned())
+    }
+
+    fn object(&self, object: Listed, encoded: bool) -> Option<Object> {
+        let restored = object
+            .restore_status()
+            .is_some_and(|status| status.restore_expiry_date.is_some());
+        let class = object.storage_class().map_or("", |class| class.as_str());
+        let crc = object
+            .checksum_algorithm()
+            .iter()
+            .find_map(|algorithm| match algorithm {
+                ChecksumAlgorithm::Crc32 => Some(CrcKind::Crc32),
+                ChecksumAlgorithm::Crc32C => Some(CrcKind::Crc32c),
+                ChecksumAlgorithm::Crc64Nvme => Some(CrcKind::Crc64Nvme),
+                _ => None,
+            });
+        Some(Object {
+            class: StorageClass::from_s3(class, restored),
+            crc,
+            path: self.name(object.key?, encoded)?,
+            bytes: object.size?.try_into().ok()?,
+            etag: object.e_tag?,
+        })
     }
 }
 
@@ -86,7 +103,7 @@ impl Backend for S3 {
             .and_then(|length| range.start.checked_add_signed(length))
         {
             Some(end) if start == Some(range.start) && end <= range.end => {
-                let crc = crc(
+                let (crc, composite) = crcs(
                     reply.checksum_type(),
                     [
                         reply.checksum_crc64_nvme(),
@@ -97,7 +114,8 @@ impl Backend for S3 {
                 Ok(Download {
                     end,
                     crc,
-                    body: Box::pin(reply.body.into_async_read()),
+                    composite,
+                    body: Box::new(ReadBody(reply.body.into_async_read())),
                 })
             }
             _ => Err(Fault::Doubtful(
@@ -117,7 +135,7 @@ impl Backend for S3 {
             .send()
             .await
             .map_err(fault("s3:GetObject"))?;
-        let crc = crc(
+        let (crc, composite) = crcs(
             reply.checksum_type(),
             [
                 reply.checksum_crc64_nvme(),
@@ -125,6 +143,16 @@ impl Backend for S3 {
                 reply.checksum_crc32_c(),
             ],
         );
+        let restored = reply
+            .restore()
+            .is_some_and(|status| status.contains("expiry-date"));
+        let class = match reply.archive_status {
+            Some(_) => StorageClass::Archived,
+            None => StorageClass::from_s3(
+                reply.storage_class().map_or("", |class| class.as_str()),
+                restored,
+            ),
+        };
         let label = reply
             .metadata()
             .and_then(|metadata| metadata.get(LABEL))
@@ -137,13 +165,65 @@ impl Backend for S3 {
             .map(|(bytes, etag)| Head {
                 bytes,
                 etag,
+                class,
                 crc,
+                composite,
                 label,
             })
             .ok_or_else(incomplete)
     }
 
-    async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<(), Fault> {
+    /// HEAD with a part number would do, at one request for each part instead of each thousand.
+    async fn parts(
+        &self,
+        name: &str,
+        etag: &str,
+        after: usize,
+    ) -> Result<(Vec<Part>, bool), Fault> {
+        let reply = self
+            .client
+            .get_object_attributes()
+            .bucket(&self.bucket)
+            .key(self.key(name))
+            .object_attributes(ObjectAttributes::Etag)
+            .object_attributes(ObjectAttributes::ObjectParts)
+            .set_part_number_marker((after > 0).then(|| after.to_string()))
+            .send()
+            .await
+            .map_err(fault("s3:GetObjectAttributes"))?;
+        // This request takes no If-Match, and its ETag has no quotes.
+        if reply.e_tag().ok_or_else(incomplete)?.trim_matches('"') != etag.trim_matches('"') {
+            return Err(Fault::Condition);
+        }
+        let Some(page) = reply.object_parts else {
+            return Ok((Vec::new(), false));
+        };
+        let part = |part: &ObjectPart| {
+            Some(Part {
+                bytes: part.size?.try_into().ok()?,
+                crc: crc([
+                    part.checksum_crc64_nvme(),
+                    part.checksum_crc32(),
+                    part.checksum_crc32_c(),
+                ])?,
+            })
+        };
+        let parts: Vec<_> = page
+            .parts()
+            .iter()
+            .map(part)
+            .collect::<Option<_>>()
+            .unwrap_or_default();
+        let more = page.is_truncated == Some(true) && !parts.is_empty();
+        Ok((parts, more))
+    }
+
+    async fn put(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<String, Fault> {
         let Payload {
             chunks, abandon, ..
         } = payload.clone();
@@ -182,8 +262,9 @@ impl Backend for S3 {
             .disable_payload_signing()
             .send()
             .await
-            .map(drop)
-            .map_err(fault("s3:PutObject"))
+            .map_err(fault("s3:PutObject"))?
+            .e_tag
+            .ok_or_else(incomplete)
     }
 
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
@@ -195,22 +276,30 @@ impl Backend for S3 {
         let request = request
             // XML cannot carry every character that a key can.
             .encoding_type(EncodingType::Url)
+            .optional_object_attributes(OptionalObjectAttributes::RestoreStatus)
+            .set_delimiter(query.delimited.then(|| "/".to_owned()))
             .set_start_after(query.after.as_deref().map(|name| self.key(name)))
             .set_max_keys(query.limit.map(|limit| limit.min(1000) as i32))
             .set_continuation_token(token.map(str::to_owned));
         let reply = request.send().await.map_err(fault("s3:ListBucket"))?;
         let encoded = reply.encoding_type == Some(EncodingType::Url);
-        let files = reply
+        let folders = reply
+            .common_prefixes
+            .into_iter()
+            .flatten()
+            .map(|folder| self.name(folder.prefix?, encoded));
+        let objects = reply
             .contents
             .into_iter()
             .flatten()
-            .map(|object| self.file(object, encoded));
+            .map(|object| self.object(object, encoded));
         let next = match reply.is_truncated.ok_or_else(incomplete)? {
             true => Some(reply.next_continuation_token.ok_or_else(incomplete)?),
             false => None,
         };
         Ok(Page {
-            files: files.collect::<Option<_>>().ok_or_else(incomplete)?,
+            objects: objects.collect::<Option<_>>().ok_or_else(incomplete)?,
+            folders: folders.collect::<Option<_>>().ok_or_else(incomplete)?,
             next,
         })
     }
@@ -249,26 +338,27 @@ impl Backend for S3 {
     }
 }
 
-/// The CRC of a whole object, from a reply's CRC-64/NVME, CRC-32 and CRC-32C. A multipart upload may have a CRC of its
-/// parts' CRCs instead, which is of no use here.
-fn crc(kind: Option<&ChecksumType>, fields: [Option<&str>; 3]) -> Option<Crc> {
-    kind.filter(|kind| **kind == ChecksumType::FullObject)?;
-    let algorithms = [
-        CrcAlgorithm::Crc64Nvme,
-        CrcAlgorithm::Crc32IsoHdlc,
-        CrcAlgorithm::Crc32Iscsi,
-    ];
-    algorithms
-        .into_iter()
-        .zip(fields)
-        .find_map(|(algorithm, text)| {
-            let value = BASE64_STANDARD
-                .decode(text?)
-                .ok()?
-                .into_iter()
-                .fold(0, |value, byte| value << 8 | u64::from(byte));
-            Some(Crc { algorithm, value })
-        })
+/// A reply's CRC of the whole object, and its CRC of the parts' CRCs. It has one at most. The second kind ends with a
+/// dash and the number of parts, which is how a store that gives no `kind` shows it.
+fn crcs(kind: Option<&ChecksumType>, fields: [Option<&str>; 3]) -> (Option<Crc>, Option<Crc>) {
+    let has_suffix = fields.iter().flatten().any(|text| text.contains('-'));
+    if has_suffix || kind == Some(&ChecksumType::Composite) {
+        (None, crc(fields))
+    } else {
+        (crc(fields), None)
+    }
+}
+
+/// The first of a reply's CRC-64/NVME, CRC-32 and CRC-32C.
+fn crc(fields: [Option<&str>; 3]) -> Option<Crc> {
+    let kinds = [CrcKind::Crc64Nvme, CrcKind::Crc32, CrcKind::Crc32c];
+    kinds.into_iter().zip(fields).find_map(|(kind, text)| {
+        let bytes = BASE64_STANDARD.decode(text?.split('-').next()?).ok()?;
+        let value = bytes
+            .into_iter()
+            .fold(0, |value, byte| value << 8 | u64::from(byte));
+        Some(Crc { kind, value })
+    })
 }
 
 /// Classifies the failure of a request that needs `permission`.

@@ -1,0 +1,145 @@
+//! What requests carry, and what their answers say of objects.
+
+use bytes::Bytes;
+use skysort_core::input::{CrcKind, StorageClass};
+use tokio_util::sync::CancellationToken;
+
+/// An object in a listing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Object {
+    /// Its name, relative to the folder.
+    pub path: String,
+    /// Its size.
+    pub bytes: u64,
+    /// Changes whenever its bytes do.
+    pub etag: String,
+    /// What reading it costs.
+    pub class: StorageClass,
+    /// The kind of CRC that the store keeps of it or of its parts, if the listing says.
+    pub crc: Option<CrcKind>,
+}
+
+/// What is known of an object without reading it.
+#[derive(Clone, Debug, Default)]
+pub struct Head {
+    /// Its size.
+    pub bytes: u64,
+    /// Changes whenever its bytes do.
+    pub etag: String,
+    /// What reading it costs.
+    pub class: StorageClass,
+    /// The store's CRC of all its bytes.
+    pub crc: Option<Crc>,
+    /// Or else the store's CRC of its parts' CRCs, which [`Store::parts`](super::Store::parts) gives.
+    pub composite: Option<Crc>,
+    /// The label that it was stored with.
+    pub label: Option<String>,
+}
+
+/// A CRC that the store computed when it received the bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Crc {
+    /// The algorithm.
+    pub kind: CrcKind,
+    /// The checksum.
+    pub value: u64,
+}
+
+/// One part of an object that was uploaded in parts.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    /// Its size.
+    pub bytes: u64,
+    /// Of its bytes alone.
+    pub crc: Crc,
+}
+
+/// An object to store. Its bytes are held until the store has them, since any try may have to be repeated.
+#[derive(Clone, Debug)]
+pub struct Payload {
+    /// The bytes, in order.
+    pub chunks: Vec<Bytes>,
+    /// Of all the chunks, for the store to check.
+    pub crc32: u32,
+    /// A short text to keep with the object.
+    pub label: Option<String>,
+    /// Whether it must outlast a power cut. Only a local folder can save time when it need not.
+    pub durable: bool,
+    /// Once this is cancelled, an upload that has not sent its last byte fails, and is sure never to take effect.
+    pub abandon: CancellationToken,
+}
+
+impl Payload {
+    /// A durable object with no label.
+    pub fn new(chunks: Vec<Bytes>, crc32: u32) -> Self {
+        Self {
+            chunks,
+            crc32,
+            label: None,
+            durable: true,
+            abandon: CancellationToken::new(),
+        }
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+    }
+}
+
+impl From<Vec<u8>> for Payload {
+    fn from(bytes: Vec<u8>) -> Self {
+        let crc32 = crc32fast::hash(&bytes);
+        Self::new(vec![bytes.into()], crc32)
+    }
+}
+
+/// What must be true of an object for a write to take effect.
+#[derive(Clone, Debug)]
+pub enum Condition {
+    /// There is none.
+    Absent,
+    /// It exists, and has this ETag.
+    Matches(String),
+    /// Nothing.
+    Any,
+}
+
+/// How a write ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Written {
+    /// It took effect.
+    Stored {
+        /// The new object's ETag.
+        etag: String,
+    },
+    /// An object is there, and is not as the condition demands. That can be because an earlier try took effect and
+    /// its reply was lost, so a caller that must know who won reads the object back.
+    Conflict,
+    /// The condition demands an object, and there is none.
+    Missing,
+}
+
+/// Which names to list.
+#[derive(Clone, Debug, Default)]
+pub struct Query {
+    /// Only names that start with this.
+    pub prefix: String,
+    /// Only names after this one.
+    pub after: Option<String>,
+    /// How many names are enough for a page. A local folder gives all its names in one.
+    pub limit: Option<u32>,
+    /// Names with a slash after the prefix are not listed, but their folders are.
+    pub delimited: bool,
+}
+
+/// Part of a listing. It may be short, even empty, and not be the last.
+#[derive(Clone, Debug, Default)]
+pub struct Page {
+    /// The objects.
+    pub objects: Vec<Object>,
+    /// The folders of a delimited listing, each ending with a slash.
+    pub folders: Vec<String>,
+    /// The token of the next page, unless this is the last.
+    pub next: Option<String>,
+}
