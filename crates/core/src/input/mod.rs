@@ -2,6 +2,7 @@
 
 mod evidence;
 mod file;
+mod waivers;
 
 use std::iter::Sum;
 use std::ops::Range;
@@ -9,6 +10,7 @@ use std::ops::Range;
 pub use evidence::{Evidence, Verdict};
 pub use file::{CrcKind, InputFile, Piece, StorageClass, is_hidden};
 use serde::{Deserialize, Serialize};
+pub use waivers::Waivers;
 
 use crate::records::{Layout, Totals};
 

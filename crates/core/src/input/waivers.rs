@@ -1,0 +1,12 @@
+//! The checks of the input that a user can waive.
+
+use serde::{Deserialize, Serialize};
+
+/// Which checks of the input are waived. By default, none. They change no byte of a result, so a job does not pin them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waivers {
+    /// Every file is fixed-width records, whatever it looks like.
+    pub fixed_format: bool,
+    /// Files that have no checksum may be read over a connection that has no TLS.
+    pub unchecked_input: bool,
+}
