@@ -12,7 +12,7 @@ pub mod store;
 pub mod worker;
 
 pub use driver::{
-    Client, Event, GenerateRequest, Generated, Preview, Progress, Settings, SortRequest, Sorted,
+    Client, Environment, Event, Fleet, GenerateRequest, Generated, Preview, Progress, Settings, SortRequest, Sorted,
     Status, Verified,
 };
 pub use error::{Error, Result};

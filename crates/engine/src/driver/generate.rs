@@ -1,7 +1,5 @@
 //! `gen`: make test data on the workers.
 
-use std::time::Instant;
-
 use skysort_core::cost::Usage;
 use skysort_core::names::{JobId, Series};
 use skysort_core::plan::Budget;
@@ -10,6 +8,7 @@ use skysort_core::platform::Platform;
 use skysort_core::records::{Generator, Keys, Layout, Totals};
 use skysort_core::step::{Kind, Step};
 use skysort_core::task::Work;
+use tokio::time::Instant;
 
 use super::ledger::Ledger;
 use super::output::{Output, is_harmless, not_empty};
@@ -111,7 +110,7 @@ impl Client {
             stored: Vec::new(),
             work: &|_| Work::Generate { generator, files },
         };
-        let mut ledger = Ledger::new(started, &access.stores, &fleet.platform);
+        let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
         let known = self.run_once(&fleet, run, &mut ledger).await?.summaries;
         let totals = output
             .summaries(job, Series::Generated, files, known)

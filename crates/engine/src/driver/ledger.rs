@@ -1,7 +1,7 @@
 //! What a command has spent, and on which invocations.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use skysort_core::conduct::transfer_s;
@@ -13,14 +13,18 @@ use skysort_core::platform::Platform;
 use skysort_core::scheduler::{Reply, Ticket};
 use skysort_core::step::{Span, Step};
 use skysort_core::task::Stop;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Client;
 use crate::store::{Condition, Store, Stores};
 
 /// How long a driver that is leaving waits to save its session, which no result depends on.
 const FAREWELL: Duration = Duration::from_secs(5);
 
 pub(super) struct Ledger {
+    /// Tells this session from the others of its job.
+    id: u32,
     started: Instant,
     started_at: f64,
     stores: Stores,
@@ -44,20 +48,13 @@ struct Running {
     expected: Usage,
 }
 
-/// The time now, in Unix seconds.
-pub(super) fn unix_time() -> f64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs_f64()
-}
-
 impl Ledger {
     /// The ledger of a command that began at `started`, and makes its own requests through `stores`.
-    pub fn new(started: Instant, stores: &Stores, platform: &Platform) -> Self {
+    pub fn new(client: &Client, started: Instant, stores: &Stores, platform: &Platform) -> Self {
         Self {
             started,
-            started_at: unix_time() - started.elapsed().as_secs_f64(),
+            id: client.environment.random() as u32,
+ started_at: client.unix_time() - started.elapsed().as_secs_f64(),
             stores: stores.clone(),
             platform: *platform,
             earlier: Usage::default(),
@@ -77,7 +74,7 @@ impl Ledger {
             format!(
                 "{}{:08x}.json",
                 generation.sessions(),
-                rand::random::<u32>()
+                self.id
             ),
         ));
     }

@@ -6,6 +6,7 @@
 //! - [`sort`], [`generate`], [`verify`] and [`manage`] are the commands.
 
 mod ending;
+mod environment;
 mod generate;
 mod input;
 mod ledger;
@@ -18,11 +19,14 @@ mod verify;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use environment::Host;
+pub use environment::{Environment, Fleet};
 pub use generate::{GenerateRequest, Generated};
 pub use manage::Status;
 use skysort_core::cost::Usage;
+use skysort_core::names::JobId;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
@@ -32,14 +36,9 @@ pub use sort::{Preview, SortRequest, Sorted};
 use tokio_util::sync::CancellationToken;
 pub use verify::Verified;
 
-use crate::aws::{self, SdkConfig};
+use crate::aws;
 use crate::error::{Error, Result};
-use crate::http::Tuning;
-use crate::invoker::{Invoker, Lambda, Processes};
 use crate::store::{Location, Stores};
-
-/// The function that `s3://` jobs run on, unless another is named.
-const DEFAULT_FUNCTION: &str = "skysort";
 
 /// How to reach the store, and which workers to use.
 #[derive(Clone, Debug)]
@@ -98,6 +97,7 @@ pub struct Progress {
 /// Runs commands.
 pub struct Client {
     settings: Settings,
+    environment: Arc<dyn Environment>,
     observer: Arc<dyn Fn(Event) + Send + Sync>,
     interrupt: CancellationToken,
 }
@@ -105,13 +105,7 @@ pub struct Client {
 /// The way to the store of one command.
 struct Access {
     stores: Stores,
-    config: Option<SdkConfig>,
-}
-
-/// The workers of one command.
-struct Fleet {
-    invoker: Arc<dyn Invoker>,
-    platform: Platform,
+    output: Location,
 }
 
 impl Client {
@@ -122,10 +116,30 @@ impl Client {
         interrupt: CancellationToken,
     ) -> Self {
         Self {
+            environment: Arc::new(Host::new(settings.clone())),
             settings,
             observer: Arc::new(observer),
             interrupt,
         }
+    }
+
+    /// The same client, with `environment` in place of this machine and its AWS account.
+    pub fn with_environment(self, environment: Arc<dyn Environment>) -> Self {
+        Self {
+            environment,
+            ..self
+        }
+    }
+
+    /// The time of day, in Unix seconds.
+    fn unix_time(&self) -> f64 {
+        let since_epoch = self.environment.now().duration_since(SystemTime::UNIX_EPOCH);
+        since_epoch.unwrap_or_default().as_secs_f64()
+    }
+
+    fn new_job_id(&self) -> JobId {
+        let [id @ .., _, _] = self.environment.random().to_le_bytes();
+        JobId(id)
     }
 
     fn notice(&self, text: String) {
@@ -144,42 +158,19 @@ impl Client {
         if let Some(input) = input.filter(|input| input.is_s3() != output.is_s3()) {
             return Err(mixed_locations(input, output));
         }
-        let config = if output.is_s3() {
-            Some(aws::load(&self.settings.aws).await?)
-        } else {
-            None
-        };
-        let client = config
-            .as_ref()
-            .map(|config| aws::s3_client(config, Tuning::default()));
         let observer = self.observer.clone();
         let notify = Box::new(move |text| observer(Event::Notice(text)));
+        let patience = self.settings.patience;
         Ok(Access {
-            stores: Stores::new(client, self.settings.patience, notify),
-            config,
+            stores: self.environment.stores(output, patience, notify).await?,
+            output: output.clone(),
         })
     }
 
+    /// The environment's workers, with the settings' limits and guesses in place of their own.
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
-        let (invoker, mut platform): (Arc<dyn Invoker>, _) =
-            match (&access.config, settings.function.as_deref()) {
-                (Some(config), function) if !settings.local => {
-                    let (lambda, platform) =
-                        Lambda::connect(config, function.unwrap_or(DEFAULT_FUNCTION)).await?;
-                    (Arc::new(lambda), platform)
-                }
-                (None, Some(_)) => {
-                    return Err(Error::Usage(
-                        "--function needs s3:// locations; Lambda cannot reach local files"
-                            .to_owned(),
-                    ));
-                }
-                (config, _) => {
-                    let (processes, platform) = Processes::new(settings, config.is_some())?;
-                    (Arc::new(processes), platform)
-                }
-            };
+        let Fleet { invoker, mut platform } = self.environment.fleet(&access.output).await?;
         if let Some(memory_bytes) = settings.memory_bytes {
             if memory_bytes > platform.memory_bytes {
                 let has = platform.memory_bytes >> 20;

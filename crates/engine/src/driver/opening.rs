@@ -3,14 +3,13 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::Input;
-use skysort_core::names::{Generation, JobId};
+use skysort_core::names::Generation;
 use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
 use skysort_core::records::Layout;
 
 use super::ending::Ending;
 use super::input::Listing;
-use super::ledger::unix_time;
 use super::output::{Claim, Output, is_harmless, not_empty};
 use super::{Access, Client, Fleet, SortRequest, check_disk};
 use crate::error::{Error, Result};
@@ -125,9 +124,9 @@ impl Client {
             ));
         }
         let job = Job {
-            id: JobId(rand::random()),
+            id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
-            started_at: unix_time(),
+            started_at: self.unix_time(),
             input: listing.store.url(""),
             files: listing.files.clone(),
             skipped: listing.skipped.clone(),

@@ -1,7 +1,5 @@
 //! `sort`: see a job to its end.
 
-use std::time::Instant;
-
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Usage;
 use skysort_core::formats::job::{Job, Outcome};
@@ -15,6 +13,7 @@ use skysort_core::records::Layout;
 use skysort_core::shape::Shape;
 use skysort_core::task::Stop;
 use skysort_units as units;
+use tokio::time::Instant;
 
 use super::ending::Ending;
 use super::input::Listing;
@@ -122,7 +121,7 @@ impl Client {
             claim,
             ..
         } = &situation;
-        let mut ledger = Ledger::new(started, &access.stores, &fleet.platform);
+        let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
         ledger.max_dollars = request.max_dollars.filter(|_| request.output.is_s3());
 
         let ending = self.interruptible(self.work(&situation, &mut ledger)).await;

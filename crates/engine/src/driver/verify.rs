@@ -1,11 +1,8 @@
 //! `verify` and `cat`: reading a committed result back.
 
-use std::time::Instant;
-
 use skysort_core::cost::{Usage, download_dollars};
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::{Input, InputFile, Piece};
-use skysort_core::names::JobId;
 use skysort_core::plan::Budget;
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
@@ -13,6 +10,7 @@ use skysort_core::records::{Layout, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stretches, Work};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 use super::input::Listing;
 use super::ledger::Ledger;
@@ -51,7 +49,7 @@ impl Client {
                 Some(input) => Some(Listing::read(&access.stores, input, &layout).await?),
                 None => None,
             };
-            let mut ledger = Ledger::new(started, &access.stores, &fleet.platform);
+            let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
 
             let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
             let (cells, weight) = (
@@ -154,7 +152,7 @@ impl Client {
             })
         };
         let workers = self.most_workers(&fleet.platform);
-        let (job, steps, stored) = (JobId(rand::random()), &[step], Vec::new());
+        let (job, steps, stored) = (self.new_job_id(), &[step], Vec::new());
         let run = Run {
             output: store,
             job,

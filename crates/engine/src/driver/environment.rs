@@ -1,0 +1,115 @@
+//! All that the driver takes from the world around it.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use async_trait::async_trait;
+use skysort_core::platform::Platform;
+use tokio::sync::OnceCell;
+
+use super::Settings;
+use crate::aws::{self, SdkConfig};
+use crate::error::{Error, Result};
+use crate::http::Tuning;
+use crate::invoker::{Invoker, Lambda, Processes};
+use crate::store::{Location, Notify, Stores};
+
+/// The function that `s3://` jobs run on, unless another is named.
+const DEFAULT_FUNCTION: &str = "skysort";
+
+/// The store, the workers, the calendar and the random numbers of a [`Client`](super::Client).
+///
+/// The driver measures all lengths of time with [`tokio::time`], so under a paused clock its
+/// behaviour depends on nothing but this.
+#[async_trait]
+pub trait Environment: Send + Sync {
+    /// A way to the store that holds `location`, with a new count of requests. It retries for
+    /// `patience`, and tells `notify` when it has to wait.
+    async fn stores(
+        &self,
+        location: &Location,
+        patience: Duration,
+        notify: Notify,
+    ) -> Result<Stores>;
+
+    /// Workers that can reach `location`.
+    async fn fleet(&self, location: &Location) -> Result<Fleet>;
+
+    /// The time of day. It dates records, and no result depends on it.
+    fn now(&self) -> SystemTime;
+
+    /// A random number, from which jobs and sessions are named.
+    fn random(&self) -> u64;
+}
+
+/// The workers of one command.
+pub struct Fleet {
+    /// Starts them.
+    pub invoker: Arc<dyn Invoker>,
+    /// Their limits and speeds.
+    pub platform: Platform,
+}
+
+/// This machine, and the AWS account that its settings lead to.
+pub(super) struct Host {
+    settings: Settings,
+    config: OnceCell<SdkConfig>,
+}
+
+impl Host {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            config: OnceCell::new(),
+        }
+    }
+
+    /// Loaded on first use, so that work on local files needs no credentials.
+    async fn config(&self) -> Result<&SdkConfig> {
+        let load = || aws::load(&self.settings.aws);
+        Ok(self.config.get_or_try_init(load).await?)
+    }
+}
+
+#[async_trait]
+impl Environment for Host {
+    async fn stores(
+        &self,
+        location: &Location,
+        patience: Duration,
+        notify: Notify,
+    ) -> Result<Stores> {
+        let client = if location.is_s3() {
+            Some(aws::s3_client(self.config().await?, Tuning::default()))
+        } else {
+            None
+        };
+        Ok(Stores::new(client, patience, notify))
+    }
+
+    async fn fleet(&self, location: &Location) -> Result<Fleet> {
+        let function = self.settings.function.as_deref();
+        if location.is_s3() && !self.settings.local {
+            let function = function.unwrap_or(DEFAULT_FUNCTION);
+            let (lambda, platform) = Lambda::connect(self.config().await?, function).await?;
+            let invoker = Arc::new(lambda);
+            return Ok(Fleet { invoker, platform });
+        }
+        if !location.is_s3() && function.is_some() {
+            return Err(Error::Usage(
+                "--function needs s3:// locations; Lambda cannot reach local files".to_owned(),
+            ));
+        }
+        let (processes, platform) = Processes::new(&self.settings, location.is_s3())?;
+        let invoker = Arc::new(processes);
+        Ok(Fleet { invoker, platform })
+    }
+
+    fn now(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+}
