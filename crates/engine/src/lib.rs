@@ -12,8 +12,8 @@ pub mod store;
 pub mod worker;
 
 pub use driver::{
-    Client, Environment, Event, Fleet, GenerateRequest, Generated, Preview, Progress, Settings, SortRequest, Sorted,
-    Status, Verified,
+    Client, Environment, Event, Fleet, GenerateRequest, Generated, Preview, Progress, Settings,
+    SortRequest, Sorted, Status, Verified,
 };
 pub use error::{Error, Result};
 pub use store::Location;

@@ -54,7 +54,7 @@ impl Ledger {
         Self {
             started,
             id: client.environment.random() as u32,
- started_at: client.unix_time() - started.elapsed().as_secs_f64(),
+            started_at: client.unix_time() - started.elapsed().as_secs_f64(),
             stores: stores.clone(),
             platform: *platform,
             earlier: Usage::default(),
@@ -71,11 +71,7 @@ impl Ledger {
     pub fn join(&mut self, output: &Store, generation: Generation) {
         self.record = Some((
             output.clone(),
-            format!(
-                "{}{:08x}.json",
-                generation.sessions(),
-                self.id
-            ),
+            format!("{}{:08x}.json", generation.sessions(), self.id),
         ));
     }
 

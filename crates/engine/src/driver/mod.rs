@@ -133,7 +133,10 @@ impl Client {
 
     /// The time of day, in Unix seconds.
     fn unix_time(&self) -> f64 {
-        let since_epoch = self.environment.now().duration_since(SystemTime::UNIX_EPOCH);
+        let since_epoch = self
+            .environment
+            .now()
+            .duration_since(SystemTime::UNIX_EPOCH);
         since_epoch.unwrap_or_default().as_secs_f64()
     }
 
@@ -170,7 +173,10 @@ impl Client {
     /// The environment's workers, with the settings' limits and guesses in place of their own.
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
-        let Fleet { invoker, mut platform } = self.environment.fleet(&access.output).await?;
+        let Fleet {
+            invoker,
+            mut platform,
+        } = self.environment.fleet(&access.output).await?;
         if let Some(memory_bytes) = settings.memory_bytes {
             if memory_bytes > platform.memory_bytes {
                 let has = platform.memory_bytes >> 20;
