@@ -9,6 +9,7 @@
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
+pub mod budget;
 pub mod conduct;
 pub mod cost;
 pub mod cuts;
@@ -19,6 +20,7 @@ pub mod plan;
 pub mod planner;
 pub mod platform;
 pub mod records;
+pub mod report;
 pub mod scheduler;
 pub mod shape;
 pub mod step;

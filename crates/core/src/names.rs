@@ -7,6 +7,7 @@
 //! _job/000001.outcome.json                   how it ended,
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
+//! _work/JOB/attempts/SESSION-00000000        what each worker says of itself
 //! ```
 
 use std::fmt;
@@ -21,6 +22,8 @@ pub const PART: &str = "part-";
 pub const RECORDS: &str = "_job/";
 /// The folder of intermediates.
 pub const WORK: &str = "_work/";
+/// What a second worker with the same task adds to the name of its record.
+pub const DUPLICATE_SUFFIX: &str = "-again";
 
 /// A random name that keeps one job's objects apart from every other's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,16 @@ impl JobId {
     /// The folder of this job's intermediates.
     pub fn work_folder(self) -> String {
         format!("{WORK}{self}/")
+    }
+
+    /// The folder of the records that this job's workers keep of themselves.
+    pub fn attempts_folder(self) -> String {
+        format!("{}attempts/", self.work_folder())
+    }
+
+    /// The name of the record of the invocation that had `ticket` in the driver's `session`.
+    pub fn attempt(self, session: u32, ticket: u64) -> String {
+        format!("{}{session:08x}-{ticket:08}", self.attempts_folder())
     }
 }
 

@@ -10,11 +10,12 @@
 
 use std::ops::Range;
 
+use crate::budget::Budget;
 use crate::formats::index::{Directory, Index};
 use crate::formats::rows::Rows;
 use crate::input::Input;
 use crate::names::{GroupId, Series};
-use crate::plan::{Budget, Plan};
+use crate::plan::Plan;
 use crate::records::Layout;
 use crate::step::{Kind, Span, Step, StepId};
 use crate::task::{Group, Stretches, Target, Work};

@@ -96,3 +96,14 @@ pub struct Span {
     /// Its cells.
     pub cells: Range<u32>,
 }
+
+/// What a pass is expected to be, before or after its steps are planned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PassOutlook {
+    /// All its work, in the units of [`Step::cell_bytes`].
+    pub bytes: u64,
+    /// How many cells it has in all.
+    pub cells: u64,
+    /// How many reads each of its invocations makes before it gets going.
+    pub opens: u32,
+}

@@ -1,14 +1,14 @@
 //! What the driver sends a worker, and what comes back.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cost::Usage;
-use crate::input::Piece;
+use crate::input::{Piece, Waivers};
 use crate::names::{Generation, GroupId, JobId, Series};
 use crate::plan::Blocks;
-use crate::records::{Generator, Layout, Summary, Totals};
+use crate::records::{Generator, Layout};
 
 /// The payload of an invocation. It is all that the worker needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,10 +20,20 @@ pub struct Task {
     pub cells: Range<u32>,
     /// Whether their objects were found damaged, and may be written over.
     pub replace: bool,
-    /// How long they should take. After that the worker starts to look whether another has done them.
-    pub due_s: f64,
+    /// Where the worker keeps its record, unless the command may leave none.
+    pub lease: Option<Lease>,
     /// What the cells are.
     pub work: Work,
+}
+
+/// The record that a worker keeps of itself, which is its [`Report`](crate::report::Report).
+/// Deleting the record stops the worker when it next comes to rewrite it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// Its name under OUTPUT.
+    pub name: String,
+    /// How often it is rewritten.
+    pub period: Duration,
 }
 
 /// The part of a task that depends only on the job.
@@ -39,6 +49,8 @@ pub struct Context {
     pub generation: Option<Generation>,
     /// How bytes divide into records.
     pub layout: Layout,
+    /// The checks of the input that the user has waived.
+    pub waivers: Waivers,
     /// The memory that the worker may use.
     pub memory_bytes: u64,
     /// How long to keep trying a store that fails.
@@ -163,21 +175,6 @@ impl Group {
     pub fn cuts_in(&self, shard: u32) -> Range<u32> {
         shard * self.cuts_per_shard..((shard + 1) * self.cuts_per_shard).min(self.cells + 1)
     }
-}
-
-/// A worker's reply.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Report {
-    /// The cells that are now stored, or scanned.
-    pub done: Vec<u32>,
-    /// The summary of each of those, if they are plain records.
-    pub summaries: Vec<Summary>,
-    /// From a tally: what the first pass read.
-    pub read: Option<Totals>,
-    /// Why the worker left cells undone.
-    pub stop: Option<Stop>,
-    /// Its requests.
-    pub usage: Usage,
 }
 
 /// Why a worker stops early, named by what the driver should do about it.

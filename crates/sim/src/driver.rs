@@ -239,6 +239,7 @@ impl Driver {
                         .survey(job, span)
                         .map(move |stored| Event::Survey(ticket, stored))
                         .boxed_local(),
+                    Action::Complete(_) => continue,
                     Action::Release(step) => {
                         let keys = (0..job.step(step).cells).map(|cell| (step, cell)).collect();
                         self.delete(job, keys).map(|_| Event::Nothing).boxed_local()

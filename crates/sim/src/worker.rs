@@ -8,6 +8,7 @@ use std::rc::Rc;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::{Either, join, select, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::budget::Budget;
 use skysort_core::conduct::{
     OUTCOME_PERIOD_S, READS_AT_ONCE, READS_OF_DAMAGE, TIME_USED, UPLOADS_AT_ONCE, due_s,
     rival_pause_s,
@@ -16,10 +17,10 @@ use skysort_core::cuts::rank;
 use skysort_core::formats::index::Index;
 use skysort_core::formats::rows::Rows;
 use skysort_core::input::Piece;
-use skysort_core::plan::Budget;
+use skysort_core::report::Report;
 use skysort_core::scheduler::Reply;
 use skysort_core::step::{Kind, Span, Step, StepId};
-use skysort_core::task::{Group, Report, Stop, Stretches, Target, Work};
+use skysort_core::task::{Group, Stop, Stretches, Target, Work};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::data::{Position, compression};
@@ -144,10 +145,10 @@ impl Worker {
             let stop = Some(Stop::Retry(
                 "the worker is of another version than the job".into(),
             ));
-            return Reply::Reported(Report {
+            return Reply::Reported(Box::new(Report {
                 stop,
                 ..Report::default()
-            })
+            }))
             .into();
         }
         let time_s = TIME_USED
@@ -177,12 +178,12 @@ impl Worker {
         let stop = self.withdraw().await.err().or(self.stop.take());
         let (done, flaws) = self.done.take().into_iter().unzip();
         Answer {
-            reply: Reply::Reported(Report {
+            reply: Reply::Reported(Box::new(Report {
                 done,
                 stop,
                 usage: self.client.usage.get(),
                 ..Report::default()
-            }),
+            })),
             flaws,
         }
     }

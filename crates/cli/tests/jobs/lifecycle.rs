@@ -86,7 +86,8 @@ fn a_resume_after_a_kill_redoes_nothing() {
             .find(|key| key.starts_with("\"in/")),
         None
     );
-    let written = keys(&world, skip, "put");
+    let mut written = keys(&world, skip, "put");
+    written.retain(|key| !key.contains("/attempts/"));
     assert!(
         !written.is_empty() && written.iter().all(|key| key.contains("/part-")),
         "{written:?}"
@@ -295,7 +296,11 @@ fn a_cell_is_stored_once_however_often_it_is_made() {
         .iter()
         .filter(|put| put["status"] == 200 && put["key"].to_string().contains("/part-"));
     assert_eq!(stored.count(), world.manifest("out").files.len());
-    assert_eq!(uploads.iter().find(|put| put["if_none_match"] != "*"), None);
+    let renews_lease = |put: &&serde_json::Value| {
+        put["key"].to_string().contains("/attempts/") && put["if_match"].is_string()
+    };
+    let mut creates = uploads.iter().filter(|put| !renews_lease(put));
+    assert_eq!(creates.find(|put| put["if_none_match"] != "*"), None);
 }
 
 #[test]

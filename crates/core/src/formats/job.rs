@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Damage;
+use crate::budget::Budget;
 use crate::input::{Input, InputFile};
 use crate::names::JobId;
-use crate::plan::{Budget, MergePass, Plan};
+use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
 use crate::records::Layout;
 

@@ -1,9 +1,10 @@
 //! The plans worth rating. Every one of them fits a worker's memory and descriptors.
 
 use super::{MAX_PASSES, Problem};
+use crate::budget::Budget;
 use crate::formats::index::Index;
 use crate::input::MAX_TASK_WEIGHT;
-use crate::plan::{Blocks, Budget, MergePass, Plan};
+use crate::plan::{Blocks, MergePass, Plan};
 use crate::platform::Platform;
 
 /// With fewer cells than the first in a worker's share of a merge, its uploads and downloads would hardly overlap.

@@ -3,10 +3,11 @@
 use serde::Serialize;
 
 use super::Problem;
+use crate::budget::Budget;
 use crate::conduct::READS_AT_ONCE;
 use crate::cost::Usage;
 use crate::formats::index::Index;
-use crate::plan::{Budget, Plan};
+use crate::plan::Plan;
 use crate::platform::{OPENING_SHARE, Platform};
 
 /// The share of invocations that plans expect to be slow or killed.

@@ -5,7 +5,8 @@ mod forecast;
 
 pub use forecast::Forecast;
 
-use crate::plan::{Budget, Plan};
+use crate::budget::Budget;
+use crate::plan::Plan;
 use crate::platform::Platform;
 use crate::records::Layout;
 use skysort_units as units;

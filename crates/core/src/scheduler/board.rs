@@ -1,17 +1,17 @@
 //! Which cells are stored, and which steps can run.
 //!
-//! Work is driven by demand: a step is *wanted* if it is incomplete, and is the last step or is needed by a wanted
-//! one. So a resumed job skips whatever has served its purpose, even if it has been deleted, and the repair of one
+//! Work is driven by demand: a step is *wanted* if it is incomplete, and no step needs it yet or a wanted
+//! one does. So a resumed job skips whatever has served its purpose, even if it has been deleted, and the repair of one
 //! lost object reaches back just as far as it must.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use serde::Serialize;
 
 use crate::names::Series;
-use crate::step::{Span, Step, StepId};
+use crate::step::{PassOutlook, Span, Step, StepId};
 
 /// How far a span may differ from the length wanted, for the sake of dividing its step evenly.
 const EVEN_TOLERANCE: f64 = 0.03;
@@ -53,6 +53,8 @@ struct Cells {
     returned: u32,
     done: u32,
     wanted: bool,
+    /// Whether it was complete at the last refresh.
+    was_complete: bool,
     /// Whether it is wanted, and the steps that it needs are complete.
     runnable: bool,
     /// Whether the steps that it frees have been released.
@@ -67,6 +69,8 @@ pub(super) struct Board {
     /// streams are opened while others still have work to do.
     ready: BTreeSet<(Urgency, Reverse<u8>, StepId)>,
     releases: Vec<StepId>,
+    /// The steps that have become complete, and have yet to be announced.
+    completed: VecDeque<StepId>,
     /// Cells that were found damaged, and when each was made again.
     repairs: BTreeMap<(StepId, u32), Option<f64>>,
 }
@@ -89,6 +93,19 @@ impl Cells {
 
 impl Board {
     pub fn new(steps: Vec<Step>, stored: impl IntoIterator<Item = (StepId, u32)>) -> Self {
+        let mut board = Self {
+            steps: Vec::new(),
+            cells: Vec::new(),
+            ready: BTreeSet::new(),
+            releases: Vec::new(),
+            completed: VecDeque::new(),
+            repairs: BTreeMap::new(),
+        };
+        board.add_steps(steps, stored);
+        board
+    }
+
+    pub fn add_steps(&mut self, steps: Vec<Step>, stored: impl IntoIterator<Item = (StepId, u32)>) {
         let open = |step: &Step| Cells {
             states: vec![State::Open; step.cells as usize],
             tries: vec![0; step.cells as usize],
@@ -96,22 +113,16 @@ impl Board {
             returned: 0,
             done: 0,
             wanted: false,
+            was_complete: false,
             runnable: false,
             freed: false,
         };
-        let cells = steps.iter().map(open).collect();
-        let mut board = Self {
-            steps,
-            cells,
-            ready: BTreeSet::new(),
-            releases: Vec::new(),
-            repairs: BTreeMap::new(),
-        };
+        self.cells.extend(steps.iter().map(open));
+        self.steps.extend(steps);
         for (step, cell) in stored {
-            board.cells[step].set(cell, State::Done);
+            self.cells[step].set(cell, State::Done);
         }
-        board.refresh();
-        board
+        self.refresh();
     }
 
     pub fn steps(&self) -> &[Step] {
@@ -119,7 +130,7 @@ impl Board {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.cells.last().is_none_or(Cells::is_complete)
+        !self.cells.iter().rev().any(|cells| cells.wanted)
     }
 
     pub fn is_wanted(&self, step: StepId) -> bool {
@@ -285,17 +296,21 @@ impl Board {
         self.refresh();
     }
 
+    pub fn take_completed(&mut self) -> Option<StepId> {
+        self.completed.pop_front()
+    }
+
     pub fn take_release(&mut self) -> Option<StepId> {
         self.releases.pop()
     }
 
-    pub fn progress(&self) -> Vec<PassProgress> {
-        let mut passes = vec![
-            PassProgress::default();
-            self.steps
-                .last()
-                .map_or(0, |step| usize::from(step.pass) + 1)
-        ];
+    pub fn progress(&self, outlook: &[PassOutlook]) -> Vec<PassProgress> {
+        let planned = self
+            .steps
+            .iter()
+            .map(|step| usize::from(step.pass) + 1)
+            .max();
+        let mut passes = vec![PassProgress::default(); planned.unwrap_or(0).max(outlook.len())];
         for (step, cells) in self
             .steps
             .iter()
@@ -306,6 +321,9 @@ impl Board {
             pass.total_bytes += u64::from(step.cells) * step.cell_bytes;
             pass.done_bytes +=
                 u64::from(if cells.wanted { cells.done } else { step.cells }) * step.cell_bytes;
+        }
+        for (pass, expected) in passes.iter_mut().zip(outlook) {
+            pass.total_bytes = pass.total_bytes.max(expected.bytes);
         }
         passes
     }
@@ -332,8 +350,10 @@ impl Board {
 
     /// Works out what is wanted, runnable and spent, after a step has become complete or ceased to be.
     fn refresh(&mut self) {
-        let last = self.steps.len().wrapping_sub(1);
-        let mut needed: Vec<_> = (0..self.steps.len()).map(|step| step == last).collect();
+        let mut needed = vec![true; self.steps.len()];
+        for &need in self.steps.iter().flat_map(|step| &step.needs) {
+            needed[need] = false;
+        }
         let mut changed = Vec::new();
         for (id, step) in self.steps.iter().enumerate().rev() {
             let supplied = step
@@ -342,6 +362,10 @@ impl Board {
                 .all(|&need| self.cells[need].is_complete());
             let cells = &mut self.cells[id];
             cells.wanted = needed[id] && !cells.is_complete();
+            if cells.is_complete() && !cells.was_complete {
+                self.completed.push_back(id);
+            }
+            cells.was_complete = cells.is_complete();
             if std::mem::replace(&mut cells.runnable, cells.wanted && supplied) != cells.runnable {
                 changed.push(id);
             }

@@ -33,8 +33,9 @@ use share::Horizon;
 use slots::Slots;
 
 use crate::platform::Platform;
-use crate::step::{Span, Step, StepId};
-use crate::task::{Report, Stop};
+use crate::report::Report;
+use crate::step::{PassOutlook, Span, Step, StepId};
+use crate::task::Stop;
 
 /// The longest that a caller may go without polling.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -72,6 +73,8 @@ pub enum Action {
         /// The cells.
         span: Span,
     },
+    /// All the cells of a step are stored, so what follows it can be planned.
+    Complete(StepId),
     /// Delete the objects of a step. No answer is needed, and it does no harm if some stay.
     Release(StepId),
     /// Stop: the last step is complete, or the job cannot go on, because of a [`Stop::Halt`], [`Stop::Abort`] or
@@ -83,7 +86,7 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     /// The worker answered.
-    Reported(Report),
+    Reported(Box<Report>),
     /// The worker died: it was killed, or ran out of memory or time.
     Died(String),
     /// No worker started, because the quota is used up.
@@ -120,6 +123,8 @@ pub struct Scheduler {
     next_audit_s: f64,
     /// Whether any cells of records have come back, when the cloud was not to blame.
     has_faults: bool,
+    /// What each pass is expected to be, for as long as steps are still to be added.
+    outlook: Vec<PassOutlook>,
 }
 
 impl Scheduler {
@@ -134,7 +139,7 @@ impl Scheduler {
     ) -> Self {
         let slots = Slots::new(platform, workers);
         Self {
-            horizon: Horizon::new(&steps, slots.usable(), platform.longest_span_s()),
+            horizon: Horizon::new(&steps, &[], slots.usable(), platform.longest_span_s()),
             board: Board::new(steps, stored),
             slots,
             reads: Reads::new(platform),
@@ -147,6 +152,23 @@ impl Scheduler {
             now_s: 0.0,
             next_audit_s: 0.0,
             has_faults: false,
+            outlook: Vec::new(),
+        }
+    }
+
+    /// Adds `steps`, none of whose cells is stored. With an `outlook`, more steps are to come, and
+    /// the scheduler waits for them. Without one, these are the last.
+    pub fn add_steps(&mut self, steps: Vec<Step>, outlook: Vec<PassOutlook>) {
+        self.board.add_steps(steps, []);
+        self.horizon.replan(self.board.steps(), &outlook);
+        self.outlook = outlook;
+    }
+
+    /// Has a stored `cell` of `step` made again, because of `error`.
+    pub fn redo(&mut self, step: StepId, cell: u32, error: String) {
+        if self.board.handle_damage(step, cell, f64::INFINITY) {
+            let verdict = self.blame.damaged(step, cell, error);
+            self.finish_on(verdict);
         }
     }
 
@@ -155,7 +177,10 @@ impl Scheduler {
         let now_s = now.as_secs_f64();
         self.blame
             .tick(now_s - std::mem::replace(&mut self.now_s, now_s));
-        if self.board.is_complete() {
+        if let Some(step) = self.board.take_completed() {
+            return Some(Action::Complete(step));
+        }
+        if self.board.is_complete() && self.outlook.is_empty() {
             return Some(Action::Finish(Ok(())));
         }
         if let Some(action) = self.actions.pop_front() {
@@ -232,7 +257,7 @@ impl Scheduler {
 
     /// How far each pass has come. Running workers are credited with what a usual one has done at their age.
     pub fn progress(&self) -> Vec<PassProgress> {
-        let mut passes = self.board.progress();
+        let mut passes = self.board.progress(&self.outlook);
         for attempt in self.running.values() {
             let step = &self.board.steps()[attempt.span.step];
             let pass = &mut passes[usize::from(step.pass)];
@@ -581,6 +606,7 @@ impl Scheduler {
 pub fn progress(
     steps: Vec<Step>,
     stored: impl IntoIterator<Item = (StepId, u32)>,
+    outlook: &[PassOutlook],
 ) -> Vec<PassProgress> {
-    Board::new(steps, stored).progress()
+    Board::new(steps, stored).progress(outlook)
 }

@@ -15,7 +15,7 @@ use super::board::Board;
 use super::pace::Pace;
 use super::reads::{READ_AHEAD_S, Reads};
 use super::slots::Slots;
-use crate::step::{Kind, Step, StepId};
+use crate::step::{PassOutlook, Step, StepId};
 
 /// How long a horizon is used before it is worked out again.
 const FRESH_S: f64 = 0.25;
@@ -56,33 +56,61 @@ struct Pass {
 }
 
 impl Horizon {
-    pub fn new(steps: &[Step], workers: u32, longest_s: f64) -> Self {
-        let mut passes =
-            vec![Pass::default(); steps.last().map_or(0, |step| usize::from(step.pass) + 1)];
-        let mut places = Vec::new();
-        for step in steps {
-            let (pass, bytes) = (&mut passes[usize::from(step.pass)], bulk_bytes(step));
-            places.push(pass.bytes + bytes / 2.0);
-            pass.bytes += bytes;
-        }
-        for step in steps {
-            let (pass, opens) = (usize::from(step.pass), f64::from(step.opens));
-            match step.kind {
-                Kind::Digest => passes[pass].reads_after += opens,
-                // The last merge waits for every group, however they are spread.
-                Kind::Merge if pass + 1 < passes.len() => {
-                    passes[pass - 1].reads_after +=
-                        opens * f64::from(workers) * bulk_bytes(step) / passes[pass].bytes;
-                }
-                _ => {}
-            }
-        }
-        Self {
-            passes,
-            places,
+    pub fn new(steps: &[Step], outlook: &[PassOutlook], workers: u32, longest_s: f64) -> Self {
+        let mut horizon = Self {
+            passes: Vec::new(),
+            places: Vec::new(),
             workers: workers.into(),
             longest_s,
+        };
+        horizon.replan(steps, outlook);
+        horizon
+    }
+
+    /// Takes in all the `steps` that there now are, and the `outlook` for those to come.
+    pub fn replan(&mut self, steps: &[Step], outlook: &[PassOutlook]) {
+        let planned = steps
+            .iter()
+            .map(|step| usize::from(step.pass) + 1)
+            .max()
+            .unwrap_or(0);
+        let mut expected = vec![PassOutlook::default(); planned.max(outlook.len())];
+        self.places.clear();
+        for step in steps {
+            let pass = &mut expected[usize::from(step.pass)];
+            self.places.push(pass.bytes as f64 + bulk_bytes(step) / 2.0);
+            if step.kind.is_bulk() {
+                pass.bytes += bulk_bytes(step) as u64;
+                pass.cells += u64::from(step.cells);
+                pass.opens = pass.opens.max(step.opens);
+            }
         }
+        for (pass, outlook) in expected.iter_mut().zip(outlook) {
+            pass.bytes = pass.bytes.max(outlook.bytes);
+            pass.cells = pass.cells.max(outlook.cells);
+            pass.opens = pass.opens.max(outlook.opens);
+        }
+        let last = expected.len().saturating_sub(1);
+        let pass = |(number, pass): (usize, &PassOutlook)| {
+            let digest_reads = if (1..last).contains(&number) {
+                pass.cells as f64
+            } else {
+                0.0
+            };
+            // The last merge waits for every group, however they are spread.
+            let next_opens = if number + 1 < last {
+                expected[number + 1].opens
+            } else {
+                0
+            };
+            let reads_after = digest_reads + f64::from(next_opens) * self.workers;
+            Pass {
+                bytes: pass.bytes as f64,
+                reads_after,
+                ..Pass::default()
+            }
+        };
+        self.passes = expected.iter().enumerate().map(pass).collect();
     }
 
     /// Call when cells have come back, which moves the horizon.

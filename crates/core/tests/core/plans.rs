@@ -3,11 +3,11 @@
 use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::select;
+use skysort_core::budget::Budget;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Input, InputFile};
 use skysort_core::names::Series;
-use skysort_core::plan::Budget;
 use skysort_core::planner::{self, Problem};
 use skysort_core::platform::Platform;
 use skysort_core::records::Layout;

@@ -1,12 +1,13 @@
 //! `gen`: make test data on the workers.
 
+use skysort_core::budget::Budget;
 use skysort_core::cost::Usage;
+use skysort_core::input::Waivers;
 use skysort_core::names::{JobId, Series};
-use skysort_core::plan::Budget;
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Generator, Keys, Layout, Totals};
-use skysort_core::step::{Kind, Step};
+use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::Work;
 use tokio::time::Instant;
 
@@ -100,6 +101,7 @@ impl Client {
             ..Step::new(Kind::Generate, files, bytes / u64::from(files))
         };
         let run = Run {
+            waivers: Waivers::default(),
             output: &output.store,
             job,
             generation: None,
@@ -108,7 +110,7 @@ impl Client {
             workers,
             steps: &[step],
             stored: Vec::new(),
-            work: &|_| Work::Generate { generator, files },
+            workflow: &mut |_: &Span| Work::Generate { generator, files },
         };
         let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
         let known = self.run_once(&fleet, run, &mut ledger).await?.summaries;

@@ -75,6 +75,11 @@ impl Ledger {
         ));
     }
 
+    /// The number of this session, if the command keeps records.
+    pub fn session(&self) -> Option<u32> {
+        self.record.as_ref().map(|_| self.id)
+    }
+
     pub fn has_joined(&self) -> bool {
         self.record.is_some()
     }

@@ -63,7 +63,7 @@ impl Client {
                 job,
                 outcome,
                 manifest,
-                passes: scheduler::progress(steps, stored),
+                passes: scheduler::progress(steps, stored, &[]),
                 sessions,
                 usage,
             })

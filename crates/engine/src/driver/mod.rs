@@ -15,7 +15,9 @@ mod opening;
 mod output;
 mod run;
 mod sort;
+mod stages;
 mod verify;
+mod workflow;
 
 use std::path::PathBuf;
 use std::sync::Arc;

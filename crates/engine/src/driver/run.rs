@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::conduct::{self, SESSION_PERIOD_S, WORKER_PATIENCE_S};
+use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId};
 use skysort_core::records::{Layout, Summary, Totals};
 use skysort_core::scheduler::{Action, PassProgress, Reply, Scheduler, TICK, Ticket};
-use skysort_core::step::{Span, Step, StepId};
-use skysort_core::task::{Context, Stop, Task, Work};
+use skysort_core::step::{PassOutlook, Step, StepId};
+use skysort_core::task::{Context, Lease, Stop, Task};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::ledger::Ledger;
+use super::workflow::{Change, Workflow};
 use super::{Client, Event, Fleet, Progress};
 use crate::error::{Error, Result};
 use crate::store::{Store, StoreError};
@@ -26,12 +28,13 @@ pub(super) struct Run<'a> {
     pub job: JobId,
     pub generation: Option<Generation>,
     pub layout: Layout,
+    pub waivers: Waivers,
     pub memory_bytes: u64,
     pub workers: u32,
     pub steps: &'a [Step],
     /// The cells that are done already.
     pub stored: Vec<(StepId, u32)>,
-    pub work: &'a (dyn Fn(&Span) -> Work + Sync),
+    pub workflow: &'a mut dyn Workflow,
 }
 
 /// What the workers reported. Only one step of a run has summaries.
@@ -82,12 +85,14 @@ impl Client {
             job,
             generation,
             layout,
+            waivers,
             memory_bytes,
             workers,
             steps,
             stored,
-            work,
+            workflow,
         } = run;
+        let mut steps = steps.to_vec();
         let (engine, patience_s) = (
             ENGINE_VERSION.to_owned(),
             self.settings.patience.as_secs_f64().min(WORKER_PATIENCE_S),
@@ -98,16 +103,19 @@ impl Client {
             job,
             generation,
             layout,
+            waivers,
             memory_bytes,
             patience_s,
         };
         let mut scheduler = Scheduler::new(
-            steps.to_vec(),
+            steps.clone(),
             stored,
             &fleet.platform,
             workers,
             self.settings.patience,
         );
+        scheduler.add_steps(Vec::new(), outlook(workflow));
+        let mut step_of = BTreeMap::new();
         let (mut answers, mut chores) = (JoinSet::new(), JoinSet::new());
         let (mut harvest, mut shown) = (Harvest::default(), Vec::new());
         let [mut tick, mut progress_tick, mut session_tick] = [
@@ -132,14 +140,19 @@ impl Client {
                     } => {
                         ledger.check_limit()?;
                         ledger.handle_start(ticket, &steps[span.step], &span, repeat);
-                        let due_s =
-                            conduct::due_s(&steps[span.step], &span, &fleet.platform, repeat);
+                        step_of.insert(ticket, span.step);
+                        let expected_s =
+                            conduct::transfer_s(&steps[span.step], &span, &fleet.platform);
+                        let lease = ledger.session().map(|session| Lease {
+                            name: job.attempt(session, ticket.0),
+                            period: Duration::from_secs_f64((expected_s / 8.0).clamp(0.5, 10.0)),
+                        });
                         let task = Task {
                             context: context.clone(),
-                            work: work(&span),
+                            work: workflow.work(&span),
                             cells: span.cells,
                             replace,
-                            due_s,
+                            lease,
                         };
                         let (workers, task) = (
                             fleet.invoker.clone(),
@@ -158,11 +171,9 @@ impl Client {
                             Answer::Survey(ticket, output.stored(job, series, span.cells).await)
                         });
                     }
+                    Action::Complete(step) => workflow.handle_complete(step),
                     Action::Release(step) => {
-                        let Step { series, cells, .. } = steps[step];
-                        let names: Vec<_> = (0..cells)
-                            .filter_map(|cell| Some(series?.name(job, cell)))
-                            .collect();
+                        let names = workflow.objects(step);
                         let output = output.clone();
                         // What stays is deleted when the job ends.
                         chores.spawn(async move { output.delete(&names).await });
@@ -178,7 +189,9 @@ impl Client {
                     Answer::Reply(ticket, reply) => {
                         ledger.handle_reply(ticket, reply.as_ref().unwrap_or(&Reply::Refused));
                         let mut reply = reply?;
+                        let step = step_of.remove(&ticket).expect("each invocation is answered once");
                         if let Reply::Reported(report) = &mut reply {
+                            workflow.handle_report(step, report);
                             harvest.summaries.extend(report.done.iter().copied().zip(report.summaries.drain(..)));
                             harvest.read = report.read.or(harvest.read);
                         }
@@ -188,6 +201,13 @@ impl Client {
                         let stored = stored.map_err(|error| Stop::Halt(error.to_string()))?;
                         scheduler.handle_survey(origin.elapsed(), ticket, &stored);
                     }
+                },
+                change = workflow.next_change() => match change? {
+                    Change::Add(added) => {
+                        steps.extend_from_slice(&added);
+                        scheduler.add_steps(added, outlook(workflow));
+                    }
+                    Change::Redo { step, cell, error } => scheduler.redo(step, cell, error),
                 },
                 Some(_) = chores.join_next() => {}
                 _ = session_tick.tick() => ledger.checkpoint(),
@@ -212,5 +232,14 @@ impl Client {
             seconds,
             usage: ledger.usage(),
         }));
+    }
+}
+
+/// What the scheduler should expect of the steps that are still to come.
+fn outlook(workflow: &dyn Workflow) -> Vec<PassOutlook> {
+    if workflow.is_planned() {
+        Vec::new()
+    } else {
+        workflow.outlook()
     }
 }

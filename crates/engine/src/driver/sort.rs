@@ -5,6 +5,7 @@ use skysort_core::cost::Usage;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::Input;
+use skysort_core::input::Waivers;
 use skysort_core::names::{MANIFEST, Series};
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
@@ -21,6 +22,7 @@ use super::ledger::Ledger;
 use super::opening::{Situation, forecast};
 use super::output::Claim;
 use super::run::Run;
+use super::stages::Stages;
 use super::{Client, Event};
 use crate::error::{Error, Result};
 use crate::store::Location;
@@ -208,6 +210,7 @@ impl Client {
         });
         ledger.join(&output.store, generation);
         let run = Run {
+            waivers: Waivers::default(),
             output: &output.store,
             job: job.id,
             generation: Some(generation),
@@ -219,7 +222,7 @@ impl Client {
                 .min(job.plan.most_workers()),
             steps: shape.steps(),
             stored,
-            work: &|span| shape.work(&job.input, span),
+            workflow: &mut Stages { job, shape: &shape },
         };
         match self.run(fleet, run, ledger).await {
             Ok(harvest) => {

@@ -1,9 +1,10 @@
 //! `verify` and `cat`: reading a committed result back.
 
+use skysort_core::budget::Budget;
 use skysort_core::cost::{Usage, download_dollars};
 use skysort_core::formats::manifest::{File, Manifest};
+use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece};
-use skysort_core::plan::Budget;
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Layout, Summary, Totals};
@@ -154,6 +155,7 @@ impl Client {
         let workers = self.most_workers(&fleet.platform);
         let (job, steps, stored) = (self.new_job_id(), &[step], Vec::new());
         let run = Run {
+            waivers: Waivers::default(),
             output: store,
             job,
             generation: None,
@@ -162,7 +164,7 @@ impl Client {
             workers,
             steps,
             stored,
-            work: &work,
+            workflow: &mut &work,
         };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
         if summaries.len() != cells.len() {

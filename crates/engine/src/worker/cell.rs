@@ -9,7 +9,8 @@ use skysort_core::plan::Blocks;
 use skysort_core::records::{Layout, Summary};
 use skysort_core::task::{Stop, Target};
 
-use super::invocation::{Cell, Invocation};
+use super::invocation::Invocation;
+use super::outbox::Cell;
 use super::pool::{Pool, Rope};
 use crate::store::Payload;
 

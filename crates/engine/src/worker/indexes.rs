@@ -15,7 +15,8 @@ use skysort_core::input::Intake;
 use skysort_core::names::Series;
 use skysort_core::task::{Group, Stop};
 
-use super::invocation::{Cell, Invocation, Outbox};
+use super::invocation::Invocation;
+use super::outbox::{Cell, Outbox};
 use super::{intermediate_stop, store_stop};
 use crate::store::END;
 

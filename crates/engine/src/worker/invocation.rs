@@ -1,121 +1,97 @@
-//! The life of one invocation: storing its cells, stopping early, and leaving nothing behind a job that has ended.
+//! The life of one invocation: storing its cells, stopping early, and leaving nothing behind a
+//! job that has ended.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use skysort_core::conduct::{OUTCOME_PERIOD_S, TIME_USED, UPLOADS_AT_ONCE, rival_pause_s};
+use skysort_core::budget::Budget;
+use skysort_core::conduct::{TIME_USED, UPLOADS_AT_ONCE};
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
-use skysort_core::plan::Budget;
-use skysort_core::records::{Layout, Summary};
-use skysort_core::task::{Report, Stop, Task, Work};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use skysort_core::records::Layout;
+use skysort_core::report::{Phase, Report};
+use skysort_core::task::{Stop, Task};
+use tokio::sync::{OnceCell, mpsc};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{indexes, merge, sort, store_stop, sweep};
-use crate::store::{Condition, END, Location, Payload, Store, Stores, optional};
+use super::lease::{LeaseHolder, Renewal};
+use super::outbox::{Cell, Meter, Outbox};
+use super::store_stop;
+use crate::store::{Condition, END, Location, Store, Stores, optional};
 
-/// A finished cell.
-#[derive(Debug)]
-pub(super) struct Cell {
-    pub number: u32,
-    pub object: Option<Payload>,
-    pub summary: Option<Summary>,
-}
+/// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Where finished cells go.
-pub(super) struct Outbox {
-    cells: mpsc::UnboundedSender<Cell>,
-    halted: CancellationToken,
-}
-
-impl Outbox {
-    /// Fails if the invocation is stopping.
-    pub fn send(&self, cell: Cell) -> Result<(), Stop> {
-        if self.halted.is_cancelled() {
-            Err(Stop::Yield)
-        } else {
-            self.cells.send(cell).map_err(|_| Stop::Yield)
-        }
-    }
-}
-
-pub(super) struct Invocation {
+/// One task, being done.
+pub struct Invocation {
+    /// What to do.
     pub task: Task,
+    /// How bytes divide into records.
     pub layout: Layout,
+    /// How its memory is divided.
     pub budget: Budget,
+    /// Opens folders, and counts its requests.
     pub stores: Stores,
+    /// The job's OUTPUT.
     pub output: Store,
+    started: Instant,
     report: Mutex<Report>,
+    meter: Arc<Meter>,
     /// Every cell that this invocation may have written.
     written: Mutex<Vec<u32>>,
+    /// Whether the job had an outcome when this invocation began.
+    had_ended: OnceCell<bool>,
     halted: CancellationToken,
 }
 
 impl Invocation {
+    /// An invocation that starts now.
     pub fn new(task: Task, stores: Stores, output: &Location) -> Self {
         let layout = task.context.layout;
-        let budget = Budget::new(layout, task.context.memory_bytes);
-        let (report, written, halted) = Default::default();
         Self {
-            task,
             layout,
-            budget,
+            budget: Budget::new(layout, task.context.memory_bytes),
+            task,
             output: stores.open(output),
             stores,
-            report,
-            written,
-            halted,
+            started: Instant::now(),
+            report: Mutex::default(),
+            meter: Arc::default(),
+            written: Mutex::default(),
+            had_ended: OnceCell::new(),
+            halted: CancellationToken::new(),
         }
     }
 
-    pub async fn run(self, time_left: Duration) -> Report {
-        let (cells, mut finished) = mpsc::unbounded_channel();
-        let produce = self.produce(Outbox {
-            cells,
-            halted: self.halted.clone(),
-        });
-        let produce = async {
-            if let Some(Err(stop)) = self.halted.run_until_cancelled(produce).await {
-                // Cells that were finished before it failed are still worth storing.
-                self.report().stop.get_or_insert(stop);
-            }
-        };
-        // An upload that was dropped could land after the look at the outcome below, so each one is seen to its end.
-        // The stream ends once the computing thread has, so that is gone too before the next invocation.
-        let upload = stream::poll_fn(|cx| finished.poll_recv(cx)).for_each_concurrent(
-            UPLOADS_AT_ONCE,
-            |cell| async {
-                if !self.halted.is_cancelled() {
-                    self.store(cell)
-                        .await
-                        .unwrap_or_else(|stop| self.halt(stop));
-                }
-            },
-        );
-        let watch = async {
-            self.halt(tokio::select! {
-                () = self.until_ended() => Stop::Ended,
-                () = self.until_overtaken() => Stop::Yield,
-                () = sleep(time_left.mul_f64(TIME_USED)) => Stop::Yield,
-            });
-            std::future::pending().await
+    /// Stores the cells that `produce` makes, until it ends or there is a reason to stop.
+    pub async fn run(
+        self,
+        time_left: Duration,
+        produce: impl AsyncFnOnce(&Self, Outbox) -> Result<(), Stop>,
+    ) -> Report {
+        let name = self.task.lease.as_ref().map(|lease| lease.name.clone());
+        let mut holder = name.map(|name| LeaseHolder::new(self.output.clone(), name));
+        let finished = CancellationToken::new();
+        let work = async {
+            self.work(produce).await;
+            finished.cancel();
         };
         tokio::select! {
-            _ = futures::future::join(produce, upload) => {}
-            () = watch => {}
+            biased;
+            _ = futures::future::join(work, self.keep_lease(holder.as_mut(), &finished)) => {}
+            () = self.watch(time_left) => {}
         }
         if self.report().done.len() == self.task.cells.len() {
             self.report().stop = None;
         }
-        self.remove_late_writes().await;
-        Report {
-            usage: self.stores.usage(),
-            ..std::mem::take(&mut *self.report())
+        if let Some(holder) = &mut holder {
+            let _ = timeout(CLOSING_PATIENCE, holder.close(&self.snapshot(true))).await;
         }
+        self.remove_late_writes(holder.as_ref()).await;
+        self.snapshot(true)
     }
 
     /// The name of an object of this job.
@@ -123,6 +99,7 @@ impl Invocation {
         series.name(self.task.context.job, cell)
     }
 
+    /// What the worker will report.
     pub fn report(&self) -> MutexGuard<'_, Report> {
         self.report.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -131,19 +108,84 @@ impl Invocation {
         self.written.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn produce(&self, outbox: Outbox) -> Result<(), Stop> {
-        match &self.task.work {
-            Work::Sort { stretches, target } => sort::run(self, stretches, *target, outbox).await,
-            Work::Cut(group) => indexes::cut(self, group, outbox).await,
-            Work::Merge(group) => merge::run(self, group, outbox).await,
-            Work::Digest(group) => indexes::digest(self, group, outbox).await,
-            Work::Tally { parts, last } => {
-                indexes::tally(self, *parts, last.as_ref(), outbox).await
+    fn snapshot(&self, has_ended: bool) -> Report {
+        let report = self.report().clone();
+        Report {
+            phase: match report.opened_after {
+                _ if has_ended => Phase::Ended,
+                Some(_) => Phase::Working,
+                None => Phase::Opening,
+            },
+            elapsed: self.started.elapsed(),
+            record_bytes: self.meter.record_bytes(),
+            usage: self.stores.usage(),
+            ..report
+        }
+    }
+
+    async fn work(&self, produce: impl AsyncFnOnce(&Self, Outbox) -> Result<(), Stop>) {
+        let (cells, mut finished) = mpsc::unbounded_channel();
+        let outbox = Outbox {
+            cells,
+            halted: self.halted.clone(),
+            meter: self.meter.clone(),
+        };
+        let produce = produce(self, outbox);
+        let produce = async {
+            if let Some(Err(stop)) = self.halted.run_until_cancelled(produce).await {
+                // Cells that were finished before it failed are still worth storing.
+                self.report().stop.get_or_insert(stop);
             }
-            Work::Generate { generator, files } => {
-                sweep::generate(self, *generator, *files, outbox).await
+        };
+        // An upload that was dropped could land after the last look at the outcome, so each one is
+        // seen to its end. The stream ends once the computing thread has, so that is gone too
+        // before the next invocation.
+        let finished = stream::poll_fn(|cx| finished.poll_recv(cx));
+        let upload = finished.for_each_concurrent(UPLOADS_AT_ONCE, |cell| async {
+            if !self.had_ended().await && !self.halted.is_cancelled() {
+                self.store(cell)
+                    .await
+                    .unwrap_or_else(|stop| self.halt(stop));
             }
-            Work::Scan(stretches) => sweep::scan(self, stretches, outbox).await,
+        });
+        futures::future::join(produce, upload).await;
+    }
+
+    /// Halts the work if the job had ended before it began, or when time is nearly up.
+    async fn watch(&self, time_left: Duration) {
+        let ended = async {
+            if self.had_ended().await {
+                self.halt(Stop::Ended);
+            }
+        };
+        let late = async {
+            sleep(time_left.mul_f64(TIME_USED)).await;
+            self.halt(Stop::Yield);
+        };
+        futures::future::join(ended, late).await;
+        std::future::pending().await
+    }
+
+    /// Stores a report when the sources are open, and after each period of the lease.
+    async fn keep_lease(&self, mut holder: Option<&mut LeaseHolder>, finished: &CancellationToken) {
+        let period = self
+            .task
+            .lease
+            .as_ref()
+            .map_or(Duration::MAX, |lease| lease.period);
+        loop {
+            tokio::select! {
+                biased;
+                () = finished.cancelled() => return,
+                () = self.meter.opened() => self.report().opened_after = Some(self.started.elapsed()),
+                () = sleep(period) => {}
+            }
+            // A store that does not answer is failing the work too, which will say so.
+            if let Some(holder) = &mut holder
+                && let Ok(Renewal::Revoked) = holder.renew(&self.snapshot(false)).await
+            {
+                return self.halt(Stop::Yield);
+            }
         }
     }
 
@@ -202,7 +244,15 @@ impl Invocation {
         self.halted.cancel();
     }
 
-    /// A store that does not answer counts as no outcome. Then the work is failing too, and will say so.
+    async fn had_ended(&self) -> bool {
+        *self
+            .had_ended
+            .get_or_init(|| async { self.outcome().await.is_some() })
+            .await
+    }
+
+    /// A store that does not answer counts as no outcome. Then the work is failing too, and will
+    /// say so.
     async fn outcome(&self) -> Option<Outcome> {
         let name = self.task.context.generation?.outcome();
         optional(self.output.fetch(&name, 0..END, unseal).await)
@@ -210,62 +260,23 @@ impl Invocation {
             .flatten()
     }
 
-    async fn until_ended(&self) {
-        while self.outcome().await.is_none() {
-            sleep(Duration::from_secs_f64(OUTCOME_PERIOD_S)).await;
-        }
-    }
-
-    /// Nothing can cancel a worker, so one that is late, or is a copy, watches for its last cell and frees its slot.
-    async fn until_overtaken(&self) {
-        let Some(series) = self.task.work.series().filter(|_| !self.task.replace) else {
-            return std::future::pending().await;
-        };
-        let (last, started) = (self.task.cells.end - 1, Instant::now());
-        sleep(Duration::from_secs_f64(self.task.due_s)).await;
-        loop {
-            let pause_s = rival_pause_s(
-                started.elapsed().as_secs_f64(),
-                self.stores.usage().throttled,
-            );
-            sleep(Duration::from_secs_f64(pause_s)).await;
-            let stored = matches!(
-                self.output.head(&self.name(series, last)).await,
-                Ok(Some(_))
-            );
-            // Its own upload of the last cell can finish ahead of an earlier one, which must not be abandoned for that.
-            let earlier_done =
-                (self.task.cells.start..last).all(|cell| self.report().done.contains(&cell));
-            if stored && (earlier_done || !self.written().contains(&last)) {
-                return;
-            }
-        }
-    }
-
-    /// Clean-up starts after the outcome is stored. So if there is no outcome after this worker's last write, clean-up
-    /// will see all its writes; and if there is one, the worker removes them itself.
-    async fn remove_late_writes(&self) {
-        let written = self.written().clone();
-        if written.is_empty() && self.report().stop.is_none() {
-            return;
-        }
+    /// Clean-up starts after the outcome is stored. So if there is no outcome after this worker's
+    /// last write, clean-up will see all its writes; and if there is one, the worker removes them.
+    async fn remove_late_writes(&self, holder: Option<&LeaseHolder>) {
         let Some(outcome) = self.outcome().await else {
             return;
         };
         self.report().stop = Some(Stop::Ended);
         let committed = matches!(outcome, Outcome::Committed { .. });
-        let Some(series) = self
+        let mut late = Vec::from_iter(holder.map(|holder| holder.name().to_owned()));
+        if let Some(series) = self
             .task
             .work
             .series()
             .filter(|series| series.is_intermediate() || !committed)
-        else {
-            return;
-        };
-        let late: Vec<_> = written
-            .into_iter()
-            .map(|cell| self.name(series, cell))
-            .collect();
+        {
+            late.extend(self.written().iter().map(|&cell| self.name(series, cell)));
+        }
         // There is nobody left to tell of a failure. `skysort clean` removes what stays.
         let _ = self.output.delete(&late).await;
     }

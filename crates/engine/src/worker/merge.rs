@@ -10,7 +10,8 @@ use tokio::task::JoinSet;
 use super::blocks::Sources;
 use super::cell::CellWriter;
 use super::indexes;
-use super::invocation::{Invocation, Outbox, compute};
+use super::invocation::{Invocation, compute};
+use super::outbox::Outbox;
 
 pub(super) async fn run(
     invocation: &Invocation,
@@ -42,13 +43,16 @@ pub(super) async fn run(
     let mut writer = CellWriter::new(invocation, group.target, pool_bytes);
     compute(move || {
         let mut merger = Merger::new(layout, streams)?;
+        outbox.advance(0);
         // Each stream's first block may start with records that belong to the cell before.
         let mut page = writer.pool.blocking_page();
         while merger.fill(page.room(), points[0].as_ref())? > 0 {}
         drop(page);
         for (number, until) in cells.zip(&points[1..]) {
             outbox.send(writer.write(number, Intake::default(), |out| {
-                merger.fill(out, until.as_ref())
+                merger
+                    .fill(out, until.as_ref())
+                    .inspect(|&bytes| outbox.advance(bytes as u64))
             })?)?;
         }
         Ok(())

@@ -8,21 +8,25 @@ mod blocks;
 mod cell;
 mod indexes;
 mod invocation;
+mod lease;
 mod merge;
+mod outbox;
 mod pieces;
 mod pool;
 mod serve;
 mod sort;
 mod sweep;
 
-pub use serve::{serve_lambda, serve_stdio};
+pub use invocation::Invocation;
+pub use outbox::{Cell, Outbox};
+pub use serve::{produce, serve_lambda, serve_stdio};
 use skysort_core::names::Series;
 use skysort_core::task::Stop;
 
 use crate::store::StoreError;
 
 /// What to do about a failure to read or write something whose loss this worker cannot make good.
-fn store_stop(error: StoreError) -> Stop {
+pub fn store_stop(error: StoreError) -> Stop {
     match error {
         StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
         StoreError::Refused(..) => Stop::Halt(error.to_string()),
@@ -33,7 +37,7 @@ fn store_stop(error: StoreError) -> Stop {
 }
 
 /// What to do about a failure to read the input.
-fn input_stop(error: StoreError) -> Stop {
+pub fn input_stop(error: StoreError) -> Stop {
     match error {
         // It may be put back, and will then be used if it is the same.
         StoreError::Missing(_) => Stop::Halt(error.to_string()),
@@ -43,7 +47,7 @@ fn input_stop(error: StoreError) -> Stop {
 }
 
 /// What to do about a failure to read an intermediate.
-fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> Stop {
+pub fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> Stop {
     move |error| match error {
         StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
         _ => Stop::Repair {

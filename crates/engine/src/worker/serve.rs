@@ -7,11 +7,14 @@ use lambda_runtime::LambdaEvent;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use skysort_core::ENGINE_VERSION;
-use skysort_core::plan::Budget;
-use skysort_core::task::{Report, Stop, Task};
+use skysort_core::budget::Budget;
+use skysort_core::report::Report;
+use skysort_core::task::{Stop, Task, Work};
 use tokio::sync::OnceCell;
 
 use super::invocation::Invocation;
+use super::outbox::Outbox;
+use super::{indexes, merge, sort, sweep};
 use crate::aws::{self, SdkConfig};
 use crate::error::{Error, Result, describe};
 use crate::http::Tuning;
@@ -84,7 +87,7 @@ struct Worker {
 impl Worker {
     async fn handle(&self, payload: &str, time_left: Duration) -> Report {
         match self.prepare(payload).await {
-            Ok(invocation) => invocation.run(time_left).await,
+            Ok(invocation) => invocation.run(time_left, produce).await,
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),
                 ..Report::default()
@@ -126,5 +129,22 @@ impl Worker {
             Box::new(drop),
         );
         Ok(Invocation::new(task, stores, &output))
+    }
+}
+
+/// Makes the cells of `invocation`'s task.
+pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop> {
+    match &invocation.task.work {
+        Work::Sort { stretches, target } => sort::run(invocation, stretches, *target, outbox).await,
+        Work::Cut(group) => indexes::cut(invocation, group, outbox).await,
+        Work::Merge(group) => merge::run(invocation, group, outbox).await,
+        Work::Digest(group) => indexes::digest(invocation, group, outbox).await,
+        Work::Tally { parts, last } => {
+            indexes::tally(invocation, *parts, last.as_ref(), outbox).await
+        }
+        Work::Generate { generator, files } => {
+            sweep::generate(invocation, *generator, *files, outbox).await
+        }
+        Work::Scan(stretches) => sweep::scan(invocation, stretches, outbox).await,
     }
 }

@@ -9,7 +9,8 @@ use skysort_core::records::{Block, Merger, Place, Sorter, Totals};
 use skysort_core::task::{Stop, Stretches, Target};
 
 use super::cell::CellWriter;
-use super::invocation::{Invocation, Outbox, compute};
+use super::invocation::{Invocation, compute};
+use super::outbox::Outbox;
 use super::pieces;
 use super::pool::Rope;
 
@@ -27,6 +28,7 @@ pub(super) async fn run(
         for number in cells {
             let (mut read, mut sorted) = (Totals::default(), Vec::new());
             let evidence = chunks.stretch(|chunk| {
+                outbox.advance(chunk.len() as u64);
                 read.absorb(&layout, chunk);
                 let mut rope = Rope::default();
                 sorter

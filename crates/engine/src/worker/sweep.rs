@@ -7,7 +7,8 @@ use skysort_core::records::{Generator, Summary};
 use skysort_core::task::{Stop, Stretches, Target};
 
 use super::cell::CellWriter;
-use super::invocation::{Cell, Invocation, Outbox, compute};
+use super::invocation::{Invocation, compute};
+use super::outbox::{Cell, Outbox};
 use super::pieces;
 
 pub(super) async fn generate(
