@@ -1,43 +1,199 @@
-//! The driver's errors.
+//! Why a command failed, and what its caller can do about it.
+
+use serde::Serialize;
+use skysort_core::planner::PlanError;
+use skysort_core::task::Stop;
 
 use crate::aws::ConfigError;
 use crate::store::StoreError;
 
-/// Why a command failed, named by what the user should do.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The command makes no sense. Change it.
-    #[error("{0}")]
-    Usage(String),
-    /// The user stopped it. A job can be resumed.
-    #[error("interrupted")]
-    Interrupted,
-    /// The job stopped, and goes on from where it was when the same command is run again.
-    #[error("{0}")]
-    Resumable(String),
-    /// Running the command again will not help until the cause is removed.
-    #[error("{0}")]
-    Failed(String),
-    /// The command's own output could not be written.
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-}
-
 /// The result of a command.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// Why a command failed.
+///
+/// Its message states the facts. What to do about them is typed, in [`kind`](Self::kind),
+/// [`is_resumable`](Self::is_resumable) and [`remedies`](Self::remedies), so that each front end
+/// can give advice in its own terms.
+#[derive(Clone, Debug, PartialEq, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    kind: ErrorKind,
+    message: String,
+    resumable: bool,
+    #[serde(skip)]
+    remedies: Vec<Remedy>,
+}
+
+/// The class of an [`Error`]. The serialized names are stable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorKind {
+    /// The request makes no sense. Change it.
+    Usage,
+    /// The input is missing, has changed, or is not records of the given layout. Fix it.
+    Input,
+    /// The output folder holds something else than the command needs. Choose another.
+    Output,
+    /// Credentials, a permission, a bucket, the function or disk space is lacking. Provide it.
+    Setup,
+    /// The job does not fit the workers or the limits that it was given. Change those.
+    Limit,
+    /// The job would cost more than it may. Raise the limit, or give up.
+    CostLimit,
+    /// The store or the function service did not answer in time. Try again later.
+    Outage,
+    /// Workers kept failing. Try again, and if they still do, read their error.
+    Worker,
+    /// Something stored is not what was written, and cannot be made again. Give up.
+    Damaged,
+    /// The job was cancelled. Give up, or start afresh.
+    Cancelled,
+    /// The caller stopped the command.
+    Interrupted,
+    /// The reader of the command's own output has gone.
+    BrokenPipe,
+    /// Any other failure of this machine's input or output.
+    Io,
+}
+
+/// A change that would get past an [`Error`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Remedy {
+    /// Abandon the job in the output folder, and start afresh.
+    Restart,
+    /// Choose an empty or new output folder.
+    OtherOutput,
+    /// Finish or cancel the job in this folder.
+    FinishOrCancel(String),
+    /// Delete what ended jobs have left in this folder.
+    Clean(String),
+    /// Allow the job at least this many dollars.
+    CostLimit(f64),
+    /// Deploy this version of the worker, with access to the job's input and output.
+    Deploy,
+    /// Work in this region.
+    Region(String),
+    /// Give each worker at least this many bytes of memory.
+    MemoryAtLeast(u64),
+    /// Give each worker at most this many bytes of memory.
+    MemoryAtMost(u64),
+    /// Ask for files of at least this many bytes.
+    FileSizeAtLeast(u64),
+    /// Ask for files of at most this many bytes.
+    FileSizeAtMost(u64),
+    /// Ask for this many passes.
+    Passes(usize),
+    /// Say that records have this many bytes.
+    RecordSize(usize),
+    /// Declare the input to be fixed-width records, whatever it looks like.
+    FixedFormat,
+}
+
+impl ErrorKind {
+    /// An error of this kind.
+    pub fn error(self, message: impl ToString) -> Error {
+        Error {
+            kind: self,
+            message: message.to_string(),
+            resumable: matches!(self, Self::Outage | Self::Interrupted),
+            remedies: Vec::new(),
+        }
+    }
+}
+
+impl Error {
+    /// The error of a command that its caller stopped.
+    pub fn interrupted() -> Self {
+        ErrorKind::Interrupted.error("interrupted")
+    }
+
+    /// Its class.
+    pub fn kind(&self) -> ErrorKind {
+        self.kind
+    }
+
+    /// Whether the same command goes on from where this one stopped, once the cause has passed.
+    pub fn is_resumable(&self) -> bool {
+        self.resumable
+    }
+
+    /// The changes that would help, any one of which is enough.
+    pub fn remedies(&self) -> &[Remedy] {
+        &self.remedies
+    }
+
+    /// This error, with one more way to get past it.
+    pub fn with_remedy(mut self, remedy: Remedy) -> Self {
+        self.remedies.push(remedy);
+        self
+    }
+
+    /// This error, from a job that is still open.
+    pub(crate) fn resumable(self) -> Self {
+        Self {
+            resumable: true,
+            ..self
+        }
+    }
+}
+
+// Callers are moving to `ErrorKind::error`.
+#[allow(non_snake_case, missing_docs)]
+impl Error {
+    pub fn Usage(message: String) -> Self {
+        ErrorKind::Usage.error(message)
+    }
+
+    pub fn Failed(message: String) -> Self {
+        ErrorKind::Input.error(message)
+    }
+}
+
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
-        match error {
-            StoreError::Unavailable(_) => Self::Resumable(error.to_string()),
-            _ => Self::Failed(error.to_string()),
-        }
+        let kind = match error {
+            StoreError::Unavailable(_) => ErrorKind::Outage,
+            StoreError::Refused(..) => ErrorKind::Setup,
+            StoreError::Changed(_) => ErrorKind::Input,
+            StoreError::Missing(_) | StoreError::Damaged(..) => ErrorKind::Damaged,
+        };
+        kind.error(error)
+    }
+}
+
+impl From<Stop> for Error {
+    fn from(stop: Stop) -> Self {
+        let kind = match stop {
+            Stop::Wait(_) => ErrorKind::Outage,
+            Stop::Halt(_) => ErrorKind::Setup,
+            Stop::Abort(_) => ErrorKind::Input,
+            Stop::Repair { .. } => ErrorKind::Damaged,
+            Stop::Ended => ErrorKind::Cancelled,
+            Stop::Retry(_) | Stop::Yield => ErrorKind::Worker,
+        };
+        kind.error(stop)
+    }
+}
+
+impl From<PlanError> for Error {
+    fn from(error: PlanError) -> Self {
+        ErrorKind::Limit.error(error)
     }
 }
 
 impl From<ConfigError> for Error {
     fn from(error: ConfigError) -> Self {
-        Self::Failed(describe(&error))
+        ErrorKind::Setup.error(describe(&error))
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::BrokenPipe => ErrorKind::BrokenPipe.error(error),
+            _ => ErrorKind::Io.error(error),
+        }
     }
 }
 

@@ -15,5 +15,5 @@ pub use driver::{
     Client, Environment, Event, Fleet, GenerateRequest, Generated, Preview, Progress, Settings,
     SortRequest, Sorted, Status, Verified,
 };
-pub use error::{Error, Result};
+pub use error::{Error, ErrorKind, Remedy, Result};
 pub use store::Location;

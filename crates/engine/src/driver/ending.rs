@@ -14,7 +14,7 @@ use skysort_core::names::{Generation, JobId, MANIFEST, Series};
 use skysort_core::records::{Summary, Totals};
 
 use super::output::Output;
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Result};
 use crate::store::{Condition, END, optional};
 
 /// A job that has an outcome, with its manifest stored if it committed.
@@ -110,8 +110,8 @@ impl Output {
         // Someone else may have published it meanwhile, and tidied away what it was made from.
         match (self.published(manifest_crc32).await?, rebuilt) {
             (Some(manifest), _) => own(manifest),
-            (None, Err(error @ Error::Resumable(_))) => Err(error),
-            (None, _) => Err(Error::Failed(format!(
+            (None, Err(error)) if error.is_resumable() => Err(error),
+            (None, _) => Err(ErrorKind::Damaged.error(format!(
                 "the job at {} committed, but its manifest or its files have been removed since",
                 self.url()
             ))),
@@ -184,7 +184,7 @@ impl Output {
         {
             return Ok(());
         }
-        Err(Error::Resumable(format!(
+        Err(ErrorKind::Outage.error(format!(
             "{} was removed as it was being stored",
             self.store.url(MANIFEST)
         )))

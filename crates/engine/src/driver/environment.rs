@@ -9,7 +9,7 @@ use tokio::sync::OnceCell;
 
 use super::Settings;
 use crate::aws::{self, SdkConfig};
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Result};
 use crate::http::Tuning;
 use crate::invoker::{Invoker, Lambda, Processes};
 use crate::store::{Location, Notify, Stores};
@@ -96,9 +96,8 @@ impl Environment for Host {
             return Ok(Fleet { invoker, platform });
         }
         if !location.is_s3() && function.is_some() {
-            return Err(Error::Usage(
-                "--function needs s3:// locations; Lambda cannot reach local files".to_owned(),
-            ));
+            return Err(ErrorKind::Usage
+                .error("a function needs s3:// locations, since Lambda cannot reach local files"));
         }
         let (processes, platform) = Processes::new(&self.settings, location.is_s3())?;
         let invoker = Arc::new(processes);

@@ -16,8 +16,11 @@ use super::output::{Output, is_harmless, not_empty};
 use super::run::Run;
 
 use super::{Client, check_disk};
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
+
+/// Names have eight digits.
+const MOST_FILES: u32 = 100_000_000;
 
 /// What data to make.
 #[derive(Clone, Debug)]
@@ -61,8 +64,8 @@ impl Client {
         let started = Instant::now();
         let (layout, bytes) = (request.layout, request.layout.floor(request.bytes));
         if bytes == 0 {
-            return Err(Error::Usage(format!(
-                "--size {} is less than one record of {} bytes",
+            return Err(ErrorKind::Usage.error(format!(
+                "a size of {} is less than one record of {} bytes",
                 request.bytes,
                 layout.record_size()
             )));
@@ -146,13 +149,17 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
         Some(file_bytes) => Ok(bytes.div_ceil(file_bytes)),
         None => Ok(planner::sweep(platform, bytes, most_bytes(2)).into()),
     };
-    let files = files
-        .map_err(|error| Error::Failed(error.to_string()))?
-        .min(layout.count(bytes));
-    let too_many = || Error::Usage(format!("that would make {files} files; raise --file-size"));
+    let files = files?.min(layout.count(bytes));
+    let too_many = || {
+        ErrorKind::Usage
+            .error(format!("that would make {files} files"))
+            .with_remedy(Remedy::FileSizeAtLeast(
+                bytes / u64::from(MOST_FILES) + layout.record_size() as u64,
+            ))
+    };
     u32::try_from(files)
         .ok()
-        .filter(|files| *files < 100_000_000)
+        .filter(|files| *files < MOST_FILES)
         .ok_or_else(too_many)
 }
 

@@ -11,7 +11,7 @@ use skysort_core::shape::Shape;
 
 use super::Client;
 use super::output::{Claim, Output};
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
 /// A job, as the store has it.
@@ -94,11 +94,18 @@ impl Client {
                 let Claim { job, outcome, .. } = output.claim_of(Generation(generation)).await?;
                 let unfinished = || {
                     let url = output.url();
-                    Error::Failed(format!(
-                        "the job at {url} has not ended and needs its files; resume it, or run `skysort cancel {url}`"
-                    ))
+                    ErrorKind::Output
+                        .error(format!(
+                            "the job at {url} has not ended and needs its files"
+                        ))
+                        .with_remedy(Remedy::FinishOrCancel(url))
                 };
-                deleted += output.clean(&job, &output.finish(&job, outcome.ok_or_else(unfinished)?).await?).await?;
+                deleted += output
+                    .clean(
+                        &job,
+                        &output.finish(&job, outcome.ok_or_else(unfinished)?).await?,
+                    )
+                    .await?;
             }
             Ok(deleted)
         })

@@ -39,8 +39,11 @@ use tokio_util::sync::CancellationToken;
 pub use verify::Verified;
 
 use crate::aws;
-use crate::error::{Error, Result};
+use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Location, Stores};
+
+/// Long enough for a laptop to change networks, or for a brief outage to pass.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(300);
 
 /// How to reach the store, and which workers to use.
 #[derive(Clone, Debug)]
@@ -65,6 +68,23 @@ pub struct Settings {
     pub writes_per_s: Option<f64>,
     /// The program that serves [`serve_stdio`](crate::worker::serve_stdio) when given the argument `worker`.
     pub program: PathBuf,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            aws: aws::Settings::default(),
+            patience: DEFAULT_PATIENCE,
+            function: None,
+            local: false,
+            workers: None,
+            memory_bytes: None,
+            link_bytes_per_s: None,
+            reads_per_s: None,
+            writes_per_s: None,
+            program: PathBuf::from("skysort"),
+        }
+    }
 }
 
 /// Something to show the user.
@@ -111,7 +131,7 @@ struct Access {
 }
 
 impl Client {
-    /// A client that tells `observer` what happens, and stops with [`Error::Interrupted`] once `interrupt` is cancelled.
+    /// A client that tells `observer` what happens, and stops with [`ErrorKind::Interrupted`] once `interrupt` is cancelled.
     pub fn new(
         settings: Settings,
         observer: impl Fn(Event) + Send + Sync + 'static,
@@ -156,7 +176,7 @@ impl Client {
         self.interrupt
             .run_until_cancelled(work)
             .await
-            .unwrap_or(Err(Error::Interrupted))
+            .unwrap_or(Err(Error::interrupted()))
     }
 
     async fn access(&self, output: &Location, input: Option<&Location>) -> Result<Access> {
@@ -181,10 +201,11 @@ impl Client {
         } = self.environment.fleet(&access.output).await?;
         if let Some(memory_bytes) = settings.memory_bytes {
             if memory_bytes > platform.memory_bytes {
-                let has = platform.memory_bytes >> 20;
-                return Err(Error::Failed(format!(
-                    "--memory may only lower the function's memory, which is {has} MiB"
-                )));
+                let has = units::memory(platform.memory_bytes);
+                let wanted = units::memory(memory_bytes);
+                return Err(ErrorKind::Limit
+                    .error(format!("the function has {has} of memory, not {wanted}"))
+                    .with_remedy(Remedy::MemoryAtMost(platform.memory_bytes)));
             }
             platform.memory_bytes = memory_bytes;
         }
@@ -212,7 +233,7 @@ fn mixed_locations(input: &Location, output: &Location) -> Error {
         None if input.as_file().is_some() => format!("aws s3 cp '{input}' FOLDER/"),
         None => format!("aws s3 cp --recursive '{input}' FOLDER/"),
     };
-    Error::Usage(format!(
+    ErrorKind::Usage.error(format!(
         "{input} and {output} must both be local or both be in S3; copy the input first: {copy}"
     ))
 }
@@ -228,7 +249,7 @@ fn check_disk(folder: &Location, bytes: u64) -> Result<()> {
     match fs4::available_space(existing)? {
         free if free < bytes => {
             let (bytes, free) = (units::bytes(bytes), units::bytes(free));
-            Err(Error::Failed(format!(
+            Err(ErrorKind::Setup.error(format!(
                 "{folder} needs {bytes} of free disk space for this job, but has {free}"
             )))
         }

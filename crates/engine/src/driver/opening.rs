@@ -12,7 +12,7 @@ use super::ending::Ending;
 use super::input::Listing;
 use super::output::{Claim, Output, is_harmless, not_empty};
 use super::{Access, Client, Fleet, SortRequest, check_disk};
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
 const AMPLE_QUOTA: u32 = 2000;
@@ -34,7 +34,7 @@ impl Client {
     pub(super) async fn look(&self, request: &SortRequest) -> Result<Situation> {
         let SortRequest { input, layout, .. } = request;
         if input.contains(&request.output) {
-            return Err(Error::Usage(format!(
+            return Err(ErrorKind::Usage.error(format!(
                 "OUTPUT {} is inside INPUT {input}, where it would become input",
                 request.output
             )));
@@ -112,8 +112,7 @@ impl Client {
             file_bytes,
             ..Problem::new(layout, &Input::new(&listing.files))
         };
-        let plan =
-            planner::plan(&problem, platform).map_err(|error| Error::Failed(error.to_string()))?;
+        let plan = planner::plan(&problem, platform)?;
         let quota = platform.concurrency;
         if platform.billed_memory_bytes > 0
             && plan.workers == quota
@@ -138,9 +137,9 @@ impl Client {
             .max_dollars
             .filter(|max_dollars| request.output.is_s3() && dollars > *max_dollars)
         {
-            Some(max) => Err(Error::Failed(format!(
-                "the job would cost about ${dollars:.4}, and --max-cost is ${max}; nothing was started"
-            ))),
+            Some(max) => Err(ErrorKind::CostLimit.error(format!(
+                "the job would cost about ${dollars:.4}, and its limit is ${max}, so nothing was started"
+            )).with_remedy(Remedy::CostLimit(dollars * 1.25))),
             None => Ok(job),
         }
     }
@@ -208,14 +207,14 @@ fn check_same(output: &Output, claim: &Claim, layout: &Layout, listing: &Listing
     else {
         return Ok(());
     };
-    let advice = match claim.outcome {
-        Some(Outcome::Committed { .. }) => {
-            "it has committed and is never replaced, so choose another OUTPUT"
-        }
-        _ => "choose another OUTPUT, or pass --restart to abandon it",
-    };
-    Err(Error::Failed(format!(
-        "{} holds a different job: {difference}; {advice}",
-        output.url()
-    )))
+    let facts = format!("{} holds a different job: {difference}", output.url());
+    Err(match claim.outcome {
+        Some(Outcome::Committed { .. }) => ErrorKind::Output
+            .error(format!("{facts}; it has committed and is never replaced"))
+            .with_remedy(Remedy::OtherOutput),
+        _ => ErrorKind::Output
+            .error(facts)
+            .with_remedy(Remedy::OtherOutput)
+            .with_remedy(Remedy::Restart),
+    })
 }

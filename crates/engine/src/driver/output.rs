@@ -11,7 +11,7 @@ use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, MANIFEST, RECORDS};
 use skysort_core::step::{Step, StepId};
 
-use crate::error::{Error, Result};
+use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Condition, END, Payload, Store, StoreError, optional};
 
 /// A job's OUTPUT.
@@ -55,7 +55,7 @@ impl Output {
     pub async fn existing(&self) -> Result<Claim> {
         self.latest()
             .await?
-            .ok_or_else(|| Error::Failed(format!("there is no job at {}", self.url())))
+            .ok_or_else(|| ErrorKind::Output.error(format!("there is no job at {}", self.url())))
     }
 
     pub async fn claim_of(&self, generation: Generation) -> Result<Claim> {
@@ -99,7 +99,7 @@ impl Output {
     }
 
     pub fn removed(&self) -> Error {
-        Error::Failed(format!(
+        ErrorKind::Output.error(format!(
             "the records of the job at {} have been removed",
             self.url()
         ))
@@ -183,7 +183,9 @@ pub(super) fn is_harmless(file: &InputFile) -> bool {
 
 pub(super) fn not_empty(output: &Output, file: &InputFile) -> Error {
     let (folder, example) = (output.url(), output.store.url(&file.path));
-    Error::Failed(format!(
-        "OUTPUT {folder} already holds other files, such as {example}; choose an empty or new folder"
-    ))
+    ErrorKind::Output
+        .error(format!(
+            "OUTPUT {folder} already holds other files, such as {example}"
+        ))
+        .with_remedy(Remedy::OtherOutput)
 }

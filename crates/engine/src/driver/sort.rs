@@ -24,7 +24,7 @@ use super::output::Claim;
 use super::run::Run;
 use super::stages::Stages;
 use super::{Client, Event};
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
 /// What to sort.
@@ -44,6 +44,21 @@ pub struct SortRequest {
     pub max_dollars: Option<f64>,
     /// Whether to abandon a job that has not committed, and start afresh.
     pub restart: bool,
+}
+
+impl SortRequest {
+    /// The sort of `input` into `output`, with the default layout and no limits.
+    pub fn new(input: Location, output: Location) -> Self {
+        Self {
+            input,
+            output,
+            layout: Layout::default(),
+            passes: None,
+            file_bytes: None,
+            max_dollars: None,
+            restart: false,
+        }
+    }
 }
 
 /// A sort that has not been started.
@@ -139,9 +154,9 @@ impl Client {
         ledger.close().await;
         let url = output.url();
         // Whatever stops a job short of its outcome and its manifest leaves it to be taken up again.
-        let ending = ending.map_err(|error| match error {
-            Error::Failed(cause) if ledger.has_joined() => Error::Resumable(cause),
-            error => error,
+        let ending = ending.map_err(|error| match ledger.has_joined() {
+            true => error.resumable(),
+            false => error,
         });
         match ending? {
             Ending::Committed(manifest) => Ok(Sorted {
@@ -152,12 +167,12 @@ impl Client {
                 usage: ledger.usage(),
                 already: claim.outcome.is_some(),
             }),
-            Ending::Cancelled => Err(Error::Failed(format!(
-                "the job at {url} was cancelled; pass --restart to start afresh"
-            ))),
-            Ending::Failed(error) => Err(Error::Failed(format!(
-                "the job at {url} failed: {error}; pass --restart to start afresh"
-            ))),
+            Ending::Cancelled => Err(ErrorKind::Cancelled
+                .error(format!("the job at {url} was cancelled"))
+                .with_remedy(Remedy::Restart)),
+            Ending::Failed(error) => Err(ErrorKind::Input
+                .error(format!("the job at {url} failed: {error}"))
+                .with_remedy(Remedy::Restart)),
         }
     }
 
@@ -241,7 +256,7 @@ impl Client {
                 Some(outcome) => output.finish(job, outcome).await,
                 None => Err(output.removed()),
             },
-            Err(stop) => Err(Error::Resumable(stop.to_string())),
+            Err(stop) => Err(stop.into()),
         }
     }
 }
@@ -260,7 +275,7 @@ fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
     } else {
         return Ok(());
     };
-    Err(Error::Failed(format!(
-        "the job {obstacle}, or pass --restart"
-    )))
+    Err(ErrorKind::Output
+        .error(format!("the job {obstacle}"))
+        .with_remedy(Remedy::Restart))
 }

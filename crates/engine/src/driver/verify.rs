@@ -18,7 +18,7 @@ use super::ledger::Ledger;
 use super::output::Output;
 use super::run::Run;
 use super::{Access, Client, Fleet};
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Result};
 use crate::store::{END, Location, Store};
 
 /// A download that costs at least this much is announced.
@@ -83,7 +83,7 @@ impl Client {
                     .await?;
                 let read: Totals = found.iter().map(|summary| summary.totals).sum();
                 if read != manifest.totals() {
-                    return Err(Error::Failed(format!(
+                    return Err(ErrorKind::Damaged.error(format!(
                         "the result has {}, but the input has {read}",
                         manifest.totals()
                     )));
@@ -137,7 +137,7 @@ impl Client {
     ) -> Result<Vec<Summary>> {
         let memory_bytes = fleet.platform.memory_bytes;
         if memory_bytes < Budget::MIN_MEMORY_BYTES {
-            return Err(Error::Failed(PlanError::Memory(memory_bytes).to_string()));
+            return Err(PlanError::Memory(memory_bytes).into());
         }
         let step = Step::new(
             Kind::Scan,
@@ -168,9 +168,9 @@ impl Client {
         };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
         if summaries.len() != cells.len() {
-            return Err(Error::Failed(
-                "the workers did not report on all that they were given".to_owned(),
-            ));
+            return Err(
+                ErrorKind::Worker.error("the workers did not report on all that they were given")
+            );
         }
         Ok(summaries.into_values().collect())
     }
@@ -185,7 +185,7 @@ async fn committed(access: &Access, output: &Location) -> Result<(Manifest, List
     .manifest()
     .await?;
     let manifest = manifest.ok_or_else(|| {
-        Error::Failed(format!(
+        ErrorKind::Output.error(format!(
             "{output} has no manifest, so no job has committed there"
         ))
     })?;
@@ -208,5 +208,5 @@ fn compare(store: &Store, file: &File, found: &Summary) -> Result<()> {
         }
         None => return Ok(()),
     };
-    Err(Error::Failed(format!("{}: {fault}", store.url(&file.path))))
+    Err(ErrorKind::Damaged.error(format!("{}: {fault}", store.url(&file.path))))
 }
