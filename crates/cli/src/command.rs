@@ -63,14 +63,21 @@ enum Command {
     },
     /// Do the tasks that a driver on this machine sends to standard input
     #[command(hide = true)]
-    Worker,
+    Worker {
+        /// Take them from Lambda's Runtime API instead
+        #[arg(long)]
+        lambda: bool,
+    },
 }
 
 impl Cli {
     /// Does what the command line says.
     pub fn run(self) -> anyhow::Result<()> {
         // Over plain HTTP each invocation holds a socket, and a laptop's soft limit is as low as 256.
-        rlimit::increase_nofile_limit(u64::MAX)?;
+        // A function's limit is the platform's to set.
+        if !matches!(self.command, Command::Worker { lambda: true }) {
+            rlimit::increase_nofile_limit(u64::MAX)?;
+        }
         self.log.start(match self.command {
             Command::Simulate(_) => Clock::Virtual(tokio::time::Instant::now()),
             _ => Clock::Wall,
@@ -90,7 +97,8 @@ impl Cli {
             Command::LocalCloud(options) => block_on(local_cloud::run(*options)),
             Command::Simulate(simulate) => simulate.run(),
             Command::Completions { shell } => print_completions(shell),
-            Command::Worker => Ok(skysort_engine::worker::serve_stdio()?),
+            Command::Worker { lambda: false } => Ok(skysort_engine::worker::serve_stdio()?),
+            Command::Worker { lambda: true } => Ok(skysort_engine::worker::serve_lambda()?),
         }
     }
 }

@@ -10,7 +10,7 @@ use skysort_engine::Error;
 use skysort_local_cloud::{Cloud, Options, from_arguments};
 use tokio::process::Command;
 
-use crate::{exit, human};
+use crate::{human, interrupt};
 
 const CLOUD: &str =
     "--bucket demo --concurrency 8 --memory 64MiB --link 40MiB --kill 15% --slow 5%";
@@ -34,7 +34,7 @@ pub struct Demo {
 
 impl Demo {
     pub async fn run(self) -> anyhow::Result<()> {
-        let interrupt = exit::interrupt()?;
+        let interrupt = interrupt::listen()?;
         let folder = tempfile::Builder::new().prefix("skysort-demo-").tempdir();
         let folder =
             folder.context("cannot make a temporary folder; set TMPDIR to one with 2 GB free")?;
@@ -62,7 +62,7 @@ impl Demo {
         // Ctrl-C also reaches the running command, whose failure is then no news.
         result
             .filter(|_| !interrupt.is_cancelled())
-            .ok_or(Error::Interrupted)?
+            .ok_or_else(Error::interrupted)?
     }
 
     async fn script(&self, env: &BTreeMap<String, String>) -> anyhow::Result<()> {

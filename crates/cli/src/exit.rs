@@ -1,67 +1,70 @@
-//! How the program ends: signals, error messages and exit codes.
+//! How the program ends: the error's message, its JSON and the exit code.
 
-use std::io;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anstream::eprintln;
-use skysort_engine::Error;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio_util::sync::CancellationToken;
+use serde_json::json;
+use skysort_engine::{Error, ErrorKind};
 
-use crate::human;
+use crate::advice::Adviser;
+use crate::{figures, human};
 
 const FAILURE: u8 = 1;
 const WRONG_USAGE: u8 = 2;
-const INTERRUPTED: u8 = 130;
-/// Wrappers such as `timeout` signal both their child and its group, so two signals this close together are one.
-const ECHO: Duration = Duration::from_millis(250);
+pub const INTERRUPTED: u8 = 130;
 
-/// Says what went wrong, if anything, and gives the exit code.
-pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = result else {
-        return ExitCode::SUCCESS;
-    };
-    tracing::error!("{error:#}");
-    let code = match error.downcast_ref() {
-        Some(Error::Interrupted) => return INTERRUPTED.into(),
-        Some(Error::Usage(_)) => WRONG_USAGE,
-        _ => FAILURE,
-    };
-    let style = *clap::builder::Styles::styled().get_error();
-    eprintln!(
-        "{style}error:{style:#} {}",
-        human::printable(&format!("{error:#}"))
-    );
-    code.into()
+/// An error that stopped a sort after its job had begun, and left that job to be resumed.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct Unfinished(pub Error);
+
+/// Says what went wrong and what to do about it, and gives the exit code.
+pub fn fail(failure: anyhow::Error, adviser: &Adviser) -> ExitCode {
+    let unfinished = failure.is::<Unfinished>();
+    let error = typed(failure);
+    let message = adviser.explain(&error);
+    tracing::error!(kind = ?error.kind(), "{message}");
+    if error.kind() == ErrorKind::Interrupted {
+        eprintln!("Interrupted.");
+    } else {
+        let style = *clap::builder::Styles::styled().get_error();
+        eprintln!("{style}error:{style:#} {}", human::printable(&message));
+    }
+    if unfinished {
+        eprintln!("{}", human::printable(&adviser.resumption(&error)));
+    }
+    if adviser.is_set("json") {
+        print_json(error.kind(), &message, error.is_resumable());
+    }
+    match error.kind() {
+        ErrorKind::Interrupted => INTERRUPTED.into(),
+        ErrorKind::Usage => WRONG_USAGE.into(),
+        _ => FAILURE.into(),
+    }
 }
 
-/// A token that Ctrl-C or SIGTERM cancels, so that work can stop in good order. A second signal ends the process.
-pub fn interrupt() -> io::Result<CancellationToken> {
-    let (first, token) = (next_signal()?, CancellationToken::new());
-    let interrupt = token.clone();
-    tokio::spawn(async move {
-        first.await;
-        interrupt.cancel();
-        tokio::time::sleep(ECHO).await;
-        if let Ok(second) = next_signal() {
-            second.await;
-            std::process::exit(INTERRUPTED.into());
-        }
-    });
-    Ok(token)
+/// Ends a command line that could not be parsed, or that asked for help.
+pub fn refuse(error: &clap::Error) -> ! {
+    if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+        let text = error.to_string();
+        let first_paragraph = text.split("\n\n").next().unwrap_or_default();
+        let message = first_paragraph.trim_start_matches("error: ");
+        print_json(ErrorKind::Usage, message, false);
+    }
+    error.exit()
 }
 
-/// Listens from now on, not from the first poll.
-fn next_signal() -> io::Result<impl Future<Output = ()>> {
-    let (mut sigint, mut sigterm) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
-    Ok(async move {
-        tokio::select! {
-            _ = sigint.recv() => {}
-            _ = sigterm.recv() => {}
-        }
-    })
+/// What is not the engine's error is this machine's, such as a report that cannot be written.
+fn typed(failure: anyhow::Error) -> Error {
+    failure
+        .downcast()
+        .map(|Unfinished(error)| error)
+        .or_else(anyhow::Error::downcast)
+        .unwrap_or_else(|other| ErrorKind::Io.error(format!("{other:#}")))
+}
+
+fn print_json(kind: ErrorKind, message: &str, resumable: bool) {
+    figures::print_json(&json!({
+        "error": { "kind": kind, "message": message, "resumable": resumable }
+    }));
 }

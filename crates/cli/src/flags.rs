@@ -7,10 +7,10 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use skysort_core::planner::MAX_PASSES;
 use skysort_core::records::{Keys, Layout};
-use skysort_engine::{Client, Error, Settings, aws};
+use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
 
-use crate::exit;
+use crate::interrupt;
 use crate::progress::Display;
 
 /// How bytes divide into records and keys.
@@ -32,7 +32,7 @@ impl LayoutFlags {
     /// The layout, if the three flags make one.
     pub fn layout(self) -> Result<Layout, Error> {
         Layout::new(self.record_size, self.key_offset, self.key_size).map_err(|error| {
-            Error::Usage(format!(
+            ErrorKind::Usage.error(format!(
                 "{error}; check --record-size, --key-offset and --key-size"
             ))
         })
@@ -125,7 +125,7 @@ impl AccessFlags {
         Ok(Client::new(
             settings,
             move |event| display.show(event),
-            exit::interrupt()?,
+            interrupt::listen()?,
         ))
     }
 }

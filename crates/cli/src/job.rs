@@ -1,12 +1,10 @@
 //! The arguments that name a job, and the commands that need no others: `cat`, `cancel` and `clean`.
 
-use std::io::ErrorKind;
-
 use anstream::println;
 use anyhow::bail;
 use clap::{Args, ValueHint};
 use skysort_core::formats::job::Outcome;
-use skysort_engine::{Client, Error, Location};
+use skysort_engine::{Client, ErrorKind, Location};
 
 use crate::flags::{AccessFlags, WorkerFlags};
 use crate::human;
@@ -37,7 +35,7 @@ impl Job {
         let (client, output) = self.open()?;
         match client.cat(&output, tokio::io::stdout()).await {
             // The reader has all that it wants, as `head` soon does.
-            Err(Error::Io(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
             result => Ok(result?),
         }
     }

@@ -3,7 +3,7 @@
 use anstream::println;
 use skysort_local_cloud::{Cloud, Options};
 
-use crate::exit;
+use crate::interrupt;
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -14,7 +14,7 @@ Once it is up it prints one JSON line, with the AWS_* variables that a client ne
 
 /// Serves until a signal comes. The one line on standard output says that the cloud is up, and how to reach it.
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let stop = exit::interrupt()?;
+    let stop = interrupt::listen()?;
     let cloud = Cloud::start(options, std::env::current_exe()?).await?;
     println!("{}", serde_json::json!({ "env": cloud.env() }));
     stop.cancelled().await;

@@ -1,5 +1,6 @@
 //! The `skysort` binary: the driver, the worker and the stand-in cloud in one program.
 
+mod advice;
 mod command;
 mod demo;
 mod deploy;
@@ -9,6 +10,7 @@ mod flags;
 mod generate;
 mod history;
 mod human;
+mod interrupt;
 mod job;
 mod local_cloud;
 mod log;
@@ -21,14 +23,24 @@ mod verify;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches};
+
+use crate::advice::Adviser;
+use crate::command::Cli;
 
 fn main() -> ExitCode {
     // Lambda runs the program with no arguments, and says where its Runtime API is.
     let on_lambda =
         std::env::args_os().len() == 1 && std::env::var_os("AWS_LAMBDA_RUNTIME_API").is_some();
-    exit::conclude(match on_lambda {
-        true => skysort_engine::worker::serve_lambda().map_err(Into::into),
-        false => command::Cli::parse().run(),
-    })
+    let matches = match on_lambda {
+        true => Cli::command().try_get_matches_from(["skysort", "worker", "--lambda"]),
+        false => Cli::command().try_get_matches(),
+    };
+    let parsed = matches.and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
+    let (cli, matches) = parsed.unwrap_or_else(|error| exit::refuse(&error));
+    let (_, arguments) = matches.subcommand().expect("a subcommand is required");
+    match cli.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit::fail(error, &Adviser::new(arguments)),
+    }
 }

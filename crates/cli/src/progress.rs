@@ -70,6 +70,12 @@ impl Display {
         }
     }
 
+    /// Whether a job has been started or taken up.
+    pub fn saw_plan(&self) -> bool {
+        let screen = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        screen.pace.forecast_s.is_some()
+    }
+
     /// Waits for `work`, and then takes the bars off the terminal.
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
         let result = work.await;

@@ -5,8 +5,9 @@ use clap::{Args, ValueHint};
 use serde::Serialize;
 use skysort_core::plan::Plan;
 use skysort_core::records::Checksum;
-use skysort_engine::{Error, Location, Preview, SortRequest, Sorted};
+use skysort_engine::{Location, Preview, SortRequest, Sorted};
 
+use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
     AccessFlags, LayoutFlags, Passes, WorkerFlags, parse_dollars, parse_positive_size,
@@ -78,29 +79,13 @@ impl Sort {
         }
         match display.during(client.sort(&request)).await {
             Ok(sorted) => print_sorted(&request, &sorted, self.json),
-            Err(Error::Resumable(why)) => {
-                return Err(Error::Resumable(format!("{why}\n{}", advice(&request))).into());
-            }
-            Err(Error::Interrupted) => {
-                eprintln!("Interrupted. {}", advice(&request));
-                return Err(Error::Interrupted.into());
+            Err(error) if error.is_resumable() && display.saw_plan() => {
+                return Err(Unfinished(error).into());
             }
             Err(error) => return Err(error.into()),
         }
         Ok(())
     }
-}
-
-fn advice(request: &SortRequest) -> String {
-    let again = if request.restart {
-        "the command again without --restart"
-    } else {
-        "the same command again"
-    };
-    format!(
-        "To resume, run {again}. To give the job up, run `skysort cancel {}`.",
-        request.output
-    )
 }
 
 fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {

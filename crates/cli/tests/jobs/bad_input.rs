@@ -193,7 +193,7 @@ fn local_paths_that_cannot_work() {
         &world,
         "sort in out --function f",
         2,
-        &["--function needs s3://"],
+        &["function needs s3://"],
     );
     std::os::unix::fs::symlink("nowhere", world.path("in/dangling")).unwrap();
     assert_refused(&world, "sort in out", 1, &["in/dangling"]);

@@ -78,7 +78,7 @@ impl Listing {
             {
                 Ok(Some(manifest)) => return Self::result(store, &manifest, all, layout),
                 // Other tools write manifests too.
-                Err(Error::Failed(_)) if !jobs.contains("") => {}
+                Err(error) if !error.is_resumable() && !jobs.contains("") => {}
                 other => drop(other?),
             }
         }

@@ -1,0 +1,171 @@
+//! What to type to get past an error.
+//!
+//! The engine states the facts and gives typed [`Remedy`]s. Only this module words them, so that
+//! every piece of advice can be copied into a shell and works there.
+
+use clap::ArgMatches;
+use skysort_engine::{Error, Remedy};
+
+const MIB: u64 = 1 << 20;
+/// The flags without which another command would not reach the same account.
+const ACCESS_FLAGS: [&str; 3] = ["profile", "region", "endpoint_url"];
+
+/// Words advice for one command line.
+pub struct Adviser<'a> {
+    /// The arguments of the subcommand.
+    arguments: &'a ArgMatches,
+}
+
+impl<'a> Adviser<'a> {
+    pub fn new(arguments: &'a ArgMatches) -> Self {
+        Self { arguments }
+    }
+
+    /// The error's message, followed by its remedies.
+    pub fn explain(&self, error: &Error) -> String {
+        let remedies: Vec<_> = error.remedies().iter().map(|it| self.word(it)).collect();
+        if remedies.is_empty() {
+            error.to_string()
+        } else {
+            format!("{error}; {}", remedies.join(", or "))
+        }
+    }
+
+    /// How to go on with the unfinished job that `error` stopped, or be rid of it.
+    pub fn resumption(&self, error: &Error) -> String {
+        let again = match (error.remedies().is_empty(), self.is_set("restart")) {
+            (true, false) => "run the same command again",
+            (true, true) => "run the command again without --restart",
+            (false, false) => "run the command again with that change",
+            (false, true) => "run the command again with that change, and without --restart",
+        };
+        let cancel = self.command(&["cancel", self.value("output").unwrap_or("OUTPUT")]);
+        format!("To resume, {again}. To give the job up, run {cancel}.")
+    }
+
+    fn word(&self, remedy: &Remedy) -> String {
+        match remedy {
+            Remedy::Restart => "pass --restart to start afresh".to_owned(),
+            Remedy::OtherOutput => "choose an empty or new folder as OUTPUT".to_owned(),
+            Remedy::FinishOrCancel(output) => {
+                format!("resume it, or run {}", self.command(&["cancel", output]))
+            }
+            Remedy::Clean(output) => format!("run {}", self.command(&["clean", output])),
+            Remedy::CostLimit(dollars) => {
+                format!("pass --max-cost {:.2}", (dollars * 100.0).ceil() / 100.0)
+            }
+            Remedy::Deploy => format!("run {}", self.deploy()),
+            Remedy::Region(region) => format!("deploy and sort with --region {region}"),
+            Remedy::MemoryAtLeast(bytes) => format!("raise --memory to {}MiB", bytes.div_ceil(MIB)),
+            Remedy::MemoryAtMost(bytes) => format!("lower --memory to {}MiB", bytes / MIB),
+            Remedy::FileSizeAtLeast(bytes) => {
+                format!("raise --file-size to {}", size(*bytes, u64::div_ceil))
+            }
+            Remedy::FileSizeAtMost(bytes) => {
+                format!("lower --file-size to {}", size(*bytes, u64::div_euclid))
+            }
+            Remedy::Passes(passes) => format!("pass --passes {passes}, or leave --passes out"),
+            Remedy::RecordSize(bytes) => format!("pass --record-size {bytes}"),
+            Remedy::FixedFormat => {
+                "pass --format fixed if it does hold fixed-width records".to_owned()
+            }
+        }
+    }
+
+    /// The `deploy` that lets this command's function reach its input and output.
+    fn deploy(&self) -> String {
+        let mut words = vec!["deploy"];
+        for (name, flag) in [
+            ("input", "--input"),
+            ("output", "--output"),
+            ("function", "--function"),
+        ] {
+            words.extend(self.value(name).into_iter().flat_map(|value| [flag, value]));
+        }
+        self.command(&words)
+    }
+
+    /// Another command for the same account, quoted for a shell.
+    fn command(&self, words: &[&str]) -> String {
+        let mut line: Vec<_> = words.iter().map(|word| quote(word)).collect();
+        for name in ACCESS_FLAGS {
+            if let Some(value) = self.value(name) {
+                line.push(format!("--{} {}", name.replace('_', "-"), quote(value)));
+            }
+        }
+        format!("`skysort {}`", line.join(" "))
+    }
+
+    /// An argument as it was typed, if this command has it.
+    fn value(&self, name: &str) -> Option<&'a str> {
+        self.arguments.try_get_raw(name).ok()??.next()?.to_str()
+    }
+
+    /// Whether this command has the flag, and it was given.
+    pub fn is_set(&self, flag: &str) -> bool {
+        matches!(self.arguments.try_get_one(flag), Ok(Some(true)))
+    }
+}
+
+/// `word`, as a shell must be given it.
+pub fn quote(word: &str) -> String {
+    shlex::try_quote(word).map_or_else(|_| word.to_owned(), Into::into)
+}
+
+/// A size to type, of four digits at most. `divide` rounds it to the side on which it still works.
+fn size(bytes: u64, divide: fn(u64, u64) -> u64) -> String {
+    match bytes {
+        ..10_000 => format!("{bytes}B"),
+        10_000..10_000_000 => format!("{}kB", divide(bytes, 1000)),
+        _ => format!("{}MB", divide(bytes, 1_000_000)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+    use skysort_engine::ErrorKind;
+
+    use super::*;
+    use crate::command::Cli;
+
+    /// The advice to `line` for an error with `remedy`, and on how to resume.
+    fn advise(line: &str, remedy: Remedy) -> (String, String) {
+        let matches = Cli::command().get_matches_from(shlex::split(line).unwrap());
+        let adviser = Adviser::new(matches.subcommand().unwrap().1);
+        let error = ErrorKind::Setup.error("no").with_remedy(remedy);
+        (adviser.explain(&error), adviser.resumption(&error))
+    }
+
+    #[test]
+    fn a_suggested_command_is_quoted_and_reaches_the_same_account() {
+        let line = "skysort sort s3://b/in/ 's3://b/week 1/' --function f --profile work";
+        let (deploy, resume) = advise(line, Remedy::Deploy);
+        assert_eq!(
+            deploy,
+            "no; run `skysort deploy --input s3://b/in/ --output 's3://b/week 1/' --function f \
+             --profile work`"
+        );
+        assert!(resume.ends_with("`skysort cancel 's3://b/week 1/' --profile work`."));
+    }
+
+    #[test]
+    fn limits_are_rounded_to_the_side_that_works() {
+        for (remedy, advice) in [
+            (Remedy::FileSizeAtMost(812_999_999), "--file-size to 812MB"),
+            (Remedy::FileSizeAtLeast(20_001), "--file-size to 21kB"),
+            (Remedy::MemoryAtLeast(64 * MIB + 1), "--memory to 65MiB"),
+            (Remedy::MemoryAtMost(64 * MIB + 1), "--memory to 64MiB"),
+            (Remedy::CostLimit(0.0012), "--max-cost 0.01"),
+        ] {
+            let (said, _) = advise("skysort sort in out", remedy);
+            assert!(said.ends_with(advice), "{said}");
+        }
+    }
+
+    #[test]
+    fn a_job_is_not_resumed_by_the_command_that_stopped_or_restarted_it() {
+        let (_, resume) = advise("skysort sort in out --restart", Remedy::CostLimit(2.0));
+        assert!(resume.contains("with that change, and without --restart"));
+    }
+}
