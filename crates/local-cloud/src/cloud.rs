@@ -126,7 +126,7 @@ impl Cloud {
                 storage,
                 limiter: Limiter::default(),
                 workers,
-                functions,
+                functions: Arc::new(functions),
             });
             fleet.set_local(&member);
             if let Some((shard, _)) = &member.storage {

@@ -53,7 +53,7 @@ pub struct Member {
     pub storage: Option<(Arc<Shard>, Index)>,
     pub limiter: Limiter,
     pub workers: Arc<Workers>,
-    pub functions: Functions,
+    pub functions: Arc<Functions>,
 }
 
 impl Member {

@@ -9,6 +9,9 @@ use skysort_units::{parse_rate, parse_share, parse_time};
 
 use crate::functions::FunctionConditions;
 
+/// How every scratch bucket's name starts.
+pub(crate) const SCRATCH_PREFIX: &str = "skysort-scratch-";
+
 /// How to start a stand-in cloud.
 #[derive(Args, Clone, Debug, Deserialize, Serialize)]
 #[group(id = "local-cloud-options")]
@@ -77,6 +80,13 @@ pub struct Conditions {
     /// Make a worker's downloads and uploads share one --link
     #[arg(long)]
     pub shared_link: bool,
+    /// Bytes a second that one of a worker's connections to the store can carry each way
+    #[arg(long, default_value = "unlimited", value_parser = parse_rate, value_name = "RATE")]
+    #[serde(with = "rate")]
+    pub stream_rate: f64,
+    /// Round trip between workers and the store; a connection carries one TCP window in each
+    #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
+    pub round_trip: Duration,
     /// Bytes a second that all other clients together can move each way, such as 20Mbit
     #[arg(long, default_value = "unlimited", value_parser = parse_rate, value_name = "RATE")]
     #[serde(with = "rate")]
@@ -96,6 +106,18 @@ pub struct Conditions {
     /// Number of rate limits that folders are hashed onto, or `per-prefix` for one each
     #[arg(long, default_value = "1", value_name = "N|per-prefix")]
     pub partitions: Partitions,
+    /// Reads a second that someone else takes from each partition, except in scratch buckets
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub rival_reads: u32,
+    /// How long the rival reads each time that it comes
+    #[arg(long, default_value = "1m", value_parser = parse_time, value_name = "TIME")]
+    pub rival_on: Duration,
+    /// How long the rival stays away, at the start and after each --rival-on
+    #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
+    pub rival_off: Duration,
+    /// Buckets for intermediates that come with the function, each with rate limits of its own
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub scratch_buckets: u32,
     /// Close a store connection on which the client neither reads nor writes for this long
     #[arg(long, default_value = "20s", value_parser = parse_time, value_name = "TIME")]
     pub idle_timeout: Duration,
@@ -111,13 +133,33 @@ pub struct Conditions {
     pub faults: StoreFaults,
 }
 
+impl Conditions {
+    /// The reads a second that the rival takes from a partition, `elapsed` after the cloud's start.
+    pub fn rival_reads_at(&self, elapsed: Duration) -> u32 {
+        let period = self.rival_off + self.rival_on;
+        match elapsed.as_nanos().checked_rem(period.as_nanos()) {
+            Some(into_period) if into_period >= self.rival_off.as_nanos() => self.rival_reads,
+            _ => 0,
+        }
+    }
+
+    /// The names of the scratch buckets.
+    pub fn scratch_bucket_names(&self) -> Vec<String> {
+        (0..self.scratch_buckets)
+            .map(|number| format!("{SCRATCH_PREFIX}{number}"))
+            .collect()
+    }
+}
+
 impl Default for Conditions {
     fn default() -> Self {
         from_arguments([]).expect("the defaults parse")
     }
 }
 
-/// The faults of the store. Each share is a fraction from 0 to 1 of the requests that the fault can strike.
+/// The faults of the store, and of the way to the function. They can be switched while the cloud runs.
+///
+/// Each share is a fraction from 0 to 1 of the requests that the fault can strike.
 #[derive(Args, Clone, Debug, Deserialize, Serialize)]
 #[command(next_help_heading = "Store faults")]
 pub struct StoreFaults {
@@ -151,6 +193,12 @@ pub struct StoreFaults {
     /// Uploads answered 400 RequestTimeout, with no effect
     #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
     pub request_timeout: f64,
+    /// Uploads that stop at a random byte, with the connection left open and no reply
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub hang_upload: f64,
+    /// Objects that are stored with no checksum, as S3 stored them before December 2024
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub drop_checksum: f64,
     /// Listing pages cut to a random length
     #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
     pub short_page: f64,
@@ -183,6 +231,18 @@ pub struct StoreFaults {
     /// Refuse the credentials of every client that is not a worker as expired
     #[arg(long)]
     pub expired_credentials: bool,
+    /// Invocations that run to their end, but whose caller never gets the reply
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub swallow_reply: f64,
+    /// Invocations whose caller's connection is closed while they run on
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub cut_invoke: f64,
+    /// How long after the request that happens; an earlier reply is cut as it leaves
+    #[arg(long, default_value = "100ms", value_parser = parse_time, value_name = "TIME")]
+    pub cut_invoke_after: Duration,
+    /// For this long from the first Invoke, answer 403: the function's role cannot be assumed
+    #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
+    pub role_delay: Duration,
 }
 
 impl Default for StoreFaults {

@@ -1,5 +1,6 @@
 //! The one endpoint: it puts each client on its link, and hands its requests to S3, Lambda or the fleet.
 
+mod invoke;
 mod link;
 pub mod server;
 mod socket;
@@ -8,8 +9,7 @@ pub mod tls;
 
 use std::{error::Error, fmt, sync::Arc};
 
-use http::{Request, Response, StatusCode};
-use http_body_util::{BodyExt, Limited};
+use http::{Request, Response};
 use hyper::body::Incoming;
 use s3s::Body;
 
@@ -24,8 +24,6 @@ use crate::{
     s3::S3Endpoint,
 };
 
-/// Above Lambda's own limits on payloads, which the function service enforces.
-const MAX_INVOKE_BYTES: usize = 8 << 20;
 /// Room for S3's largest request head.
 const MIN_BUFFER_BYTES: usize = 16 << 10;
 
@@ -94,7 +92,17 @@ impl Front {
         }
         line.arrived().await;
         let response = match for_lambda {
-            true => Box::pin(self.invoke(&client, &line, request)).await?,
+            true => {
+                Box::pin(invoke::handle(
+                    &self.state,
+                    &self.secret,
+                    &self.member.as_ref().ok_or(HangUp)?.functions,
+                    &client,
+                    &line,
+                    request,
+                ))
+                .await?
+            }
             false => Box::pin(self.s3.handle(client, line, request)).await?,
         };
         if is_far {
@@ -102,54 +110,4 @@ impl Front {
         }
         Ok(response)
     }
-
-    async fn invoke(
-        &self,
-        client: &Client,
-        line: &Line,
-        request: Request<Incoming>,
-    ) -> Result<Response<Body>, HangUp> {
-        let (head, body) = request.into_parts();
-        let Ok(body) = Limited::new(body, MAX_INVOKE_BYTES).collect().await else {
-            let status = StatusCode::PAYLOAD_TOO_LARGE;
-            return Ok(lambda_error(
-                status,
-                "RequestTooLargeException",
-                "The payload is too large.",
-            ));
-        };
-        line.arrived().await;
-        let request = Request::from_parts(head, body.to_bytes());
-        if !self.secret.has_signed(&request) {
-            return Ok(lambda_error(
-                StatusCode::FORBIDDEN,
-                "InvalidSignatureException",
-                "The signature is wrong.",
-            ));
-        }
-        if client.worker.is_none() && self.state.faults().expired_credentials {
-            return Ok(lambda_error(
-                StatusCode::FORBIDDEN,
-                "ExpiredTokenException",
-                "The security token has expired.",
-            ));
-        }
-        let member = self.member.clone().ok_or(HangUp)?;
-        // An invocation runs on when its caller disconnects.
-        let response = tokio::spawn(async move { member.functions.handle(request).await })
-            .await
-            .map_err(|_| HangUp)?;
-        Ok(response.map(Body::http_body))
-    }
-}
-
-fn lambda_error(status: StatusCode, kind: &str, message: &str) -> Response<Body> {
-    let response = Response::builder()
-        .status(status)
-        .header("x-amzn-errortype", kind);
-    let body = serde_json::json!({ "message": message }).to_string();
-    response
-        .header("content-type", "application/json")
-        .body(body.into())
-        .expect("the response is well formed")
 }

@@ -86,11 +86,18 @@ async fn connection(
     let line = Arc::new(Line::default());
     let socket = Socket::new(stream, line.clone(), idle_timeout);
     let service = service_fn(|request| front.clone().handle(line.clone(), request));
-    match tls {
-        Some(tls) => {
-            http.serve_connection(TokioIo::new(Box::pin(tls.accept(socket)).await?), service)
-                .await
+    let serving = async {
+        match tls {
+            Some(tls) => {
+                let secured = Box::pin(tls.accept(socket)).await?;
+                http.serve_connection(TokioIo::new(secured), service).await
+            }
+            None => http.serve_connection(TokioIo::new(socket), service).await,
         }
-        None => http.serve_connection(TokioIo::new(socket), service).await,
+    };
+    tokio::select! {
+        biased;
+        () = line.cut.cancelled() => Ok(()),
+        outcome = serving => outcome,
     }
 }

@@ -16,6 +16,7 @@ use tokio::{
     net::TcpStream,
     time::{Instant, Sleep, sleep, sleep_until},
 };
+use tokio_util::sync::CancellationToken;
 
 use super::link::{Direction, Link};
 
@@ -25,6 +26,8 @@ pub struct Line {
     link: OnceLock<Arc<Link>>,
     /// When the bytes read so far have passed the link.
     arrival: Mutex<Option<Instant>>,
+    /// Closes the connection, with every HTTP/2 stream on it.
+    pub cut: CancellationToken,
 }
 
 impl Line {

@@ -10,6 +10,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time::Instant};
 use twox_hash::XxHash3_64;
 
 use super::link::Link;
@@ -35,28 +36,31 @@ pub struct Client {
 
 pub struct FrontState {
     pub conditions: Conditions,
-    faults: RwLock<Arc<StoreFaults>>,
+    faults: watch::Sender<Arc<StoreFaults>>,
+    /// The first Invoke since the faults were set.
+    first_invoke: Mutex<Option<Instant>>,
     workers: RwLock<HashMap<String, Arc<Client>>>,
     others: Arc<Client>,
     dice: Mutex<StdRng>,
+    invoke_dice: Mutex<StdRng>,
 }
 
 impl FrontState {
     /// `name` tells this front's random draws from those of other fronts with the same seed.
     pub fn new(conditions: Conditions, name: &str) -> Self {
         let link = Arc::new(Link::new(conditions.client_link, false));
+        let seed = XxHash3_64::oneshot_with_seed(conditions.seed, name.as_bytes());
         Self {
-            faults: RwLock::new(Arc::new(conditions.faults.clone())),
+            faults: watch::Sender::new(Arc::new(conditions.faults.clone())),
+            first_invoke: Mutex::default(),
             workers: RwLock::default(),
             others: Arc::new(Client {
                 worker: None,
                 link,
                 watched: false.into(),
             }),
-            dice: Mutex::new(StdRng::seed_from_u64(XxHash3_64::oneshot_with_seed(
-                conditions.seed,
-                name.as_bytes(),
-            ))),
+            dice: Mutex::new(StdRng::seed_from_u64(seed)),
+            invoke_dice: Mutex::new(StdRng::seed_from_u64(!seed)),
             conditions,
         }
     }
@@ -75,7 +79,10 @@ impl FrontState {
                 .watched
                 .store(true, Ordering::Relaxed),
             Order::Dismiss(name) => drop(self.workers.write().unwrap().remove(&name)),
-            Order::SetFaults(faults) => *self.faults.write().unwrap() = faults.into(),
+            Order::SetFaults(faults) => {
+                *self.first_invoke.lock().unwrap() = None;
+                self.faults.send_replace(faults.into());
+            }
         }
     }
 
@@ -102,11 +109,30 @@ impl FrontState {
     }
 
     pub fn faults(&self) -> Arc<StoreFaults> {
-        self.faults.read().unwrap().clone()
+        self.faults.borrow().clone()
+    }
+
+    pub fn watch_faults(&self) -> watch::Receiver<Arc<StoreFaults>> {
+        self.faults.subscribe()
+    }
+
+    /// Notes an Invoke, and tells whether it comes within `--role-delay` of the first.
+    pub fn role_is_too_new(&self) -> bool {
+        let first = *self
+            .first_invoke
+            .lock()
+            .unwrap()
+            .get_or_insert_with(Instant::now);
+        first.elapsed() < self.faults().role_delay
     }
 
     /// Dice for one request. The nth request to arrive always gets the same ones.
     pub fn dice(&self) -> StdRng {
         StdRng::from_rng(&mut self.dice.lock().unwrap())
+    }
+
+    /// The same for one Invoke, however many store requests came before it.
+    pub fn invoke_dice(&self) -> StdRng {
+        StdRng::from_rng(&mut self.invoke_dice.lock().unwrap())
     }
 }

@@ -162,7 +162,7 @@ pub fn service_error(message: &str) -> Answer {
     )
 }
 
-fn error(status: StatusCode, kind: &'static str, message: &str) -> Answer {
+pub fn error(status: StatusCode, kind: &'static str, message: &str) -> Answer {
     let blame = if status.is_server_error() {
         "Service"
     } else {

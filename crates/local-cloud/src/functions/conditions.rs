@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::Args;
+use clap::{Args, ValueEnum};
 
 use skysort_units::{parse_share, parse_size, parse_time};
 
@@ -11,9 +11,17 @@ use skysort_units::{parse_share, parse_size, parse_time};
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Function limits and faults")]
 pub struct FunctionConditions {
-    /// Each worker's memory; one that uses more is killed
+    /// The largest worker's memory; smaller sizes come as `deploy` makes them
     #[arg(long = "memory", value_name = "SIZE", default_value = "2GiB", value_parser = parse_size)]
     pub memory_bytes: u64,
+
+    /// Hold each worker to Lambda's share of a processor: one for each 1,769 MiB of its memory
+    #[arg(long)]
+    pub limit_cpu: bool,
+
+    /// The architecture that the function reports, which sets its price
+    #[arg(long, value_name = "NAME")]
+    pub arch: Option<Architecture>,
 
     /// The most invocations that run at once; further ones get 429
     #[arg(long, value_name = "N", default_value_t = 2000)]
@@ -86,6 +94,16 @@ pub struct FunctionConditions {
     /// Write a JSON line for each invocation, as it ends
     #[arg(long, value_name = "FILE")]
     pub invocation_log: Option<PathBuf>,
+}
+
+/// A function's instruction set.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
+pub enum Architecture {
+    /// Intel or AMD
+    #[value(name = "x86_64")]
+    X86_64,
+    /// Graviton
+    Arm64,
 }
 
 impl FunctionConditions {

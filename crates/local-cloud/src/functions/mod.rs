@@ -24,7 +24,8 @@ use http::{Request, Response, StatusCode};
 use http_body_util::Full;
 
 use self::api::Operation;
-pub use self::conditions::FunctionConditions;
+pub use self::api::error;
+pub use self::conditions::{Architecture, FunctionConditions};
 use self::front::Front;
 use self::launcher::Launcher;
 use crate::{Conditions, Workers};

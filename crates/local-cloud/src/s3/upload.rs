@@ -52,6 +52,8 @@ pub struct Upload {
     body: StreamingBlob,
     bytes: u64,
     received: u64,
+    /// The byte at which the store stops reading for good.
+    hang_at: Option<u64>,
     checksums: Checksums,
 }
 
@@ -91,6 +93,7 @@ impl Upload {
         }
         let checksums = Checksums::new(request.headers.clone(), request.trailing_headers.clone());
         Ok(Self {
+            hang_at: exchange.strikes_at("hang-upload", exchange.faults.hang_upload, bytes.max(1)),
             exchange,
             body: body.unwrap_or_else(|| Body::empty().into()),
             bytes,
@@ -126,6 +129,12 @@ impl Upload {
 
     /// The stream ends well only if the body is whole and sound, so nothing else is ever stored.
     async fn next(mut self) -> Result<Option<(Bytes, Self)>> {
+        if self
+            .hang_at
+            .is_some_and(|at| at < self.received || self.bytes == 0)
+        {
+            return std::future::pending().await;
+        }
         let idle_timeout = self.exchange.shared.state.conditions.idle_timeout;
         let Some(chunk) = tokio::time::timeout(idle_timeout, self.body.next())
             .await

@@ -162,3 +162,45 @@ pub async fn another_version_runs_another_program() {
                 .all(|entry| entry["response"]["program"] != json!(other))
     );
 }
+
+pub async fn a_swallowed_reply_never_comes_though_the_worker_finishes() {
+    let rig = Rig::start("--swallow-reply 100%").await;
+    let first = tokio::spawn(rig.request(json!({})).send());
+    assert_eq!(rig.log(1).await[0]["fate"], "ok");
+    rig.set_faults("--swallow-reply 0%").await;
+    rig.invoke(json!({})).await.unwrap();
+    assert!(!first.is_finished());
+}
+
+pub async fn cut_connections_leave_their_workers_running() {
+    let rig = Rig::start("").await;
+    let (_, held) = rig.hold("a").await;
+    rig.set_faults("--cut-invoke 100%").await;
+    assert!(!held.await.unwrap());
+    assert!(rig.log(0).await.is_empty());
+    rig.release();
+    assert_eq!(rig.log(1).await[0]["fate"], "ok");
+
+    rig.set_faults("--cut-invoke 100% --cut-invoke-after 1h")
+        .await;
+    let cut_at_reply = rig.request(json!({})).send().await.unwrap_err();
+    assert!(cut_at_reply.raw_response().is_none());
+    assert_eq!(rig.log(2).await[1]["fate"], "ok");
+}
+
+pub async fn a_new_role_is_refused_at_first() {
+    let rig = Rig::start("--role-delay 1h").await;
+    let refusal = rig.refusal(json!({})).await;
+    assert_eq!(refusal.meta().code(), Some("AccessDeniedException"));
+    assert!(
+        refusal
+            .meta()
+            .message()
+            .unwrap()
+            .contains("cannot be assumed")
+    );
+    assert!(rig.log(0).await.is_empty());
+    rig.set_faults("--role-delay 100ms").await;
+    while rig.request(json!({})).send().await.is_err() {}
+    assert_eq!(rig.log(1).await.len(), 1);
+}

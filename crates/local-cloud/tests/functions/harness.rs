@@ -122,6 +122,18 @@ impl Rig {
         (read_pid(self.path(name)).await, succeeded)
     }
 
+    /// Sends fault options to the control object.
+    pub async fn set_faults(&self, options: &str) {
+        let put = s3_client(&self.cloud.env())
+            .put_object()
+            .bucket("local-cloud-control")
+            .key("faults");
+        put.body(options.as_bytes().to_vec().into())
+            .send()
+            .await
+            .unwrap();
+    }
+
     pub fn release(&self) {
         std::fs::write(self.path("release"), "").unwrap();
     }

@@ -307,3 +307,16 @@ async fn invoke_needs_sound_and_current_credentials() {
         "ExpiredTokenException"
     );
 }
+
+#[tokio::test]
+async fn a_hung_upload_outlasts_the_idle_timeout_and_stores_nothing() {
+    let Machine { bucket, .. } = &Machine::start("--hang-upload 100% --idle-timeout 200ms").await;
+    let uploads = [0, 10, 8 << 20].map(|bytes| Box::pin(bucket.put("key", pattern(bytes)).send()));
+    let first_answer = futures::future::select_all(uploads);
+    assert!(
+        tokio::time::timeout(Duration::from_secs(1), first_answer)
+            .await
+            .is_err()
+    );
+    assert_eq!(code(bucket.read("key").await), "NoSuchKey");
+}
