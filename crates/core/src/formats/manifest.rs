@@ -2,10 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Damage;
 use super::job::Job;
-use super::{Damage, FORMAT};
-use crate::names::Series;
+use crate::names::{JobId, Series};
 use crate::records::{Checksum, Layout, Summary, Totals};
+
+/// The manifest's own version. Other programs read it, so it does not move with the other formats.
+const MANIFEST_FORMAT: u64 = 1;
 
 /// The result of a job: its files, which hold the input's records in key order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +49,68 @@ pub struct File {
     pub last_key: Vec<u8>,
 }
 
+/// What the parts of a job must add up to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expected {
+    /// The job.
+    pub job: JobId,
+    /// How the parts divide into records.
+    pub layout: Layout,
+    /// How many there are.
+    pub parts: u32,
+    /// The size of the input.
+    pub bytes: u64,
+    /// What the workers read from it. Nothing if the comparison has been made already: by the one
+    /// worker of a job of one pass, or by the driver that committed.
+    pub read: Option<Totals>,
+    /// Files beside the input that were not sorted.
+    pub skipped: Vec<String>,
+}
+
+impl Expected {
+    /// For `job`, whose result has so many `parts`.
+    pub fn new(job: &Job, parts: u32, read: Option<Totals>) -> Self {
+        Self {
+            job: job.id,
+            layout: job.layout,
+            parts,
+            bytes: job.bytes(),
+            read,
+            skipped: job.skipped.clone(),
+        }
+    }
+
+    /// The manifest, if the summaries of the `parts` show that they hold what the workers read
+    /// from the input, that this was all of the input, and that they hold it in order.
+    pub fn prove(&self, parts: Vec<Summary>) -> Result<Manifest, Damage> {
+        Damage::unless(
+            parts.iter().all(|part| part.disorder.is_none()),
+            "a file is out of order",
+        )?;
+        let written = || parts.iter().map(|part| part.totals).sum();
+        let read = self.read.unwrap_or_else(written);
+        let record_bytes = self.layout.record_size() as u64;
+        let file = |(part, cell): (Summary, u32)| File {
+            path: Series::Parts.name(self.job, cell),
+            bytes: part.totals.records.saturating_mul(record_bytes),
+            records: part.totals.records,
+            checksum: part.totals.checksum,
+            first_key: part.first_key,
+            last_key: part.last_key,
+        };
+        let manifest = Manifest {
+            format: MANIFEST_FORMAT,
+            records: read.records,
+            bytes: self.bytes,
+            checksum: read.checksum,
+            layout: self.layout,
+            skipped: self.skipped.clone(),
+            files: parts.into_iter().zip(0..).map(file).collect(),
+        };
+        manifest.check().map(|()| manifest)
+    }
+}
+
 impl File {
     /// What reading the file must give.
     pub fn summary(&self) -> Summary {
@@ -66,40 +131,9 @@ impl File {
 }
 
 impl Manifest {
-    /// The manifest of `job`, if the summaries of its `parts` show that they hold what the workers `read` from the
-    /// input, that this was all of the input, and that they hold it in order.
+    /// The manifest of `job`, as [`Expected::prove`] gives it.
     pub fn prove(job: &Job, read: Totals, parts: Vec<Summary>) -> Result<Self, Damage> {
-        let (bytes, layout) = (job.bytes(), job.layout);
-        Damage::unless(
-            parts.iter().all(|part| part.disorder.is_none()),
-            "a file is out of order",
-        )?;
-        let file = |(
-            Summary {
-                totals,
-                first_key,
-                last_key,
-                ..
-            },
-            cell,
-        )| File {
-            path: Series::Parts.name(job.id, cell),
-            bytes: totals.records.saturating_mul(layout.record_size() as u64),
-            records: totals.records,
-            checksum: totals.checksum,
-            first_key,
-            last_key,
-        };
-        let manifest = Self {
-            format: FORMAT.into(),
-            records: read.records,
-            bytes,
-            checksum: read.checksum,
-            layout,
-            skipped: job.skipped.clone(),
-            files: parts.into_iter().zip(0..).map(file).collect(),
-        };
-        manifest.check().map(|()| manifest)
+        Expected::new(job, parts.len() as u32, Some(read)).prove(parts)
     }
 
     /// What all the files add up to.
@@ -121,11 +155,12 @@ impl Manifest {
         struct Version {
             format: u64,
         }
-        Damage::check_format(
-            serde_json::from_slice::<Version>(bytes)
-                .map_err(Damage::new)?
-                .format,
-        )?;
+        let Version { format } = serde_json::from_slice(bytes).map_err(Damage::new)?;
+        if format != MANIFEST_FORMAT {
+            return Err(Damage::new(format!(
+                "it has format {format}, and this version of skysort reads format {MANIFEST_FORMAT}"
+            )));
+        }
         let manifest: Self = serde_json::from_slice(bytes).map_err(Damage::new)?;
         manifest.check().map(|()| manifest)
     }

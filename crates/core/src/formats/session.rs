@@ -60,3 +60,59 @@ pub enum Fate {
     /// It was still running when the session ended.
     Outlived,
 }
+
+/// What the driver knows of an invocation when it starts it. The worker repeats this in its
+/// record, so that the record can be billed even if the driver dies before it saves its session.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    /// Its number in the session.
+    #[serde(default)]
+    pub ticket: u64,
+    /// The kind of work.
+    pub kind: Kind,
+    /// The pass, from 0.
+    pub pass: u8,
+    /// The step.
+    #[serde(default)]
+    pub step: usize,
+    /// The first of its cells.
+    #[serde(default)]
+    pub first_cell: u32,
+    /// How many cells it was given.
+    pub cells: u32,
+    /// Why it was started.
+    #[serde(default)]
+    pub reason: Reason,
+    /// The memory that it is billed for.
+    #[serde(default)]
+    pub memory_bytes: u64,
+    /// Seconds from the start of the session to the invocation.
+    pub start_s: f32,
+}
+
+/// Why an invocation was started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reason {
+    /// No other had been given its cells.
+    #[default]
+    First,
+    /// The one that had them died or failed.
+    Retry,
+    /// The one that has them is slow.
+    Speculation,
+    /// The one that had them ran out of time.
+    Continuation,
+    /// Their objects were lost or damaged.
+    Repair,
+}
+
+/// What keeps a driver from starting more workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Limit {
+    /// The store refuses requests.
+    Store,
+    /// The function service refuses invocations.
+    Quota,
+}
