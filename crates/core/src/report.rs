@@ -17,18 +17,45 @@ pub struct Report {
     pub elapsed: Duration,
     /// How long it took to open its sources, once it has.
     pub opened_after: Option<Duration>,
+    /// How many of its requests the store had refused by then.
+    pub refused_while_opening: u64,
+    /// The error of a request that keeps failing, and that it is still retrying.
+    pub trouble: Option<String>,
     /// The size of the records that it has taken in. This moves between cells too.
     pub record_bytes: u64,
+    /// What it has downloaded.
+    pub read_bytes: u64,
+    /// What it has uploaded.
+    pub written_bytes: u64,
+    /// The processor time that it has used.
+    pub cpu: Duration,
     /// The cells that are now stored, or scanned.
     pub done: Vec<u32>,
     /// The summary of each of those, if they are plain records.
     pub summaries: Vec<Summary>,
+    /// The ETag that goes with each summary. It is empty if another worker's write came first.
+    pub etags: Vec<String>,
     /// From a tally: what the first pass read.
     pub read: Option<Totals>,
     /// Why the worker left cells undone.
     pub stop: Option<Stop>,
     /// Its requests.
     pub usage: Usage,
+}
+
+impl Report {
+    /// The time since its sources were open. For work that never says so, that is all its time.
+    pub fn working_time(&self) -> Duration {
+        self.elapsed
+            .saturating_sub(self.opened_after.unwrap_or_default())
+    }
+
+    /// How many requests the store refused in its [`working_time`](Self::working_time).
+    pub fn refused_while_working(&self) -> u64 {
+        self.usage
+            .throttled
+            .saturating_sub(self.refused_while_opening)
+    }
 }
 
 /// The stages in the life of an invocation.

@@ -51,6 +51,8 @@ pub struct Step {
     pub cell_bytes: u64,
     /// How many reads an invocation makes before it gets going, however many cells it has.
     pub opens: u32,
+    /// How many more reads it makes for each cell, on average.
+    pub cell_reads: f64,
     /// How many bytes an invocation reads beyond its cells.
     pub overread_bytes: u64,
     /// The most cells that one invocation can be given.
@@ -65,7 +67,6 @@ impl Step {
     /// A step of the first pass that needs no other, and stores nothing.
     pub fn new(kind: Kind, cells: u32, cell_bytes: u64) -> Self {
         let max_span = if kind.is_bulk() { u32::MAX } else { 1 };
-        let (needs, frees) = Default::default();
         Self {
             kind,
             pass: 0,
@@ -73,10 +74,11 @@ impl Step {
             cells,
             cell_bytes,
             opens: 1,
+            cell_reads: 0.0,
             overread_bytes: 0,
             max_span,
-            needs,
-            frees,
+            needs: Vec::new(),
+            frees: Vec::new(),
         }
     }
 
@@ -95,6 +97,13 @@ pub struct Span {
     pub step: StepId,
     /// Its cells.
     pub cells: Range<u32>,
+}
+
+impl Span {
+    /// How many cells it has.
+    pub fn count(&self) -> u32 {
+        self.cells.end - self.cells.start
+    }
 }
 
 /// What a pass is expected to be, before or after its steps are planned.

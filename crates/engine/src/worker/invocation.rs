@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::lease::{LeaseHolder, Renewal};
 use super::outbox::{Cell, Meter, Outbox};
 use super::store_stop;
-use crate::store::{Condition, END, Location, Store, Stores, optional};
+use crate::store::{Condition, END, Location, Payload, Store, Stores, Written, optional};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
@@ -177,7 +177,7 @@ impl Invocation {
             tokio::select! {
                 biased;
                 () = finished.cancelled() => return,
-                () = self.meter.opened() => self.report().opened_after = Some(self.started.elapsed()),
+                () = self.meter.opened() => self.note_opened(),
                 () = sleep(period) => {}
             }
             // A store that does not answer is failing the work too, which will say so.
@@ -189,6 +189,12 @@ impl Invocation {
         }
     }
 
+    fn note_opened(&self) {
+        let mut report = self.report();
+        report.opened_after = Some(self.started.elapsed());
+        report.refused_while_opening = self.stores.usage().throttled;
+    }
+
     async fn store(
         &self,
         Cell {
@@ -198,32 +204,26 @@ impl Invocation {
         }: Cell,
     ) -> Result<(), Stop> {
         let mut beaten_in = None;
-        if let Some((series, mut payload)) = self.task.work.series().zip(object) {
-            payload.abandon = self.halted.clone();
-            let name = self.name(series, number);
-            let damaged = if self.task.replace {
-                self.output.head(&name).await.map_err(store_stop)?
-            } else {
-                None
-            };
-            let condition = damaged.map_or(Condition::Absent, |head| Condition::Matches(head.etag));
-            self.written().push(number);
-            // Whoever got there first wrote the same bytes, so the cell is done either way.
-            let first = self
-                .output
-                .put(&name, &payload, &condition)
-                .await
-                .map_err(store_stop)?;
-            beaten_in = (!first).then_some(series);
-            if !first && summary.is_some() {
-                // The proof must be of the bytes that are in the store, all the same.
-                summary = Some(self.output.summary(&name).await.map_err(store_stop)?);
+        let mut etag = String::new();
+        if let Some((series, payload)) = self.task.work.series().zip(object) {
+            match self.upload(series, number, payload).await? {
+                Written::Stored { etag: stored } => etag = stored,
+                // Whoever got there first wrote the same bytes, so the cell is done either way.
+                Written::Conflict | Written::Missing => beaten_in = Some(series),
             }
+        }
+        if let Some(series) = beaten_in.filter(|_| summary.is_some()) {
+            // The proof must be of the bytes that are in the store, all the same.
+            let stored = self.output.summary(&self.name(series, number)).await;
+            summary = Some(stored.map_err(store_stop)?);
         }
         {
             let mut report = self.report();
             report.done.push(number);
-            report.summaries.extend(summary);
+            if let Some(summary) = summary {
+                report.summaries.push(summary);
+                report.etags.push(etag);
+            }
         }
         // If the other worker has the next cell too, it is ahead, and can have the rest.
         if let Some(series) = beaten_in.filter(|_| number + 1 < self.task.cells.end)
@@ -237,6 +237,25 @@ impl Invocation {
             return Err(Stop::Yield);
         }
         Ok(())
+    }
+
+    async fn upload(
+        &self,
+        series: Series,
+        cell: u32,
+        mut payload: Payload,
+    ) -> Result<Written, Stop> {
+        payload.abandon = self.halted.clone();
+        let name = self.name(series, cell);
+        let mut condition = Condition::Absent;
+        if self.task.replace
+            && let Some(damaged) = self.output.head(&name).await.map_err(store_stop)?
+        {
+            condition = Condition::Matches(damaged.etag);
+        }
+        self.written().push(cell);
+        let written = self.output.write(&name, &payload, &condition).await;
+        written.map_err(store_stop)
     }
 
     fn halt(&self, stop: Stop) {
