@@ -7,7 +7,8 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use skysort_core::formats::frame::{self, Framer, Kind};
+use skysort_core::formats::compression::{Compressor, Expander};
+use skysort_core::formats::frame::{Codec, FrameKind, Framer};
 use skysort_core::records::{
     Block, Generator, Keys, Layout, Merger, Place, Sorter, Summary, Totals,
 };
@@ -53,7 +54,7 @@ fn kernels(data: &str, layout: Layout, generator: Generator) {
         };
         if name.contains(&filter) {
             let best = (0..5).map(&mut round).min().unwrap();
-            println!("{name:40}{:6.3}", best.as_secs_f64() * 1e9 / BYTES as f64);
+            println!("{name:50}{:6.3}", best.as_secs_f64() * 1e9 / BYTES as f64);
         }
     };
     let (mut input, mut output) = (vec![0; BYTES], vec![0; BYTES]);
@@ -84,25 +85,44 @@ fn kernels(data: &str, layout: Layout, generator: Generator) {
     });
     let framer = Framer::new("run");
     measure("block checksums", &mut || {
-        blocks().for_each(|block| _ = black_box(framer.header(Kind::Plain, block)))
+        blocks().for_each(|block| _ = black_box(framer.header(FrameKind::Plain, block)))
     });
 
-    let mut scratch = Vec::new();
-    measure("compress", &mut || {
-        blocks().for_each(|block| _ = black_box(frame::compress(block, &mut scratch)))
-    });
-    let payloads: Vec<_> = blocks()
-        .filter_map(|block| frame::compress(block, &mut scratch).map(Vec::from))
-        .collect();
-    if payloads.len() == blocks().len() {
-        let percent = 100 * payloads.iter().map(Vec::len).sum::<usize>() / BYTES;
-        let mut expand = || {
-            payloads
-                .iter()
-                .for_each(|payload| _ = black_box(frame::expand(payload, &mut output)))
-        };
-        measure(&format!("expand from {percent}%"), &mut expand);
+    for (order, records) in [("unsorted", &input), ("sorted", &merged)] {
+        for codec in [Codec::Lz4, Codec::Zstd] {
+            codec_kernels(&format!("{codec:?}, {order}"), codec, records, &measure);
+        }
     }
+}
+
+fn codec_kernels(
+    name: &str,
+    codec: Codec,
+    records: &[u8],
+    measure: &dyn Fn(&str, &mut dyn FnMut()),
+) {
+    let blocks = || records.chunks(BLOCK_BYTES);
+    let mut compressor = Compressor::new(codec);
+    measure(&format!("{name}, compress"), &mut || {
+        blocks().for_each(|block| _ = black_box(compressor.compress(block)))
+    });
+    let compress = |block| {
+        let (kind, payload) = compressor.compress(block)?;
+        Some((kind, payload.to_vec()))
+    };
+    let Some(frames) = blocks().map(compress).collect::<Option<Vec<_>>>() else {
+        return;
+    };
+    let stored_bytes: usize = frames.iter().map(|(_, payload)| payload.len()).sum();
+    let ratio = BYTES as f64 / stored_bytes as f64;
+    let mut expander = Expander::default();
+    let mut buffer = vec![0; BLOCK_BYTES];
+    measure(&format!("{name}, expand {ratio:.2} times"), &mut || {
+        for (kind, payload) in &frames {
+            buffer[..payload.len()].copy_from_slice(payload);
+            black_box(expander.expand(*kind, &mut buffer, payload.len())).unwrap();
+        }
+    });
 }
 
 fn cpu_time() -> Duration {

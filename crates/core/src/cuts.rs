@@ -77,7 +77,7 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
         .iter()
         .map(|window| blocks(window).peekable())
         .collect();
-    let mut latest: Vec<Option<Block<'_>>> = vec![None; windows.len()];
+    let mut latest: Vec<Option<IndexedBlock<'_>>> = vec![None; windows.len()];
     let mut heap: BinaryHeap<_> = blocks
         .iter_mut()
         .enumerate()
@@ -100,7 +100,7 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
             );
         }
         let next = heap.peek().map(|Reverse(next)| *next);
-        let straddle = |(source, block): (usize, &Option<Block<'_>>)| match block {
+        let straddle = |(source, block): (usize, &Option<IndexedBlock<'_>>)| match block {
             None => {
                 let start = Place {
                     object: windows[source].first_object,
@@ -127,8 +127,9 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
     cuts
 }
 
+/// What a source's indexes say of one of its blocks.
 #[derive(Clone)]
-struct Block<'a> {
+struct IndexedBlock<'a> {
     key: &'a [u8],
     /// Known only for the last block of an object.
     last_key: Option<&'a [u8]>,
@@ -136,7 +137,7 @@ struct Block<'a> {
     extent: Range<Place>,
 }
 
-impl Block<'_> {
+impl IndexedBlock<'_> {
     /// Whether this block of `source`, which starts before the sample `next`, may have records after it.
     fn may_reach(&self, source: usize, next: (&[u8], usize)) -> bool {
         source != next.1
@@ -146,7 +147,7 @@ impl Block<'_> {
     }
 }
 
-fn blocks(window: &Window) -> impl Iterator<Item = Block<'_>> {
+fn blocks(window: &Window) -> impl Iterator<Item = IndexedBlock<'_>> {
     window
         .indexes
         .iter()
@@ -170,7 +171,7 @@ fn blocks(window: &Window) -> impl Iterator<Item = Block<'_>> {
                     object,
                     offset: sample.extent.start,
                 }..end;
-                Some(Block {
+                Some(IndexedBlock {
                     key: sample.key,
                     last_key,
                     record_bytes: sample.record_bytes,

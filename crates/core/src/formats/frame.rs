@@ -5,12 +5,13 @@
 //! | bytes | field |
 //! | --- | --- |
 //! | 4 | length of the payload, little-endian |
-//! | 1 | [`Kind`] |
+//! | 1 | [`FrameKind`] |
 //! | 1 | format version |
 //! | 4 | CRC-32 of the object's name, the six bytes above and the payload |
 
-use serde::Serialize;
+use crc32fast::Hasher;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::{Damage, FORMAT};
 
@@ -19,15 +20,30 @@ pub const HEADER_BYTES: usize = 10;
 
 /// What a frame holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum FrameKind {
     /// An index, or another structure about records.
     Meta = 0,
     /// A block of records.
     Plain = 1,
     /// A block of records, compressed with LZ4.
-    Compressed = 2,
+    Lz4 = 2,
     /// Nothing. It ends a sequence of blocks, so that a truncated object cannot pass for a shorter one.
     End = 3,
+    /// A block of records, compressed with Zstandard.
+    Zstd = 4,
+}
+
+/// How a writer tries to compress blocks. Readers need not be told, since each frame names its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Codec {
+    /// No compression.
+    #[default]
+    None,
+    /// LZ4's block format, which takes the least processor time.
+    Lz4,
+    /// Zstandard at level 1, which gives the smaller blocks.
+    Zstd,
 }
 
 /// A frame's header, not yet checked against its payload.
@@ -35,7 +51,7 @@ pub enum Kind {
 pub struct Header {
     bytes: [u8; HEADER_BYTES],
     /// What the payload is.
-    pub kind: Kind,
+    pub kind: FrameKind,
     /// How long the payload is.
     pub payload_bytes: usize,
 }
@@ -48,10 +64,14 @@ impl Header {
             .ok_or_else(|| Damage::new("a frame is cut short"))?;
         let [a, b, c, d, kind, format, ..] = bytes;
         Damage::check_format(format.into())?;
-        let kind = [Kind::Meta, Kind::Plain, Kind::Compressed, Kind::End]
-            .get(usize::from(kind))
-            .copied();
-        let kind = kind.ok_or_else(|| Damage::new("a frame is of an unknown kind"))?;
+        let kind = match kind {
+            0 => FrameKind::Meta,
+            1 => FrameKind::Plain,
+            2 => FrameKind::Lz4,
+            3 => FrameKind::End,
+            4 => FrameKind::Zstd,
+            other => return Err(Damage::new(format!("a frame is of unknown kind {other}"))),
+        };
         Ok(Self {
             bytes,
             kind,
@@ -75,14 +95,38 @@ impl Framer {
     }
 
     /// The header to write before `payload`.
-    pub fn header(self, kind: Kind, payload: &[u8]) -> [u8; HEADER_BYTES] {
-        let [a, b, c, d] = u32::try_from(payload.len())
+    pub fn header(self, kind: FrameKind, payload: &[u8]) -> [u8; HEADER_BYTES] {
+        self.header_with(kind, payload.len(), |crc| crc.update(payload))
+    }
+
+    /// Like [`header`](Self::header), and adds the whole frame to `object_crc`. The payload is read only once.
+    pub fn header_within(
+        self,
+        object_crc: &mut Hasher,
+        kind: FrameKind,
+        payload: &[u8],
+    ) -> [u8; HEADER_BYTES] {
+        let mut payload_crc = Hasher::new();
+        payload_crc.update(payload);
+        let header = self.header_with(kind, payload.len(), |crc| crc.combine(&payload_crc));
+        object_crc.update(&header);
+        object_crc.combine(&payload_crc);
+        header
+    }
+
+    fn header_with(
+        self,
+        kind: FrameKind,
+        payload_bytes: usize,
+        add_payload: impl FnOnce(&mut Hasher),
+    ) -> [u8; HEADER_BYTES] {
+        let [a, b, c, d] = u32::try_from(payload_bytes)
             .expect("a frame is smaller than its object")
             .to_le_bytes();
         let mut header = [a, b, c, d, kind as u8, FORMAT, 0, 0, 0, 0];
-        let mut crc = crc32fast::Hasher::new_with_initial(self.name_crc);
+        let mut crc = Hasher::new_with_initial(self.name_crc);
         crc.update(&header[..6]);
-        crc.update(payload);
+        add_payload(&mut crc);
         header[6..].copy_from_slice(&crc.finalize().to_le_bytes());
         header
     }
@@ -95,16 +139,19 @@ impl Framer {
         )
     }
 
-    /// Appends a [`Kind::Meta`] frame to `out`.
+    /// Appends a [`FrameKind::Meta`] frame to `out`.
     pub fn put_bytes(self, payload: &[u8], out: &mut Vec<u8>) {
-        out.extend(self.header(Kind::Meta, payload));
+        out.extend(self.header(FrameKind::Meta, payload));
         out.extend(payload);
     }
 
-    /// Takes a [`Kind::Meta`] frame off the front of `bytes`, and returns its payload.
+    /// Takes a [`FrameKind::Meta`] frame off the front of `bytes`, and returns its payload.
     pub fn take_bytes<'a>(self, bytes: &mut &'a [u8]) -> Result<&'a [u8], Damage> {
         let header = Header::parse(bytes)?;
-        Damage::unless(header.kind == Kind::Meta, "a frame is of the wrong kind")?;
+        Damage::unless(
+            header.kind == FrameKind::Meta,
+            "a frame is of the wrong kind",
+        )?;
         let split = bytes[HEADER_BYTES..].split_at_checked(header.payload_bytes);
         let (payload, rest) = split.ok_or_else(|| Damage::new("a frame is cut short"))?;
         self.check(&header, payload)?;
@@ -124,21 +171,4 @@ impl Framer {
     pub fn take<T: DeserializeOwned>(self, bytes: &mut &[u8]) -> Result<T, Damage> {
         postcard::from_bytes(self.take_bytes(bytes)?).map_err(Damage::new)
     }
-}
-
-/// Compresses `block` into `scratch`. Returns nothing if that would save less than an eighth.
-pub fn compress<'a>(block: &[u8], scratch: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-    scratch.resize(
-        scratch
-            .len()
-            .max(lz4_flex::block::get_maximum_output_size(block.len())),
-        0,
-    );
-    let len = lz4_flex::block::compress_into(block, scratch).ok()?;
-    (len < block.len() - block.len() / 8).then(|| &scratch[..len])
-}
-
-/// Expands the payload of a [`Kind::Compressed`] frame into `out`, and returns its length.
-pub fn expand(payload: &[u8], out: &mut [u8]) -> Result<usize, Damage> {
-    lz4_flex::block::decompress_into(payload, out).map_err(Damage::new)
 }

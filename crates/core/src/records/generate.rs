@@ -25,7 +25,7 @@ pub enum Keys {
     Sorted,
     /// Descending keys.
     Reversed,
-    /// Compressible text: a visitor as the key, then time, event, page, referrer and device.
+    /// Compressible text: a visitor as the key, then time, a random id, event, page, referrer and device.
     Clickstream,
 }
 
@@ -114,22 +114,22 @@ fn click(layout: &Layout, number: u64, random: &mut SplitMix, record: &mut [u8])
     ];
     const SECTIONS: [&str; 5] = ["products", "category", "search", "articles", "account"];
     const REFERRERS: [&str; 4] = ["direct", "search_engine", "newsletter", "social"];
-    const DEVICES: [&str; 4] = [
-        "mobile|android",
-        "desktop|windows",
-        "mobile|ios",
-        "desktop|macos",
-    ];
+    const DEVICES: [&str; 4] = ["android", "windows", "ios", "macos"];
     let visitor = SplitMix(random.zipf(50_000_000)).next();
     let mut pick = |from: &[&'static str]| from[random.zipf(from.len() as u64) as usize];
-    let (event, section, referrer) = (pick(&EVENTS), pick(&SECTIONS), pick(&REFERRERS));
-    let (millis, page) = (1_798_761_600_000 + number / 160, random.zipf(100_000));
+    let event = pick(&EVENTS);
+    let section = pick(&SECTIONS);
+    let referrer = pick(&REFERRERS);
+    // Clicks arrive in order of time, give or take a minute.
+    let millis = 1_798_761_600_000 + number / 160 + random.below(60_000);
+    let page = random.zipf(100_000);
+    let id = u128::from(random.next()) << 48 | u128::from(random.below(1 << 48));
     let device = DEVICES[visitor as usize % DEVICES.len()];
     record.fill(b' ');
     // A line longer than the record is cut off, which is the only error that writing to a slice can give.
     let _ = write!(
         &mut record[..],
-        "{:10}|{millis}|{event}|/{section}/{page}|{referrer}|{device}",
+        "{:10}|{millis}|{id:028x}|{event}|/{section}/{page}|{referrer}|{device}",
         ""
     );
     record[layout.record_size() - 1] = b'\n';

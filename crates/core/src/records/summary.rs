@@ -58,19 +58,34 @@ impl Summary {
         let Some(last) = layout.records(bytes).next_back() else {
             return;
         };
+        let mut totals = Totals::default();
+        totals.absorb(layout, bytes);
+        self.append(&Self {
+            totals,
+            first_key: layout.key(bytes).to_vec(),
+            last_key: layout.key(last).to_vec(),
+            disorder: layout.first_disorder(bytes).map(|at| at as u64),
+        });
+    }
+
+    /// Takes in the summary of the records that come next in the sequence.
+    pub fn append(&mut self, next: &Self) {
+        if next.totals.records == 0 {
+            return;
+        }
         if self.totals.records == 0 {
-            self.first_key = layout.key(bytes).to_vec();
+            self.first_key.clone_from(&next.first_key);
         }
         if self.disorder.is_none() {
-            let at = if &self.last_key[..] > layout.key(bytes) {
+            let at = if self.last_key > next.first_key {
                 Some(0)
             } else {
-                layout.first_disorder(bytes)
+                next.disorder
             };
-            self.disorder = at.map(|at| self.totals.records + at as u64);
+            self.disorder = at.map(|at| self.totals.records + at);
         }
-        self.last_key = layout.key(last).to_vec();
-        self.totals.absorb(layout, bytes);
+        self.last_key.clone_from(&next.last_key);
+        self.totals = [self.totals, next.totals].into_iter().sum();
     }
 }
 

@@ -8,7 +8,7 @@ use skysort_core::formats::manifest::Manifest;
 use skysort_core::records::Totals;
 
 use crate::data::seeded;
-use crate::parsers::{accepting, rechecksummed};
+use crate::parsers::{self, accepting, rechecksummed};
 use crate::samples;
 
 /// The two formats with no checksum of their own. The outcome record holds the manifest's, and summaries must add up
@@ -24,7 +24,14 @@ fn every_flipped_bit_and_every_truncation_is_noticed() {
         assert_eq!(accepting(&bytes), 1, "{name}");
         assert_eq!(rechecksummed(&bytes), bytes, "{name}");
         for at in 0..bytes.len() {
-            assert_eq!(accepting(&bytes[..at]), 0, "{name} cut at {at}");
+            // A cell starts with its index, which is read alone too.
+            let start = &bytes[..at];
+            let is_index = name.starts_with("cell-") && parsers::index(start).is_ok();
+            assert_eq!(
+                accepting(start),
+                usize::from(is_index),
+                "{name} cut at {at}"
+            );
             for bit in 0..8 {
                 let mut flipped = bytes.clone();
                 flipped[at] ^= 1 << bit;

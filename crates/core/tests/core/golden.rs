@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use skysort_core::formats::frame::Codec;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
@@ -70,6 +71,36 @@ fn intermediates_of_format_1_open() {
     );
 }
 
+/// Two workers that make one cell must make the same bytes. If this test or the next fails after a change or an
+/// upgraded codec, the release needs a new `ENGINE_VERSION`, and new golden cells beside these.
+#[test]
+fn cells_are_written_byte_for_byte_as_before() {
+    for (name, codec) in [
+        ("cell-none.bin", Codec::None),
+        ("cell-lz4.bin", Codec::Lz4),
+        ("cell-zstd.bin", Codec::Zstd),
+    ] {
+        assert_eq!(samples::cell(codec), golden(name), "{name}");
+        let (index, records) = parsers::cell(&golden(name)).unwrap();
+        assert_eq!(records, samples::records(), "{name}");
+        assert_eq!(index.intake, samples::intake(), "{name}");
+    }
+}
+
+#[test]
+fn cells_with_blocks_of_a_real_size_are_written_as_before() {
+    let mut clicks = vec![0; 1_000_000];
+    let generator = Generator {
+        keys: Keys::Clickstream,
+        seed: 1,
+        records: 10_000,
+    };
+    generator.fill(&Layout::default(), 0, &mut clicks);
+    let crcs = [Codec::None, Codec::Lz4, Codec::Zstd]
+        .map(|codec| crc32fast::hash(&samples::encode(&clicks, 200_000, codec)));
+    assert_eq!(crcs, [4039284420, 3018620309, 269682900]);
+}
+
 #[test]
 fn a_later_format_is_refused_by_its_number() {
     let later = |name| {
@@ -136,7 +167,7 @@ fn a_seed_gives_the_same_test_data_for_good() {
         crcs,
         [
             2797186229, 2888807368, 3054235651, 185343901, 574943642, 41879994, 1179009508,
-            271920182
+            135065119
         ]
     );
 }

@@ -3,12 +3,13 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
-use skysort_core::formats::frame;
+use skysort_core::formats::frame::Codec;
 use skysort_core::records::{
     Block, Generator, Keys, Layout, Merger, Place, Sorter, Summary, Suspect,
 };
 
 use crate::data::{Data, seeded};
+use crate::samples;
 
 fn block(records: &[u8]) -> Result<Block<&[u8]>, &'static str> {
     Ok(Block {
@@ -99,30 +100,33 @@ fn the_merger_hands_on_the_error_of_a_source() {
     assert_eq!(merger.fill(&mut [0; 2], None), Err("lost"));
 }
 
+/// Clickstream stands for real clicks in every benchmark, so it must not compress better than they do.
 #[test]
-fn only_compressible_blocks_are_compressed() {
-    let (mut block, mut scratch) = (vec![0; 100_000], Vec::new());
-    Generator {
-        keys: Keys::Uniform,
-        seed: 0,
-        records: 1000,
-    }
-    .fill(&Layout::default(), 0, &mut block);
-    assert_eq!(frame::compress(&block, &mut scratch), None);
-
-    Generator {
+fn clickstream_compresses_about_as_well_as_real_clicks() {
+    let layout = Layout::default();
+    let generator = Generator {
         keys: Keys::Clickstream,
         seed: 0,
-        records: 1000,
+        records: 100_000,
+    };
+    let mut clicks = vec![0; 10_000_000];
+    generator.fill(&layout, 0, &mut clicks);
+    let sorted = Sorter::new(layout)
+        .sort(&clicks)
+        .collect::<Vec<_>>()
+        .concat();
+    // In a large job, many blocks hold the clicks of one visitor.
+    let mut one_visitor = clicks.clone();
+    for record in one_visitor.chunks_mut(layout.record_size()) {
+        record[..layout.key_size()].fill(b'7');
     }
-    .fill(&Layout::default(), 0, &mut block);
-    let (payload, mut expanded) = (
-        frame::compress(&block, &mut scratch).unwrap(),
-        vec![0; block.len()],
-    );
-    assert_eq!(frame::expand(payload, &mut expanded), Ok(block.len()));
-    assert_eq!(expanded, block);
-    assert!(frame::expand(payload, &mut expanded[1..]).is_err());
+    for records in [clicks, sorted, one_visitor] {
+        for (codec, realistic) in [(Codec::Lz4, 1.6..2.2), (Codec::Zstd, 2.8..3.6)] {
+            let stored = samples::encode(&records, 100_000, codec);
+            let ratio = records.len() as f64 / stored.len() as f64;
+            assert!(realistic.contains(&ratio), "{codec:?}: {ratio}");
+        }
+    }
 }
 
 #[test]

@@ -4,7 +4,9 @@
 use serde_json::value::RawValue;
 use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::Damage;
-use skysort_core::formats::frame::{self, Framer, HEADER_BYTES, Header, Kind};
+use skysort_core::formats::blocks::{BlockDecoder, Decoded};
+use skysort_core::formats::compression::Expander;
+use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::{Directory, Index};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
@@ -12,11 +14,12 @@ use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::Session;
 use skysort_core::input::{Input, Intake};
-use skysort_core::records::{Layout, Summary};
+use skysort_core::records::{Block, Layout, Merger, Place, Summary};
 use skysort_core::shape::Shape;
 
 pub const OBJECT_NAME: &str = "_work/676f6c64656e/runs-0/00000000";
 pub const SOURCES: u32 = 2;
+pub const BLOCK_BYTES: usize = 600;
 
 /// Gives `bytes` to every parser, and returns how many took them.
 pub fn accepting(bytes: &[u8]) -> usize {
@@ -27,6 +30,7 @@ pub fn accepting(bytes: &[u8]) -> usize {
         Manifest::decode(bytes).is_ok(),
         Summary::try_from(String::from_utf8_lossy(bytes).into_owned()).is_ok(),
         blocks(bytes).is_ok(),
+        cell(bytes).is_ok(),
         index(bytes).is_ok(),
         digest(bytes).is_ok(),
         shard(bytes).is_ok(),
@@ -63,24 +67,45 @@ pub fn job(bytes: &[u8]) -> Result<Job, Damage> {
     Ok(job)
 }
 
-pub fn blocks(mut bytes: &[u8]) -> Result<Vec<u8>, Damage> {
-    let (mut records, mut block) = (Vec::new(), [0; 600]);
+/// The records of a range that starts after an object's index and runs to its end.
+pub fn blocks(bytes: &[u8]) -> Result<Vec<u8>, Damage> {
+    decode(bytes, 1)
+}
+
+/// The index and the records of a whole object.
+pub fn cell(bytes: &[u8]) -> Result<(Index, Vec<u8>), Damage> {
+    let records = decode(bytes, 0)?;
+    let index = Index::take(Framer::new(OBJECT_NAME), &Layout::default(), &mut &*bytes)?;
+    Ok((index, records))
+}
+
+/// Decodes and merges the blocks in `bytes`, which lie at `offset` in their object.
+fn decode(mut bytes: &[u8], offset: u32) -> Result<Vec<u8>, Damage> {
+    let layout = Layout::default();
+    let mut decoder = BlockDecoder::new(layout, OBJECT_NAME, offset, BLOCK_BYTES);
+    let mut expander = Expander::default();
+    let mut buffer = [0; BLOCK_BYTES];
+    let mut blocks = Vec::new();
     loop {
-        let header = Header::parse(bytes)?;
-        bytes = &bytes[HEADER_BYTES..];
-        let payload = bytes
-            .split_off(..header.payload_bytes)
+        let wanted = bytes
+            .split_off(..decoder.wanted())
             .ok_or_else(|| Damage::new("cut short"))?;
-        Framer::new(OBJECT_NAME).check(&header, payload)?;
-        match header.kind {
-            Kind::Plain => records.extend(payload),
-            Kind::Compressed => {
-                frame::expand(payload, &mut block).map(|len| records.extend(&block[..len]))?
-            }
-            Kind::End => return Ok(records),
-            Kind::Meta => return Err(Damage::new("not a block")),
+        buffer[..wanted.len()].copy_from_slice(wanted);
+        match decoder.decode(&mut buffer, &mut expander)? {
+            Decoded::More => {}
+            Decoded::Block { record_bytes } => blocks.push(buffer[..record_bytes].to_vec()),
+            Decoded::End => break,
         }
     }
+    let mut records = vec![0; blocks.iter().map(Vec::len).sum()];
+    let source = blocks.into_iter().map(|records| {
+        Ok(Block {
+            place: Place::default(),
+            records,
+        })
+    });
+    Merger::new(layout, [source])?.fill(&mut records, None)?;
+    Ok(records)
 }
 
 pub fn index(mut bytes: &[u8]) -> Result<Index, Damage> {

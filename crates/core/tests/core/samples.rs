@@ -1,7 +1,10 @@
 //! One small value of every stored type.
 
+use std::io::Read as _;
+
 use skysort_core::cuts::{self, Cut, Window};
-use skysort_core::formats::frame::{self, Framer, Kind};
+use skysort_core::formats::blocks::BlockEncoder;
+use skysort_core::formats::frame::{Codec, Framer};
 use skysort_core::formats::index::{self, Index};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
@@ -14,7 +17,7 @@ use skysort_core::plan::{Blocks, MergePass, Plan};
 use skysort_core::records::{Layout, Summary, Totals};
 
 use crate::data::Data;
-use crate::parsers::{OBJECT_NAME, SOURCES};
+use crate::parsers::{BLOCK_BYTES, OBJECT_NAME, SOURCES};
 
 impl Data {
     pub fn layout(&self) -> Layout {
@@ -138,19 +141,30 @@ pub fn cuts() -> Vec<Cut> {
     cuts::place(&vec![window; SOURCES as usize], [0, 1000, 2400].into_iter())
 }
 
+/// The object that a worker makes of `records`, in blocks of `block_bytes`.
+pub fn encode(mut records: &[u8], block_bytes: usize, codec: Codec) -> Vec<u8> {
+    let mut frames = Vec::new();
+    let fill = |out: &mut [u8]| records.read(out);
+    let head = BlockEncoder::new(Layout::default(), block_bytes, codec)
+        .encode(OBJECT_NAME, fill, |bytes| frames.extend(bytes))
+        .unwrap()
+        .finish(intake())
+        .unwrap();
+    let object = [head.index_frame, frames].concat();
+    assert_eq!(head.object_crc32, crc32fast::hash(&object));
+    object
+}
+
+pub fn cell(codec: Codec) -> Vec<u8> {
+    encode(&records(), BLOCK_BYTES, codec)
+}
+
 /// The stored form of everything above, by the name of its file in `golden/`.
 pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
     let framer = Framer::new(OBJECT_NAME);
-    let (records, mut scratch, mut blocks) = (records(), Vec::new(), Vec::new());
-    let compressed = frame::compress(&records[600..], &mut scratch).unwrap();
-    for (kind, payload) in [
-        (Kind::Plain, &records[..600]),
-        (Kind::Compressed, compressed),
-        (Kind::End, &[]),
-    ] {
-        blocks.extend(framer.header(kind, payload));
-        blocks.extend(payload);
-    }
+    let records = records();
+    let mut blocks = &cell(Codec::Lz4)[..];
+    framer.take_bytes(&mut blocks).unwrap();
     let mut index = Vec::new();
     framer.put(&indexes()[0], &mut index);
     let [committed, cancelled, failed] = [0, 1, 2].map(|number| seal(&outcomes()[number]));
@@ -162,7 +176,10 @@ pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
         ("session.json", seal(&session())),
         ("manifest.json", manifest().encode()),
         ("summary.txt", String::from(summary(&records)).into_bytes()),
-        ("blocks.bin", blocks),
+        ("blocks.bin", blocks.to_vec()),
+        ("cell-none.bin", cell(Codec::None)),
+        ("cell-lz4.bin", cell(Codec::Lz4)),
+        ("cell-zstd.bin", cell(Codec::Zstd)),
         ("index.bin", index),
         ("digest.bin", index::digest(framer, intake(), &indexes())),
         (

@@ -1,12 +1,14 @@
 //! Downloading a range of one source of a merge, as checked blocks.
 
 use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use skysort_core::conduct::READS_OF_DAMAGE;
 use skysort_core::formats::Damage;
-use skysort_core::formats::frame::{self, Framer, HEADER_BYTES, Header, Kind};
+use skysort_core::formats::blocks::{BlockDecoder, Decoded};
+use skysort_core::formats::compression::Expander;
 use skysort_core::names::JobId;
-use skysort_core::records::{Block, Place};
+use skysort_core::records::{Block, Layout, Place};
 use skysort_core::task::{Group, Stop};
 use tokio::sync::mpsc;
 
@@ -38,18 +40,22 @@ pub(super) struct Sources {
     store: Store,
     job: JobId,
     group: Group,
+    layout: Layout,
     pool: Pool,
+    expander: Arc<Mutex<Expander>>,
 }
 
 impl Sources {
-    pub fn new(store: Store, job: JobId, group: &Group) -> Self {
-        // A block that is being merged and one that is arriving for each source, and one to expand a block into.
-        let pool = Pool::new(group.block_bytes, 2 * u64::from(group.fan_in()) + 1);
+    pub fn new(store: Store, job: JobId, layout: Layout, group: &Group) -> Self {
+        // A block that is being merged and one that is arriving for each source.
+        let pool = Pool::new(group.block_bytes, 2 * u64::from(group.fan_in()));
         Self {
             store,
             job,
             group: group.clone(),
+            layout,
             pool,
+            expander: Arc::default(),
         }
     }
 
@@ -124,36 +130,24 @@ impl Sources {
         let damaged =
             |damage: Damage| StoreError::Damaged(self.store.url(name), damage.to_string());
         let mut page = self.pool.page().await;
-        let header = loop {
-            let (at_start, mut bytes) = (reader.position() == 0, [0; HEADER_BYTES]);
-            reader.read_exact(&mut bytes).await?;
-            let header = Header::parse(&bytes).map_err(damaged)?;
-            if !at_start {
-                break header;
+        let offset = reader.position() as u32;
+        let mut decoder = BlockDecoder::new(self.layout, name, offset, page.room().len());
+        loop {
+            reader
+                .read_exact(&mut page.room()[..decoder.wanted()])
+                .await?;
+            let mut expander = self.expander.lock().unwrap_or_else(PoisonError::into_inner);
+            match decoder
+                .decode(page.room(), &mut expander)
+                .map_err(damaged)?
+            {
+                Decoded::More => {}
+                Decoded::Block { record_bytes } => {
+                    page.advance(record_bytes);
+                    return Ok(Some(page));
+                }
+                Decoded::End => return Ok(None),
             }
-            // The index comes first, and is not needed. If its length is wrong, the next frame will fail.
-            let room = page.room();
-            for skipped in (0..header.payload_bytes).step_by(room.len()) {
-                let bytes = room.len().min(header.payload_bytes - skipped);
-                reader.read_exact(&mut room[..bytes]).await?;
-            }
-        };
-        let payload = page.room().get_mut(..header.payload_bytes);
-        let payload =
-            payload.ok_or_else(|| damaged(Damage::new("a block is larger than planned")))?;
-        reader.read_exact(payload).await?;
-        Framer::new(name).check(&header, payload).map_err(damaged)?;
-        page.advance(header.payload_bytes);
-        match header.kind {
-            Kind::Plain => Ok(Some(page)),
-            Kind::Compressed => {
-                let mut expanded = self.pool.page().await;
-                let bytes = frame::expand(page.as_ref(), expanded.room()).map_err(damaged)?;
-                expanded.advance(bytes);
-                Ok(Some(expanded))
-            }
-            Kind::End => Ok(None),
-            Kind::Meta => Err(damaged(Damage::new("an index stands in place of a block"))),
         }
     }
 }

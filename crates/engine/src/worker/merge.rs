@@ -23,6 +23,7 @@ pub(super) async fn run(
     let sources = Sources::new(
         invocation.output.clone(),
         invocation.task.context.job,
+        layout,
         group,
     );
     let (mut downloads, mut streams) = (JoinSet::new(), Vec::new());

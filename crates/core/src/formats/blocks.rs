@@ -1,0 +1,266 @@
+//! The objects of sorted intermediates: an [`Index`], blocks of records, and an end frame.
+//!
+//! Neither the encoder nor the decoder does I/O, so workers, tests and the fuzzer all run the same code.
+
+use crc32fast::Hasher;
+
+use super::Damage;
+use super::compression::{Compressor, Expander};
+use super::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header};
+use super::index::Index;
+use crate::input::Intake;
+use crate::records::Layout;
+
+/// After this many blocks in a row that do not compress, the rest of an object is not tried.
+const COMPRESSION_TRIES: u32 = 3;
+
+/// Makes objects. An object's bytes depend on its name, its records, the block size and the codec, and nothing else.
+pub struct BlockEncoder {
+    layout: Layout,
+    block: Vec<u8>,
+    compressor: Compressor,
+}
+
+/// What is known of an object once all its frames but the first have been written.
+#[derive(Debug)]
+pub struct Body {
+    framer: Framer,
+    index: Index,
+    crc: Hasher,
+}
+
+/// What completes an object.
+#[derive(Debug)]
+pub struct Head {
+    /// The bytes that go before all the others.
+    pub index_frame: Vec<u8>,
+    /// The CRC-32 of the whole object.
+    pub object_crc32: u32,
+}
+
+impl BlockEncoder {
+    /// An encoder of blocks that hold `block_bytes` of records, which must be whole records.
+    pub fn new(layout: Layout, block_bytes: usize, codec: Codec) -> Self {
+        Self {
+            layout,
+            block: vec![0; block_bytes],
+            compressor: Compressor::new(codec),
+        }
+    }
+
+    /// Takes records from `fill` until it gives none, and gives `write` the frames that follow the object's index.
+    pub fn encode<E>(
+        &mut self,
+        name: &str,
+        mut fill: impl FnMut(&mut [u8]) -> Result<usize, E>,
+        mut write: impl FnMut(&[u8]),
+    ) -> Result<Body, E> {
+        let framer = Framer::new(name);
+        let mut index = Index::default();
+        let mut crc = Hasher::new();
+        let mut write_frame = |kind, payload: &[u8]| {
+            write(&framer.header_within(&mut crc, kind, payload));
+            write(payload);
+        };
+        let mut room = self.first_block_bytes(name);
+        let mut failed_tries = 0;
+        while let filled @ 1.. = fill(&mut self.block[..room])? {
+            let records = &self.block[..filled];
+            let mut compressed = None;
+            if failed_tries < COMPRESSION_TRIES {
+                compressed = self.compressor.compress(records);
+                failed_tries = compressed.map_or(failed_tries + 1, |_| 0);
+            }
+            let (kind, payload) = compressed.unwrap_or((FrameKind::Plain, records));
+            index.push(&self.layout, records, payload.len());
+            write_frame(kind, payload);
+            room = self.block.len();
+        }
+        write_frame(FrameKind::End, &[]);
+        Ok(Body { framer, index, crc })
+    }
+
+    /// Cuts fall on the first keys of blocks. If every object's blocks were in step, those keys would bunch up, so
+    /// the first block is cut short by a fraction that is drawn from the object's name.
+    fn first_block_bytes(&self, name: &str) -> usize {
+        let fraction = u64::from(crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b9));
+        self.layout.fit((self.block.len() as u64 * fraction) >> 32) as usize
+    }
+}
+
+impl Body {
+    /// Completes the object, whose index records `intake`. An object with no records cannot be completed.
+    pub fn finish(mut self, intake: Intake) -> Option<Head> {
+        if self.index.record_bytes() == 0 {
+            return None;
+        }
+        self.index.intake = intake;
+        let mut index_frame = Vec::new();
+        self.framer.put(&self.index, &mut index_frame);
+        let mut crc = Hasher::new();
+        crc.update(&index_frame);
+        crc.combine(&self.crc);
+        Some(Head {
+            index_frame,
+            object_crc32: crc.finalize(),
+        })
+    }
+}
+
+/// Reads the blocks of one object, from its start or from the start of any block.
+///
+/// The caller puts the next [`wanted`](Self::wanted) bytes at the start of a buffer and calls
+/// [`decode`](Self::decode), over and over. After an error the decoder is of no more use.
+#[derive(Debug)]
+pub struct BlockDecoder {
+    layout: Layout,
+    framer: Framer,
+    block_bytes: usize,
+    next: Part,
+}
+
+/// What a decoder takes next.
+#[derive(Clone, Copy, Debug)]
+enum Part {
+    IndexHeader,
+    /// The index is skipped unchecked. If its length is wrong, the next frame fails its check.
+    Index {
+        bytes_left: usize,
+    },
+    Header,
+    Payload(Header),
+}
+
+/// What a step of decoding gave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decoded {
+    /// Nothing yet.
+    More,
+    /// One or more whole records, which have passed their checksum and now lie at the start of the buffer.
+    Block {
+        /// Their size.
+        record_bytes: usize,
+    },
+    /// The end of the object.
+    End,
+}
+
+impl BlockDecoder {
+    /// A decoder for the object called `name`, from `offset` on, whose blocks hold at most `block_bytes` of records.
+    pub fn new(layout: Layout, name: &str, offset: u32, block_bytes: usize) -> Self {
+        Self {
+            layout,
+            framer: Framer::new(name),
+            block_bytes: block_bytes.max(HEADER_BYTES),
+            next: if offset == 0 {
+                Part::IndexHeader
+            } else {
+                Part::Header
+            },
+        }
+    }
+
+    /// How many bytes the next step takes. That is never more than a block or a frame's header.
+    pub fn wanted(&self) -> usize {
+        match self.next {
+            Part::IndexHeader | Part::Header => HEADER_BYTES,
+            Part::Index { bytes_left } => bytes_left.min(self.block_bytes),
+            Part::Payload(header) => header.payload_bytes,
+        }
+    }
+
+    /// Takes the wanted bytes from the start of `buffer`, which must have room for a block.
+    pub fn decode(
+        &mut self,
+        buffer: &mut [u8],
+        expander: &mut Expander,
+    ) -> Result<Decoded, Damage> {
+        self.next = match self.next {
+            Part::IndexHeader => {
+                let header = Header::parse(buffer)?;
+                Damage::unless(header.kind == FrameKind::Meta, "the index is missing")?;
+                Part::Index {
+                    bytes_left: header.payload_bytes,
+                }
+            }
+            Part::Index { bytes_left } => match bytes_left - self.wanted() {
+                0 => Part::Header,
+                bytes_left => Part::Index { bytes_left },
+            },
+            Part::Header => {
+                let header = Header::parse(buffer)?;
+                let fits = header.payload_bytes <= self.block_bytes;
+                Damage::unless(fits, "a block is larger than planned")?;
+                Part::Payload(header)
+            }
+            Part::Payload(header) => {
+                self.next = Part::Header;
+                return self.payload(header, &mut buffer[..self.block_bytes], expander);
+            }
+        };
+        Ok(Decoded::More)
+    }
+
+    fn payload(
+        &self,
+        header: Header,
+        buffer: &mut [u8],
+        expander: &mut Expander,
+    ) -> Result<Decoded, Damage> {
+        self.framer
+            .check(&header, &buffer[..header.payload_bytes])?;
+        if header.kind == FrameKind::End {
+            return Ok(Decoded::End);
+        }
+        let record_bytes = expander.expand(header.kind, buffer, header.payload_bytes)?;
+        let record_size = self.layout.record_size();
+        if record_bytes == 0 || record_bytes % record_size != 0 {
+            return Err(Damage::new(format!(
+                "a block holds {record_bytes} bytes, and not one or more records of {record_size}"
+            )));
+        }
+        Ok(Decoded::Block { record_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Decodes one frame that has a right checksum.
+    fn decode(kind: FrameKind, payload: &[u8]) -> Result<Decoded, Damage> {
+        let mut decoder = BlockDecoder::new(Layout::default(), "run", 1, 400);
+        let mut expander = Expander::default();
+        let mut buffer = [0; 400];
+        buffer[..HEADER_BYTES].copy_from_slice(&Framer::new("run").header(kind, payload));
+        assert_eq!(decoder.decode(&mut buffer, &mut expander)?, Decoded::More);
+        buffer[..decoder.wanted()].copy_from_slice(payload);
+        decoder.decode(&mut buffer, &mut expander)
+    }
+
+    #[test]
+    fn a_block_must_hold_one_or_more_whole_records_and_fit_its_plan() {
+        for bytes in [0, 99, 100, 150, 400, 500] {
+            let records = vec![7; bytes];
+            let mut lz4 = vec![0; 1000];
+            let lz4_bytes = lz4_flex::block::compress_into(&records, &mut lz4).unwrap();
+            let frames = [
+                (FrameKind::Plain, records.clone()),
+                (FrameKind::Lz4, lz4[..lz4_bytes].to_vec()),
+                (FrameKind::Zstd, zstd::bulk::compress(&records, 1).unwrap()),
+            ];
+            let sound = matches!(bytes, 100 | 400);
+            let expected = sound.then_some(Decoded::Block {
+                record_bytes: bytes,
+            });
+            for (kind, payload) in frames {
+                assert_eq!(decode(kind, &payload).ok(), expected, "{bytes} as {kind:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_index_is_not_a_block() {
+        assert!(decode(FrameKind::Meta, &[7; 100]).is_err());
+    }
+}
