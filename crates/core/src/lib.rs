@@ -10,10 +10,13 @@
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
 pub mod budget;
+pub mod commit;
 pub mod conduct;
 pub mod cost;
 pub mod cuts;
+pub mod facts;
 pub mod formats;
+pub mod group;
 pub mod input;
 pub mod names;
 pub mod plan;

@@ -83,11 +83,27 @@ impl Generation {
     }
 }
 
+/// The buckets of a deployment that are for intermediates. There may be none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scratch {
+    /// What their names start with.
+    pub prefix: String,
+    /// How many there are.
+    pub count: u32,
+}
+
+impl Scratch {
+    /// Their names.
+    pub fn buckets(&self) -> impl Iterator<Item = String> {
+        (0..self.count).map(|number| format!("{}-{number}", self.prefix))
+    }
+}
+
 /// The objects that one step makes, one for each of its cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Series {
-    /// The runs that the second pass merges as the group with this number.
+    /// The runs of the batch of splits that has this number.
     Runs(u32),
     /// The shards of a group's cuts.
     Cuts(GroupId),
@@ -129,6 +145,11 @@ impl Series {
     /// The name of the object of `cell`. Names sort as their cells do.
     pub fn name(self, job: JobId, cell: u32) -> String {
         format!("{}{cell:08}{}", self.prefix(job), self.suffix())
+    }
+
+    /// The name of a run that `cell` spilled. They count from 0.
+    pub fn spill_name(self, job: JobId, cell: u32, spill: u32) -> String {
+        format!("{}-{spill}", self.name(job, cell))
     }
 
     /// The cell whose object is called `name`, if it is of this series.

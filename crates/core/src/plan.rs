@@ -2,15 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::formats::frame::Codec;
+
 /// How a job is sorted. It is stored with the job, and never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// How many workers it is made for.
     pub workers: u32,
-    /// The memory that each needs.
+    /// The memory that each needs in the first pass.
     pub memory_bytes: u64,
     /// How many stretches the first pass divides the input into.
     pub runs: u32,
+    /// The size of run at which a split spills. Without one, every split is one run.
+    pub run_bytes: Option<u64>,
     /// The passes after the first.
     pub merges: Vec<MergePass>,
 }
@@ -24,6 +28,8 @@ pub struct MergePass {
     pub blocks: Blocks,
     /// The size that its cells are cut to.
     pub cell_bytes: u64,
+    /// The memory that its workers need, if that is not the first pass's.
+    pub memory_bytes: Option<u64>,
 }
 
 /// How intermediates are stored.
@@ -31,8 +37,9 @@ pub struct MergePass {
 pub struct Blocks {
     /// The size of a block's records, and so the distance between samples.
     pub bytes: u64,
-    /// Whether an object's blocks are compressed if its first ones show that it pays.
-    pub compress: bool,
+    /// What an object's blocks are compressed with, if its first ones show that it pays.
+    #[serde(default)]
+    pub codec: Codec,
 }
 
 impl Plan {

@@ -1,9 +1,46 @@
 //! What the planner and the scheduler believe about the workers and the store.
 
+use crate::cost::Architecture;
+
 /// The share of the store's read rate that openings get. Streams under way and looks at the outcome need the rest.
 pub(crate) const OPENING_SHARE: f64 = 0.9;
 /// One worker in this many is kept spare.
 const WORKERS_PER_SPARE: u32 = 50;
+
+/// The memory that comes with one processor on Lambda.
+const PROCESSOR_BYTES: u64 = 1769 << 20;
+
+/// The sizes of worker that a function offers below its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemorySizes {
+    /// Whether it offers each of [`Self::LADDER_MIB`].
+    offered: [bool; Self::LADDER_MIB.len()],
+}
+
+impl MemorySizes {
+    /// Every size that a deployment can offer. Each is a fifth to a third more than the last.
+    const LADDER_MIB: [u64; 8] = [384, 512, 640, 768, 1024, 1280, 1536, 2048];
+
+    /// Those that `deploy` makes for a function with `memory_bytes`.
+    pub fn below(memory_bytes: u64) -> Self {
+        Self {
+            offered: Self::LADDER_MIB.map(|mib| mib << 20 < memory_bytes),
+        }
+    }
+
+    /// Those that are `listed`, in MiB.
+    pub fn of(listed: &[u64]) -> Self {
+        Self {
+            offered: Self::LADDER_MIB.map(|mib| listed.contains(&mib)),
+        }
+    }
+
+    /// The sizes in bytes, smallest first.
+    pub fn bytes(self) -> impl Iterator<Item = u64> {
+        let sizes = Self::LADDER_MIB.into_iter().zip(self.offered);
+        sizes.filter_map(|(mib, is_offered)| is_offered.then_some(mib << 20))
+    }
+}
 
 /// Limits and speeds. The limits are relied on; the speeds are first guesses, which the scheduler corrects.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -12,8 +49,14 @@ pub struct Platform {
     pub concurrency: u32,
     /// The memory that each may use.
     pub memory_bytes: u64,
-    /// The memory that each is billed for. Zero if nothing is billed.
+    /// The function's own memory, which is its largest size. Zero if nothing is billed.
     pub billed_memory_bytes: u64,
+    /// The function's other sizes.
+    pub smaller_sizes: MemorySizes,
+    /// The function's processor, which sets its price.
+    pub architecture: Architecture,
+    /// How many buckets there are for intermediates, each with the request rates below.
+    pub scratch_buckets: u32,
     /// The most streams that each may hold open.
     pub streams: u32,
     /// How long an invocation may last.
@@ -50,6 +93,9 @@ impl Platform {
             concurrency,
             memory_bytes,
             billed_memory_bytes: memory_bytes,
+            smaller_sizes: MemorySizes::default(),
+            architecture: Architecture::default(),
+            scratch_buckets: 0,
             // Of 1,024 descriptors, the rest are for uploads, hedged reads and the runtime.
             streams: 880,
             timeout_s,
@@ -88,6 +134,31 @@ impl Platform {
             writes_per_s: 1e4,
             least_cell_bytes: 32 << 20,
             ..Self::processes(concurrency, memory_bytes)
+        }
+    }
+
+    /// The sizes of memory that a stage can choose from, smallest first.
+    pub fn memory_choices(&self) -> impl Iterator<Item = u64> {
+        let smaller = self.smaller_sizes.bytes();
+        smaller
+            .filter(|&bytes| bytes < self.memory_bytes)
+            .chain([self.memory_bytes])
+    }
+
+    /// The size of the worker that is invoked, and billed, for work that needs `memory_bytes`.
+    pub fn billed_bytes(&self, memory_bytes: u64) -> u64 {
+        let smallest = self
+            .smaller_sizes
+            .bytes()
+            .find(|&bytes| bytes >= memory_bytes);
+        smallest.unwrap_or(self.billed_memory_bytes)
+    }
+
+    /// How much of a processor that worker has.
+    pub fn processors(&self, memory_bytes: u64) -> f64 {
+        match self.billed_bytes(memory_bytes) {
+            0 => 1.0,
+            billed_bytes => billed_bytes as f64 / PROCESSOR_BYTES as f64,
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cost::Usage;
+use crate::facts::SplitFacts;
 use crate::records::{Summary, Totals};
 use crate::task::Stop;
 
@@ -35,6 +36,8 @@ pub struct Report {
     pub summaries: Vec<Summary>,
     /// The ETag that goes with each summary. It is empty if another worker's write came first.
     pub etags: Vec<String>,
+    /// What it found in each split of the input whose object it stored, by cell.
+    pub splits: Vec<(u32, SplitFacts)>,
     /// From a tally: what the first pass read.
     pub read: Option<Totals>,
     /// Why the worker left cells undone.

@@ -13,10 +13,11 @@ use std::ops::Range;
 use crate::budget::Budget;
 use crate::formats::index::{Directory, Index};
 use crate::formats::rows::Rows;
+use crate::group::Sources;
 use crate::input::Input;
 use crate::names::{GroupId, Series};
 use crate::plan::Plan;
-use crate::records::Layout;
+use crate::records::{Layout, Totals};
 use crate::step::{Kind, Span, Step, StepId};
 use crate::task::{Group, Stretches, Target, Work};
 
@@ -142,6 +143,8 @@ impl Shape {
                         pieces: pieces.collect(),
                     },
                     target: *target,
+                    run_bytes: u64::MAX,
+                    expected: Vec::new(),
                 }
             }
         }
@@ -185,7 +188,18 @@ impl Shape {
             .min(Budget::new(self.layout, plan.memory_bytes).index_bytes() / 2);
         Group {
             id,
-            sources: sources.start as u32..sources.end as u32,
+            sources: match id.pass {
+                1 => Sources::Runs {
+                    batch: id.number,
+                    cells: 0..sources.len() as u32,
+                    spills: Vec::new(),
+                },
+                _ => Sources::Groups((sources.start as u32..sources.end as u32).collect()),
+            },
+            totals: Totals {
+                records: self.layout.count(bytes),
+                ..Totals::default()
+            },
             block_bytes: pass.blocks.bytes,
             source_index_bytes,
             bytes,

@@ -55,6 +55,8 @@ pub struct Step {
     pub cell_reads: f64,
     /// How many bytes an invocation reads beyond its cells.
     pub overread_bytes: u64,
+    /// The memory that its workers need, if that is less than they can have.
+    pub memory_bytes: Option<u64>,
     /// The most cells that one invocation can be given.
     pub max_span: u32,
     /// The steps whose objects it reads.
@@ -76,6 +78,7 @@ impl Step {
             opens: 1,
             cell_reads: 0.0,
             overread_bytes: 0,
+            memory_bytes: None,
             max_span,
             needs: Vec::new(),
             frees: Vec::new(),

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::group::{Group, Target};
 use crate::input::{Piece, Waivers};
-use crate::names::{Generation, GroupId, JobId, Series};
-use crate::plan::Blocks;
-use crate::records::{Generator, Layout};
+use crate::names::{Generation, JobId, Scratch, Series};
+use crate::records::{Checksum, Generator, Layout};
 
 /// The payload of an invocation. It is all that the worker needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ pub struct Context {
     pub engine: String,
     /// The job's OUTPUT.
     pub output: String,
+    /// The buckets that its intermediates are spread over, if they are not under OUTPUT.
+    pub scratch: Scratch,
     /// The job.
     pub job: JobId,
     /// Its generation, if it is a sort, and so can have an outcome.
@@ -67,6 +69,11 @@ pub enum Work {
         stretches: Stretches,
         /// Where to write.
         target: Target,
+        /// A stretch is cut into runs of this size. All but the last are spilled: they are stored
+        /// under their own names, before the cell's object.
+        run_bytes: u64,
+        /// The checksum of each stretch, if a stage has been planned from an earlier reading of it.
+        expected: Vec<Checksum>,
     },
     /// Each cell is a shard of the group's cuts.
     Cut(Group),
@@ -112,69 +119,6 @@ pub struct Stretches {
     pub folder: String,
     /// The pieces of each cell.
     pub pieces: Vec<Vec<Piece>>,
-}
-
-/// Where and how cells of records are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Target {
-    /// Their names.
-    pub series: Series,
-    /// Their blocks, or nothing for plain records.
-    pub blocks: Option<Blocks>,
-}
-
-/// One merge, of neighbouring runs or of neighbouring groups of the pass before.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Group {
-    /// Which merge.
-    pub id: GroupId,
-    /// The numbers of its sources: runs of its own series in pass 1, and groups after that.
-    pub sources: Range<u32>,
-    /// The size of the sources' blocks.
-    pub block_bytes: u64,
-    /// About how large the first frame is of each source's run or digest.
-    pub source_index_bytes: u64,
-    /// The size of all its records.
-    pub bytes: u64,
-    /// How many cells it is divided into. There is one cut more.
-    pub cells: u32,
-    /// How many cuts a shard holds.
-    pub cuts_per_shard: u32,
-    /// Where its cells go.
-    pub target: Target,
-}
-
-impl Group {
-    /// How many sources it has.
-    pub fn fan_in(&self) -> u32 {
-        self.sources.len() as u32
-    }
-
-    /// The earlier group that is source number `source`, unless the sources are runs.
-    pub fn source_group(&self, source: u32) -> Option<GroupId> {
-        (self.id.pass > 1).then(|| GroupId {
-            pass: self.id.pass - 1,
-            number: self.sources.start + source,
-        })
-    }
-
-    /// The series and cell of an object of source number `source`.
-    pub fn source_object(&self, source: u32, object: u32) -> (Series, u32) {
-        self.source_group(source)
-            .map_or((Series::Runs(self.id.number), source), |group| {
-                (Series::Merged(group), object)
-            })
-    }
-
-    /// How many shards its cuts take.
-    pub fn shards(&self) -> u32 {
-        (self.cells + 1).div_ceil(self.cuts_per_shard)
-    }
-
-    /// The numbers of the cuts in `shard`.
-    pub fn cuts_in(&self, shard: u32) -> Range<u32> {
-        shard * self.cuts_per_shard..((shard + 1) * self.cuts_per_shard).min(self.cells + 1)
-    }
 }
 
 /// Why a worker stops early, named by what the driver should do about it.

@@ -175,6 +175,7 @@ impl Scenario {
 
     pub(crate) fn job(&self, input_version: u32, number: u64) -> Result<Job, PlanError> {
         let record = job::Job {
+            scratch: Default::default(),
             id: JobId([0; 6]),
             engine: ENGINE_VERSION.into(),
             started_at: 0.0,

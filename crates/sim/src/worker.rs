@@ -288,7 +288,9 @@ impl Worker {
         let (sender, finished) = unbounded();
         let make = async move {
             match &*self.task.work {
-                Work::Sort { stretches, target } => self.sort(stretches, target, &sender).await,
+                Work::Sort {
+                    stretches, target, ..
+                } => self.sort(stretches, target, &sender).await,
                 Work::Merge(group) => self.merge(group, &sender).await,
                 Work::Cut(group) => self.cut(group, &sender).await,
                 Work::Digest(group) => self.digest(group, &sender).await,
@@ -379,7 +381,8 @@ impl Worker {
 
         let compressed = job.record.plan.merges[usize::from(group.id.pass) - 1]
             .blocks
-            .compress;
+            .codec
+            != skysort_core::formats::frame::Codec::None;
         let ratio = if compressed {
             compression(self.world().scenario.keys)
         } else {
@@ -595,7 +598,7 @@ impl Worker {
         let Some(blocks) = target.blocks else {
             return bytes;
         };
-        let ratio = if blocks.compress {
+        let ratio = if blocks.codec != skysort_core::formats::frame::Codec::None {
             compression(self.world().scenario.keys)
         } else {
             1.0

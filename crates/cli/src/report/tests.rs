@@ -16,6 +16,7 @@ fn status(attempts: Vec<Attempt>) -> Status {
         .map(|attempt| attempt.end_s.into())
         .fold(0.0, f64::max);
     let job = Job {
+        scratch: Default::default(),
         id: JobId([0; 6]),
         engine: "1.0.0".into(),
         started_at: 0.0,
@@ -24,6 +25,7 @@ fn status(attempts: Vec<Attempt>) -> Status {
         skipped: Vec::new(),
         layout: Default::default(),
         plan: Plan {
+            run_bytes: None,
             workers: 2000,
             memory_bytes: 2 << 30,
             runs: 0,

@@ -152,7 +152,7 @@ fn an_account_that_cannot_do_the_job() {
         (
             "sort @in/ @out/ --memory 1GiB",
             1,
-            &["only lower", "256 MiB"],
+            &["lower --memory", "256 MiB"],
         ),
         (
             "sort @in/ @out/ --max-cost 0",

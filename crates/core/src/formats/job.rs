@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::Damage;
 use crate::budget::Budget;
 use crate::input::{Input, InputFile};
-use crate::names::JobId;
+use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
 use crate::records::Layout;
@@ -30,6 +30,9 @@ pub struct Job {
     pub skipped: Vec<String>,
     /// How the input divides into records.
     pub layout: Layout,
+    /// The buckets that its intermediates are spread over.
+    #[serde(default)]
+    pub scratch: Scratch,
     /// How it is sorted.
     pub plan: Plan,
 }

@@ -1,6 +1,8 @@
 //! Everything that a job stores. Each format carries a version, and its parser accepts any bytes without
 //! panicking or allocating much more than it was given.
 
+pub mod blocks;
+pub mod compression;
 pub mod frame;
 pub mod index;
 pub mod job;

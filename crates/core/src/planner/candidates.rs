@@ -2,6 +2,7 @@
 
 use super::{MAX_PASSES, Problem};
 use crate::budget::Budget;
+use crate::formats::frame::Codec;
 use crate::formats::index::Index;
 use crate::input::MAX_TASK_WEIGHT;
 use crate::plan::{Blocks, MergePass, Plan};
@@ -27,6 +28,7 @@ pub(super) fn all(problem: &Problem, platform: &Platform) -> Vec<Plan> {
         workers,
         memory_bytes: platform.memory_bytes,
         runs,
+        run_bytes: None,
         merges,
     };
 
@@ -186,11 +188,17 @@ fn merges(
         // With links that are full both ways, only a pass that both reads and writes intermediates gains.
         let blocks = Blocks {
             bytes: block_bytes,
-            compress: fan_ins.len() > 1
-                && platform.link_bytes_per_s < FASTEST_COMPRESSED_BYTES_PER_S,
+            codec: if fan_ins.len() > 1
+                && platform.link_bytes_per_s < FASTEST_COMPRESSED_BYTES_PER_S
+            {
+                Codec::Lz4
+            } else {
+                Codec::None
+            },
         };
         merges.push(fits.then_some(MergePass {
             fan_in,
+            memory_bytes: None,
             blocks,
             cell_bytes: cell_bytes.min(room).max(block_bytes),
         })?);

@@ -45,14 +45,16 @@ pub fn totals() -> Totals {
 pub fn job() -> Job {
     let file = |path: &str, bytes| InputFile::new(path, bytes, format!("\"etag-{bytes}\""));
     let merge = MergePass {
+        memory_bytes: None,
         fan_in: 2,
         blocks: Blocks {
             bytes: 200,
-            compress: true,
+            codec: Codec::None,
         },
         cell_bytes: 400,
     };
     Job {
+        scratch: Default::default(),
         id: JobId(*b"golden"),
         engine: "0.1.0".into(),
         started_at: 1_800_000_000.5,
@@ -61,6 +63,7 @@ pub fn job() -> Job {
         skipped: vec!["_notes".into()],
         layout: Layout::default(),
         plan: Plan {
+            run_bytes: None,
             workers: 2,
             memory_bytes: 1 << 27,
             runs: 4,

@@ -123,6 +123,7 @@ impl Client {
             ));
         }
         let job = Job {
+            scratch: Default::default(),
             id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
             started_at: self.unix_time(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::conduct::{self, SESSION_PERIOD_S, WORKER_PATIENCE_S};
 use skysort_core::input::Waivers;
-use skysort_core::names::{Generation, JobId};
+use skysort_core::names::{Generation, JobId, Scratch};
 use skysort_core::records::{Layout, Summary, Totals};
 use skysort_core::scheduler::{Action, PassProgress, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{PassOutlook, Step, StepId};
@@ -100,6 +100,7 @@ impl Client {
         let context = Context {
             engine,
             output: output.url(""),
+            scratch: Scratch::default(),
             job,
             generation,
             layout,

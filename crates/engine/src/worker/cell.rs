@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use skysort_core::formats::blocks::BlockEncoder;
-use skysort_core::formats::frame::Codec;
 use skysort_core::input::Intake;
 use skysort_core::names::JobId;
 use skysort_core::records::{Layout, Summary};
@@ -33,11 +32,7 @@ impl CellWriter {
             target,
             pool: Pool::new(page_bytes, pool_bytes / page_bytes),
             encoder: target.blocks.map(|blocks| {
-                let codec = if blocks.compress {
-                    Codec::Lz4
-                } else {
-                    Codec::None
-                };
+                let codec = blocks.codec;
                 BlockEncoder::new(invocation.layout, blocks.bytes as usize, codec)
             }),
         }

@@ -135,7 +135,9 @@ impl Worker {
 /// Makes the cells of `invocation`'s task.
 pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop> {
     match &invocation.task.work {
-        Work::Sort { stretches, target } => sort::run(invocation, stretches, *target, outbox).await,
+        Work::Sort {
+            stretches, target, ..
+        } => sort::run(invocation, stretches, *target, outbox).await,
         Work::Cut(group) => indexes::cut(invocation, group, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
         Work::Digest(group) => indexes::digest(invocation, group, outbox).await,

@@ -1,0 +1,180 @@
+//! One merge: its sources, its cells, and where they go.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::names::{GroupId, JobId, Series};
+use crate::plan::Blocks;
+use crate::records::Totals;
+
+/// One merge, of neighbouring runs or of neighbouring groups of the pass before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// Which merge.
+    pub id: GroupId,
+    /// What it merges.
+    pub sources: Sources,
+    /// The size of the sources' blocks.
+    pub block_bytes: u64,
+    /// About how large the first frame is of each source's run or digest.
+    pub source_index_bytes: u64,
+    /// What its records must add up to.
+    pub totals: Totals,
+    /// Their size.
+    pub bytes: u64,
+    /// How many cells it is divided into. There is one cut more.
+    pub cells: u32,
+    /// How many cuts a shard holds.
+    pub cuts_per_shard: u32,
+    /// Where its cells go.
+    pub target: Target,
+}
+
+/// The sorted sources of a merge, in the order of the input.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sources {
+    /// The runs of some cells of the first pass.
+    Runs {
+        /// The number of their [`Series::Runs`].
+        batch: u32,
+        /// The cells.
+        cells: Range<u32>,
+        /// Those of them that spilled, in order, and how many runs each did.
+        spills: Vec<(u32, u32)>,
+    },
+    /// The groups of the pass before that have these numbers.
+    Groups(Vec<u32>),
+}
+
+/// Where and how cells of records are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    /// Their names.
+    pub series: Series,
+    /// Their blocks, or nothing for plain records.
+    pub blocks: Option<Blocks>,
+}
+
+impl Sources {
+    /// How many there are.
+    pub fn count(&self) -> u32 {
+        match self {
+            Self::Runs { cells, spills, .. } => {
+                let spilled = spills.iter().map(|&(_, runs)| runs);
+                spilled.fold(cells.len() as u32, u32::saturating_add)
+            }
+            Self::Groups(numbers) => numbers.len() as u32,
+        }
+    }
+}
+
+impl Group {
+    /// How many sources it has.
+    pub fn fan_in(&self) -> u32 {
+        self.sources.count()
+    }
+
+    /// The earlier group that is source number `source`, unless the sources are runs.
+    pub fn source_group(&self, source: u32) -> Option<GroupId> {
+        let Sources::Groups(numbers) = &self.sources else {
+            return None;
+        };
+        Some(GroupId {
+            pass: self.id.pass - 1,
+            number: numbers[source as usize],
+        })
+    }
+
+    /// The series and the cell that made an `object` of source number `source`. A run is one object.
+    pub fn source_object(&self, source: u32, object: u32) -> (Series, u32) {
+        let (series, cell, _) = self.locate(source, object);
+        (series, cell)
+    }
+
+    /// The name of that object.
+    pub fn source_name(&self, job: JobId, source: u32, object: u32) -> String {
+        match self.locate(source, object) {
+            (series, cell, None) => series.name(job, cell),
+            (series, cell, Some(spill)) => series.spill_name(job, cell, spill),
+        }
+    }
+
+    /// How many shards its cuts take.
+    pub fn shards(&self) -> u32 {
+        (self.cells + 1).div_ceil(self.cuts_per_shard)
+    }
+
+    /// The numbers of the cuts in `shard`.
+    pub fn cuts_in(&self, shard: u32) -> Range<u32> {
+        shard * self.cuts_per_shard..((shard + 1) * self.cuts_per_shard).min(self.cells + 1)
+    }
+
+    /// The series and cell of an object, and which of the cell's spills it is, if it is one.
+    fn locate(&self, source: u32, object: u32) -> (Series, u32, Option<u32>) {
+        let Sources::Runs {
+            batch,
+            cells,
+            spills,
+        } = &self.sources
+        else {
+            let group = self.source_group(source).expect("the sources are groups");
+            return (Series::Merged(group), object, None);
+        };
+        let series = Series::Runs(*batch);
+        // The cell that `source` would be if none of the cells still to be looked at had spilled.
+        let mut cell = cells.start + source;
+        for &(spiller, runs) in spills {
+            match cell.checked_sub(spiller) {
+                None => break,
+                Some(spill) if spill < runs => return (series, spiller, Some(spill)),
+                Some(_) => cell -= runs,
+            }
+        }
+        (series, cell, None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_s_spills_come_before_its_own_run() {
+        let group = Group {
+            id: GroupId { pass: 1, number: 0 },
+            sources: Sources::Runs {
+                batch: 7,
+                cells: 2..6,
+                spills: vec![(3, 2), (5, 1)],
+            },
+            block_bytes: 1,
+            source_index_bytes: 1,
+            totals: Totals::default(),
+            bytes: 1,
+            cells: 1,
+            cuts_per_shard: 2,
+            target: Target {
+                series: Series::Parts,
+                blocks: None,
+            },
+        };
+        let found: Vec<_> = (0..group.fan_in())
+            .map(|source| group.locate(source, 0))
+            .map(|(_, cell, spill)| (cell, spill))
+            .collect();
+        assert_eq!(
+            found,
+            [
+                (2, None),
+                (3, Some(0)),
+                (3, Some(1)),
+                (3, None),
+                (4, None),
+                (5, Some(0)),
+                (5, None)
+            ]
+        );
+    }
+}
