@@ -1,37 +1,61 @@
-//! Stretches cover the input exactly, in whole records.
+//! Splits cover the input exactly, in whole records, whether its list is inline or stored.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use skysort_core::input::{Input, InputFile};
+use skysort_core::input::{Files, Input, InputFile, Piece, Splits, StoredList, difference};
 use skysort_core::records::Layout;
 
 use crate::data::seeded;
 
 fn file(number: usize, bytes: u64) -> InputFile {
-    InputFile::new(format!("{number:05}"), bytes, format!("e{number}"))
+    InputFile::new(format!("{number:07}"), bytes, format!("e{number}"))
+}
+
+/// The pieces of each split, as the workers get them in tasks of `span` splits.
+fn pieces(splits: &Splits, layout: &Layout, list: &[u8], span: u32) -> Vec<Vec<Piece>> {
+    let tasks = (0..splits.count()).step_by(span as usize).map(|first| {
+        let selection = splits.select("folder", first..splits.count().min(first + span));
+        let bytes = selection.list().map_or(0..0, |(_, bytes)| bytes);
+        selection
+            .pieces(layout, &list[bytes.start as usize..bytes.end as usize])
+            .unwrap()
+    });
+    tasks.flatten().collect()
 }
 
 proptest! {
-    #![proptest_config(seeded(1000))]
+    #![proptest_config(seeded(500))]
 
     #[test]
-    fn stretches_are_even_and_their_pieces_spell_the_files(
+    fn splits_are_even_and_their_pieces_spell_the_files(
         record_size in prop_oneof![1..300u64, Just(1 << 20)],
-        counts in vec(prop_oneof![Just(0), 0..10u64, 0..10_000u64, 0..1_000_000_000u64], 0..40),
+        counts in prop_oneof![
+            vec(prop_oneof![Just(0), 0..10u64, 0..10_000u64, 0..1_000_000_000u64], 0..40),
+            vec(0..3u64, 0..700),
+        ],
         count in 1..300u32,
+        span in 1..5u32,
+        is_stored: bool,
     ) {
         let layout = Layout::new(record_size as usize, 0, 1).unwrap();
         let file = |(number, records)| file(number, records * record_size);
         let files: Vec<_> = counts.iter().enumerate().map(file).collect();
-        let input = Input::new(&files);
-        let stretches = input.stretches(&layout, count);
-        prop_assert!(stretches.len() <= count as usize);
+        let (list, list_bytes) = StoredList::encode(&files);
+        prop_assert_eq!(&list.decode(&list_bytes).unwrap(), &files);
+        let pinned = if is_stored { Files::Stored(list) } else { Files::Inline(files.clone()) };
+        let input = Input::from(&pinned);
+        let splits = input.splits(&layout, count);
+        prop_assert!(splits.count() <= count);
+        prop_assert_eq!(splits.bytes(0..splits.count()), pinned.bytes());
 
-        let most_bytes = input.weight().div_ceil(count.into()) + record_size;
+        let shares = if is_stored { splits.count().max(1) } else { count };
+        let most_bytes = input.weight().div_ceil(shares.into()) + record_size;
         let mut spelled: Vec<InputFile> = Vec::new();
-        for stretch in &stretches {
-            prop_assert!((1..=most_bytes).contains(&(stretch.end - stretch.start)));
-            for piece in input.pieces(stretch) {
+        for (split, number) in pieces(&splits, &layout, &list_bytes, span).into_iter().zip(0..) {
+            let bytes: u64 = split.iter().map(Piece::bytes).sum();
+            prop_assert!((1..=most_bytes).contains(&bytes));
+            prop_assert!(is_stored || bytes == splits.bytes(number..number + 1));
+            for piece in split {
                 prop_assert!(!piece.range.is_empty() && piece.range.end % record_size == 0);
                 let so_far = spelled.pop_if(|file| file.path == piece.path).map_or(0, |file| file.bytes);
                 prop_assert_eq!(piece.range.start, so_far);
@@ -48,11 +72,55 @@ fn tiny_files_are_spread_by_their_number() {
         .map(|number| file(number, 100))
         .chain([file(1000, 10_000_000)])
         .collect();
-    let input = Input::new(&files);
-    let most = input
-        .stretches(&Layout::default(), 10)
-        .iter()
-        .map(|stretch| input.pieces(stretch).len())
-        .max();
+    let layout = Layout::default();
+    let splits = Input::new(&files).splits(&layout, 10);
+    let most = pieces(&splits, &layout, &[], 1).iter().map(Vec::len).max();
     assert!(most < Some(120), "{most:?}");
+}
+
+#[test]
+fn neither_the_record_nor_a_task_grows_with_the_files() {
+    for count in [2000, 200_000] {
+        let (files, _) = Files::pin(&Vec::from_iter(
+            (0..count).map(|number| file(number, 10_000_000)),
+        ));
+        let record = serde_json::to_vec(&files).unwrap();
+        assert!(record.len() < 7000, "{}", record.len());
+        assert_eq!(serde_json::from_slice::<Files>(&record).unwrap(), files);
+        let selection = Input::from(&files)
+            .splits(&Layout::default(), 4)
+            .select("in/", 1..3);
+        assert!(serde_json::to_vec(&selection).unwrap().len() < 250);
+    }
+}
+
+#[test]
+fn any_damage_to_a_stored_list_is_noticed() {
+    let (list, bytes) = StoredList::encode(&[file(0, 100), file(1, 200), file(2, 300)]);
+    for at in 0..bytes.len() {
+        assert!(list.decode(&bytes[..at]).is_err());
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1;
+        assert!(list.decode(&flipped).is_err());
+    }
+}
+
+#[test]
+fn a_difference_names_its_file() {
+    let pinned = [file(1, 100), file(3, 100)];
+    for (now, expected) in [
+        (&pinned[..], None),
+        (&pinned[..1], Some("its input also has in/0000003")),
+        (&pinned[1..], Some("its input also has in/0000001")),
+        (
+            &[file(1, 100), file(2, 100), file(3, 100)],
+            Some("in/0000002 is not part of its input"),
+        ),
+        (
+            &[file(1, 100), file(3, 200)],
+            Some("in/0000003 has changed since it began"),
+        ),
+    ] {
+        assert_eq!(difference("in/", &pinned, now).as_deref(), expected);
+    }
 }

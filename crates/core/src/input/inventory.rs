@@ -1,0 +1,230 @@
+//! Deciding what becomes of each file under an INPUT: it is sorted, skipped, or the reason for a refusal.
+//!
+//! - A file is skipped if a name in its path starts with `_` or `.`, or if it is a folder marker.
+//! - A folder at any depth that holds a result must hold exactly the parts that its manifest lists. The manifest and the
+//!   job's records are skysort's own, and are not reported as skipped.
+//! - Every other file is sorted, beside a result or not.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{InputFile, Refusal, StorageClass, is_hidden};
+use crate::formats::manifest::Manifest;
+use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK};
+use crate::records::Layout;
+
+/// The files under an INPUT that hold bytes and are not sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skipped {
+    /// The first [`MOST_NAMES`](Self::MOST_NAMES) of them.
+    pub names: Vec<String>,
+    /// How many there are.
+    pub count: u64,
+}
+
+impl Skipped {
+    /// Some writers leave a hidden file beside each of a million, so not all can be named.
+    pub const MOST_NAMES: usize = 1000;
+
+    fn add(&mut self, name: String) {
+        self.count += 1;
+        if self.names.len() < Self::MOST_NAMES {
+            self.names.push(name);
+        }
+    }
+}
+
+/// All the files under an INPUT.
+#[derive(Debug)]
+pub struct Inventory {
+    /// The URL of their folder.
+    folder: String,
+    /// In bytewise order.
+    all: Vec<InputFile>,
+    /// The folders whose manifests have been checked.
+    results: BTreeSet<String>,
+}
+
+/// Why a folder may hold a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traces {
+    /// It has a file named as a manifest, which may be another tool's.
+    pub manifest: bool,
+    /// It has the record of a job.
+    pub job: bool,
+    /// It has a file named as a part.
+    pub part: bool,
+}
+
+impl Inventory {
+    /// `all` the files under `folder`, in bytewise order.
+    pub fn new(folder: String, all: Vec<InputFile>) -> Self {
+        Self {
+            folder,
+            all,
+            results: BTreeSet::new(),
+        }
+    }
+
+    /// The folders, at any depth, that have a manifest or the record of a job.
+    pub fn possible_results(&self) -> BTreeMap<String, Traces> {
+        let mut found = BTreeMap::<&str, Traces>::new();
+        for file in &self.all {
+            let (folder, name) = split_name(&file.path);
+            if name == MANIFEST {
+                found.entry(folder).or_default().manifest = true;
+            } else if is_part(name) {
+                found.entry(folder).or_default().part = true;
+            } else if let Some(output) = job_folder(&file.path) {
+                found.entry(output).or_default().job = true;
+            }
+        }
+        found
+            .into_iter()
+            .filter(|(folder, traces)| (traces.manifest || traces.job) && !is_hidden(folder))
+            .map(|(folder, traces)| (folder.to_owned(), traces))
+            .collect()
+    }
+
+    /// Checks that `folder` holds the parts of its `manifest` and no others, as records of `layout`'s size.
+    pub fn add_result(
+        &mut self,
+        folder: &str,
+        manifest: &Manifest,
+        layout: &Layout,
+    ) -> Result<(), Refusal> {
+        let url = format!("{}{folder}", self.folder);
+        if manifest.layout.record_size() != layout.record_size() {
+            return Err(Refusal::RecordSize {
+                manifest: format!("{url}{MANIFEST}"),
+                found: manifest.layout.record_size(),
+                wanted: layout.record_size(),
+            });
+        }
+        listed_parts(&self.folder, folder, manifest, &self.all)?;
+        let prefix = format!("{folder}{PART}");
+        let start = self.all.partition_point(|file| file.path < prefix);
+        let stray = self.all[start..]
+            .iter()
+            .take_while(|file| file.path.starts_with(&prefix))
+            .map(|file| &file.path[folder.len()..])
+            .find(|name| {
+                let listed = manifest
+                    .files
+                    .binary_search_by(|file| file.path.as_str().cmp(name));
+                is_part(name) && listed.is_err()
+            });
+        if let Some(name) = stray {
+            return Err(Refusal::Uncommitted {
+                folder: url,
+                name: name.to_owned(),
+            });
+        }
+        self.results.insert(folder.to_owned());
+        Ok(())
+    }
+
+    /// The files to sort, in order, and the others. Every result must have been added.
+    pub fn divide(self) -> Result<(Vec<InputFile>, Skipped), Refusal> {
+        let mut files = self.all;
+        let mut skipped = Skipped::default();
+        let mut example = None;
+        files.retain(|file| {
+            let is_input = !split_name(&file.path).1.is_empty() && !is_hidden(&file.path);
+            if !is_input {
+                example.get_or_insert_with(|| format!("{}{}", self.folder, file.path));
+                if file.bytes > 0 && !is_record_of_result(&self.results, &file.path) {
+                    skipped.add(file.path.clone());
+                }
+            }
+            is_input
+        });
+        // The result of an empty input has no files, and is an empty input itself.
+        if files.is_empty() && self.results.is_empty() {
+            return Err(match example {
+                Some(example) => Refusal::OnlySkipped {
+                    folder: self.folder,
+                    example,
+                },
+                None => Refusal::Absent(self.folder),
+            });
+        }
+        Ok((files, skipped))
+    }
+}
+
+/// The parts of the `manifest` in `folder`, out of `all` the files under `root`, if they exist and have their sizes.
+pub fn listed_parts<'a>(
+    root: &str,
+    folder: &str,
+    manifest: &Manifest,
+    all: &'a [InputFile],
+) -> Result<Vec<&'a InputFile>, Refusal> {
+    let mut parts = Vec::new();
+    for listed in &manifest.files {
+        let path = format!("{folder}{}", listed.path);
+        let Ok(at) = all.binary_search_by(|file| file.path.cmp(&path)) else {
+            return Err(Refusal::MissingPart(format!("{root}{path}")));
+        };
+        if all[at].bytes != listed.bytes {
+            return Err(Refusal::PartSize {
+                file: format!("{root}{path}"),
+                found: all[at].bytes,
+                listed: listed.bytes,
+            });
+        }
+        parts.push(&all[at]);
+    }
+    Ok(parts)
+}
+
+/// Refuses `files` in `folder` if any is archived, and so cannot be read.
+pub fn check_readable(folder: &str, files: &[InputFile]) -> Result<(), Refusal> {
+    let mut archived = files
+        .iter()
+        .filter(|file| file.class == StorageClass::Archived && file.bytes > 0);
+    match archived.next() {
+        None => Ok(()),
+        Some(first) => Err(Refusal::Archived {
+            file: format!("{folder}{}", first.path),
+            others: archived.count() as u64,
+        }),
+    }
+}
+
+/// The folder of `path`, with its slash, and the name in it.
+fn split_name(path: &str) -> (&str, &str) {
+    path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
+}
+
+/// Whether `name` has the form that [`Series::Parts`](crate::names::Series::Parts) gives, for any job.
+fn is_part(name: &str) -> bool {
+    let fields = name
+        .strip_prefix(PART)
+        .and_then(|rest| rest.strip_suffix(".dat")?.split_once('-'));
+    fields.is_some_and(|(job, cell)| {
+        job.len() == 12
+            && hex::decode(job).is_ok()
+            && cell.len() >= 8
+            && cell.parse::<u32>().is_ok()
+    })
+}
+
+/// The OUTPUT that `path` lies in, if it is the record of a job.
+fn job_folder(path: &str) -> Option<&str> {
+    let (folder, name) = path.split_at(path.rfind(RECORDS)?);
+    Generation::of_job(name)
+        .filter(|_| folder.is_empty() || folder.ends_with('/'))
+        .map(|_| folder)
+}
+
+/// Whether `path` is something that a job keeps beside its parts, in one of the `results`.
+fn is_record_of_result(results: &BTreeSet<String>, path: &str) -> bool {
+    let starts = path.match_indices('/').map(|(slash, _)| slash + 1);
+    [0].into_iter().chain(starts).any(|start| {
+        let (folder, name) = path.split_at(start);
+        results.contains(folder)
+            && (name == MANIFEST || name.starts_with(RECORDS) || name.starts_with(WORK))
+    })
+}

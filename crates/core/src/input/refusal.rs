@@ -1,0 +1,58 @@
+//! Why an input is not sorted.
+
+use serde::{Deserialize, Serialize};
+
+use super::Foreign;
+
+/// What is wrong with an input. Files and folders are named by their URLs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each message says what its fields mean")]
+pub enum Refusal {
+    #[error("the input {0} does not exist, or holds no files{hint}", hint = wildcard_hint(.0))]
+    Absent(String),
+    #[error(
+        "{folder} holds no input: folder markers and names that start with _ or . do not count, such as {example}"
+    )]
+    OnlySkipped { folder: String, example: String },
+    #[error("{0} is the OUTPUT of a job that has not finished, so it cannot be input")]
+    Unfinished(String),
+    #[error("{manifest} says that its records have {found} bytes, not {wanted}")]
+    RecordSize {
+        manifest: String,
+        found: usize,
+        wanted: usize,
+    },
+    #[error("{0} is in the manifest, but does not exist")]
+    MissingPart(String),
+    #[error("{file} has {found} bytes, but the manifest says {listed}")]
+    PartSize {
+        file: String,
+        found: u64,
+        listed: u64,
+    },
+    #[error("{folder}{name} was never committed: the manifest beside it does not list it")]
+    Uncommitted { folder: String, name: String },
+    #[error("{file} is archived, as are {others} more files; restore them first")]
+    Archived { file: String, others: u64 },
+    #[error("{file} has {bytes} bytes, which is not a multiple of the record size, {record_size}")]
+    Ragged {
+        file: String,
+        bytes: u64,
+        record_size: usize,
+    },
+    #[error("{file} is {foreign}; skysort sorts only plain fixed-width records")]
+    Foreign { file: String, foreign: Foreign },
+    #[error(
+        "{0} has no checksum and the endpoint has no TLS, so a byte that changed on the way would go unnoticed"
+    )]
+    Unchecked(String),
+}
+
+fn wildcard_hint(input: &str) -> &'static str {
+    if input.contains('*') {
+        "; wildcards are not expanded, so name a folder"
+    } else {
+        ""
+    }
+}

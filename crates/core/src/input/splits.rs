@@ -1,0 +1,201 @@
+//! Dividing the input into splits: the stretches of records that the cells of the first pass read.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::list::Excerpt;
+use super::sequence::{Extent, Sequence};
+use super::{Files, InputFile, Piece, StoredList};
+use crate::cuts::rank;
+use crate::formats::Damage;
+use crate::records::Layout;
+
+/// The files that hold bytes, end to end. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Input(Source);
+
+#[derive(Clone, Debug)]
+enum Source {
+    Inline(Arc<Sequence>),
+    Stored(Arc<StoredList>),
+}
+
+impl Input {
+    /// The input that `files` make, in that order.
+    pub fn new(files: &[InputFile]) -> Self {
+        Self(Source::Inline(Arc::new(Sequence::new(files.to_vec()))))
+    }
+
+    /// How many files hold bytes.
+    pub fn files(&self) -> u64 {
+        self.extent().files
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.extent().bytes
+    }
+
+    /// The work of reading it, in bytes: its size, with small files counted as larger than they are.
+    pub fn weight(&self) -> u64 {
+        self.extent().weight
+    }
+
+    /// Divides it into at most `count` splits of even weight, none of them empty. A split is at most a record larger
+    /// than its share of the weight, unless that share is less than one small file weighs.
+    pub fn splits(&self, layout: &Layout, count: u32) -> Splits {
+        let even = |count| (0..=count).map(move |number| rank(self.weight(), count, number));
+        let bounds = match &self.0 {
+            Source::Inline(sequence) => {
+                let mut bounds: Vec<_> = even(count.max(1)).collect();
+                bounds.dedup_by_key(|weight| sequence.offset(layout, *weight));
+                bounds
+            }
+            Source::Stored(list) => match list.most_splits(layout).min(count.into()) {
+                _ if self.bytes() == 0 => vec![0],
+                count => even(count.max(1) as u32).collect(),
+            },
+        };
+        Splits {
+            input: self.clone(),
+            layout: *layout,
+            bounds,
+        }
+    }
+
+    /// The old form of [`splits`](Self::splits), for inline files only.
+    pub fn stretches(&self, layout: &Layout, count: u32) -> Vec<Range<u64>> {
+        let splits = self.splits(layout, count);
+        let offsets = |number| splits.bytes(0..number)..splits.bytes(0..number + 1);
+        (0..splits.count()).map(offsets).collect()
+    }
+
+    /// The old form of [`Splits::select`], for inline files only.
+    pub fn pieces(&self, stretch: &Range<u64>) -> Vec<Piece> {
+        match &self.0 {
+            Source::Inline(sequence) => sequence.pieces(stretch),
+            Source::Stored(_) => unreachable!("a stored list is divided by `splits`"),
+        }
+    }
+
+    fn extent(&self) -> Extent {
+        match &self.0 {
+            Source::Inline(sequence) => sequence.extent(),
+            Source::Stored(list) => list.extent(),
+        }
+    }
+}
+
+impl From<&Files> for Input {
+    fn from(files: &Files) -> Self {
+        match files {
+            Files::Inline(files) => Self::new(files),
+            Files::Stored(list) => Self(Source::Stored(Arc::new(list.clone()))),
+        }
+    }
+}
+
+/// An input, divided.
+#[derive(Clone, Debug)]
+pub struct Splits {
+    input: Input,
+    layout: Layout,
+    /// The weight before each split, and after the last.
+    bounds: Vec<u64>,
+}
+
+impl Splits {
+    /// How many there are.
+    pub fn count(&self) -> u32 {
+        self.bounds.len() as u32 - 1
+    }
+
+    /// The size of `splits`. Of a stored list only workers know it exactly, and this is their share of the whole.
+    pub fn bytes(&self, splits: Range<u32>) -> u64 {
+        let offset = |split: u32| match &self.input.0 {
+            Source::Inline(sequence) => sequence.offset(&self.layout, self.bounds[split as usize]),
+            Source::Stored(_) => {
+                self.layout
+                    .floor(rank(self.input.bytes(), self.count().max(1), split))
+            }
+        };
+        offset(splits.end) - offset(splits.start)
+    }
+
+    /// What a worker must be told to read `splits`, if the input's files are in `folder`.
+    pub fn select(&self, folder: &str, splits: Range<u32>) -> Selection {
+        let bounds = &self.bounds[splits.start as usize..=splits.end as usize];
+        let chosen = match &self.input.0 {
+            Source::Inline(sequence) => Chosen::Pieces(divide(sequence, &self.layout, bounds)),
+            Source::Stored(list) => {
+                let (excerpt, weight_before) = list.excerpt(bounds[0]..bounds[bounds.len() - 1]);
+                let bounds = bounds.iter().map(|bound| bound - weight_before).collect();
+                Chosen::Listed { excerpt, bounds }
+            }
+        };
+        Selection {
+            folder: folder.to_owned(),
+            chosen,
+        }
+    }
+}
+
+/// The splits that a task reads, one for each of its cells.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Selection {
+    /// The folder that the pieces' paths are relative to.
+    pub folder: String,
+    chosen: Chosen,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Chosen {
+    Pieces(Vec<Vec<Piece>>),
+    Listed {
+        excerpt: Excerpt,
+        /// The weight before each split and after the last, from the start of the excerpt.
+        bounds: Vec<u64>,
+    },
+}
+
+impl Selection {
+    /// The splits that consist of these `pieces`.
+    pub fn new(folder: String, pieces: Vec<Vec<Piece>>) -> Self {
+        Self {
+            folder,
+            chosen: Chosen::Pieces(pieces),
+        }
+    }
+
+    /// The object under the job's OUTPUT, and the bytes of it, that [`pieces`](Self::pieces) needs, if any.
+    pub fn list(&self) -> Option<(&str, Range<u64>)> {
+        match &self.chosen {
+            Chosen::Pieces(_) => None,
+            Chosen::Listed { excerpt, .. } => Some((&excerpt.name, excerpt.bytes.clone())),
+        }
+    }
+
+    /// The pieces of each split, given the bytes that [`list`](Self::list) names.
+    pub fn pieces(&self, layout: &Layout, list: &[u8]) -> Result<Vec<Vec<Piece>>, Damage> {
+        match &self.chosen {
+            Chosen::Pieces(pieces) => Ok(pieces.clone()),
+            Chosen::Listed { excerpt, bounds } => Ok(divide(
+                &Sequence::new(excerpt.decode(list)?),
+                layout,
+                bounds,
+            )),
+        }
+    }
+}
+
+/// The pieces between each two of the weights in `bounds`.
+fn divide(sequence: &Sequence, layout: &Layout, bounds: &[u64]) -> Vec<Vec<Piece>> {
+    let offset = |weight| sequence.offset(layout, weight);
+    bounds
+        .windows(2)
+        .map(|pair| sequence.pieces(&(offset(pair[0])..offset(pair[1]))))
+        .collect()
+}

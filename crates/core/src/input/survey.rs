@@ -1,0 +1,136 @@
+//! What is found out about an input before a job starts or resumes, by the driver or by a worker on its behalf.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Files, Refusal, Skipped, StoredList};
+use crate::formats::compression::Compressor;
+use crate::formats::frame::Codec;
+use crate::records::{Layout, Sorter};
+
+/// How many keys a [`Sample`] shows.
+const KEYS: usize = 3;
+
+/// The work of surveying a folder with more files than the driver should list over its own link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SurveyTask {
+    /// The folder's URL.
+    pub folder: String,
+    /// The list that an existing job has pinned, to compare with.
+    pub pinned: Option<StoredList>,
+    /// Whether to store the list under the job's OUTPUT. Nothing else is ever written.
+    pub keep: bool,
+}
+
+/// How a survey ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finding {
+    /// The input can be sorted.
+    Sound(Survey),
+    /// It cannot.
+    Refused(Refusal),
+    /// It has more files than the surveyor had room for.
+    TooMany,
+}
+
+/// An input that can be sorted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Survey {
+    /// Its files. If they are those that a job has pinned, they are in that job's form.
+    pub files: Files,
+    /// How they differ from those that a job has pinned.
+    pub difference: Option<String>,
+    /// The files beside them.
+    pub skipped: Skipped,
+    /// What a little of it looks like.
+    pub sample: Sample,
+}
+
+/// What a few blocks of the input look like.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// The keys of its first records.
+    pub keys: Vec<Vec<u8>>,
+    /// How many times smaller LZ4 makes the blocks, once each is sorted. It is 1 if they would be stored as they are.
+    pub lz4_ratio: f64,
+    /// Likewise for Zstandard.
+    pub zstd_ratio: f64,
+}
+
+impl Sample {
+    /// The size of a block: about that of an intermediate's.
+    pub const BLOCK_BYTES: u64 = 64_000;
+
+    /// The sample that consists of `blocks`, each of which starts with a record.
+    pub fn new(layout: &Layout, blocks: &[Vec<u8>]) -> Self {
+        let mut sorter = Sorter::new(*layout);
+        let mut sort = |block: &Vec<u8>| match layout.floor(block.len() as u64) as usize {
+            // It is the start of one large record.
+            0 => block.clone(),
+            bytes => sorter.sort(&block[..bytes]).flatten().copied().collect(),
+        };
+        let sorted: Vec<_> = blocks.iter().map(&mut sort).collect();
+        let ratio = |codec| {
+            let mut compressor = Compressor::new(codec);
+            let mut plain = 0;
+            let mut stored = 0;
+            for block in &sorted {
+                plain += block.len();
+                stored += compressor
+                    .compress(block)
+                    .map_or(block.len(), |(_, payload)| payload.len());
+            }
+            plain.max(1) as f64 / stored.max(1) as f64
+        };
+        let records = blocks.iter().flat_map(|block| layout.records(block));
+        Self {
+            keys: records
+                .take(KEYS)
+                .map(|record| layout.key(record).to_vec())
+                .collect(),
+            lz4_ratio: ratio(Codec::Lz4),
+            zstd_ratio: ratio(Codec::Zstd),
+        }
+    }
+}
+
+impl Default for Sample {
+    /// The sample of nothing.
+    fn default() -> Self {
+        Self::new(&Layout::default(), &[])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::{Generator, Keys};
+
+    fn sample(keys: Keys) -> Sample {
+        let layout = Layout::default();
+        let mut block = vec![0; Sample::BLOCK_BYTES as usize];
+        Generator {
+            keys,
+            seed: 1,
+            records: 1000,
+        }
+        .fill(&layout, 0, &mut block);
+        let sample = Sample::new(&layout, &[block.clone()]);
+        assert_eq!(
+            sample.keys,
+            [&block[..10], &block[100..110], &block[200..210]]
+        );
+        sample
+    }
+
+    #[test]
+    fn clicks_compress_and_random_records_do_not() {
+        let random = sample(Keys::Uniform);
+        assert_eq!([random.lz4_ratio, random.zstd_ratio], [1.0; 2]);
+        let clicks = sample(Keys::Clickstream);
+        assert!(
+            1.5 < clicks.lz4_ratio && clicks.lz4_ratio < clicks.zstd_ratio,
+            "{clicks:?}"
+        );
+    }
+}
