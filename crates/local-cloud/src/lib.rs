@@ -5,6 +5,7 @@
 //! a `member` of the `fleet`, with a front of its own. [`Cloud`] starts one member.
 
 mod annex;
+mod checksum;
 mod cloud;
 mod credentials;
 mod fleet;

@@ -10,7 +10,8 @@ use s3s::Body;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    StoreFaults, UploadMoment, Workers,
+    UploadMoment, Workers,
+    front::Order,
     functions::Functions,
     refusal::{Refusal, Result},
     store::{self, BlobId, Change, Charge, Index, Limiter, Put, Query, Report, Shard, Store},
@@ -24,7 +25,7 @@ pub enum Errand {
     /// The request is for the function service.
     Functions,
     Read(BlobId, Range<u64>),
-    Put(Put),
+    Put(Box<Put>),
 }
 
 impl Errand {
@@ -35,12 +36,16 @@ impl Errand {
 
 #[derive(Deserialize, Serialize)]
 pub enum Call {
-    Stat(String),
+    Stat {
+        name: String,
+        version: Option<String>,
+    },
     Change(Vec<Change>),
     Report(Report),
     List(Query),
     Charge(Charge),
-    SetFaults(Box<StoreFaults>),
+    /// An order for all of the member's fronts.
+    Tell(Order),
     Upload {
         worker: String,
         moment: UploadMoment,
@@ -78,7 +83,7 @@ impl Member {
             Errand::Put(put) => json(
                 self.store
                     .put_here(
-                        put,
+                        *put,
                         Box::pin(TryStreamExt::map_err(body, Refusal::unavailable)),
                     )
                     .await?,
@@ -100,13 +105,15 @@ impl Member {
                 .ok_or_else(|| Refusal::unavailable("The members' lists differ."))
         };
         Ok(match call {
-            Call::Stat(name) => json(storage()?.0.stat(&name).await?),
+            Call::Stat { name, version } => {
+                json(storage()?.0.stat(&name, version.as_deref()).await?)
+            }
             Call::Change(changes) => json(storage()?.0.change(changes).await?),
             Call::Report(report) => json(storage()?.1.receive(report).await?),
             Call::List(query) => json(storage()?.1.list(&query)?),
             Call::Charge(charge) => json(self.limiter.charge(charge)),
-            Call::SetFaults(faults) => {
-                self.workers.set_faults(&faults);
+            Call::Tell(order) => {
+                self.workers.tell_all(&order);
                 json(())
             }
             Call::Upload { worker, moment } => json(self.workers.upload_reached(&worker, moment)),

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T> = std::result::Result<T, Refusal>;
 
+/// A code of S3's that `s3s` does not know.
+const NO_SUCH_PART: &str = "InvalidPartNumber";
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Refusal {
     code: String,
@@ -28,6 +31,13 @@ impl Refusal {
 
     pub fn no_such_key() -> Self {
         Self::new(S3ErrorCode::NoSuchKey, "No object has this key.")
+    }
+
+    pub fn no_such_part(parts: usize) -> Self {
+        Self {
+            code: NO_SUCH_PART.to_owned(),
+            message: format!("The object's parts are numbered from 1 to {parts}."),
+        }
     }
 
     pub fn precondition_failed() -> Self {
@@ -62,6 +72,10 @@ impl From<io::Error> for Refusal {
 impl From<Refusal> for S3Error {
     fn from(refusal: Refusal) -> Self {
         let Ok(code) = refusal.code.parse();
-        Self::with_message(code, refusal.message)
+        let mut error = Self::with_message(code, refusal.message);
+        if refusal.code == NO_SUCH_PART {
+            error.set_status_code(http::StatusCode::RANGE_NOT_SATISFIABLE);
+        }
+        error
     }
 }

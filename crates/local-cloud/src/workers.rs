@@ -158,9 +158,9 @@ impl Workers {
         Ok(desk)
     }
 
-    pub(crate) fn set_faults(&self, faults: &StoreFaults) {
+    pub(crate) fn tell_all(&self, order: &Order) {
         for desk in self.desks.lock().unwrap().iter() {
-            desk.tell(Order::SetFaults(Box::new(faults.clone())));
+            desk.tell(order.clone());
         }
     }
 

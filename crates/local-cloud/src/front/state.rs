@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc, Mutex, RwLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -17,13 +17,15 @@ use super::link::Link;
 use crate::{Conditions, StoreFaults};
 
 /// What a member tells its own front, or that of an annex.
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 pub enum Order {
     Enrol(String),
     Slow(String, f64),
     WatchUploads(String),
     Dismiss(String),
     SetFaults(Box<StoreFaults>),
+    /// A bucket was deleted, or its settings changed.
+    ForgetBuckets,
 }
 
 pub struct Client {
@@ -41,6 +43,7 @@ pub struct FrontState {
     first_invoke: Mutex<Option<Instant>>,
     workers: RwLock<HashMap<String, Arc<Client>>>,
     others: Arc<Client>,
+    bucket_changes: AtomicU64,
     dice: Mutex<StdRng>,
     invoke_dice: Mutex<StdRng>,
 }
@@ -54,6 +57,7 @@ impl FrontState {
             faults: watch::Sender::new(Arc::new(conditions.faults.clone())),
             first_invoke: Mutex::default(),
             workers: RwLock::default(),
+            bucket_changes: 0.into(),
             others: Arc::new(Client {
                 worker: None,
                 link,
@@ -79,6 +83,7 @@ impl FrontState {
                 .watched
                 .store(true, Ordering::Relaxed),
             Order::Dismiss(name) => drop(self.workers.write().unwrap().remove(&name)),
+            Order::ForgetBuckets => drop(self.bucket_changes.fetch_add(1, Ordering::SeqCst)),
             Order::SetFaults(faults) => {
                 *self.first_invoke.lock().unwrap() = None;
                 self.faults.send_replace(faults.into());
@@ -110,6 +115,10 @@ impl FrontState {
 
     pub fn faults(&self) -> Arc<StoreFaults> {
         self.faults.borrow().clone()
+    }
+
+    pub fn bucket_changes(&self) -> u64 {
+        self.bucket_changes.load(Ordering::SeqCst)
     }
 
     pub fn watch_faults(&self) -> watch::Receiver<Arc<StoreFaults>> {

@@ -22,7 +22,15 @@ pub fn self_signed(address: IpAddr) -> anyhow::Result<(TlsAcceptor, String)> {
     let authority = CertifiedIssuer::self_signed(authority, new_key()?)?;
 
     let key = new_key()?;
-    let mut server = CertificateParams::new(["localhost".to_owned(), address.to_string()])?;
+    let mut server = CertificateParams::new(
+        [
+            "localhost",
+            "s3.localhost",
+            "*.s3.localhost",
+            &address.to_string(),
+        ]
+        .map(str::to_owned),
+    )?;
     // Python 3.13 refuses a certificate that does not name its issuer's key.
     server.use_authority_key_identifier_extension = true;
     let certificate = server.signed_by(&key, &authority)?;

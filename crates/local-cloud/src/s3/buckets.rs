@@ -1,4 +1,4 @@
-//! Buckets, each of which is one empty record in the store.
+//! Buckets, each of which is one record in the store that holds its settings.
 
 use std::{
     collections::HashMap,
@@ -6,59 +6,104 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream};
-use s3s::{S3ErrorCode, dto::Bucket};
+use s3s::{
+    S3ErrorCode,
+    dto::{Bucket, ServerSideEncryption},
+};
+use serde::{Deserialize, Serialize};
 
-use super::object_name;
+use super::{address::object_name, policy::Policy};
 use crate::{
+    front::FrontState,
+    options::SCRATCH_PREFIX,
     refusal::{Refusal, Result},
-    store::{Condition, Put, Query, Store},
+    store::{Change, Condition, Encryption, Query, Store, Summary, history_prefix},
 };
 
 const RECORDS: &str = ".buckets/";
-/// How long a front trusts that a bucket exists. S3 too takes a while to forget a bucket.
-const TRUST: Duration = Duration::from_secs(5);
+/// Fronts are told when a bucket changes. One that missed the news looks again after this long.
+const TRUST: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default, Deserialize, PartialEq, Serialize)]
+pub struct Settings {
+    pub versioned: bool,
+    pub requester_pays: bool,
+    pub encryption: Option<Encryption>,
+    pub policy: Option<Policy>,
+}
+
+impl Settings {
+    /// How an upload that asks for nothing is encrypted.
+    pub fn default_encryption(&self) -> Encryption {
+        self.encryption.clone().unwrap_or_else(|| Encryption {
+            algorithm: ServerSideEncryption::AES256.to_owned(),
+            kms_key: None,
+        })
+    }
+}
 
 pub struct Buckets {
     store: Arc<Store>,
-    seen: Mutex<HashMap<String, Instant>>,
+    state: Arc<FrontState>,
+    seen: Mutex<HashMap<String, Seen>>,
+}
+
+struct Seen {
+    settings: Arc<Settings>,
+    at: Instant,
+    /// How many changes to buckets the front had been told of.
+    changes: u64,
 }
 
 impl Buckets {
-    pub fn new(store: Arc<Store>) -> Self {
+    pub fn new(store: Arc<Store>, state: Arc<FrontState>) -> Self {
         Self {
             store,
+            state,
             seen: Mutex::default(),
         }
     }
 
     /// Creating a bucket again succeeds, as it does in S3's first region.
     pub async fn create(&self, bucket: &str) -> Result<()> {
-        self.store
-            .put(
-                Put {
-                    name: record(bucket),
-                    ..Put::default()
-                },
-                stream::empty().boxed(),
-            )
+        match self
+            .store
+            .put_record(record(bucket), Condition::Absent, Vec::new())
             .await
-            .map(drop)
+        {
+            Err(refusal) if refusal.is(S3ErrorCode::PreconditionFailed) => Ok(()),
+            outcome => outcome,
+        }
     }
 
+    /// The caller must then tell the fronts.
     pub async fn delete(&self, bucket: &str) -> Result<()> {
         self.require(bucket).await?;
-        if self.any_name(object_name(bucket, "")).await? {
+        if self.holds_objects(bucket).await? {
             return Err(Refusal::new(
                 S3ErrorCode::BucketNotEmpty,
                 format_args!("The bucket {bucket} holds objects."),
             ));
         }
         self.store
-            .delete([record(bucket)], Condition::Always)
-            .await?;
-        self.seen.lock().unwrap().remove(bucket);
-        Ok(())
+            .change(vec![Change::delete(record(bucket))])
+            .await
+            .map(drop)
+    }
+
+    /// The caller must then tell the fronts.
+    pub async fn configure(&self, bucket: &str, edit: impl FnOnce(&mut Settings)) -> Result<()> {
+        let mut settings = self.look_up(bucket).await?;
+        edit(&mut settings);
+        // An empty record lets fronts learn the defaults from the index, even while the record's shard is down.
+        let body = if settings == Settings::default() {
+            Vec::new()
+        } else {
+            serde_json::to_vec(&settings).expect("settings are plain data")
+        };
+        self.store
+            .put_record(record(bucket), Condition::Always, body)
+            .await
     }
 
     pub async fn list(&self) -> Result<Vec<Bucket>> {
@@ -71,41 +116,86 @@ impl Buckets {
         Ok(buckets.collect())
     }
 
-    pub async fn require(&self, bucket: &str) -> Result<()> {
-        if self
-            .seen
-            .lock()
-            .unwrap()
-            .get(bucket)
-            .is_some_and(|seen| seen.elapsed() < TRUST)
+    /// The settings of a bucket that must exist.
+    pub async fn require(&self, bucket: &str) -> Result<Arc<Settings>> {
+        let changes = self.state.bucket_changes();
+        let mut stale = None;
+        if let Some(seen) = self.seen.lock().unwrap().get_mut(bucket)
+            && seen.changes == changes
         {
-            return Ok(());
+            if seen.at.elapsed() < TRUST {
+                return Ok(seen.settings.clone());
+            }
+            // Only this request looks again; the others go on with what is known.
+            seen.at = Instant::now();
+            stale = Some(seen.settings.clone());
         }
-        // A bucket outlives the loss of the shard that held its record.
-        if !self.any_name(record(bucket)).await? && !self.any_name(object_name(bucket, "")).await? {
-            return Err(Refusal::new(
-                S3ErrorCode::NoSuchBucket,
-                format_args!("The bucket {bucket} does not exist."),
-            ));
-        }
-        self.seen
-            .lock()
-            .unwrap()
-            .insert(bucket.to_owned(), Instant::now());
-        Ok(())
+        let settings = match self.look_up(bucket).await {
+            Ok(settings) => Arc::new(settings),
+            Err(refusal) if refusal.is(S3ErrorCode::NoSuchBucket) => {
+                self.seen.lock().unwrap().remove(bucket);
+                return Err(refusal);
+            }
+            Err(refusal) => return stale.ok_or(refusal),
+        };
+        let seen = Seen {
+            settings: settings.clone(),
+            at: Instant::now(),
+            changes,
+        };
+        self.seen.lock().unwrap().insert(bucket.to_owned(), seen);
+        Ok(settings)
     }
 
-    async fn any_name(&self, prefix: String) -> Result<bool> {
-        Ok(!self
+    async fn look_up(&self, bucket: &str) -> Result<Settings> {
+        let name = record(bucket);
+        match self.first_under(name.clone()).await? {
+            Some(summary) if summary.bytes > 0 => {
+                Ok(self.store.get_record(&name).await?.unwrap_or_default())
+            }
+            Some(_) => Ok(Settings::default()),
+            // A bucket outlives the loss of the shard that held its record.
+            None if self.is_scratch(bucket) || self.holds_objects(bucket).await? => {
+                Ok(Settings::default())
+            }
+            None => Err(Refusal::new(
+                S3ErrorCode::NoSuchBucket,
+                format_args!("The bucket {bucket} does not exist."),
+            )),
+        }
+    }
+
+    /// Scratch buckets need no record, since a fleet cannot store one while it starts.
+    fn is_scratch(&self, bucket: &str) -> bool {
+        bucket.starts_with(SCRATCH_PREFIX)
+            && self
+                .state
+                .conditions
+                .scratch_bucket_names()
+                .iter()
+                .any(|name| name == bucket)
+    }
+
+    async fn holds_objects(&self, bucket: &str) -> Result<bool> {
+        let objects = object_name(bucket, "");
+        let versions = history_prefix(&objects);
+        Ok(self.first_under(objects).await?.is_some()
+            || self.first_under(versions).await?.is_some())
+    }
+
+    async fn first_under(&self, prefix: String) -> Result<Option<Summary>> {
+        let query = Query {
+            prefix,
+            limit: 1,
+            ..Query::default()
+        };
+        Ok(self
             .store
-            .list(Query {
-                prefix,
-                limit: 1,
-                ..Query::default()
-            })
+            .list(query)
             .await?
             .objects
-            .is_empty())
+            .pop()
+            .map(|(_, summary)| summary))
     }
 }
 

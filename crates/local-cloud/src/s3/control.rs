@@ -1,16 +1,20 @@
 //! Switching the store's faults while the cloud runs.
 
-use futures::future::join_all;
 use s3s::{Body, S3ErrorCode, dto::StreamingBlob};
 
 use super::exchange::Exchange;
 use crate::{
     StoreFaults, from_arguments,
-    member::Call,
+    front::Order,
     refusal::{Refusal, Result},
 };
 
 const MAX_BODY_BYTES: usize = 4 << 10;
+
+/// A PUT of this object switches the faults. No fault strikes it.
+pub fn is_control(bucket: &str, key: &str) -> bool {
+    bucket == "local-cloud-control" && key == "faults"
+}
 
 /// Puts the fault options in `body` in force on every member. An empty body restores those of the command line.
 pub async fn set_faults(exchange: &Exchange, body: Option<StreamingBlob>) -> Result<()> {
@@ -31,9 +35,8 @@ pub async fn set_faults(exchange: &Exchange, body: Option<StreamingBlob>) -> Res
         options => from_arguments(options.split_whitespace())
             .map_err(|error| Refusal::new(S3ErrorCode::InvalidArgument, error))?,
     };
-    let (fleet, call) = (&exchange.shared.fleet, Call::SetFaults(Box::new(faults)));
-    join_all((0..fleet.peers().len()).map(|member| fleet.call::<()>(member, &call)))
+    exchange
+        .shared
+        .broadcast(Order::SetFaults(Box::new(faults)))
         .await
-        .into_iter()
-        .collect()
 }

@@ -1,20 +1,42 @@
-//! DeleteObjects, in which each key counts as a write and can fail by itself.
+//! DeleteObject, and DeleteObjects, in which each key counts as a write and can fail by itself.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use s3s::{
     S3ErrorCode,
-    dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error},
+    dto::{
+        DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
+        DeletedObject, Error, ObjectIdentifier,
+    },
 };
 
-use super::{exchange::Exchange, object_name};
+use super::{address::object_name, exchange::Exchange, write};
 use crate::{
     refusal::{Refusal, Result},
-    store::{Access, Condition},
+    store::{Access, Action, Change, Condition},
 };
 
 const MAX_KEYS: usize = 1000;
+
+pub async fn delete_one(
+    exchange: &Exchange,
+    input: DeleteObjectInput,
+) -> Result<DeleteObjectOutput> {
+    exchange.begin("delete", Access::Write).await?;
+    let change = Change {
+        name: object_name(&input.bucket, &input.key),
+        condition: write::condition(input.if_match, None)?,
+        action: action(input.version_id),
+        versioned: exchange.bucket(&input.bucket).await?.versioned,
+    };
+    let changed = exchange.shared.store.change(vec![change]).await?.remove(0);
+    Ok(DeleteObjectOutput {
+        delete_marker: changed.is_delete_marker.then_some(true),
+        version_id: changed.version,
+        ..Default::default()
+    })
+}
 
 pub async fn delete_many(
     exchange: &Exchange,
@@ -28,64 +50,84 @@ pub async fn delete_many(
         ));
     }
     exchange.note(|record| {
-        (record.key, record.keys) = (delete.objects[0].key.clone(), Some(Vec::new()))
+        record.key = delete.objects[0].key.clone();
+        record.keys = Some(Vec::new());
     });
     exchange.delay().await;
     exchange.screen("delete", Access::Write)?;
-    exchange.shared.buckets.require(&bucket).await?;
+    let versioned = exchange.bucket(&bucket).await?.versioned;
+    let (doomed, errors) = admit_keys(exchange, &bucket, delete.objects).await?;
+    exchange.note(|record| {
+        record.keys = Some(doomed.iter().map(|object| object.key.clone()).collect())
+    });
 
-    let mut by_partition = BTreeMap::<u64, Vec<String>>::new();
-    for object in delete.objects {
-        by_partition
-            .entry(exchange.shared.limits.partition(&bucket, &object.key))
-            .or_default()
-            .push(object.key);
+    let changes = doomed.iter().map(|object| Change {
+        name: object_name(&bucket, &object.key),
+        condition: Condition::Always,
+        action: action(object.version_id.clone()),
+        versioned,
+    });
+    let changed = exchange.shared.store.change(changes.collect()).await?;
+    let deleted = doomed
+        .into_iter()
+        .zip(changed)
+        .map(|(object, changed)| DeletedObject {
+            key: Some(object.key),
+            version_id: object.version_id,
+            delete_marker: changed.is_delete_marker.then_some(true),
+            delete_marker_version_id: changed.version.filter(|_| changed.is_delete_marker),
+        });
+    Ok(DeleteObjectsOutput {
+        deleted: (delete.quiet != Some(true)).then(|| deleted.collect()),
+        errors: Some(errors),
+        ..DeleteObjectsOutput::default()
+    })
+}
+
+/// Divides the keys into those that may be deleted, and those that a rate limit or a fault holds back.
+async fn admit_keys(
+    exchange: &Exchange,
+    bucket: &str,
+    objects: Vec<ObjectIdentifier>,
+) -> Result<(Vec<ObjectIdentifier>, Vec<Error>)> {
+    let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+    for object in objects {
+        let partition = exchange.shared.limits.partition(bucket, &object.key);
+        by_partition.entry(partition).or_default().push(object);
     }
     let charges = by_partition
         .iter()
-        .map(|(&partition, keys)| exchange.charge(partition, Access::Write, keys.len()));
+        .map(|(&partition, objects)| exchange.charge(partition, Access::Write, objects.len()));
     let charges = join_all(charges).await;
     if charges.iter().all(Result::is_err) {
         charges[0].clone()?;
     }
 
-    let (mut doomed, mut errors) = (Vec::new(), Vec::new());
-    for (keys, charge) in by_partition.into_values().zip(charges) {
-        for key in keys {
-            let code = match charge {
-                Err(_) => "SlowDown",
-                Ok(()) if exchange.strikes("failed-delete", exchange.faults.failed_delete) => {
-                    "InternalError"
-                }
-                Ok(()) => {
-                    doomed.push(key);
-                    continue;
-                }
-            };
-            let message = Some("The key was not deleted. Try again.".to_owned());
-            errors.push(Error {
-                code: Some(code.to_owned()),
-                key: Some(key),
-                message,
-                version_id: None,
-            });
+    let mut admitted = Vec::new();
+    let mut errors = Vec::new();
+    for (objects, charge) in by_partition.into_values().zip(charges) {
+        for object in objects {
+            if charge.is_err() {
+                errors.push(failure(object, "SlowDown"));
+            } else if exchange.strikes("failed-delete", exchange.faults.failed_delete) {
+                errors.push(failure(object, "InternalError"));
+            } else {
+                admitted.push(object);
+            }
         }
     }
-    exchange.note(|record| record.keys = Some(doomed.clone()));
-    let names: Vec<_> = doomed.iter().map(|key| object_name(&bucket, key)).collect();
-    exchange
-        .shared
-        .store
-        .delete(names, Condition::Always)
-        .await?;
-    let deleted = doomed.into_iter().map(|key| DeletedObject {
-        key: Some(key),
-        ..DeletedObject::default()
-    });
-    let deleted = (delete.quiet != Some(true)).then(|| deleted.collect());
-    Ok(DeleteObjectsOutput {
-        deleted,
-        errors: Some(errors),
-        ..DeleteObjectsOutput::default()
-    })
+    Ok((admitted, errors))
+}
+
+fn action(version: Option<String>) -> Action {
+    version.map_or(Action::Delete, Action::DeleteVersion)
+}
+
+fn failure(object: ObjectIdentifier, code: &str) -> Error {
+    Error {
+        code: Some(code.to_owned()),
+        key: Some(object.key),
+        message: Some("The key was not deleted. Try again.".to_owned()),
+        version_id: object.version_id,
+    }
 }

@@ -10,12 +10,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{
     S3ErrorCode,
-    dto::{self, ETagCondition, Timestamp},
+    dto::{self, ETagCondition, StorageClass, Timestamp},
 };
 use tokio::time::sleep;
 
-use super::{exchange::Exchange, object_name};
+use super::{address::object_name, exchange::Exchange, parts};
 use crate::{
+    checksum::{Checksum, Coverage},
     refusal::{Refusal, Result},
     store::{Chunks, Entry, Summary},
 };
@@ -24,70 +25,118 @@ use crate::{
 const OPEN_TRIES: usize = 3;
 /// A body's error closes the connection at once, so the bytes before a cut get this long to leave.
 const FLUSH_PAUSE: Duration = Duration::from_millis(20);
+/// Classes whose objects must be restored before they can be read.
+const ARCHIVES: [&str; 2] = [StorageClass::GLACIER, StorageClass::DEEP_ARCHIVE];
 
 /// What a client asks to read.
+#[derive(Default)]
 pub struct Wanted {
     pub bucket: String,
     pub key: String,
+    pub version: Option<String>,
     pub range: Option<dto::Range>,
+    pub part_number: Option<i32>,
     pub if_match: Option<ETagCondition>,
     pub if_none_match: Option<ETagCondition>,
     pub if_modified_since: Option<Timestamp>,
     pub if_unmodified_since: Option<Timestamp>,
 }
 
+/// The source of a CopyObject or an UploadPartCopy, which have the same fields in different types.
+macro_rules! copy_source {
+    ($input:expr) => {
+        match $input.copy_source {
+            s3s::dto::CopySource::Bucket {
+                bucket,
+                key,
+                version_id,
+            } => $crate::s3::download::Wanted {
+                bucket: bucket.into(),
+                key: key.into(),
+                version: version_id.map(String::from),
+                if_match: $input.copy_source_if_match,
+                if_none_match: $input.copy_source_if_none_match,
+                if_modified_since: $input.copy_source_if_modified_since,
+                if_unmodified_since: $input.copy_source_if_unmodified_since,
+                ..Default::default()
+            },
+            _ => {
+                return Err(Refusal::new(
+                    S3ErrorCode::NotImplemented,
+                    "Copies come only from buckets.",
+                ))
+            }
+        }
+    };
+}
+pub(super) use copy_source;
+
 pub struct Found {
     pub entry: Entry,
     pub range: Range<u64>,
     pub content_range: Option<String>,
+    /// The checksum of exactly `range`, if the store has one.
+    pub checksum: Option<Checksum>,
+    /// Whether the range was asked for by a part's number.
+    pub is_part: bool,
+}
+
+impl Found {
+    fn new(entry: Entry, range: Option<Range<u64>>) -> Self {
+        let bytes = entry.summary.bytes;
+        let content_range = range.as_ref().filter(|range| !range.is_empty());
+        Self {
+            content_range: content_range
+                .map(|range| format!("bytes {}-{}/{bytes}", range.start, range.end - 1)),
+            checksum: entry.summary.checksum.clone().filter(|_| range.is_none()),
+            range: range.unwrap_or(0..bytes),
+            is_part: false,
+            entry,
+        }
+    }
 }
 
 impl Wanted {
+    pub fn name(&self) -> String {
+        object_name(&self.bucket, &self.key)
+    }
+
     pub async fn find(&self, exchange: &Exchange) -> Result<Found> {
-        let Some(entry) = exchange
-            .shared
-            .store
-            .stat(&object_name(&self.bucket, &self.key))
-            .await?
-        else {
-            exchange.shared.buckets.require(&self.bucket).await?;
-            return Err(Refusal::no_such_key());
-        };
+        let entry = self.entry(exchange).await?;
         exchange.note(|record| record.etag = Some(entry.summary.etag.clone()));
         self.check(&entry.summary)?;
         let bytes = entry.summary.bytes;
-        let Some(range) = self.range else {
-            return Ok(Found {
-                entry,
-                range: 0..bytes,
-                content_range: None,
-            });
-        };
-        let range = range
-            .check(bytes)
-            .ok()
-            .filter(|range| !range.is_empty())
-            .ok_or_else(|| {
-                Refusal::new(
+        match (self.range, self.part_number) {
+            (None, None) => Ok(Found::new(entry, None)),
+            (None, Some(number)) => self.find_part(exchange, entry, number).await,
+            (Some(range), None) => match range.check(bytes) {
+                Ok(range) if !range.is_empty() => Ok(Found::new(entry, Some(range))),
+                _ => Err(Refusal::new(
                     S3ErrorCode::InvalidRange,
                     format_args!("The range lies outside the object's {bytes} bytes."),
-                )
-            })?;
-        Ok(Found {
-            entry,
-            content_range: Some(format!("bytes {}-{}/{bytes}", range.start, range.end - 1)),
-            range,
-        })
+                )),
+            },
+            (Some(_), Some(_)) => Err(Refusal::new(
+                S3ErrorCode::InvalidRequest,
+                "Give either a range or a part number.",
+            )),
+        }
     }
 
     pub async fn open(&self, exchange: &Exchange) -> Result<(Found, Chunks)> {
-        let name = object_name(&self.bucket, &self.key);
         for _ in 0..OPEN_TRIES {
             let found = self.find(exchange).await?;
+            let class = found.entry.summary.storage_class.as_deref();
+            if class.is_some_and(|class| ARCHIVES.contains(&class)) {
+                return Err(Refusal::new(
+                    S3ErrorCode::InvalidObjectState,
+                    "The operation is not valid for the object's storage class",
+                ));
+            }
             match exchange
                 .shared
                 .store
-                .read(&name, &found.entry, found.range.clone())
+                .read(&self.name(), &found.entry, found.range.clone())
                 .await
             {
                 Err(refusal) if refusal.is(S3ErrorCode::NoSuchKey) => {}
@@ -95,6 +144,52 @@ impl Wanted {
             }
         }
         Err(Refusal::unavailable("The object's bytes cannot be opened."))
+    }
+
+    async fn entry(&self, exchange: &Exchange) -> Result<Entry> {
+        match exchange.bucket(&self.bucket).await {
+            // An object can be read while the index, which knows the buckets, is down.
+            Err(refusal) if refusal.is(S3ErrorCode::ServiceUnavailable) => {}
+            outcome => drop(outcome?),
+        }
+        match exchange
+            .shared
+            .store
+            .stat(&self.name(), self.version.as_deref())
+            .await?
+        {
+            Some(entry) if entry.summary.is_delete_marker => Err(Refusal::new(
+                S3ErrorCode::MethodNotAllowed,
+                "This version is a delete marker.",
+            )),
+            Some(entry) => Ok(entry),
+            None if self.version.is_some() => Err(Refusal::new(
+                S3ErrorCode::NoSuchVersion,
+                "The object has no such version.",
+            )),
+            None => Err(Refusal::no_such_key()),
+        }
+    }
+
+    async fn find_part(&self, exchange: &Exchange, entry: Entry, number: i32) -> Result<Found> {
+        let parts = parts::read_table(&exchange.shared.store, &self.name(), &entry).await?;
+        let index = usize::try_from(number)
+            .ok()
+            .and_then(|number| number.checked_sub(1));
+        let Some(index) = index.filter(|&index| index < parts.len()) else {
+            return Err(Refusal::no_such_part(parts.len()));
+        };
+        let start = parts[..index].iter().map(|part| part.bytes).sum();
+        let part = &parts[index];
+        let checksum = match entry.summary.checksum.clone() {
+            Some(whole) if whole.coverage == Coverage::Composite => part.checksum.clone(),
+            whole => whole.filter(|_| parts.len() == 1),
+        };
+        Ok(Found {
+            checksum,
+            is_part: true,
+            ..Found::new(entry, Some(start..start + part.bytes))
+        })
     }
 
     /// As RFC 9110 has it, a condition on the ETag overrides its counterpart on the date.

@@ -8,19 +8,23 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use http::{StatusCode, request::Parts};
 use rand::{Rng, rngs::StdRng};
 use rand_distr::StandardNormal;
 use s3s::S3ErrorCode;
 use tokio::time::sleep;
 
-use super::{Shared, log::Record};
+use super::{
+    buckets::{Buckets, Settings},
+    log::{Record, RequestLog},
+};
 use crate::{
-    HangUp, StoreFaults, UploadMoment,
-    front::{Client, Line},
+    Fleet, HangUp, StoreFaults, UploadMoment,
+    front::{Client, FrontState, Line, Order},
     member::Call,
     refusal::{Refusal, Result},
-    store::Access,
+    store::{Access, RateLimits, Store},
 };
 
 /// The spread of a log-normal latency whose 95th percentile is 2.5 medians: ln(2.5) / 1.645.
@@ -29,12 +33,43 @@ const TAIL_SHARE: f64 = 1e-4;
 /// 1 to 10 s when the median is 30 ms.
 const TAIL_MEDIANS: std::ops::Range<f64> = 33.3..333.3;
 
+/// What all of a front's requests use.
+pub struct Shared {
+    pub state: Arc<FrontState>,
+    pub fleet: Arc<Fleet>,
+    pub store: Arc<Store>,
+    pub buckets: Buckets,
+    pub limits: RateLimits,
+    pub log: Option<RequestLog>,
+}
+
+impl Shared {
+    /// Gives an order to every front of the fleet.
+    pub async fn broadcast(&self, order: Order) -> Result<()> {
+        let call = Call::Tell(order);
+        let members = 0..self.fleet.peers().len();
+        join_all(members.map(|member| self.fleet.call::<()>(member, &call)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    pub async fn announce_bucket_change(&self) {
+        // An annex may get its copy only after it has answered.
+        self.state.obey(Order::ForgetBuckets);
+        // A member that cannot be reached finds out when it next looks.
+        _ = self.broadcast(Order::ForgetBuckets).await;
+    }
+}
+
 pub struct Exchange {
     pub shared: Arc<Shared>,
     pub client: Arc<Client>,
     pub line: Arc<Line>,
     /// The faults in force when the request arrived.
     pub faults: Arc<StoreFaults>,
+    /// Whether the client agrees to pay in a Requester Pays bucket.
+    offers_to_pay: bool,
     dice: Mutex<StdRng>,
     record: Mutex<Record>,
     is_write: AtomicBool,
@@ -47,6 +82,10 @@ impl Exchange {
             faults: shared.state.faults(),
             dice: Mutex::new(shared.state.dice()),
             record: Mutex::new(Record::new(head, client.worker.clone())),
+            offers_to_pay: head
+                .headers
+                .get("x-amz-request-payer")
+                .is_some_and(|payer| payer == "requester"),
             is_write: false.into(),
             worker_killed: false.into(),
             shared,
@@ -57,6 +96,20 @@ impl Exchange {
 
     pub fn note(&self, edit: impl FnOnce(&mut Record)) {
         edit(&mut self.record.lock().unwrap());
+    }
+
+    /// The settings of a bucket whose objects the client may use. No client counts as the owner, who would always pay.
+    pub async fn bucket(&self, bucket: &str) -> Result<Arc<Settings>> {
+        let settings = self.shared.buckets.require(bucket).await?;
+        if settings.requester_pays && !self.offers_to_pay {
+            return Err(Refusal::new(S3ErrorCode::AccessDenied, "Access Denied"));
+        }
+        Ok(settings)
+    }
+
+    /// Rolls for whether a new object is stored with its checksum.
+    pub fn keeps_checksum(&self) -> bool {
+        !self.strikes("drop-checksum", self.faults.drop_checksum)
     }
 
     /// Rolls for a fault, and logs it if it strikes.

@@ -9,10 +9,10 @@ use s3s::{
     },
 };
 
-use super::{exchange::Exchange, object_name};
+use super::{address::object_name, checksums, exchange::Exchange};
 use crate::{
     refusal::{Refusal, Result},
-    store::{Access, Query},
+    store::{Access, Query, Summary},
 };
 
 const MAX_PAGE_KEYS: i32 = 1000;
@@ -31,15 +31,14 @@ pub async fn list_v2(
     let prefix = input.prefix.unwrap_or_default();
     exchange.note(|record| record.key = prefix.clone());
     exchange.begin("list", Access::Read).await?;
-    exchange.shared.buckets.require(&input.bucket).await?;
+    exchange.bucket(&input.bucket).await?;
 
     let after = match &input.continuation_token {
         Some(token) => key_of_token(token)
             .ok_or_else(|| invalid("The continuation token is not from this store."))?,
         None => input.start_after.clone().unwrap_or_default(),
     };
-    let max_keys = input.max_keys.unwrap_or(MAX_PAGE_KEYS).min(MAX_PAGE_KEYS);
-    let limit = usize::try_from(max_keys).map_err(|_| invalid("max-keys is negative."))?;
+    let limit = page_limit(input.max_keys)?;
     let mut query = Query {
         prefix: object_name(&input.bucket, &prefix),
         after: object_name(&input.bucket, &after),
@@ -66,9 +65,9 @@ pub async fn list_v2(
         size: Some(summary.bytes as i64),
         e_tag: Some(ETag::Strong(summary.etag.clone())),
         last_modified: Some(summary.modified.into()),
-        storage_class: Some(ObjectStorageClass::from_static(
-            ObjectStorageClass::STANDARD,
-        )),
+        storage_class: Some(storage_class(summary).into()),
+        checksum_algorithm: checksums::algorithms(summary.checksum.as_ref()),
+        checksum_type: checksums::checksum_type(summary.checksum.as_ref()),
         ..Object::default()
     });
     let folders = page.folders.iter().map(|name| CommonPrefix {
@@ -84,7 +83,7 @@ pub async fn list_v2(
         prefix: Some(encode(&prefix)),
         delimiter: input.delimiter.as_deref().map(encode),
         start_after: input.start_after.as_deref().map(encode),
-        max_keys: Some(max_keys),
+        max_keys: Some(limit as i32),
         name: Some(input.bucket),
         encoding_type: input.encoding_type,
         ..ListObjectsV2Output::default()
@@ -124,7 +123,17 @@ fn key_of_token(token: &str) -> Option<String> {
     )
 }
 
-fn encode_key(key: &str, as_url: bool) -> String {
+pub fn page_limit(max_keys: Option<i32>) -> Result<usize> {
+    let max_keys = max_keys.unwrap_or(MAX_PAGE_KEYS).min(MAX_PAGE_KEYS);
+    usize::try_from(max_keys).map_err(|_| invalid("max-keys is negative."))
+}
+
+pub fn storage_class(summary: &Summary) -> String {
+    let class = summary.storage_class.as_deref();
+    class.unwrap_or(ObjectStorageClass::STANDARD).to_owned()
+}
+
+pub fn encode_key(key: &str, as_url: bool) -> String {
     if as_url {
         utf8_percent_encode(key, ESCAPED)
             .to_string()

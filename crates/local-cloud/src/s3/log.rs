@@ -8,8 +8,9 @@ use std::{
 };
 
 use http::{header, request::Parts};
-use percent_encoding::percent_decode_str;
 use serde::Serialize;
+
+use super::address::bucket_and_key;
 
 /// One line of the log.
 #[derive(Default, Serialize)]
@@ -39,14 +40,13 @@ pub struct Record {
 impl Record {
     /// What the head of a request shows, even if it is refused before it is understood.
     pub fn new(head: &Parts, worker: Option<String>) -> Self {
-        let path = percent_decode_str(head.uri.path().trim_start_matches('/')).decode_utf8_lossy();
-        let (bucket, key) = path.split_once('/').unwrap_or((&path, ""));
+        let (bucket, key) = bucket_and_key(head);
         let text = |name| Some(head.headers.get(name)?.to_str().ok()?.to_owned());
         Self {
             began: unix_seconds(),
             op: head.method.as_str().to_lowercase(),
-            bucket: bucket.to_owned(),
-            key: key.to_owned(),
+            bucket,
+            key,
             worker,
             range: text(header::RANGE),
             if_match: text(header::IF_MATCH),

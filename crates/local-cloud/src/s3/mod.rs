@@ -1,15 +1,23 @@
 //! The S3 protocol, on `s3s`, with the latency, limits and faults that each request meets.
 
+mod address;
 mod buckets;
+mod checksums;
+mod configuration;
 mod control;
 mod delete;
+mod describe;
 mod download;
 mod exchange;
 mod listing;
 mod log;
 mod multipart;
+mod parts;
+mod policy;
 mod service;
 mod upload;
+mod versions;
+mod write;
 
 use std::{
     pin::Pin,
@@ -27,7 +35,12 @@ use s3s::{
     service::{S3Service, S3ServiceBuilder},
 };
 
-use self::{buckets::Buckets, exchange::Exchange, log::RequestLog, service::Service};
+use self::{
+    buckets::Buckets,
+    exchange::{Exchange, Shared},
+    log::RequestLog,
+    service::Service,
+};
 use crate::{
     Fleet, HangUp,
     cloud::Setup,
@@ -35,22 +48,9 @@ use crate::{
     store::{RateLimits, Store},
 };
 
-/// A PUT of this object switches the store's faults. No fault strikes it.
-const CONTROL_NAME: &str = "local-cloud-control/faults";
-
 pub struct S3Endpoint {
     service: S3Service,
     shared: Arc<Shared>,
-}
-
-/// What all of a front's requests use.
-struct Shared {
-    state: Arc<FrontState>,
-    fleet: Arc<Fleet>,
-    store: Arc<Store>,
-    buckets: Buckets,
-    limits: RateLimits,
-    log: Option<RequestLog>,
 }
 
 impl S3Endpoint {
@@ -69,7 +69,7 @@ impl S3Endpoint {
             conditions: state.conditions.clone(),
         };
         let shared = Arc::new(Shared {
-            buckets: Buckets::new(store.clone()),
+            buckets: Buckets::new(store.clone(), state.clone()),
             state,
             fleet,
             store,
@@ -78,6 +78,7 @@ impl S3Endpoint {
         });
         let mut service = S3ServiceBuilder::new(Service);
         service.set_auth(setup.secret.clone());
+        service.set_host(address::LocalHosts);
         Ok(Self {
             service: service.build(),
             shared,
@@ -96,7 +97,8 @@ impl S3Endpoint {
     ) -> Result<Response<Body>, HangUp> {
         let (mut head, body) = request.into_parts();
         let exchange = Arc::new(Exchange::new(self.shared.clone(), client, line, &head));
-        if exchange.faults.outage && head.uri.path().strip_prefix('/') != Some(CONTROL_NAME) {
+        let (bucket, key) = address::bucket_and_key(&head);
+        if exchange.faults.outage && !control::is_control(&bucket, &key) {
             exchange.note(|record| record.fault = Some("outage"));
             return Err(HangUp);
         }
@@ -127,9 +129,4 @@ impl S3Endpoint {
         }
         Ok(response)
     }
-}
-
-/// An object's name in the store. Bucket names never start with a dot, which leaves those to the store's own records.
-fn object_name(bucket: &str, key: &str) -> String {
-    format!("{bucket}/{key}")
 }

@@ -3,100 +3,215 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use s3s::{
-    S3ErrorCode,
-    dto::{CompletedPart, ETag, MultipartUpload, Part},
-};
+use s3s::{S3ErrorCode, S3Request, dto::*};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
 
-use super::object_name;
+use super::{
+    checksums::{self, claimed_checksum, with_checksum},
+    download::{Wanted, copy_source},
+    exchange::Exchange,
+    parts,
+    upload::Upload,
+    write::{self, new_object},
+};
 use crate::{
+    checksum::{Algorithm, Checksum, Coverage},
     refusal::{Refusal, Result},
-    store::{Condition, Labels, Put, Store, Summary},
+    store::{Access, Assembly, Change, Entry, Put, Store, Summary},
 };
 
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_PARTS: i32 = 10_000;
 
-pub struct Multipart {
-    store: Arc<Store>,
-    /// The name of the object to be.
-    name: String,
+/// An open upload.
+#[derive(Deserialize, Serialize)]
+struct Multipart {
     record: String,
     id: String,
-    labels: Labels,
+    object: Put,
+    /// The algorithm that the client chose for every part.
+    algorithm: Option<Algorithm>,
+    coverage: Coverage,
 }
 
-fn records(bucket: &str) -> String {
-    format!(".uploads/{bucket}/")
+pub async fn create(
+    exchange: &Exchange,
+    input: CreateMultipartUploadInput,
+) -> Result<CreateMultipartUploadOutput> {
+    exchange.begin("create-multipart", Access::Write).await?;
+    let algorithm = input
+        .checksum_algorithm
+        .as_ref()
+        .map(checksums::parse_algorithm)
+        .transpose()?;
+    let mut coverages = algorithm.unwrap_or_default().coverages().iter();
+    let asked = input.checksum_type.as_ref().map(ChecksumType::as_str);
+    let coverage = *coverages
+        .find(|coverage| asked.is_none_or(|asked| asked == coverage.name()))
+        .ok_or_else(|| invalid("The checksum type does not go with the algorithm."))?;
+    let id = hex::encode(rand::random::<[u8; 16]>());
+    let upload = Multipart {
+        record: record(&input.bucket, &input.key, &id),
+        id,
+        object: new_object!(input).approve(exchange).await?,
+        algorithm,
+        coverage,
+    };
+    let body = serde_json::to_vec(&upload).expect("an upload is plain data");
+    exchange
+        .shared
+        .store
+        .put_record(upload.record, Default::default(), body)
+        .await?;
+    Ok(CreateMultipartUploadOutput {
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        upload_id: Some(upload.id),
+        checksum_algorithm: input.checksum_algorithm,
+        checksum_type: algorithm.map(|_| ChecksumType::from_static(coverage.name())),
+        ..Default::default()
+    })
 }
 
-impl Multipart {
-    /// Returns the new upload's id.
-    pub async fn create(store: &Store, bucket: &str, key: &str, labels: Labels) -> Result<String> {
-        let id = hex::encode(rand::random::<[u8; 16]>());
-        let put = Put {
-            name: format!("{}{key}/{id}", records(bucket)),
-            labels,
-            ..Put::default()
-        };
-        store.put(put, stream::empty().boxed()).await?;
-        Ok(id)
+pub async fn put_part(
+    exchange: Arc<Exchange>,
+    mut request: S3Request<UploadPartInput>,
+) -> Result<UploadPartOutput> {
+    let body = request.input.body.take();
+    let input = &request.input;
+    let body = Upload::admit(
+        exchange.clone(),
+        "put-part",
+        &request,
+        body,
+        input.content_length,
+    )
+    .await?;
+    let upload = Multipart::find(&exchange, &input.bucket, &input.key, &input.upload_id).await?;
+    let may_be_bare = upload.coverage == Coverage::FullObject && body.algorithm().is_none();
+    if upload.algorithm.is_some() && upload.algorithm != body.algorithm() && !may_be_bare {
+        return Err(invalid(
+            "The part's checksum is not of the upload's algorithm.",
+        ));
     }
-
-    pub async fn list(store: &Store, bucket: &str, prefix: &str) -> Result<Vec<MultipartUpload>> {
-        let records = records(bucket);
-        let open = store
-            .list_all(format!("{records}{prefix}"))
-            .await?
-            .into_iter()
-            .filter_map(|(name, summary)| {
-                let (key, id) = name[records.len()..]
-                    .rsplit_once('/')
-                    .filter(|(key, _)| key.starts_with(prefix))?;
-                Some(MultipartUpload {
-                    key: Some(key.to_owned()),
-                    upload_id: Some(id.to_owned()),
-                    initiated: Some(summary.modified.into()),
-                    ..MultipartUpload::default()
-                })
-            });
-        Ok(open.collect())
-    }
-
-    pub async fn find(store: &Arc<Store>, bucket: &str, key: &str, id: &str) -> Result<Self> {
-        let record = format!("{}{key}/{id}", records(bucket));
-        let entry = store.stat(&record).await?;
-        let entry = entry
-            .ok_or_else(|| Refusal::new(S3ErrorCode::NoSuchUpload, "No such upload is open."))?;
-        Ok(Self {
-            store: store.clone(),
-            name: object_name(bucket, key),
-            record,
-            id: id.to_owned(),
-            labels: entry.labels,
-        })
-    }
-
-    pub fn part_name(&self, number: i32) -> Result<String> {
-        match number {
-            1..=MAX_PARTS => Ok(format!(".parts/{}/{number:05}", self.id)),
-            _ => Err(Refusal::new(
-                S3ErrorCode::InvalidArgument,
-                "Parts are numbered from 1 to 10000.",
-            )),
+    let summary = body.store(upload.part(input.part_number)?, false).await?;
+    Ok(with_checksum!(
+        upload.shown(&summary),
+        UploadPartOutput {
+            e_tag: Some(ETag::Strong(summary.etag)),
+            ..Default::default()
         }
-    }
+    ))
+}
 
-    async fn stored_parts(&self) -> Result<Vec<(String, Summary)>> {
-        self.store.list_all(format!(".parts/{}/", self.id)).await
+pub async fn copy_part(
+    exchange: &Exchange,
+    input: UploadPartCopyInput,
+) -> Result<UploadPartCopyOutput> {
+    exchange.begin("copy-part", Access::Write).await?;
+    let upload = Multipart::find(exchange, &input.bucket, &input.key, &input.upload_id).await?;
+    let range = input
+        .copy_source_range
+        .as_deref()
+        .map(Range::parse)
+        .transpose();
+    let range = range.map_err(|_| {
+        Refusal::new(
+            S3ErrorCode::InvalidArgument,
+            "The source range is malformed.",
+        )
+    })?;
+    let (_, chunks) = Wanted {
+        range,
+        ..copy_source!(input)
     }
+    .open(exchange)
+    .await?;
+    let summary = exchange
+        .shared
+        .store
+        .put(upload.part(input.part_number)?, chunks)
+        .await?;
+    let result = with_checksum!(
+        upload.shown(&summary),
+        CopyPartResult {
+            e_tag: Some(ETag::Strong(summary.etag)),
+            last_modified: Some(summary.modified.into()),
+            ..Default::default()
+        }
+    );
+    Ok(UploadPartCopyOutput {
+        copy_part_result: Some(result),
+        ..Default::default()
+    })
+}
 
-    pub async fn parts(&self) -> Result<Vec<Part>> {
-        let parts = self
-            .stored_parts()
-            .await?
-            .into_iter()
-            .map(|(name, summary)| Part {
+pub async fn complete(
+    exchange: &Exchange,
+    input: CompleteMultipartUploadInput,
+) -> Result<CompleteMultipartUploadOutput> {
+    exchange.begin("complete-multipart", Access::Write).await?;
+    let store = &exchange.shared.store;
+    let upload = Multipart::find(exchange, &input.bucket, &input.key, &input.upload_id).await?;
+    let claimed = claimed_checksum!(input);
+    let listed = input
+        .multipart_upload
+        .and_then(|upload| upload.parts)
+        .unwrap_or_default();
+    let parts = upload.check_parts(store, &listed).await?;
+    let (mut assembly, table) = upload.assemble(&parts);
+    let claimed = claimed
+        .as_deref()
+        .and_then(|claimed| claimed.split('-').next());
+    if claimed.is_some() && claimed != assembly.checksum.as_ref().map(Checksum::base64).as_deref() {
+        return Err(Refusal::new(
+            S3ErrorCode::BadDigest,
+            "The parts do not make the object's checksum.",
+        ));
+    }
+    assembly.checksum.take_if(|_| !exchange.keeps_checksum());
+
+    let put = Put {
+        condition: write::condition(input.if_match, input.if_none_match)?,
+        assembly: Some(assembly),
+        ..upload.object.clone()
+    };
+    let reader = store.clone();
+    let bodies = stream::iter(parts).then(move |(name, entry)| {
+        let store = reader.clone();
+        async move { store.read(&name, &entry, 0..entry.summary.bytes).await }
+    });
+    let chunks = bodies.try_flatten().chain(stream::iter([Ok(table.into())]));
+    let summary = store.put(put, chunks.boxed()).await?;
+    upload.discard(store).await?;
+    Ok(with_checksum!(
+        checksums::counted_fields(summary.checksum.as_ref(), Some(listed.len())),
+        CompleteMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            checksum_type: checksums::checksum_type(summary.checksum.as_ref()),
+            e_tag: Some(ETag::Strong(summary.etag)),
+            version_id: summary.version,
+            ..Default::default()
+        }
+    ))
+}
+
+pub async fn abort(exchange: &Exchange, input: AbortMultipartUploadInput) -> Result<()> {
+    exchange.begin("abort-multipart", Access::Write).await?;
+    let upload = Multipart::find(exchange, &input.bucket, &input.key, &input.upload_id).await?;
+    upload.discard(&exchange.shared.store).await
+}
+
+pub async fn list_parts(exchange: &Exchange, input: ListPartsInput) -> Result<ListPartsOutput> {
+    exchange.begin("list-parts", Access::Read).await?;
+    let upload = Multipart::find(exchange, &input.bucket, &input.key, &input.upload_id).await?;
+    let stored = exchange.shared.store.list_all(upload.part_prefix()).await?;
+    let parts = stored.into_iter().map(|(name, summary)| {
+        with_checksum!(
+            upload.shown(&summary),
+            Part {
                 part_number: name
                     .rsplit('/')
                     .next()
@@ -105,59 +220,180 @@ impl Multipart {
                 e_tag: Some(ETag::Strong(summary.etag)),
                 last_modified: Some(summary.modified.into()),
                 ..Part::default()
-            });
-        Ok(parts.collect())
+            }
+        )
+    });
+    Ok(ListPartsOutput {
+        parts: Some(parts.collect()),
+        is_truncated: Some(false),
+        ..Default::default()
+    })
+}
+
+pub async fn list(
+    exchange: &Exchange,
+    input: ListMultipartUploadsInput,
+) -> Result<ListMultipartUploadsOutput> {
+    exchange.begin("list-multipart", Access::Read).await?;
+    exchange.bucket(&input.bucket).await?;
+    let records = records(&input.bucket);
+    let prefix = input.prefix.unwrap_or_default();
+    let stored = exchange
+        .shared
+        .store
+        .list_all(format!("{records}{prefix}"))
+        .await?;
+    let open = stored.into_iter().filter_map(|(name, summary)| {
+        let (key, id) = name[records.len()..].rsplit_once('/')?;
+        key.starts_with(&prefix).then(|| MultipartUpload {
+            key: Some(key.to_owned()),
+            upload_id: Some(id.to_owned()),
+            initiated: Some(summary.modified.into()),
+            ..MultipartUpload::default()
+        })
+    });
+    Ok(ListMultipartUploadsOutput {
+        uploads: Some(open.collect()),
+        is_truncated: Some(false),
+        ..Default::default()
+    })
+}
+
+impl Multipart {
+    async fn find(exchange: &Exchange, bucket: &str, key: &str, id: &str) -> Result<Self> {
+        exchange.bucket(bucket).await?;
+        let upload = exchange
+            .shared
+            .store
+            .get_record(&record(bucket, key, id))
+            .await?;
+        upload.ok_or_else(|| Refusal::new(S3ErrorCode::NoSuchUpload, "No such upload is open."))
     }
 
-    pub async fn complete(
-        self,
-        parts: Vec<CompletedPart>,
-        condition: Condition,
-    ) -> Result<Summary> {
-        if parts.is_empty() || !parts.is_sorted_by(|a, b| a.part_number < b.part_number) {
+    fn part_prefix(&self) -> String {
+        format!(".parts/{}/", self.id)
+    }
+
+    fn part(&self, number: i32) -> Result<Put> {
+        if !(1..=MAX_PARTS).contains(&number) {
             return Err(Refusal::new(
-                S3ErrorCode::InvalidPartOrder,
-                "List one or more parts in ascending order.",
+                S3ErrorCode::InvalidArgument,
+                "Parts are numbered from 1 to 10000.",
             ));
         }
-        let mut sources = Vec::new();
-        for part in &parts {
-            let name = self.part_name(part.part_number.unwrap_or_default())?;
-            let etag = part.e_tag.as_ref().map(ETag::value);
-            let entry = self
-                .store
-                .stat(&name)
+        Ok(Put {
+            name: format!("{}{number:05}", self.part_prefix()),
+            algorithm: Some(self.algorithm.unwrap_or_default()),
+            ..Put::default()
+        })
+    }
+
+    /// A part's checksum is shown only if the client chose its algorithm.
+    fn shown(&self, part: &Summary) -> s3s::dto::Checksum {
+        checksums::fields(self.algorithm.and(part.checksum.as_ref()))
+    }
+
+    /// Finds the parts that the client lists for completion.
+    async fn check_parts(
+        &self,
+        store: &Store,
+        listed: &[CompletedPart],
+    ) -> Result<Vec<(String, Entry)>> {
+        let is_composite = self.coverage == Coverage::Composite;
+        let is_consecutive = || {
+            listed
+                .iter()
+                .zip(1..)
+                .all(|(part, number)| part.part_number == Some(number))
+        };
+        if listed.is_empty()
+            || !listed.is_sorted_by(|a, b| a.part_number < b.part_number)
+            || is_composite && !is_consecutive()
+        {
+            return Err(Refusal::new(
+                S3ErrorCode::InvalidPartOrder,
+                "List one or more parts in ascending order, and with no gaps under a composite checksum.",
+            ));
+        }
+        let mut found = Vec::new();
+        for part in listed {
+            let claimed = claimed_checksum!(part).filter(|_| self.algorithm.is_some());
+            if is_composite && claimed.is_none() {
+                return Err(invalid(
+                    "A composite checksum needs the checksum of each part.",
+                ));
+            }
+            let name = self.part(part.part_number.unwrap_or_default())?.name;
+            let entry = store
+                .stat(&name, None)
                 .await?
-                .filter(|entry| etag == Some(&entry.summary.etag));
+                .filter(|Entry { summary, .. }| {
+                    part.e_tag.as_ref().map(ETag::value) == Some(&summary.etag)
+                        && (claimed.is_none()
+                            || claimed == summary.checksum.as_ref().map(Checksum::base64))
+                });
             let entry = entry.ok_or_else(|| {
                 Refusal::new(S3ErrorCode::InvalidPart, "A listed part is not stored.")
             })?;
-            if sources.len() + 1 < parts.len() && entry.summary.bytes < MIN_PART_BYTES {
+            if found.len() + 1 < listed.len() && entry.summary.bytes < MIN_PART_BYTES {
                 return Err(Refusal::new(
                     S3ErrorCode::EntityTooSmall,
                     "Only the last part may be under 5 MiB.",
                 ));
             }
-            sources.push((self.store.clone(), name, entry));
+            found.push((name, entry));
         }
-        let chunks = stream::iter(sources).then(|(store, name, entry)| async move {
-            store.read(&name, &entry, 0..entry.summary.bytes).await
-        });
-        let put = Put {
-            name: self.name.clone(),
-            condition,
-            labels: self.labels.clone(),
-            corrupt_at: None,
-        };
-        let summary = self.store.put(put, chunks.try_flatten().boxed()).await?;
-        self.discard().await?;
-        Ok(summary)
+        Ok(found)
     }
 
-    pub async fn discard(self) -> Result<()> {
-        let parts = self.stored_parts().await?.into_iter().map(|(name, _)| name);
-        self.store
-            .delete(parts.chain([self.record]), Condition::Always)
-            .await
+    /// Returns what the parts make, and their table.
+    fn assemble(&self, parts: &[(String, Entry)]) -> (Assembly, Vec<u8>) {
+        let summaries = || parts.iter().map(|(_, entry)| &entry.summary);
+        let etags: String = summaries().map(|part| &*part.etag).collect();
+        let checksums = summaries().filter_map(|part| Some((part.checksum.as_ref()?, part.bytes)));
+        let assembly = Assembly {
+            parts: parts.len(),
+            bytes: summaries().map(|part| part.bytes).sum(),
+            etag: format!(
+                "{:032x}-{}",
+                XxHash3_128::oneshot(etags.as_bytes()),
+                parts.len()
+            ),
+            checksum: Some(Checksum::of_parts(
+                self.algorithm.unwrap_or_default(),
+                self.coverage,
+                checksums,
+            )),
+        };
+        let table = summaries().map(|part| parts::Part {
+            bytes: part.bytes,
+            checksum: part
+                .checksum
+                .clone()
+                .filter(|_| self.coverage == Coverage::Composite),
+        });
+        let table = serde_json::to_vec(&Vec::from_iter(table)).expect("parts are plain data");
+        (assembly, table)
     }
+
+    async fn discard(self, store: &Store) -> Result<()> {
+        let parts = store.list_all(self.part_prefix()).await?;
+        let names = parts.into_iter().map(|(name, _)| name).chain([self.record]);
+        store
+            .change(names.map(Change::delete).collect())
+            .await
+            .map(drop)
+    }
+}
+
+fn records(bucket: &str) -> String {
+    format!(".uploads/{bucket}/")
+}
+
+fn record(bucket: &str, key: &str, id: &str) -> String {
+    format!("{}{key}/{id}", records(bucket))
+}
+
+fn invalid(message: &str) -> Refusal {
+    Refusal::new(S3ErrorCode::InvalidRequest, message)
 }

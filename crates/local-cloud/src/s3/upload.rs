@@ -1,50 +1,20 @@
-//! Receiving an object or a part: checksums, conditions, and the faults that strike an upload.
+//! Receiving an object or a part: its checksums, and the faults that strike an upload.
 
 use std::sync::Arc;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use http::HeaderMap;
-use s3s::{
-    Body, S3ErrorCode, S3Request, TrailingHeaders,
-    checksum::ChecksumHasher,
-    crypto::{Checksum, Md5},
-    dto::{ETag, ETagCondition, StreamingBlob},
-};
+use s3s::{Body, S3ErrorCode, S3Request, dto::StreamingBlob};
 
-use super::exchange::Exchange;
+use super::{checksums::Verifier, exchange::Exchange};
 use crate::{
     UploadMoment,
+    checksum::Algorithm,
     refusal::{Refusal, Result},
-    store::{Access, Condition, Put},
+    store::{Access, Action, Change, Put, Summary},
 };
 
 const MAX_UPLOAD_BYTES: u64 = 5 << 30;
-const CHECKSUM_HEADERS: [&str; 6] = [
-    "x-amz-checksum-crc32",
-    "x-amz-checksum-crc32c",
-    "x-amz-checksum-crc64nvme",
-    "x-amz-checksum-sha1",
-    "x-amz-checksum-sha256",
-    "content-md5",
-];
-
-pub fn condition(
-    if_match: Option<ETagCondition>,
-    if_none_match: Option<ETagCondition>,
-) -> Result<Condition> {
-    match (if_match, if_none_match) {
-        (None, None) => Ok(Condition::Always),
-        (None, Some(ETagCondition::Any)) => Ok(Condition::Absent),
-        (Some(ETagCondition::Any), None) => Ok(Condition::Present),
-        (Some(ETagCondition::ETag(etag)), None) => Ok(Condition::ETag(etag.into_value())),
-        _ => Err(Refusal::new(
-            S3ErrorCode::NotImplemented,
-            "A write takes either If-Match or If-None-Match: *.",
-        )),
-    }
-}
 
 /// A body that has been admitted and not yet read.
 pub struct Upload {
@@ -54,7 +24,7 @@ pub struct Upload {
     received: u64,
     /// The byte at which the store stops reading for good.
     hang_at: Option<u64>,
-    checksums: Checksums,
+    checksums: Verifier,
 }
 
 impl Upload {
@@ -91,7 +61,7 @@ impl Upload {
                 "One upload holds at most 5 GiB.",
             ));
         }
-        let checksums = Checksums::new(request.headers.clone(), request.trailing_headers.clone());
+        let checksums = Verifier::new(request.headers.clone(), request.trailing_headers.clone());
         Ok(Self {
             hang_at: exchange.strikes_at("hang-upload", exchange.faults.hang_upload, bytes.max(1)),
             exchange,
@@ -102,10 +72,16 @@ impl Upload {
         })
     }
 
+    /// The algorithm of the checksum that comes with the body.
+    pub fn algorithm(&self) -> Option<Algorithm> {
+        self.checksums.algorithm()
+    }
+
     /// Reads the body into the store. With `may_damage`, the object may be lost or corrupted there.
-    pub async fn store(self, mut put: Put, may_damage: bool) -> Result<ETag> {
+    pub async fn store(self, mut put: Put, may_damage: bool) -> Result<Summary> {
         let exchange = self.exchange.clone();
-        let (faults, store, name) = (&exchange.faults, &exchange.shared.store, put.name.clone());
+        let faults = &exchange.faults;
+        let store = &exchange.shared.store;
         if exchange.strikes("request-timeout", faults.request_timeout) {
             return Err(request_timeout());
         }
@@ -113,18 +89,24 @@ impl Upload {
             put.corrupt_at =
                 exchange.strikes_at("corrupt-object", faults.corrupt_object, self.bytes);
         }
-        let etag = store
+        let name = put.name.clone();
+        let summary = store
             .put(put, stream::try_unfold(self, Self::next).boxed())
-            .await?
-            .etag;
-        exchange.note(|record| record.etag = Some(etag.clone()));
+            .await?;
+        exchange.note(|record| record.etag = Some(summary.etag.clone()));
         if may_damage && exchange.strikes("lose-object", faults.lose_object) {
-            store.delete([name], Condition::Always).await?;
+            let action = Action::DeleteVersion(summary.version_id().to_owned());
+            store
+                .change(vec![Change {
+                    action,
+                    ..Change::delete(name)
+                }])
+                .await?;
         }
         // The write has landed, even if its worker dies before the reply.
         exchange.note(|record| record.status = 200);
         _ = exchange.upload_reached(UploadMoment::Stored).await;
-        Ok(ETag::Strong(etag))
+        Ok(summary)
     }
 
     /// The stream ends well only if the body is whole and sound, so nothing else is ever stored.
@@ -168,75 +150,4 @@ fn request_timeout() -> Refusal {
         S3ErrorCode::RequestTimeout,
         "The upload stood still for too long.",
     )
-}
-
-/// The checksums that a request carries in its headers, or promises for its trailers.
-struct Checksums {
-    headers: HeaderMap,
-    trailers: Option<TrailingHeaders>,
-    hashers: Box<(ChecksumHasher, Option<Md5>)>,
-}
-
-impl Checksums {
-    fn new(headers: HeaderMap, trailers: Option<TrailingHeaders>) -> Self {
-        let [crc32, crc32c, crc64nvme, sha1, sha256, md5] = CHECKSUM_HEADERS.map(|name| {
-            headers.contains_key(name)
-                || headers
-                    .get("x-amz-trailer")
-                    .is_some_and(|next| next == name)
-        });
-        let hasher = ChecksumHasher {
-            crc32: crc32.then(Checksum::new),
-            crc32c: crc32c.then(Checksum::new),
-            crc64nvme: crc64nvme.then(Checksum::new),
-            sha1: sha1.then(Checksum::new),
-            sha256: sha256.then(Checksum::new),
-        };
-        Self {
-            headers,
-            trailers,
-            hashers: Box::new((hasher, md5.then(Checksum::new))),
-        }
-    }
-
-    fn update(&mut self, bytes: &[u8]) {
-        self.hashers.0.update(bytes);
-        if let Some(md5) = &mut self.hashers.1 {
-            md5.update(bytes);
-        }
-    }
-
-    fn verify(mut self) -> Result<()> {
-        self.headers.extend(
-            self.trailers
-                .and_then(|trailers| trailers.take())
-                .unwrap_or_default(),
-        );
-        let (hasher, md5) = *self.hashers;
-        let (own, md5) = (
-            hasher.finalize(),
-            md5.map(|md5| BASE64_STANDARD.encode(md5.finalize())),
-        );
-        let computed = [
-            own.checksum_crc32,
-            own.checksum_crc32c,
-            own.checksum_crc64nvme,
-            own.checksum_sha1,
-            own.checksum_sha256,
-            md5,
-        ];
-        for (name, computed) in CHECKSUM_HEADERS.into_iter().zip(computed) {
-            if computed.is_some_and(|computed| {
-                self.headers
-                    .get(name)
-                    .is_none_or(|claimed| *claimed != computed)
-            }) {
-                return Err(Refusal::new(
-                    S3ErrorCode::BadDigest,
-                    format_args!("The body does not match its {name}."),
-                ));
-            }
-        }
-        Ok(())
-    }
 }

@@ -8,22 +8,28 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, Weak},
-    time::SystemTime,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rustix::buffer::spare_capacity;
-use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use super::{Chunks, Summary, on_disk};
-use crate::refusal::{Refusal, Result};
+use super::{BlobId, Chunks, on_disk};
+use crate::{
+    checksum::{Algorithm, Checksum, Hasher},
+    refusal::{Refusal, Result},
+};
 
 const WRITE_BATCH_BYTES: usize = 512 << 10;
 
-#[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub struct BlobId(#[serde(with = "hex")] [u8; 16]);
+/// A new blob.
+pub struct Written {
+    pub blob: BlobId,
+    pub bytes: u64,
+    pub hash: u128,
+    pub checksum: Option<Checksum>,
+}
 
 pub struct Blobs {
     folder: PathBuf,
@@ -54,11 +60,12 @@ impl Blobs {
     pub async fn write(
         &self,
         mut chunks: Chunks,
+        algorithm: Option<Algorithm>,
         corrupt_at: Option<u64>,
-    ) -> Result<(BlobId, Summary)> {
+    ) -> Result<Written> {
         let blob = BlobId(rand::random());
         let path = self.path(blob);
-        let mut draft = access(self.durable, || Draft::create(path)).await?;
+        let mut draft = access(self.durable, move || Draft::create(path, algorithm)).await?;
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while let Some(chunk) = chunks.try_next().await? {
             batch_bytes += chunk.len();
@@ -81,7 +88,7 @@ impl Blobs {
             }
             Ok(draft)
         });
-        Ok((blob, draft.await?.keep()?))
+        Ok(draft.await?.keep(blob)?)
     }
 
     pub async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
@@ -167,19 +174,18 @@ struct Draft {
     file: File,
     path: tempfile::TempPath,
     hasher: Box<XxHash3_128>,
-    crc: Box<crc_fast::Digest>,
+    checksum: Option<Hasher>,
     bytes: u64,
 }
 
 impl Draft {
-    fn create(path: PathBuf) -> io::Result<Self> {
+    fn create(path: PathBuf, algorithm: Option<Algorithm>) -> io::Result<Self> {
         let file = File::create_new(&path)?;
-        let crc = Box::new(crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme));
         Ok(Self {
             file,
             path: tempfile::TempPath::try_from_path(path)?,
             hasher: Box::default(),
-            crc,
+            checksum: algorithm.map(Hasher::new),
             bytes: 0,
         })
     }
@@ -187,7 +193,9 @@ impl Draft {
     fn append(mut self, chunks: &[Bytes]) -> io::Result<Self> {
         for chunk in chunks {
             self.hasher.write(chunk);
-            self.crc.update(chunk);
+            if let Some(checksum) = &mut self.checksum {
+                checksum.update(chunk);
+            }
             self.file.write_all(chunk)?;
             self.bytes += chunk.len() as u64;
         }
@@ -199,15 +207,13 @@ impl Draft {
             .write_all_at(&[read_exactly(&self.file, offset, 1)?[0] ^ 1], offset)
     }
 
-    fn keep(self) -> io::Result<Summary> {
+    fn keep(self, blob: BlobId) -> io::Result<Written> {
         self.path.keep()?;
-        // The suffix of a multipart upload tells clients that this ETag is not an MD5.
-        let etag = format!("{:032x}-1", self.hasher.finish_128());
-        Ok(Summary {
+        Ok(Written {
+            blob,
             bytes: self.bytes,
-            etag,
-            crc64: self.crc.finalize(),
-            modified: SystemTime::now(),
+            hash: self.hasher.finish_128(),
+            checksum: self.checksum.map(Hasher::finish),
         })
     }
 }

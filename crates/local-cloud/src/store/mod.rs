@@ -5,10 +5,12 @@
 //! [`Store`] is how any process of the fleet uses them.
 
 mod blobs;
+mod entry;
 mod index;
 mod journal;
 mod limits;
 mod shard;
+mod table;
 
 use std::{
     collections::BTreeMap,
@@ -19,15 +21,24 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::try_join_all,
+    stream::{self, BoxStream},
+};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::Body;
-use serde::{Deserialize, Serialize};
+use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
+use self::entry::PartTable;
 pub use self::{
-    blobs::{BlobId, Blobs},
+    blobs::Blobs,
+    entry::{
+        Action, Assembly, BlobId, Change, Changed, Condition, Encryption, Entry, Labels, Put,
+        Summary, history_prefix, name_of_history,
+    },
     index::{Index, Page, Query, Report},
     limits::{Access, Charge, Limiter, RateLimits},
     shard::Shard,
@@ -42,58 +53,6 @@ use crate::{
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub type Chunks = BoxStream<'static, Result<Bytes>>;
-
-/// What a listing shows of an object.
-#[derive(Clone, Deserialize, Serialize)]
-pub struct Summary {
-    pub bytes: u64,
-    pub etag: String,
-    pub crc64: u64,
-    pub modified: SystemTime,
-}
-
-/// What a client stores beside an object's bytes.
-#[derive(Clone, Default, Deserialize, Serialize)]
-pub struct Labels {
-    pub content_type: Option<String>,
-    pub metadata: BTreeMap<String, String>,
-}
-
-/// A stored object.
-#[derive(Clone, Deserialize, Serialize)]
-pub struct Entry {
-    pub blob: BlobId,
-    pub summary: Summary,
-    pub labels: Labels,
-}
-
-/// What must be stored under a name for a change to go ahead.
-#[derive(Clone, Default, Deserialize, Serialize)]
-pub enum Condition {
-    #[default]
-    Always,
-    Absent,
-    Present,
-    ETag(String),
-}
-
-/// Stores an entry under a name, or with `None` deletes the name.
-#[derive(Deserialize, Serialize)]
-pub struct Change {
-    pub name: String,
-    pub condition: Condition,
-    pub entry: Option<Entry>,
-}
-
-/// An upload, less its bytes.
-#[derive(Clone, Default, Deserialize, Serialize)]
-pub struct Put {
-    pub name: String,
-    pub condition: Condition,
-    pub labels: Labels,
-    /// A byte to damage on the disk, once the ETag is known.
-    pub corrupt_at: Option<u64>,
-}
 
 pub struct Store {
     fleet: Arc<Fleet>,
@@ -111,10 +70,13 @@ impl Store {
         stores[(XxHash3_64::oneshot(name.as_bytes()) % stores.len() as u64) as usize]
     }
 
-    pub async fn stat(&self, name: &str) -> Result<Option<Entry>> {
-        self.fleet
-            .call(self.owner(name), &Call::Stat(name.to_owned()))
-            .await
+    /// The current entry, or the given version.
+    pub async fn stat(&self, name: &str, version: Option<&str>) -> Result<Option<Entry>> {
+        let call = Call::Stat {
+            name: name.to_owned(),
+            version: version.map(str::to_owned),
+        };
+        self.fleet.call(self.owner(name), &call).await
     }
 
     pub async fn list(&self, query: Query) -> Result<Page> {
@@ -161,56 +123,114 @@ impl Store {
             owner if owner == self.fleet.me() => self.put_here(put, chunks).await,
             owner => {
                 self.fleet
-                    .ask(owner, &Errand::Put(put), into_body(chunks))
+                    .ask(owner, &Errand::Put(Box::new(put)), into_body(chunks))
                     .await
             }
         }
     }
 
     pub async fn put_here(&self, put: Put, chunks: Chunks) -> Result<Summary> {
-        let (blob, summary) = self.blobs.write(chunks, put.corrupt_at).await?;
-        let entry = Some(Entry {
-            blob,
+        let written = self
+            .blobs
+            .write(chunks, put.algorithm, put.corrupt_at)
+            .await?;
+        let mut summary = Summary {
+            bytes: written.bytes,
+            // The suffix of a multipart upload tells clients that this ETag is not an MD5.
+            etag: format!("{:032x}-1", written.hash),
+            modified: SystemTime::now(),
+            checksum: written.checksum,
+            storage_class: put.storage_class,
+            version: None,
+            is_delete_marker: false,
+        };
+        let mut part_table = None;
+        if let Some(assembly) = put.assembly {
+            part_table = Some(PartTable {
+                parts: assembly.parts,
+                bytes: written.bytes - assembly.bytes,
+            });
+            summary.bytes = assembly.bytes;
+            summary.etag = assembly.etag;
+            summary.checksum = assembly.checksum;
+        }
+        let entry = Entry {
+            blob: written.blob,
             summary: summary.clone(),
             labels: put.labels,
-        });
-        self.change(
-            self.fleet.me(),
-            vec![Change {
-                name: put.name,
-                condition: put.condition,
-                entry,
-            }],
-        )
-        .await?;
+            part_table,
+        };
+        let change = Change {
+            name: put.name,
+            condition: put.condition,
+            action: Action::Store(Box::new(entry)),
+            versioned: put.versioned,
+        };
+        summary.version = self.change(vec![change]).await?.remove(0).version;
         Ok(summary)
     }
 
-    pub async fn delete(
-        &self,
-        names: impl IntoIterator<Item = String>,
-        condition: Condition,
-    ) -> Result<()> {
-        let mut by_owner = BTreeMap::<usize, Vec<Change>>::new();
-        for name in names {
-            let changes = by_owner.entry(self.owner(&name)).or_default();
-            changes.push(Change {
-                name,
-                condition: condition.clone(),
-                entry: None,
-            });
+    /// Takes each change to its shard, and returns what came of them, in order.
+    pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
+        let mut outcomes = vec![Changed::default(); changes.len()];
+        let mut by_owner = BTreeMap::<usize, (Vec<usize>, Vec<Change>)>::new();
+        for (place, change) in changes.into_iter().enumerate() {
+            let (places, changes) = by_owner.entry(self.owner(&change.name)).or_default();
+            places.push(place);
+            changes.push(change);
         }
-        try_join_all(
-            by_owner
-                .into_iter()
-                .map(|(owner, changes)| self.change(owner, changes)),
-        )
-        .await
-        .map(drop)
+        let calls = by_owner
+            .into_iter()
+            .map(async |(owner, (places, changes))| {
+                let changed: Vec<Changed> = self.fleet.call(owner, &Call::Change(changes)).await?;
+                Ok::<_, Refusal>(places.into_iter().zip(changed))
+            });
+        for (place, changed) in try_join_all(calls).await?.into_iter().flatten() {
+            outcomes[place] = changed;
+        }
+        Ok(outcomes)
     }
 
-    async fn change(&self, owner: usize, changes: Vec<Change>) -> Result<()> {
-        self.fleet.call(owner, &Call::Change(changes)).await
+    /// Stores one of the store's own records.
+    pub async fn put_record(
+        &self,
+        name: String,
+        condition: Condition,
+        json: Vec<u8>,
+    ) -> Result<()> {
+        let put = Put {
+            name,
+            condition,
+            ..Put::default()
+        };
+        self.put(put, stream::iter([Ok(json.into())]).boxed())
+            .await
+            .map(drop)
+    }
+
+    /// Gives `None` if the record is missing or empty.
+    pub async fn get_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        match self.stat(name, None).await? {
+            Some(entry) if entry.summary.bytes > 0 => {
+                self.read_json(name, &entry, 0..entry.summary.bytes).await
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// If the entry has been replaced since it was looked up, the client is told to ask again.
+    pub async fn read_json<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        entry: &Entry,
+        range: Range<u64>,
+    ) -> Result<T> {
+        let chunks = self
+            .read(name, entry, range)
+            .await
+            .map_err(Refusal::unavailable)?;
+        let json = chunks.map_ok(Vec::from).try_concat().await?;
+        serde_json::from_slice(&json).map_err(Refusal::unavailable)
     }
 }
 

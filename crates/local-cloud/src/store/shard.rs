@@ -20,10 +20,11 @@ use tokio::{
 };
 
 use super::{
-    BlobId, Blobs, Change, Condition, Entry, Report,
+    Blobs, Change, Changed, Entry, Report,
     index::Verdict,
-    journal::{Batch, Journal, Place},
+    journal::{Journal, Place},
     on_disk,
+    table::Table,
 };
 use crate::{
     Fleet,
@@ -43,23 +44,12 @@ pub struct Shard {
     durable: bool,
     fleet: Arc<Fleet>,
     blobs: Arc<Blobs>,
-    state: Mutex<State>,
+    state: Mutex<Table>,
     journal: Mutex<Journal>,
     changed: Notify,
     /// The latest settled version; `None` until the index has vouched for this disk.
     settled: watch::Sender<Option<u64>>,
     lock: File,
-}
-
-#[derive(Default)]
-struct State {
-    /// Each entry, with the version that stored it.
-    entries: HashMap<String, (u64, Entry)>,
-    version: u64,
-    last_delete: u64,
-    unjournaled: Batch,
-    /// Blobs that may go once the unjournaled changes are on disk.
-    replaced: Vec<BlobId>,
 }
 
 impl Shard {
@@ -79,15 +69,7 @@ impl Shard {
         let (version, entries) = Journal::replay(&dir, place)?;
         let journal = Mutex::new(Journal::create(&dir, place, durable, version, &entries)?);
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
-        let entries = entries
-            .into_iter()
-            .map(|(name, entry)| (name, (0, entry)))
-            .collect();
-        let state = Mutex::new(State {
-            entries,
-            version,
-            ..State::default()
-        });
+        let state = Mutex::new(Table::new(version, entries));
         let (changed, settled) = Default::default();
         Ok(Self {
             dir,
@@ -110,42 +92,30 @@ impl Shard {
         _ = self.lock.unlock();
     }
 
-    pub async fn stat(&self, name: &str) -> Result<Option<Entry>> {
+    pub async fn stat(&self, name: &str, version: Option<&str>) -> Result<Option<Entry>> {
         self.started().await?;
-        let (version, entry) = {
-            let state = self.state.lock().unwrap();
-            state
-                .entries
-                .get(name)
-                .map_or((state.last_delete, None), |(version, entry)| {
-                    (*version, Some(entry.clone()))
-                })
-        };
-        self.await_settled(version, SETTLE_TIMEOUT).await?;
+        let (since, entry) = self.state.lock().unwrap().look_up(name, version);
+        self.await_settled(since, SETTLE_TIMEOUT).await?;
         Ok(entry)
     }
 
     /// Applies each change whose condition holds, and fails if any does not. The shard takes over the blobs.
-    pub async fn change(&self, changes: Vec<Change>) -> Result<()> {
+    pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
         if let Err(refusal) = self.started().await {
-            self.blobs.discard(
-                changes
-                    .into_iter()
-                    .filter_map(|change| Some(change.entry?.blob)),
-            );
+            self.blobs.discard(changes.iter().filter_map(Change::blob));
             return Err(refusal);
         }
-        let (version, outcome) = {
+        let (version, outcomes) = {
             let mut state = self.state.lock().unwrap();
-            let outcome = changes
+            let outcomes: Vec<_> = changes
                 .into_iter()
                 .map(|change| state.apply(change))
-                .fold(Ok(()), Result::and);
-            (state.version, outcome)
+                .collect();
+            (state.version, outcomes)
         };
         self.changed.notify_one();
         self.await_settled(version, SETTLE_TIMEOUT).await?;
-        outcome
+        outcomes.into_iter().collect()
     }
 
     pub async fn started(&self) -> Result<()> {
@@ -212,9 +182,8 @@ impl Shard {
                     .map(|(name, new)| (name.clone(), new.clone().map(|new| new.summary)))
                     .collect(),
                 None => state
-                    .entries
-                    .iter()
-                    .map(|(name, (_, e))| (name.clone(), Some(e.summary.clone())))
+                    .entries()
+                    .map(|(name, entry)| (name.clone(), Some(entry.summary.clone())))
                     .collect(),
             };
             let report = Report {
@@ -263,51 +232,10 @@ impl Shard {
             version,
             &HashMap::new(),
         )?;
-        let old = std::mem::replace(
-            &mut *self.state.lock().unwrap(),
-            State {
-                version,
-                ..State::default()
-            },
-        );
+        let empty = Table::new(version, HashMap::new());
+        let old = std::mem::replace(&mut *self.state.lock().unwrap(), empty);
         self.blobs
-            .discard(old.entries.into_values().map(|(_, entry)| entry.blob));
-        Ok(())
-    }
-}
-
-impl State {
-    fn apply(
-        &mut self,
-        Change {
-            name,
-            condition,
-            entry,
-        }: Change,
-    ) -> Result<()> {
-        let refusal = match (&condition, self.entries.get(&name)) {
-            (Condition::Absent, Some(_)) => Some(Refusal::precondition_failed()),
-            (Condition::ETag(etag), Some((_, old))) if *etag != old.summary.etag => {
-                Some(Refusal::precondition_failed())
-            }
-            // S3 answers If-Match on a missing key with 404, not 412.
-            (Condition::Present | Condition::ETag(_), None) => Some(Refusal::no_such_key()),
-            _ => None,
-        };
-        if let Some(refusal) = refusal {
-            self.replaced.extend(entry.map(|entry| entry.blob));
-            return Err(refusal);
-        }
-        self.version += 1;
-        self.unjournaled.push((name.clone(), entry.clone()));
-        let old = match entry {
-            Some(entry) => self.entries.insert(name, (self.version, entry)),
-            None => {
-                self.last_delete = self.version;
-                self.entries.remove(&name)
-            }
-        };
-        self.replaced.extend(old.map(|(_, entry)| entry.blob));
+            .discard(old.entries().map(|(_, entry)| entry.blob));
         Ok(())
     }
 }

@@ -3,8 +3,12 @@
 use std::path::Path;
 
 use aws_sdk_s3::{
-    operation::delete_objects::builders::DeleteObjectsFluentBuilder,
-    types::{Delete, ObjectIdentifier},
+    operation::{
+        delete_objects::builders::DeleteObjectsFluentBuilder,
+        get_object::builders::GetObjectFluentBuilder,
+        head_object::builders::HeadObjectFluentBuilder,
+    },
+    types::{Delete, Object, ObjectIdentifier},
 };
 use serde_json::Value;
 use skysort_local_cloud::{Cloud, Options, from_arguments};
@@ -87,6 +91,20 @@ impl Bucket {
             );
         }
         items
+    }
+
+    pub fn get(&self, key: &str) -> GetObjectFluentBuilder {
+        self.s3.get_object().bucket(&self.name).key(key)
+    }
+
+    pub fn head(&self, key: &str) -> HeadObjectFluentBuilder {
+        self.s3.head_object().bucket(&self.name).key(key)
+    }
+
+    /// The first page of the listing.
+    pub async fn objects(&self) -> Vec<Object> {
+        let page = self.s3.list_objects_v2().bucket(&self.name).send().await;
+        page.unwrap().contents.unwrap_or_default()
     }
 
     pub async fn keys(&self) -> Vec<String> {

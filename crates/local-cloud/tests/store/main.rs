@@ -1,5 +1,7 @@
 //! The store, seen through the AWS SDK.
 
+mod buckets;
+mod checksums;
 mod conformance;
 mod faults;
 mod fleet;

@@ -11,9 +11,21 @@ use aws_sdk_s3::{
     operation::{get_object::GetObjectError, put_object::builders::PutObjectFluentBuilder},
 };
 use aws_smithy_http_client::tls::{Provider, TlsContext, TrustStore, rustls_provider::CryptoMode};
+use aws_smithy_runtime_api::client::dns::{DnsFuture, ResolveDns};
 
 /// What [`code`] returns when the connection ends with no reply.
 pub const NO_REPLY: &str = "no reply";
+
+/// Resolves names under `localhost`, which not every system does.
+#[derive(Clone, Debug)]
+struct Loopback;
+
+impl ResolveDns for Loopback {
+    fn resolve_dns<'a>(&'a self, name: &'a str) -> DnsFuture<'a> {
+        assert_eq!(name, "data.s3.localhost");
+        DnsFuture::ready(Ok(vec![std::net::Ipv4Addr::LOCALHOST.into()]))
+    }
+}
 
 #[derive(Clone)]
 pub struct Bucket {
@@ -43,11 +55,17 @@ impl Bucket {
             None,
             "test",
         );
+        let by_host = env["AWS_ENDPOINT_URL"].contains("s3.localhost");
+        let http = if by_host {
+            http.build_with_resolver(Loopback)
+        } else {
+            http.build_https()
+        };
         let config = aws_sdk_s3::Config::builder()
             .behavior_version(BehaviorVersion::latest())
             .region(Region::new("us-east-1"))
             .endpoint_url(&env["AWS_ENDPOINT_URL"])
-            .force_path_style(true)
+            .force_path_style(!by_host)
             .credentials_provider(keys)
             .retry_config(RetryConfig::disabled())
             // The tests look at damaged bytes themselves.
@@ -55,7 +73,7 @@ impl Bucket {
                 aws_sdk_s3::config::ResponseChecksumValidation::WhenRequired,
             )
             .stalled_stream_protection(StalledStreamProtectionConfig::disabled())
-            .http_client(http.build_https());
+            .http_client(http);
         Self {
             s3: Client::from_conf(config.build()),
             name: name.to_owned(),

@@ -1,0 +1,187 @@
+//! What the store keeps under a name, and the changes that it accepts.
+
+use std::{collections::BTreeMap, time::SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::{Algorithm, Checksum};
+
+/// The file that holds an object's bytes.
+#[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct BlobId(#[serde(with = "hex")] pub(super) [u8; 16]);
+
+/// The version id of an object that was stored while its bucket kept no versions.
+pub const NULL_VERSION: &str = "null";
+
+/// What a listing shows of an object.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Summary {
+    pub bytes: u64,
+    pub etag: String,
+    pub modified: SystemTime,
+    pub checksum: Option<Checksum>,
+    /// `None` is S3 Standard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage_class: Option<String>,
+    /// Version ids sort from the newest to the oldest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_delete_marker: bool,
+}
+
+/// What a client stores beside an object's bytes.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub struct Labels {
+    pub content_type: Option<String>,
+    pub metadata: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption: Option<Encryption>,
+}
+
+/// How an object is said to be encrypted. The stand-in only remembers it.
+#[derive(Clone, Deserialize, PartialEq, Serialize)]
+pub struct Encryption {
+    pub algorithm: String,
+    pub kms_key: Option<String>,
+}
+
+/// A stored object.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Entry {
+    pub blob: BlobId,
+    pub summary: Summary,
+    pub labels: Labels,
+    /// Present if it was uploaded in parts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part_table: Option<PartTable>,
+}
+
+/// The list of an object's parts follows its bytes in the blob, since 10,000 of them would weigh on every look-up.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct PartTable {
+    pub parts: usize,
+    pub bytes: u64,
+}
+
+/// What must be stored under a name for a change to go ahead.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub enum Condition {
+    #[default]
+    Always,
+    Absent,
+    Present,
+    ETag(String),
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Change {
+    pub name: String,
+    pub condition: Condition,
+    pub action: Action,
+    /// Whether the change makes a new version and keeps the old one.
+    pub versioned: bool,
+}
+
+#[derive(Deserialize, Serialize)]
+pub enum Action {
+    Store(Box<Entry>),
+    Delete,
+    DeleteVersion(String),
+}
+
+/// The version that a change made or removed.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub struct Changed {
+    pub version: Option<String>,
+    pub is_delete_marker: bool,
+}
+
+/// An upload, less its bytes.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub struct Put {
+    pub name: String,
+    pub condition: Condition,
+    pub versioned: bool,
+    pub labels: Labels,
+    pub storage_class: Option<String>,
+    /// The checksum to take of the bytes, if any.
+    pub algorithm: Option<Algorithm>,
+    pub assembly: Option<Assembly>,
+    /// A byte to damage on the disk, once the ETag is known.
+    pub corrupt_at: Option<u64>,
+}
+
+/// What its parts determine about an object. Whatever is sent after `bytes` is the table of those parts.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Assembly {
+    pub parts: usize,
+    pub bytes: u64,
+    pub etag: String,
+    pub checksum: Option<Checksum>,
+}
+
+impl Summary {
+    pub fn version_id(&self) -> &str {
+        self.version.as_deref().unwrap_or(NULL_VERSION)
+    }
+}
+
+impl Entry {
+    pub(super) fn delete_marker() -> Self {
+        Self {
+            // No file has this name.
+            blob: BlobId([0; 16]),
+            summary: Summary {
+                bytes: 0,
+                etag: String::new(),
+                modified: SystemTime::now(),
+                checksum: None,
+                storage_class: None,
+                version: None,
+                is_delete_marker: true,
+            },
+            labels: Labels::default(),
+            part_table: None,
+        }
+    }
+}
+
+impl Change {
+    /// Deletes one of the store's own records.
+    pub fn delete(name: String) -> Self {
+        Self {
+            name,
+            condition: Condition::Always,
+            action: Action::Delete,
+            versioned: false,
+        }
+    }
+
+    pub(super) fn blob(&self) -> Option<BlobId> {
+        match &self.action {
+            Action::Store(entry) => Some(entry.blob),
+            _ => None,
+        }
+    }
+}
+
+/// Where the noncurrent versions and delete markers of all names that start with `prefix` are kept.
+pub fn history_prefix(prefix: &str) -> String {
+    format!(".versions/{prefix}")
+}
+
+/// The name of one of them. It belongs to the shard that holds `name`.
+pub(super) fn history_name(name: &str, version: &str) -> String {
+    format!("{}\0{version}", history_prefix(name))
+}
+
+/// The name whose history `record` is part of.
+pub fn name_of_history(record: &str) -> Option<&str> {
+    Some(
+        record
+            .strip_prefix(&history_prefix(""))?
+            .rsplit_once('\0')?
+            .0,
+    )
+}

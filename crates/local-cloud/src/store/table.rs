@@ -1,0 +1,148 @@
+//! A shard's entries in memory, and the rules for changing them: conditions, versions and delete markers.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::{
+    entry::{Action, BlobId, Change, Changed, Condition, Entry, history_name},
+    journal::Batch,
+};
+use crate::refusal::{Refusal, Result};
+
+#[derive(Default)]
+pub struct Table {
+    /// Each entry, with the table's version that stored it.
+    entries: BTreeMap<String, (u64, Entry)>,
+    /// Counts the changes.
+    pub version: u64,
+    last_delete: u64,
+    pub unjournaled: Batch,
+    /// Blobs that may go once the unjournaled changes are on disk.
+    pub replaced: Vec<BlobId>,
+}
+
+impl Table {
+    pub fn new(version: u64, entries: HashMap<String, Entry>) -> Self {
+        Self {
+            entries: entries
+                .into_iter()
+                .map(|(name, entry)| (name, (0, entry)))
+                .collect(),
+            version,
+            ..Self::default()
+        }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (&String, &Entry)> {
+        self.entries.iter().map(|(name, (_, entry))| (name, entry))
+    }
+
+    /// The current entry or the given version, and the table's version from which that answer holds.
+    pub fn look_up(&self, name: &str, version: Option<&str>) -> (u64, Option<Entry>) {
+        match self.entries.get(&self.place_of(name, version)) {
+            Some((since, entry)) => (*since, Some(entry.clone())),
+            None => (self.last_delete, None),
+        }
+    }
+
+    pub fn apply(&mut self, change: Change) -> Result<Changed> {
+        if let Err(refusal) = self.check(&change.name, &change.condition) {
+            self.replaced.extend(change.blob());
+            return Err(refusal);
+        }
+        let name = &change.name;
+        Ok(match (change.action, change.versioned) {
+            (Action::Store(entry), true) => self.add_version(name, *entry),
+            (Action::Delete, true) => self.add_version(name, Entry::delete_marker()),
+            (Action::DeleteVersion(version), _) => self.remove_version(name, version),
+            (Action::Store(entry), false) => self.overwrite(name, Some(*entry)),
+            (Action::Delete, false) => self.overwrite(name, None),
+        })
+    }
+
+    fn check(&self, name: &str, condition: &Condition) -> Result<()> {
+        match (condition, self.entries.get(name)) {
+            (Condition::Absent, Some(_)) => Err(Refusal::precondition_failed()),
+            (Condition::ETag(etag), Some((_, old))) if *etag != old.summary.etag => {
+                Err(Refusal::precondition_failed())
+            }
+            // S3 answers If-Match on a missing key with 404, not 412.
+            (Condition::Present | Condition::ETag(_), None) => Err(Refusal::no_such_key()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The name under which a version is kept: the object's own while it is current.
+    fn place_of(&self, name: &str, version: Option<&str>) -> String {
+        let current = self
+            .entries
+            .get(name)
+            .map(|(_, entry)| entry.summary.version_id());
+        match version {
+            Some(version) if current != Some(version) => history_name(name, version),
+            _ => name.to_owned(),
+        }
+    }
+
+    fn overwrite(&mut self, name: &str, entry: Option<Entry>) -> Changed {
+        let old = self.set(name, entry);
+        self.replaced.extend(old.map(|old| old.blob));
+        Changed::default()
+    }
+
+    fn add_version(&mut self, name: &str, mut entry: Entry) -> Changed {
+        if let Some(old) = self.set(name, None) {
+            self.set(&history_name(name, old.summary.version_id()), Some(old));
+        }
+        let version = format!("{:016x}", u64::MAX - self.version);
+        let is_delete_marker = entry.summary.is_delete_marker;
+        entry.summary.version = Some(version.clone());
+        if is_delete_marker {
+            self.set(&history_name(name, &version), Some(entry));
+        } else {
+            self.set(name, Some(entry));
+        }
+        Changed {
+            version: Some(version),
+            is_delete_marker,
+        }
+    }
+
+    fn remove_version(&mut self, name: &str, version: String) -> Changed {
+        let removed = self.set(&self.place_of(name, Some(&version)), None);
+        self.replaced
+            .extend(removed.as_ref().map(|entry| entry.blob));
+        if !self.entries.contains_key(name) {
+            self.restore_newest(name);
+        }
+        Changed {
+            version: Some(version),
+            is_delete_marker: removed.is_some_and(|entry| entry.summary.is_delete_marker),
+        }
+    }
+
+    /// Makes the newest noncurrent version current, unless it is a delete marker.
+    fn restore_newest(&mut self, name: &str) {
+        let history = history_name(name, "");
+        if let Some((record, (_, newest))) = self.entries.range(history.clone()..).next()
+            && record.starts_with(&history)
+            && !newest.summary.is_delete_marker
+        {
+            let newest = self.set(&record.clone(), None);
+            self.set(name, newest);
+        }
+    }
+
+    /// Returns the entry that was there, whose blob is then the caller's concern.
+    fn set(&mut self, name: &str, entry: Option<Entry>) -> Option<Entry> {
+        self.version += 1;
+        self.unjournaled.push((name.to_owned(), entry.clone()));
+        let old = match entry {
+            Some(entry) => self.entries.insert(name.to_owned(), (self.version, entry)),
+            None => {
+                self.last_delete = self.version;
+                self.entries.remove(name)
+            }
+        };
+        old.map(|(_, entry)| entry)
+    }
+}
