@@ -1,5 +1,6 @@
 //! The one place where AWS clients are configured. Credentials, region and endpoint are found as the AWS CLI finds them.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
@@ -19,7 +20,7 @@ use aws_runtime::static_stability::StaticStabilityCache;
 use aws_sdk_s3::config::{RequestChecksumCalculation, ResponseChecksumValidation};
 use aws_types::service_config::ServiceConfigKey;
 
-use crate::http::{Client, Tuning};
+use crate::http::{Client, Tuning, is_localhost};
 
 /// A `credential_process` may wait for a person to touch a key or sign in.
 const CREDENTIALS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -181,6 +182,20 @@ pub fn endpoint_url(config: &SdkConfig, service: &str) -> Option<String> {
     setting(config, service, "AWS_ENDPOINT_URL", "endpoint_url").or(for_all)
 }
 
+/// Whether the store is reached over TLS, or on this machine.
+pub(crate) fn is_protected(config: &SdkConfig) -> bool {
+    endpoint_url(config, "S3")
+        .is_none_or(|url| url.parse().is_ok_and(|uri| is_tls_or_loopback(&uri)))
+}
+
+fn is_tls_or_loopback(endpoint: &http::Uri) -> bool {
+    let host = endpoint.host().unwrap_or_default();
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    endpoint.scheme_str() == Some("https")
+        || is_localhost(host)
+        || address.is_ok_and(|address| address.is_loopback())
+}
+
 fn ca_bundle(config: &SdkConfig) -> Option<PathBuf> {
     setting(config, "S3", "AWS_CA_BUNDLE", "ca_bundle").map(PathBuf::from)
 }
@@ -216,6 +231,29 @@ impl ProvideCredentials for Prefetched {
         {
             Some(credentials) => future::ProvideCredentials::ready(Ok(credentials)),
             None => self.source.provide_credentials(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_tls_and_loopback_protect_bytes() {
+        for (endpoint, protected) in [
+            ("https://store.example:9000", true),
+            ("http://127.0.0.2:9000", true),
+            ("http://[::1]:9000", true),
+            ("http://s3.localhost", true),
+            ("http://localhost.example", false),
+            ("http://192.0.2.1:9000", false),
+        ] {
+            assert_eq!(
+                is_tls_or_loopback(&endpoint.parse().unwrap()),
+                protected,
+                "{endpoint}"
+            );
         }
     }
 }

@@ -184,6 +184,19 @@ impl smithy::HttpConnector for Client {
     }
 }
 
+/// Whether a request that failed in transit may have reached its server. It has not if no connection could be made.
+pub(crate) fn was_sent(error: &(dyn Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |cause| (*cause).source());
+    !causes.any(|cause| cause.downcast_ref().is_some_and(legacy::Error::is_connect))
+}
+
+/// Whether `host` is `localhost` or a name under it, all of which RFC 6761 keeps for this machine.
+pub(crate) fn is_localhost(host: &str) -> bool {
+    host.rsplit('.')
+        .next()
+        .is_some_and(|label| label.eq_ignore_ascii_case("localhost"))
+}
+
 /// Every failure in transit is worth a retry, except a certificate that this machine will never accept.
 fn connector_error(error: legacy::Error) -> ConnectorError {
     let untrusted = std::iter::successors(error.source(), |cause| {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::object::{Condition, Crc, Head, Page, Part, Payload, Query};
+use super::object::{Composite, Condition, Crc, Head, Page, Part, Payload, Query, Version};
 
 /// The end of a range that runs to the end of its object.
 pub const END: u64 = u64::MAX;
@@ -45,11 +45,47 @@ pub trait Backend: Send + Sync {
         condition: &Condition,
     ) -> Result<String, Fault>;
 
+    /// Whether [`put`](Self::put) adds to [`Payload::progress`] as it goes, at least once a second while all is well.
+    fn shows_progress(&self) -> bool {
+        false
+    }
+
     /// The page of the listing that `token` leads to. No name in it is after a name in a later page.
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault>;
 
     /// Deletes up to 1,000 objects, and returns those that it could not. One that is not there counts as deleted.
     async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault>;
+
+    /// Whether the bucket has been seen to keep the versions of objects that are overwritten or deleted.
+    fn keeps_versions(&self) -> bool {
+        false
+    }
+
+    /// Makes [`keeps_versions`](Self::keeps_versions) false for good, because they cannot be deleted. Returns
+    /// whether that is news.
+    fn leave_versions(&self) -> bool {
+        false
+    }
+
+    /// One page of the versions under `prefix` that come `after` a place, and the place where the page ends unless it
+    /// is the last.
+    async fn versions(
+        &self,
+        _prefix: &str,
+        _after: Option<&Version>,
+    ) -> Result<(Vec<Version>, Option<Version>), Fault> {
+        Ok((Vec::new(), None))
+    }
+
+    /// Deletes up to 1,000 versions for good, and returns those that it could not.
+    async fn delete_versions(&self, _versions: &[Version]) -> Result<Vec<Version>, Fault> {
+        Ok(Vec::new())
+    }
+
+    /// See [`Store::is_protected`](super::Store::is_protected).
+    fn is_protected(&self) -> bool {
+        true
+    }
 
     /// Makes sure that the folder and the objects in it outlast a power cut, whoever wrote them and however far they got.
     async fn flush(&self) -> Result<(), Fault> {
@@ -73,8 +109,10 @@ pub enum Fault {
     Range,
     /// The store asks for fewer requests (503).
     Throttled,
-    /// Likely to pass, and worth all of the caller's patience.
+    /// The store failed, or was not reached. It is likely to pass, and worth all of the caller's patience.
     Transient(String),
+    /// Like `Transient`, but the request was sent, so it may have been served and billed.
+    Unanswered(String),
     /// Worth a few more tries, but likely to need a person.
     Doubtful(String),
     /// No further try can succeed.
@@ -88,7 +126,9 @@ pub struct Download {
     /// The store gives it only with a whole object, if at all.
     pub crc: Option<Crc>,
     /// As in [`Head`], and given only with a whole object.
-    pub composite: Option<Crc>,
+    pub composite: Option<Composite>,
+    /// As in [`Head`], and given only with a whole object.
+    pub other_checksum: bool,
     /// The bytes.
     pub body: Box<dyn Body>,
 }
@@ -100,6 +140,7 @@ impl Download {
             end,
             crc: None,
             composite: None,
+            other_checksum: false,
             body: Box::new(body),
         }
     }

@@ -310,6 +310,10 @@ fn describe(path: String, metadata: &Metadata) -> io::Result<Object> {
         path,
         bytes: metadata.len(),
         etag: etag_of(metadata),
+        age: metadata
+            .modified()
+            .ok()
+            .map(|time| time.elapsed().unwrap_or_default()),
         ..Object::default()
     })
 }

@@ -24,6 +24,14 @@ impl Location {
         matches!(self.0, Address::S3 { .. })
     }
 
+    /// The root of a bucket.
+    pub(super) fn bucket(name: &str) -> Self {
+        Self(Address::S3 {
+            bucket: name.to_owned(),
+            key: String::new(),
+        })
+    }
+
     /// The folder of this name. A folder's text ends with a slash, so a name inside can be appended to it.
     pub(crate) fn as_folder(&self) -> Self {
         let name = self.name();

@@ -1,7 +1,11 @@
 //! What requests carry, and what their answers say of objects.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
 use bytes::Bytes;
-use skysort_core::input::{CrcKind, StorageClass};
+use skysort_core::input::{CrcKind, InputFile, StorageClass};
 use tokio_util::sync::CancellationToken;
 
 /// An object in a listing.
@@ -17,6 +21,27 @@ pub struct Object {
     pub class: StorageClass,
     /// The kind of CRC that the store keeps of it or of its parts, if the listing says.
     pub crc: Option<CrcKind>,
+    /// The time since it was written, by the store's own clock. S3 gives whole seconds.
+    pub age: Option<Duration>,
+}
+
+impl From<Object> for InputFile {
+    fn from(object: Object) -> Self {
+        Self {
+            class: object.class,
+            crc: object.crc,
+            ..Self::new(object.path, object.bytes, object.etag)
+        }
+    }
+}
+
+/// One version of an object in a versioned bucket, or a marker that hides it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// The object's name, relative to the folder.
+    pub name: String,
+    /// As a place in a listing, none stands for the last of the name's versions.
+    pub id: Option<String>,
 }
 
 /// What is known of an object without reading it.
@@ -31,7 +56,9 @@ pub struct Head {
     /// The store's CRC of all its bytes.
     pub crc: Option<Crc>,
     /// Or else the store's CRC of its parts' CRCs, which [`Store::parts`](super::Store::parts) gives.
-    pub composite: Option<Crc>,
+    pub composite: Option<Composite>,
+    /// Or else whether it has a checksum that is no CRC, such as a SHA-256.
+    pub other_checksum: bool,
     /// The label that it was stored with.
     pub label: Option<String>,
 }
@@ -43,6 +70,15 @@ pub struct Crc {
     pub kind: CrcKind,
     /// The checksum.
     pub value: u64,
+}
+
+/// A CRC of the CRCs of an object's parts, each big-endian.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Composite {
+    /// The checksum.
+    pub crc: Crc,
+    /// How many parts there are, if the store says.
+    pub parts: Option<u32>,
 }
 
 /// One part of an object that was uploaded in parts.
@@ -67,6 +103,24 @@ pub struct Payload {
     pub durable: bool,
     /// Once this is cancelled, an upload that has not sent its last byte fails, and is sure never to take effect.
     pub abandon: CancellationToken,
+    /// For the backend to add to as it sends the bytes. Each try is given a new one.
+    pub progress: Progress,
+}
+
+/// A count of the bytes that an upload has sent. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct Progress(Arc<AtomicU64>);
+
+impl Progress {
+    /// So many more bytes have been sent.
+    pub fn add(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+
+    /// The bytes sent so far.
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Payload {
@@ -78,6 +132,7 @@ impl Payload {
             label: None,
             durable: true,
             abandon: CancellationToken::new(),
+            progress: Progress::default(),
         }
     }
 

@@ -1,15 +1,17 @@
 //! A ranged read that outlives its connections.
 
+use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use super::backend::{Download, Fault, ReadBody};
-use super::retry::Backoff;
-use super::{Crc, Store, StoreError};
+use super::policy::{Backoff, within};
+use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::error::describe;
 
-/// Reads one range of one object. The store closes streams that sit unread, and cuts others; this reopens them.
+/// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets some fall silent.
+/// This reopens them.
 pub struct Reader {
     store: Store,
     name: String,
@@ -18,13 +20,28 @@ pub struct Reader {
     download: Download,
 }
 
+/// Where the bytes that are read go.
+enum Sink<'a> {
+    Buffer(&'a mut [u8]),
+    /// So many are to be discarded.
+    Nowhere(u64),
+}
+
+/// How a wait for a body's next bytes ended.
+enum Wait {
+    Received(u64),
+    Broken(String),
+    /// It was silent, and a new stream has taken its place.
+    Replaced,
+}
+
 impl Reader {
     pub(super) async fn open(
         store: Store,
         name: String,
         range: Range<u64>,
         etag: Option<String>,
-    ) -> Result<Self, StoreError> {
+    ) -> Result<Self> {
         let download = store.get(&name, range.clone(), etag.as_deref()).await?;
         Ok(Self {
             store,
@@ -46,8 +63,13 @@ impl Reader {
     }
 
     /// The store's CRC of the parts' CRCs, on the same terms as [`crc`](Self::crc).
-    pub fn composite(&self) -> Option<Crc> {
+    pub fn composite(&self) -> Option<Composite> {
         self.download.composite
+    }
+
+    /// Whether the store has a checksum that is no CRC, on the same terms as [`crc`](Self::crc).
+    pub fn other_checksum(&self) -> bool {
+        self.download.other_checksum
     }
 
     /// How many bytes of the range the object has left.
@@ -56,75 +78,125 @@ impl Reader {
     }
 
     /// Fills `buffer` with the next bytes.
-    pub async fn read_exact(&mut self, buffer: &mut [u8]) -> Result<(), StoreError> {
-        self.advance(buffer.len() as u64, Some(buffer)).await
+    pub async fn read_exact(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.fill(Sink::Buffer(buffer)).await
     }
 
     /// Discards the next `bytes`.
-    pub async fn skip(&mut self, bytes: u64) -> Result<(), StoreError> {
-        self.advance(bytes, None).await
+    pub async fn skip(&mut self, bytes: u64) -> Result<()> {
+        self.fill(Sink::Nowhere(bytes)).await
     }
 
-    async fn advance(
-        &mut self,
-        bytes: u64,
-        mut buffer: Option<&mut [u8]>,
-    ) -> Result<(), StoreError> {
-        let start = self.position;
-        let mut backoff = None;
-        while self.position < start + bytes {
-            let done = self.position - start;
-            if self.remaining() < bytes - done {
-                return Err(StoreError::Damaged(
-                    self.store.url(&self.name),
-                    "it is too short".to_owned(),
-                ));
+    /// All the bytes that are left.
+    pub async fn read_to_end(mut self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.remaining() as usize];
+        self.read_exact(&mut bytes).await.map(|()| bytes)
+    }
+
+    async fn fill(&mut self, mut sink: Sink<'_>) -> Result<()> {
+        while sink.room() > 0 {
+            if self.remaining() < sink.room() {
+                return Err(StoreError::too_short(self.store.url(&self.name)));
             }
-            let started = Instant::now();
-            let body = &mut self.download.body;
-            let next = async {
-                match &mut buffer {
-                    Some(buffer) => Ok(body.read(&mut buffer[done as usize..]).await? as u64),
-                    None => body.skip(bytes - done).await,
-                }
-            };
-            let cause = match timeout(self.store.retrier.stall(), next).await {
-                Ok(Ok(read)) if read > 0 => {
-                    self.position += read;
-                    backoff = None;
-                    continue;
-                }
-                Ok(Ok(_)) => "a download ended early".to_owned(),
-                Ok(Err(error)) => describe(&error),
-                Err(_) => "a download stalled".to_owned(),
-            };
-            // A stream that was giving bytes until now is reopened at once.
-            match &mut backoff {
-                None => backoff = Some(Backoff::default()),
-                Some(backoff) => {
-                    let url = self.store.url(&self.name);
-                    self.store
-                        .retrier
-                        .back_off(backoff, Fault::Transient(cause), started.elapsed(), url)
-                        .await?;
-                }
-            }
-            self.download.body = Box::new(ReadBody(tokio::io::empty()));
-            self.download = self
-                .store
-                .get(
-                    &self.name,
-                    self.position..self.download.end,
-                    self.etag.as_deref(),
-                )
-                .await?;
+            let bytes = self.receive(&mut sink).await?;
+            self.store.policy().meter.add_read(bytes);
+            self.position += bytes;
+            sink.advance(bytes);
         }
         Ok(())
     }
 
-    /// All the bytes that are left.
-    pub async fn read_to_end(mut self) -> Result<Vec<u8>, StoreError> {
-        let mut bytes = vec![0; self.remaining() as usize];
-        self.read_exact(&mut bytes).await.map(|()| bytes)
+    /// Gets at least one byte, on as many streams as that takes.
+    async fn receive(&mut self, sink: &mut Sink<'_>) -> Result<u64> {
+        let policy = self.store.stores.policy.clone();
+        let mut limit = policy.download_silence.get();
+        let mut backoff = None;
+        loop {
+            limit = limit.min(policy.time_limit());
+            let started = Instant::now();
+            let wait = self.wait(sink, limit).await?;
+            let cause = match &wait {
+                Wait::Received(bytes) => return Ok(*bytes),
+                Wait::Broken(cause) => cause.clone(),
+                Wait::Replaced => {
+                    limit *= 2;
+                    "a download stalled".to_owned()
+                }
+            };
+            let url = || self.store.url(&self.name);
+            tracing::debug!(url = url(), self.position, cause, "reopening a download");
+            match &mut backoff {
+                // A stream that was giving bytes until now is reopened at once.
+                None => backoff = Some(Backoff::new(&policy)),
+                Some(backoff) => {
+                    let took = started.elapsed().min(limit);
+                    backoff.after(Fault::Transient(cause), took, url).await?;
+                }
+            }
+            if matches!(wait, Wait::Broken(_)) {
+                // Its descriptor is freed first: a merge may have no more.
+                self.download.body = Box::new(ReadBody(tokio::io::empty()));
+                let rest = self.position..self.download.end;
+                self.download = self
+                    .store
+                    .get(&self.name, rest, self.etag.as_deref())
+                    .await?;
+            }
+        }
+    }
+
+    /// Waits for the present stream. After `limit` it asks for a new one, but keeps the old if that speaks first,
+    /// which teaches the client that such silences are harmless.
+    async fn wait(&mut self, sink: &mut Sink<'_>, limit: Duration) -> Result<Wait> {
+        let policy = self.store.policy();
+        let body = &mut *self.download.body;
+        let (received, silence) = match within(limit, sink.receive(body)).await {
+            Some(answer) => answer,
+            None => {
+                let mut backoff = Backoff::new(policy);
+                backoff.hold_up();
+                let stalled = Instant::now();
+                let rest = self.position..self.download.end;
+                tokio::select! {
+                    biased;
+                    received = sink.receive(body) => (received, limit + stalled.elapsed().min(limit)),
+                    download = self.store.get(&self.name, rest, self.etag.as_deref()) => {
+                        self.download = download?;
+                        return Ok(Wait::Replaced);
+                    }
+                }
+            }
+        };
+        Ok(match received {
+            Ok(0) => Wait::Broken("a download ended early".to_owned()),
+            Ok(bytes) => {
+                policy.download_silence.observe(silence);
+                Wait::Received(bytes)
+            }
+            Err(error) => Wait::Broken(describe(&error)),
+        })
+    }
+}
+
+impl Sink<'_> {
+    fn room(&self) -> u64 {
+        match self {
+            Self::Buffer(buffer) => buffer.len() as u64,
+            Self::Nowhere(bytes) => *bytes,
+        }
+    }
+
+    async fn receive(&mut self, body: &mut dyn Body) -> io::Result<u64> {
+        match self {
+            Self::Buffer(buffer) => Ok(body.read(buffer).await? as u64),
+            Self::Nowhere(bytes) => body.skip(*bytes).await,
+        }
+    }
+
+    fn advance(&mut self, received: u64) {
+        match self {
+            Self::Buffer(buffer) => *buffer = &mut std::mem::take(buffer)[received as usize..],
+            Self::Nowhere(bytes) => *bytes -= received,
+        }
     }
 }

@@ -1,0 +1,183 @@
+//! Deleting objects.
+//!
+//! In a versioned bucket a plain delete only hides an object, and its bytes are still billed. So intermediates are
+//! deleted version by version. Nothing else is: the old versions of a result are the user's safeguard.
+
+use std::collections::BTreeSet;
+use std::ptr;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::names::WORK;
+
+use super::policy::{Backoff, Op};
+use super::stripes::Stripe;
+use super::{Fault, PAGE_KEYS, Result, Store, StoreError, Version};
+
+/// How many bulk deletes go to one bucket side by side. Each key counts against its 3,500 writes a second.
+const BATCHES_AT_ONCE: usize = 4;
+
+impl Store {
+    /// Deletes objects. One that is not there counts as deleted.
+    pub async fn delete(&self, names: &[String]) -> Result<()> {
+        let mut deletions = Vec::new();
+        for stripe in self.stripes.scratch.iter().chain([&self.stripes.home]) {
+            let held = |name: &&String| ptr::eq(self.stripes.of(name), stripe);
+            let names = names.iter().filter(held).cloned().collect();
+            deletions.push(self.delete_from(stripe, names));
+        }
+        try_join_all(deletions).await.map(drop)
+    }
+
+    /// Deletes every object whose name starts with `prefix`, and returns how many there were.
+    pub async fn delete_all(&self, prefix: &str) -> Result<u64> {
+        let objects = self.objects(prefix).await?;
+        let names: Vec<_> = objects.into_iter().map(|object| object.path).collect();
+        self.delete(&names).await?;
+        // What is left was overwritten or hidden, and is in no plain listing.
+        for stripe in self.stripes.under(prefix) {
+            if has_own_versions(stripe, prefix) {
+                let everything = Selection {
+                    prefix,
+                    names: None,
+                };
+                self.delete_versions(stripe, everything).await?;
+            }
+        }
+        self.tidy(prefix).await?;
+        Ok(names.len() as u64)
+    }
+
+    async fn delete_from(&self, stripe: &Stripe, mut names: Vec<String>) -> Result<()> {
+        names.sort_unstable();
+        let batches: Vec<_> = names
+            .chunks(PAGE_KEYS)
+            .map(|batch| self.delete_batch(stripe, batch))
+            .collect();
+        let batches = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE);
+        batches.try_collect().await
+    }
+
+    /// Deletes up to 1,000 `names`, which are in order.
+    async fn delete_batch(&self, stripe: &Stripe, names: &[String]) -> Result<()> {
+        let prefix = common_prefix(&names[0], &names[names.len() - 1]);
+        if has_own_versions(stripe, prefix) {
+            let names = Some(names.iter().map(String::as_str).collect());
+            if self
+                .delete_versions(stripe, Selection { prefix, names })
+                .await?
+            {
+                return Ok(());
+            }
+        }
+        let mut names = names.to_vec();
+        let mut backoff = Backoff::new(self.policy());
+        while !names.is_empty() {
+            let op = Op::Delete {
+                keys: names.len() as u64,
+            };
+            let url = || stripe.url(&names[0]);
+            names = self
+                .policy()
+                .run(op, url, || stripe.backend.delete(&names))
+                .await?;
+            wait_if_left(&mut backoff, stripe, names.first()).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes every version of the objects in `selection`. Returns false if the bucket does not allow that.
+    async fn delete_versions(&self, stripe: &Stripe, selection: Selection<'_>) -> Result<bool> {
+        match self.try_delete_versions(stripe, &selection).await {
+            Err(StoreError::Refused(_, cause)) => {
+                if stripe.backend.leave_versions() {
+                    self.policy().notify(format!(
+                        "the bucket keeps versions, and those under {} stay and are billed: {cause}",
+                        stripe.url(WORK)
+                    ));
+                }
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    async fn try_delete_versions(&self, stripe: &Stripe, selection: &Selection<'_>) -> Result<()> {
+        let url = || stripe.url(selection.prefix);
+        // A listing cannot go on after a version that has been deleted, so all are listed first.
+        let mut versions = Vec::new();
+        let mut after = selection.start();
+        loop {
+            let list = || stripe.backend.versions(selection.prefix, after.as_ref());
+            let (page, next) = self.policy().run(Op::List, url, list).await?;
+            versions.extend(page.into_iter().filter(|it| selection.contains(&it.name)));
+            after = next.filter(|next| !selection.ends_before(&next.name));
+            if after.is_none() {
+                break;
+            }
+        }
+        for batch in versions.chunks(PAGE_KEYS) {
+            let mut left = batch.to_vec();
+            let mut backoff = Backoff::new(self.policy());
+            while !left.is_empty() {
+                let op = Op::Delete {
+                    keys: left.len() as u64,
+                };
+                let delete = || stripe.backend.delete_versions(&left);
+                left = self.policy().run(op, url, delete).await?;
+                wait_if_left(&mut backoff, stripe, left.first().map(|it| &it.name)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Some names that start with `prefix`, or all.
+struct Selection<'a> {
+    prefix: &'a str,
+    names: Option<BTreeSet<&'a str>>,
+}
+
+impl Selection<'_> {
+    fn contains(&self, name: &str) -> bool {
+        self.names.as_ref().is_none_or(|names| names.contains(name))
+    }
+
+    /// A place in the listing that is shortly before the first name.
+    fn start(&self) -> Option<Version> {
+        let mut name = (*self.names.as_ref()?.first()?).to_owned();
+        name.pop();
+        Some(Version { name, id: None })
+    }
+
+    fn ends_before(&self, name: &str) -> bool {
+        let last = self.names.as_ref().and_then(BTreeSet::last);
+        last.is_some_and(|last| *last < name)
+    }
+}
+
+/// Whether the bucket keeps old versions of the names that start with `prefix`, and they are a job's own.
+fn has_own_versions(stripe: &Stripe, prefix: &str) -> bool {
+    prefix.starts_with(WORK) && stripe.backend.keeps_versions()
+}
+
+/// A bulk delete fails key by key. `left` is the first that it failed on.
+async fn wait_if_left(
+    backoff: &mut Backoff<'_>,
+    stripe: &Stripe,
+    left: Option<&String>,
+) -> Result<()> {
+    let Some(name) = left else {
+        return Ok(());
+    };
+    let fault = Fault::Transient("it could not be deleted".to_owned());
+    backoff
+        .after(fault, Duration::ZERO, || stripe.url(name))
+        .await
+}
+
+fn common_prefix<'a>(first: &'a str, last: &str) -> &'a str {
+    let same = first.chars().zip(last.chars()).take_while(|(a, b)| a == b);
+    &first[..same.map(|(a, _)| a.len_utf8()).sum()]
+}

@@ -1,0 +1,214 @@
+//! Reading and writing the objects of one folder.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use skysort_core::formats::Damage;
+use skysort_core::names::JobId;
+use skysort_core::records::{Layout, Summary, Suspect};
+
+use super::policy::{Op, Policy, Upload};
+use super::stripes::{Stripe, Stripes};
+use super::{
+    Condition, Download, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Result,
+    StoreError, Stores, Written, optional,
+};
+
+/// One folder. Names are relative to it.
+#[derive(Clone)]
+pub struct Store {
+    pub(super) stores: Stores,
+    pub(super) stripes: Arc<Stripes>,
+}
+
+impl Store {
+    pub(super) fn new(stores: &Stores, folder: &Location) -> Self {
+        let stripes = Stripes {
+            home: Stripe::open(stores, folder),
+            scratch: Vec::new(),
+            scratch_prefix: String::new(),
+        };
+        Self {
+            stores: stores.clone(),
+            stripes: Arc::new(stripes),
+        }
+    }
+
+    /// The same folder, with the intermediates of `job` spread over scratch `buckets`, if there are any. All who
+    /// share the job must name the same buckets, in the same order.
+    #[must_use]
+    pub fn with_scratch(&self, job: JobId, buckets: &[String]) -> Self {
+        let open = |bucket: &String| Stripe::open(&self.stores, &Location::bucket(bucket));
+        let stripes = Stripes {
+            home: self.stripes.home.clone(),
+            scratch: buckets.iter().map(open).collect(),
+            scratch_prefix: job.work_folder(),
+        };
+        Self {
+            stores: self.stores.clone(),
+            stripes: Arc::new(stripes),
+        }
+    }
+
+    /// The full name of an object, or with no name, of the folder.
+    pub fn url(&self, name: &str) -> String {
+        self.stripes.of(name).url(name)
+    }
+
+    /// Whether bytes that are damaged on their way from the store are noticed even without a checksum: they come
+    /// over TLS, or do not leave this machine.
+    pub fn is_protected(&self) -> bool {
+        self.stripes.home.backend.is_protected()
+    }
+
+    /// Starts to read `range`, which may reach past the end, of an object that must have `etag` throughout.
+    pub async fn open(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Reader> {
+        Reader::open(
+            self.clone(),
+            name.to_owned(),
+            range,
+            etag.map(str::to_owned),
+        )
+        .await
+    }
+
+    /// Reads and parses `range`. Bytes that do not parse may have been damaged on the way, so they are read again.
+    pub async fn fetch<T>(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        parse: impl Fn(&[u8]) -> Result<T, Damage>,
+    ) -> Result<T> {
+        let mut reads = 0;
+        loop {
+            reads += 1;
+            let reader = self.open(name, range.clone(), None).await?;
+            match parse(&reader.read_to_end().await?) {
+                Ok(value) => return Ok(value),
+                Err(damage) if reads == READS_OF_DAMAGE => {
+                    return Err(StoreError::Damaged(self.url(name), damage.to_string()));
+                }
+                Err(damage) => tracing::debug!(name, %damage, "reading an object again"),
+            }
+        }
+    }
+
+    /// What a file plainly is, if that is not records.
+    pub async fn foreign_format(
+        &self,
+        layout: &Layout,
+        name: &str,
+        etag: &str,
+    ) -> Result<Option<String>> {
+        let Some(suspect) = Suspect::by_name(name) else {
+            return Ok(None);
+        };
+        let start = self
+            .open(name, 0..Suspect::evidence_bytes(layout), Some(etag))
+            .await?
+            .read_to_end()
+            .await?;
+        let complaint = |what| {
+            format!(
+                "{} is {what}; skysort sorts only plain fixed-width records",
+                self.url(name)
+            )
+        };
+        Ok(suspect.confirm(layout, &start).map(complaint))
+    }
+
+    /// Describes an object, if it exists.
+    pub async fn head(&self, name: &str) -> Result<Option<Head>> {
+        let stripe = self.stripes.of(name);
+        let head = || stripe.backend.head(name);
+        optional(self.policy().run(Op::Get, || stripe.url(name), head).await)
+    }
+
+    /// The summary that a file of plain records was labelled with.
+    pub async fn summary(&self, name: &str) -> Result<Summary> {
+        let head = self.head(name).await?;
+        let head = head.ok_or_else(|| StoreError::Missing(self.url(name)))?;
+        let summary = head.label.and_then(|label| label.try_into().ok());
+        summary.ok_or_else(|| {
+            StoreError::Damaged(self.url(name), "it has lost its summary".to_owned())
+        })
+    }
+
+    /// Each part's size and CRC, of an object that must have `etag`. Empty if the store keeps none.
+    pub async fn parts(&self, name: &str, etag: &str) -> Result<Vec<Part>> {
+        let stripe = self.stripes.of(name);
+        let mut parts = Vec::new();
+        loop {
+            let request = || stripe.backend.parts(name, etag, parts.len());
+            let (page, more) = self
+                .policy()
+                .run(Op::Get, || stripe.url(name), request)
+                .await?;
+            parts.extend(page);
+            if !more {
+                return Ok(parts);
+            }
+        }
+    }
+
+    /// Writes an object if `condition` holds.
+    pub async fn write(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<Written> {
+        let stripe = self.stripes.of(name);
+        let upload = Upload {
+            backend: &*stripe.backend,
+            name,
+            payload,
+            condition,
+        };
+        match self.policy().upload(&upload, || stripe.url(name)).await {
+            Ok(etag) => Ok(Written::Stored { etag }),
+            Err(StoreError::Changed(_)) => Ok(Written::Conflict),
+            Err(StoreError::Missing(_)) if matches!(condition, Condition::Matches(_)) => {
+                Ok(Written::Missing)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`write`](Self::write), for a caller that needs to know only whether the object was stored.
+    pub async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<bool> {
+        let written = self.write(name, payload, condition).await?;
+        Ok(matches!(written, Written::Stored { .. }))
+    }
+
+    /// Makes all that is in the folder durable, even if its writer died before it could.
+    pub async fn flush(&self) -> Result<()> {
+        let home = &self.stripes.home;
+        self.policy()
+            .run(Op::Chore, || home.url(""), || home.backend.flush())
+            .await
+    }
+
+    /// Removes what was needed only while objects that start with `prefix` were being written.
+    pub async fn tidy(&self, prefix: &str) -> Result<()> {
+        let home = &self.stripes.home;
+        self.policy()
+            .run(Op::Chore, || home.url(prefix), || home.backend.tidy(prefix))
+            .await
+    }
+
+    pub(super) async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download> {
+        let stripe = self.stripes.of(name);
+        let get = || stripe.backend.get(name, range.clone(), etag);
+        self.policy().run(Op::Get, || stripe.url(name), get).await
+    }
+
+    pub(super) fn policy(&self) -> &Policy {
+        &self.stores.policy
+    }
+}

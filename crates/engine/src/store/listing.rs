@@ -1,0 +1,149 @@
+//! Listing a folder.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::input::InputFile;
+use skysort_core::names::{JobId, Series};
+
+use super::policy::Op;
+use super::stripes::Stripe;
+use super::{Object, PAGE_KEYS, Page, Query, Result, Store};
+
+/// How many pages of one listing are fetched side by side. They share a link, and must each end within a time limit.
+const PAGES_AT_ONCE: usize = 8;
+
+impl Store {
+    /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order. It does not reach
+    /// into scratch buckets.
+    pub async fn list_page(&self, query: &Query, token: Option<&str>) -> Result<Page> {
+        self.page(&self.stripes.home, query, token).await
+    }
+
+    /// Every object whose name starts with `prefix`, in bytewise order.
+    pub async fn objects(&self, prefix: &str) -> Result<Vec<Object>> {
+        let query = Query {
+            prefix: prefix.to_owned(),
+            ..Query::default()
+        };
+        self.list_until(&query, |_| false).await
+    }
+
+    /// Like [`objects`](Self::objects), as a job records them.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<InputFile>> {
+        let objects = self.objects(prefix).await?;
+        Ok(objects.into_iter().map(InputFile::from).collect())
+    }
+
+    /// The first object that is `wanted`.
+    pub async fn find(&self, wanted: impl Fn(&InputFile) -> bool) -> Result<Option<InputFile>> {
+        let enough = |object: &Object| wanted(&object.clone().into());
+        let objects = self.list_until(&Query::default(), enough).await?;
+        Ok(objects.into_iter().map(InputFile::from).find(&wanted))
+    }
+
+    /// Which of `cells` are stored, in order.
+    pub async fn stored(&self, job: JobId, series: Series, cells: Range<u32>) -> Result<Vec<u32>> {
+        let objects = self.cells(job, series, cells).await?;
+        Ok(objects.into_iter().map(|(cell, _)| cell).collect())
+    }
+
+    /// Those of `cells` that are stored, in order, with their objects. Names are known in advance, so the pages are
+    /// fetched side by side.
+    pub async fn cells(
+        &self,
+        job: JobId,
+        series: Series,
+        cells: Range<u32>,
+    ) -> Result<Vec<(u32, Object)>> {
+        let stripes = self.stripes.under(&series.prefix(job)).len();
+        // Stripes are not quite even, and each should still need only one page.
+        let width = if stripes == 1 {
+            PAGE_KEYS
+        } else {
+            PAGE_KEYS * stripes * 9 / 10
+        };
+        let end = cells.end;
+        let pages: Vec<_> = cells
+            .step_by(width)
+            .map(|start| self.cells_in_turn(job, series, start..end.min(start + width as u32)))
+            .collect();
+        let at_once = PAGES_AT_ONCE.div_ceil(stripes);
+        stream::iter(pages).buffered(at_once).try_concat().await
+    }
+
+    async fn cells_in_turn(
+        &self,
+        job: JobId,
+        series: Series,
+        cells: Range<u32>,
+    ) -> Result<Vec<(u32, Object)>> {
+        let prefix = series.prefix(job);
+        let stripes = self.stripes.under(&prefix).len();
+        // A stripe that lacks the last cell must list one name more to show that it has no others.
+        let limit = match stripes {
+            1 => cells.len(),
+            _ => (cells.len() + 1).min(2 * cells.len() / stripes + 16),
+        };
+        let before = cells.start.checked_sub(1);
+        let query = Query {
+            prefix,
+            after: before.map(|cell| series.name(job, cell)),
+            limit: Some(limit.min(PAGE_KEYS) as u32),
+            delimited: false,
+        };
+        let last = series.name(job, cells.end - 1);
+        let objects = self.list_until(&query, |it| it.path >= last).await?;
+        let numbered = objects
+            .into_iter()
+            .filter_map(|object| Some((series.cell(job, &object.path)?, object)));
+        Ok(numbered.filter(|(cell, _)| cells.contains(cell)).collect())
+    }
+
+    /// Lists each stripe until it has given an object that is `enough`.
+    async fn list_until(
+        &self,
+        query: &Query,
+        enough: impl Fn(&Object) -> bool,
+    ) -> Result<Vec<Object>> {
+        let listings: Vec<_> = (self.stripes.under(&query.prefix).iter())
+            .map(|stripe| self.list_stripe(stripe, query, &enough))
+            .collect();
+        let mut objects: Vec<_> = try_join_all(listings)
+            .await?
+            .into_iter()
+            .flatten()
+            .collect();
+        objects.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(objects)
+    }
+
+    async fn list_stripe(
+        &self,
+        stripe: &Stripe,
+        query: &Query,
+        enough: &impl Fn(&Object) -> bool,
+    ) -> Result<Vec<Object>> {
+        let mut objects = Vec::new();
+        let mut token = None;
+        loop {
+            let page = self.page(stripe, query, token.as_deref()).await?;
+            token = page.next.filter(|_| !page.objects.iter().any(enough));
+            objects.extend(page.objects);
+            if token.is_none() {
+                return Ok(objects);
+            }
+        }
+    }
+
+    async fn page(&self, stripe: &Stripe, query: &Query, token: Option<&str>) -> Result<Page> {
+        let url = || stripe.url(&query.prefix);
+        let list = || stripe.backend.list(query, token);
+        let mut page = self.policy().run(Op::List, url, list).await?;
+        // The order of the input decides the order of equal keys, so it is not left to the store.
+        page.objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        page.folders.sort_unstable();
+        Ok(page)
+    }
+}

@@ -1,0 +1,248 @@
+//! The request policy: the one place where a single try becomes a request that can be relied on.
+//!
+//! A try is timed and counted here, and a slow read gets a second try beside it. [`backoff`] repeats those that fail,
+//! [`window`] slows reads while the store refuses them, and [`upload`] watches a write by its progress.
+
+mod backoff;
+mod meter;
+mod silence;
+#[cfg(test)]
+mod tests;
+mod upload;
+mod window;
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+pub(super) use backoff::Backoff;
+use futures::future::BoxFuture;
+use meter::Meter;
+pub use meter::Traffic;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+pub(super) use silence::within;
+use silence::{SilenceLimit, listen};
+use tokio::time::Instant;
+pub(super) use upload::Upload;
+pub use window::READS_AT_ONCE;
+use window::Window;
+
+use super::{Fault, Result};
+
+/// The patience, within these bounds, is the longest that a try may go without an answer. S3's slowest first bytes
+/// take about 10 s.
+const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs(30);
+/// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST_HEDGE`.
+const HEDGE_FACTOR: u32 = 5;
+const EARLIEST_HEDGE: Duration = Duration::from_millis(200);
+/// A read is given up when it has taken this many times as long as a hedge waits.
+const GIVE_UP_FACTOR: u32 = 10;
+/// After a few to begin with, one request in this many may be hedged, so that a slow store does not get twice the load.
+const REQUESTS_PER_HEDGE: u64 = 20;
+const FIRST_HEDGES: u64 = 3;
+
+/// A kind of request, by how it is billed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Op {
+    Get,
+    List,
+    Put,
+    Delete {
+        keys: u64,
+    },
+    /// Work that only a local folder needs.
+    Chore,
+}
+
+/// Tells the user why nothing is happening.
+pub type Notify = Box<dyn Fn(String) + Send + Sync>;
+
+/// The policy, and what it has seen. One serves all the stores of a command or an invocation.
+pub(super) struct Policy {
+    pub meter: Meter,
+    pub download_silence: SilenceLimit,
+    upload_silence: SilenceLimit,
+    patience: Duration,
+    notify: Notify,
+    /// Whether the user has been told of the present trouble.
+    notified: AtomicBool,
+    window: Window,
+    /// How many have been begun.
+    requests: AtomicU64,
+    hedging: Mutex<Hedging>,
+    random: Mutex<SmallRng>,
+}
+
+#[derive(Debug, Default)]
+struct Hedging {
+    /// A moving average of the time to a read's first byte.
+    latency: Option<Duration>,
+    hedges: u64,
+}
+
+impl Policy {
+    pub fn new(patience: Duration, notify: Notify, seed: u64) -> Self {
+        Self {
+            meter: Meter::default(),
+            download_silence: SilenceLimit::new(),
+            upload_silence: SilenceLimit::new(),
+            patience,
+            notify,
+            notified: AtomicBool::new(false),
+            window: Window::new(),
+            requests: AtomicU64::new(0),
+            hedging: Mutex::default(),
+            random: Mutex::new(SmallRng::seed_from_u64(seed)),
+        }
+    }
+
+    pub fn notify(&self, message: String) {
+        (self.notify)(message);
+    }
+
+    pub fn keep_reads_in_flight(&self, reads: usize) {
+        self.window.set_floor(reads);
+    }
+
+    /// The longest that a try may go without an answer, or a body without a byte.
+    pub fn time_limit(&self) -> Duration {
+        self.patience.clamp(TIME_LIMIT.start, TIME_LIMIT.end)
+    }
+
+    /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience lasts.
+    pub async fn run<'a, T>(
+        &self,
+        op: Op,
+        url: impl Fn() -> String,
+        attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+    ) -> Result<T> {
+        let mut backoff = Backoff::new(self);
+        loop {
+            let limit = self.limit(op, backoff.failures);
+            let (result, took) = match op {
+                Op::Get | Op::List => self.read(op, limit, &mut backoff, &attempt).await,
+                _ => self.timed(limit, self.counted(op, attempt())).await,
+            };
+            match result {
+                Ok(value) => {
+                    backoff.succeed();
+                    return Ok(value);
+                }
+                Err(fault) => backoff.after(fault, took, &url).await?,
+            }
+        }
+    }
+
+    /// How long a try may take, after so many `failures`.
+    fn limit(&self, op: Op, failures: u32) -> Duration {
+        match op {
+            Op::Get if lock(&self.hedging).latency.is_some() => {
+                let limit = self.hedge_delay() * GIVE_UP_FACTOR * (1 << failures.min(4));
+                limit.min(self.time_limit())
+            }
+            // These cannot be taken up where they stopped, so on a slow link one limit would cut them off every time.
+            Op::List | Op::Put => self.time_limit() * (1 + failures.min(3)),
+            _ => self.time_limit(),
+        }
+    }
+
+    /// One try of a read, in its turn. Returns the time lost on it too.
+    async fn read<'a, T>(
+        &self,
+        op: Op,
+        limit: Duration,
+        backoff: &mut Backoff<'_>,
+        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+    ) -> (Result<T, Fault>, Duration) {
+        if self.window.is_reduced() {
+            backoff.hold_up();
+        }
+        let queued = Instant::now();
+        let turn = self.window.turn(backoff.request).await;
+        // A first try may wait long behind reads that are being served. A longer wait than the limit was a sleep.
+        let in_queue = match backoff.failures {
+            0 => Duration::ZERO,
+            _ => queued.elapsed().min(self.time_limit()),
+        };
+        let hedged = async {
+            tokio::select! {
+                biased;
+                result = self.counted(op, attempt()) => result,
+                Some(result) = self.hedge(attempt), if op == Op::Get => result,
+            }
+        };
+        let (result, took) = self.timed(limit, hedged).await;
+        match result {
+            Err(Fault::Throttled) => turn.refused(self.random(0.5..1.5)),
+            Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
+            _ => {
+                turn.served(self.random(0.5..1.5));
+                if op == Op::Get {
+                    let latency = &mut lock(&self.hedging).latency;
+                    *latency = Some(latency.map_or(took, |usual| (usual * 7 + took) / 8));
+                }
+            }
+        }
+        (result, in_queue + took)
+    }
+
+    /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles the request.
+    async fn hedge<'a, T>(
+        &self,
+        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+    ) -> Option<Result<T, Fault>> {
+        listen(self.hedge_delay()).await;
+        if !self.take_hedge() {
+            return None;
+        }
+        let result = self.counted(Op::Get, attempt()).await;
+        matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)
+    }
+
+    fn hedge_delay(&self) -> Duration {
+        let usual = lock(&self.hedging).latency.unwrap_or_default();
+        (usual * HEDGE_FACTOR).max(EARLIEST_HEDGE)
+    }
+
+    /// Whether a second try may be made now. None is, into a store that is refusing reads.
+    fn take_hedge(&self) -> bool {
+        let requests = self.meter.usage().requests;
+        let allowed = FIRST_HEDGES + (requests.get + requests.put) / REQUESTS_PER_HEDGE;
+        let hedges = &mut lock(&self.hedging).hedges;
+        let may = *hedges < allowed && !self.window.is_reduced();
+        *hedges += u64::from(may);
+        may
+    }
+
+    async fn timed<T>(
+        &self,
+        limit: Duration,
+        attempt: impl Future<Output = Result<T, Fault>>,
+    ) -> (Result<T, Fault>, Duration) {
+        let timed_out = || Fault::Unanswered("the request timed out".to_owned());
+        let answer = within(limit, attempt).await;
+        answer.unwrap_or_else(|| (Err(timed_out()), limit))
+    }
+
+    async fn counted<T>(
+        &self,
+        op: Op,
+        attempt: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let counted = self.meter.start(op);
+        let result = attempt.await;
+        counted.end(result.as_ref().err());
+        result
+    }
+
+    fn random(&self, range: Range<f64>) -> f64 {
+        lock(&self.random).random_range(range)
+    }
+}
+
+/// No update that is made under these locks can be left half done.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

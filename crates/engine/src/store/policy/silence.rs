@@ -1,0 +1,98 @@
+//! Telling a transfer that has stalled from one that is slow.
+
+use std::pin::pin;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::lock;
+
+/// Longer than TCP needs to repair two losses in a row (0.2 s and 0.4 s).
+const SHORTEST_LIMIT: Duration = Duration::from_secs(1);
+/// The limit is this many times the longest recent silence that ended by itself.
+const MARGIN: u32 = 3;
+/// How fast a long silence is forgotten.
+const HALF_LIFE: Duration = Duration::from_secs(10);
+/// A TLS connection and a request need about six turns of the runtime, and a wait must outlast them.
+pub(super) const TICKS: u32 = 8;
+
+/// Waits for `future`, and says about how long that took, unless it takes longer than `limit`.
+///
+/// Only time in which the process could listen counts. The wait is a series of short sleeps, so when the thread
+/// computes, or the process or the laptop is suspended, one of them runs late and the others still follow.
+pub(in crate::store) async fn within<T>(
+    limit: Duration,
+    future: impl Future<Output = T>,
+) -> Option<(T, Duration)> {
+    let tick = limit / TICKS;
+    let mut future = pin!(future);
+    for ticks in 0..TICKS {
+        let started = Instant::now();
+        tokio::select! {
+            biased;
+            value = &mut future => return Some((value, tick * ticks + started.elapsed().min(tick))),
+            () = async { sleep(tick).await } => {}
+        }
+    }
+    None
+}
+
+/// Waits for `time`, as [`within`] counts it.
+pub(super) async fn listen(time: Duration) {
+    within(time, std::future::pending::<()>()).await;
+}
+
+/// How long a transfer may be silent before a second one is started. It follows the silences that turn out to be
+/// harmless, which are long when many streams share a slow link.
+#[derive(Debug)]
+pub(in crate::store) struct SilenceLimit(Mutex<(Duration, Instant)>);
+
+impl SilenceLimit {
+    pub fn new() -> Self {
+        Self(Mutex::new((Duration::ZERO, Instant::now())))
+    }
+
+    pub fn get(&self) -> Duration {
+        let (limit, set) = *lock(&self.0);
+        let half_lives = set.elapsed().div_duration_f64(HALF_LIFE);
+        limit.mul_f64((-half_lives).exp2()).max(SHORTEST_LIMIT)
+    }
+
+    /// A transfer went on by itself after `silence`.
+    pub fn observe(&self, silence: Duration) {
+        let limit = silence * MARGIN;
+        if limit > SHORTEST_LIMIT && limit > self.get() {
+            *lock(&self.0) = (limit, Instant::now());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_which_the_process_stood_still_is_not_silence() {
+        let answer = async {
+            tokio::time::advance(60 * SECOND).await;
+            sleep(SECOND / 2).await;
+        };
+        let ((), silence) = within(SECOND, answer).await.unwrap();
+        assert!(silence < SECOND);
+        assert!(within(SECOND, sleep(2 * SECOND)).await.is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_limit_follows_harmless_silences_and_forgets_them() {
+        let limit = SilenceLimit::new();
+        limit.observe(SECOND / 10);
+        assert_eq!(limit.get(), SECOND);
+        limit.observe(4 * SECOND);
+        assert_eq!(limit.get(), 12 * SECOND);
+        sleep(4 * HALF_LIFE).await;
+        assert_eq!(limit.get(), SECOND);
+    }
+}

@@ -1,0 +1,300 @@
+//! The policy as a whole, against a backend that does as each test says, in virtual time.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use crate::store::{
+    Backend, Body, Condition, Download, Fault, Head, Page, Payload, Query, Store, StoreError,
+    Stores, Written,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LATENCY: Duration = Duration::from_millis(30);
+const FOR_EVER: Duration = Duration::from_secs(1 << 20);
+const PATIENCE: Duration = Duration::from_secs(75);
+
+/// What one try meets.
+#[derive(Clone, Copy, Default)]
+enum Fate {
+    #[default]
+    Served,
+    Fails(fn() -> Fault),
+    AnswersAfter(Duration),
+    /// Each byte takes this long.
+    Trickles(Duration),
+}
+
+#[derive(Default)]
+struct Scripted {
+    /// For the next tries, and then for all the others.
+    next: Mutex<VecDeque<Fate>>,
+    rest: Fate,
+    /// The time between two reads that are served, and when the next can be.
+    rate: Option<(Duration, Mutex<Instant>)>,
+}
+
+impl Scripted {
+    fn new(next: impl Into<VecDeque<Fate>>, rest: Fate) -> Arc<Self> {
+        Arc::new(Self {
+            next: Mutex::new(next.into()),
+            rest,
+            rate: None,
+        })
+    }
+
+    fn client(self: &Arc<Self>, seed: u64) -> (Stores, Store) {
+        let backend = self.clone();
+        let stores =
+            Stores::with_backends(move |_| backend.clone(), PATIENCE, Box::new(drop), seed);
+        let store = stores.open(&"s3://bucket/".parse().unwrap());
+        (stores, store)
+    }
+
+    /// Answers a try, with the time that each of its bytes takes.
+    async fn answer(&self) -> Result<Duration, Fault> {
+        let fate = self.next.lock().unwrap().pop_front().unwrap_or(self.rest);
+        sleep(LATENCY).await;
+        if let Some((interval, next)) = &self.rate {
+            let mut next = next.lock().unwrap();
+            if *next > Instant::now() {
+                return Err(Fault::Throttled);
+            }
+            *next = (*next).max(Instant::now() - SECOND) + *interval;
+        }
+        match fate {
+            Fate::Served => {}
+            Fate::Fails(fault) => return Err(fault()),
+            Fate::AnswersAfter(time) => sleep(time).await,
+            Fate::Trickles(time) => return Ok(time),
+        }
+        Ok(Duration::ZERO)
+    }
+}
+
+/// Each byte is its own offset.
+struct Trickle {
+    offset: u64,
+    gap: Duration,
+    due: Instant,
+}
+
+#[async_trait]
+impl Body for Trickle {
+    async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        tokio::time::sleep_until(self.due).await;
+        self.due += self.gap;
+        buffer[0] = self.offset as u8;
+        self.offset += 1;
+        Ok(1)
+    }
+}
+
+#[async_trait]
+impl Backend for Scripted {
+    async fn get(&self, _: &str, range: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
+        let gap = self.answer().await?;
+        let due = Instant::now() + gap;
+        Ok(Download::new(
+            range.end,
+            Trickle {
+                offset: range.start,
+                gap,
+                due,
+            },
+        ))
+    }
+
+    async fn head(&self, _: &str) -> Result<Head, Fault> {
+        Err(Fault::Missing)
+    }
+
+    async fn put(&self, _: &str, payload: &Payload, _: &Condition) -> Result<String, Fault> {
+        let gap = self.answer().await?;
+        for _ in 0..payload.bytes() {
+            sleep(gap).await;
+            payload.progress.add(1);
+        }
+        Ok(String::new())
+    }
+
+    fn shows_progress(&self) -> bool {
+        true
+    }
+
+    async fn list(&self, _: &Query, _: Option<&str>) -> Result<Page, Fault> {
+        self.answer().await.map(|_| Page::default())
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<Vec<String>, Fault> {
+        self.answer().await.map(|_| Vec::new())
+    }
+}
+
+async fn read(store: &Store, bytes: u8) -> Result<(), StoreError> {
+    let reader = store.open("a", 0..bytes.into(), None).await?;
+    assert_eq!(reader.read_to_end().await?, Vec::from_iter(0..bytes));
+    Ok(())
+}
+
+async fn create(store: &Store, bytes: usize) -> Result<Written, StoreError> {
+    store
+        .write("a", &vec![0; bytes].into(), &Condition::Absent)
+        .await
+}
+
+async fn timed<T>(future: impl Future<Output = T>) -> (T, Duration) {
+    let started = Instant::now();
+    (future.await, started.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn patience_holds_for_a_store_that_has_never_answered() {
+    let down = Fate::Fails(|| Fault::Transient("connection refused".to_owned()));
+    let (stores, store) = Scripted::new([], down).client(0);
+    let trouble = async {
+        sleep(10 * SECOND).await;
+        stores.trouble()
+    };
+    let ((result, took), trouble) = tokio::join!(timed(read(&store, 1)), trouble);
+    assert!(matches!(result, Err(StoreError::Unavailable(_))));
+    assert!(
+        (PATIENCE - SECOND..PATIENCE + SECOND).contains(&took),
+        "{took:?}"
+    );
+    assert_eq!(trouble.unwrap(), "s3://bucket/a: connection refused");
+    assert_eq!(stores.trouble(), None);
+    assert!(stores.traffic().held_up > PATIENCE - 2 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_refused_reads_still_end_within_the_patience() {
+    let (_, store) = Scripted::new([], Fate::Fails(|| Fault::Throttled)).client(0);
+    let (result, took) = timed(futures::TryStreamExt::try_collect::<()>(
+        (0..800)
+            .map(|_| read(&store, 1))
+            .collect::<futures::stream::FuturesUnordered<_>>(),
+    ))
+    .await;
+    assert!(result.is_err() && took < PATIENCE + 5 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_of_a_busy_store_are_served_more_often_than_refused() {
+    for (clients, reads_per_s) in [(1, 50), (128, 150), (500, 1000)] {
+        let backend = Arc::new(Scripted {
+            rate: Some((SECOND / reads_per_s, Mutex::new(Instant::now()))),
+            ..Scripted::default()
+        });
+        let reads = 60 * reads_per_s / clients;
+        let client = async |seed| {
+            let (stores, store) = backend.client(seed);
+            try_join_all((0..reads).map(|_| read(&store, 1)))
+                .await
+                .unwrap();
+            stores.usage().throttled
+        };
+        let (refusals, took) = timed(join_all((0..clients.into()).map(client))).await;
+        let refusals: u64 = refusals.into_iter().sum();
+        assert!(
+            refusals < u64::from(reads * clients) * 3 / 2,
+            "{clients}: {refusals}"
+        );
+        assert!(took < 66 * SECOND, "{clients}: {took:?}");
+        println!(
+            "{clients} {reads_per_s} {refusals} {} {took:?}",
+            reads * clients
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_read_is_hedged_and_both_tries_are_billed() {
+    let (stores, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < SECOND / 2, "{took:?}");
+    assert_eq!(stores.usage().requests.get, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_is_hedged_into_a_throttled_store() {
+    let next = [Fate::Fails(|| Fault::Throttled), Fate::AnswersAfter(SECOND)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    assert_eq!(
+        (stores.usage().requests.get, stores.usage().throttled),
+        (1, 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_stores_own_errors_are_free() {
+    let next = [
+        Fate::Fails(|| Fault::Transient(String::new())),
+        Fate::Fails(|| Fault::Throttled),
+        Fate::Fails(|| Fault::Unanswered(String::new())),
+        Fate::Fails(|| Fault::Condition),
+    ];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    assert_eq!(create(&store, 1).await.unwrap(), Written::Conflict);
+    // Each of the two tries that broke was followed by a HEAD, which found nothing.
+    assert_eq!(
+        (stores.usage().requests.put, stores.usage().requests.get),
+        (2, 2)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_body_is_reopened_in_about_a_second() {
+    let (stores, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(read(&store, 10)).await;
+    assert!(result.is_ok() && took < SECOND * 5 / 4, "{took:?}");
+    assert_eq!(stores.traffic().read_bytes, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_link_causes_no_storm_of_reopenings() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(5 * SECOND)).client(0);
+    read(&store, 100).await.unwrap();
+    assert!(stores.usage().requests.get <= 4, "{:?}", stores.usage());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_upload_gets_a_second_try_in_about_a_second() {
+    let (_, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(create(&store, 10)).await;
+    assert!(result.is_ok() && took < SECOND * 5 / 4, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_upload_ends_within_the_patience_whatever_its_size() {
+    let (_, store) = Scripted::new([], Fate::Trickles(FOR_EVER)).client(0);
+    let (result, took) = timed(create(&store, 100 << 20)).await;
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("an upload stalled")
+    );
+    assert!(took < PATIENCE * 3 / 2, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_left_to_finish() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(5 * SECOND)).client(0);
+    let (result, took) = timed(create(&store, 100)).await;
+    assert!(result.is_ok() && took < 501 * SECOND, "{took:?}");
+    assert!(stores.usage().requests.put <= 4, "{:?}", stores.usage());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_takes_longer_than_the_time_limit_still_arrives() {
+    let (_, store) = Scripted::new([], Fate::AnswersAfter(45 * SECOND)).client(0);
+    store.objects("").await.unwrap();
+}

@@ -1,0 +1,77 @@
+//! The checksums in S3's replies.
+
+use aws_sdk_s3::types::{ChecksumAlgorithm, ChecksumType};
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use skysort_core::input::CrcKind;
+
+use crate::store::{Composite, Crc};
+
+/// A reply's CRC-64/NVME, CRC-32 and CRC-32C. It has one at most.
+pub(super) type Fields<'a> = [Option<&'a str>; 3];
+
+/// The CRC of a whole object, or else the CRC of its parts' CRCs. The second kind ends with a dash and the number of
+/// parts, which is how a store that gives no `kind` shows it.
+pub(super) fn of_object(
+    kind: Option<&ChecksumType>,
+    fields: Fields,
+) -> (Option<Crc>, Option<Composite>) {
+    let suffix = fields
+        .iter()
+        .flatten()
+        .find_map(|text| text.split_once('-'));
+    if suffix.is_some() || kind == Some(&ChecksumType::Composite) {
+        let parts = suffix.and_then(|(_, parts)| parts.parse().ok());
+        (None, parse(fields).map(|crc| Composite { crc, parts }))
+    } else {
+        (parse(fields), None)
+    }
+}
+
+pub(super) fn parse(fields: Fields) -> Option<Crc> {
+    let kinds = [CrcKind::Crc64Nvme, CrcKind::Crc32, CrcKind::Crc32c];
+    kinds.into_iter().zip(fields).find_map(|(kind, text)| {
+        let bytes = BASE64_STANDARD.decode(text?.split('-').next()?).ok()?;
+        let value = bytes
+            .into_iter()
+            .fold(0, |value, byte| value << 8 | u64::from(byte));
+        Some(Crc { kind, value })
+    })
+}
+
+pub(super) fn kind(algorithm: &ChecksumAlgorithm) -> Option<CrcKind> {
+    match algorithm {
+        ChecksumAlgorithm::Crc32 => Some(CrcKind::Crc32),
+        ChecksumAlgorithm::Crc32C => Some(CrcKind::Crc32c),
+        ChecksumAlgorithm::Crc64Nvme => Some(CrcKind::Crc64Nvme),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crc_of_parts_is_never_taken_for_the_whole_objects() {
+        let crc = Crc {
+            kind: CrcKind::Crc32,
+            value: 0x0102_0304,
+        };
+        let composite = |parts| (None, Some(Composite { crc, parts }));
+        assert_eq!(
+            of_object(None, [None, Some("AQIDBA=="), None]),
+            (Some(crc), None)
+        );
+        assert_eq!(
+            of_object(None, [None, Some("AQIDBA==-12"), None]),
+            composite(Some(12))
+        );
+        assert_eq!(
+            of_object(
+                Some(&ChecksumType::Composite),
+                [None, Some("AQIDBA=="), None]
+            ),
+            composite(None)
+        );
+    }
+}

@@ -1,0 +1,166 @@
+//! A prefix in an S3 bucket.
+//!
+//! Every request says that the requester pays. Only a Requester Pays bucket heeds that, and it refuses any other.
+
+mod checksum;
+mod encryption;
+mod fault;
+mod list;
+mod read;
+mod write;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use async_trait::async_trait;
+use aws_sdk_s3::Client;
+use encryption::Encryption;
+
+use super::{Backend, Condition, Download, Fault, Head, Page, Part, Payload, Query, Version};
+
+/// The metadata field that holds a payload's label.
+const LABEL: &str = "skysort-summary";
+
+/// One endpoint, and what its answers have shown of each bucket.
+pub(super) struct Service {
+    client: Client,
+    is_protected: bool,
+    buckets: Mutex<BTreeMap<String, Arc<Bucket>>>,
+}
+
+#[derive(Debug, Default)]
+struct Bucket {
+    name: String,
+    encryption: Encryption,
+    /// Whether an answer has named a version. To ask would take a request, and a permission.
+    is_versioned: AtomicBool,
+    versions_are_left: AtomicBool,
+}
+
+pub(super) struct S3 {
+    client: Client,
+    is_protected: bool,
+    bucket: Arc<Bucket>,
+    prefix: String,
+}
+
+impl Service {
+    pub fn new(client: Client, is_protected: bool) -> Self {
+        Self {
+            client,
+            is_protected,
+            buckets: Mutex::default(),
+        }
+    }
+
+    pub fn folder(&self, bucket: String, prefix: String) -> S3 {
+        let mut buckets = self.buckets.lock().unwrap_or_else(PoisonError::into_inner);
+        let bucket = buckets.entry(bucket).or_insert_with_key(|name| {
+            Arc::new(Bucket {
+                name: name.clone(),
+                ..Bucket::default()
+            })
+        });
+        S3 {
+            client: self.client.clone(),
+            is_protected: self.is_protected,
+            bucket: bucket.clone(),
+            prefix,
+        }
+    }
+}
+
+impl S3 {
+    fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    fn name(&self, key: &str) -> Option<String> {
+        key.strip_prefix(&self.prefix).map(str::to_owned)
+    }
+
+    fn note_version(&self, id: Option<&str>) {
+        if id.is_some_and(|id| id != "null") {
+            self.bucket.is_versioned.store(true, Relaxed);
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for S3 {
+    async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download, Fault> {
+        self.get_object(name, range, etag).await
+    }
+
+    async fn head(&self, name: &str) -> Result<Head, Fault> {
+        self.head_object(name).await
+    }
+
+    async fn parts(
+        &self,
+        name: &str,
+        etag: &str,
+        after: usize,
+    ) -> Result<(Vec<Part>, bool), Fault> {
+        self.get_object_attributes(name, etag, after).await
+    }
+
+    async fn put(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<String, Fault> {
+        self.put_object(name, payload, condition).await
+    }
+
+    fn shows_progress(&self) -> bool {
+        true
+    }
+
+    async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
+        self.list_objects(query, token).await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault> {
+        let current = |name: &String| Version {
+            name: name.clone(),
+            id: None,
+        };
+        let objects: Vec<_> = names.iter().map(current).collect();
+        let left = self.delete_objects(&objects, "s3:DeleteObject").await?;
+        Ok(left.into_iter().map(|object| object.name).collect())
+    }
+
+    fn keeps_versions(&self) -> bool {
+        self.bucket.is_versioned.load(Relaxed) && !self.bucket.versions_are_left.load(Relaxed)
+    }
+
+    fn leave_versions(&self) -> bool {
+        !self.bucket.versions_are_left.swap(true, Relaxed)
+    }
+
+    async fn versions(
+        &self,
+        prefix: &str,
+        after: Option<&Version>,
+    ) -> Result<(Vec<Version>, Option<Version>), Fault> {
+        self.list_object_versions(prefix, after).await
+    }
+
+    async fn delete_versions(&self, versions: &[Version]) -> Result<Vec<Version>, Fault> {
+        self.delete_objects(versions, "s3:DeleteObjectVersion")
+            .await
+    }
+
+    fn is_protected(&self) -> bool {
+        self.is_protected
+    }
+}

@@ -1,0 +1,153 @@
+//! Reading an object, and what S3 knows of it.
+
+use std::ops::Range;
+
+use aws_sdk_s3::types::{ChecksumMode, ObjectAttributes, ObjectPart, RequestPayer};
+use skysort_core::input::StorageClass;
+
+use super::fault::{fault, incomplete};
+use super::{LABEL, S3, checksum};
+use crate::store::{Download, END, Fault, Head, Part, ReadBody};
+
+impl S3 {
+    pub(super) async fn get_object(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download, Fault> {
+        let header = match (range.start, range.end) {
+            (0, END) => None,
+            (start, END) => Some(format!("bytes={start}-")),
+            (start, end) => Some(format!("bytes={start}-{}", end - 1)),
+        };
+        // Only input is read by ETag, and only input has no checksums of its own.
+        let wants_checksum = etag.is_some() && header.is_none();
+        let reply = self
+            .client
+            .get_object()
+            .bucket(&self.bucket.name)
+            .key(self.key(name))
+            .request_payer(RequestPayer::Requester)
+            .set_range(header)
+            .set_checksum_mode(wants_checksum.then_some(ChecksumMode::Enabled))
+            .set_if_match(etag.map(str::to_owned))
+            .send()
+            .await
+            .map_err(fault("s3:GetObject"))?;
+        self.note_version(reply.version_id());
+
+        // A store that ignores Range answers with the whole object and no Content-Range.
+        let start = reply.content_range().map_or(Some(0), |text| {
+            text.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()
+        });
+        let end = reply
+            .content_length()
+            .and_then(|length| range.start.checked_add_signed(length));
+        let Some(end) = end.filter(|end| start == Some(range.start) && *end <= range.end) else {
+            return Err(Fault::Doubtful(
+                "the store answered with other bytes than those asked for".to_owned(),
+            ));
+        };
+        let fields = [
+            reply.checksum_crc64_nvme(),
+            reply.checksum_crc32(),
+            reply.checksum_crc32_c(),
+        ];
+        let (crc, composite) = checksum::of_object(reply.checksum_type(), fields);
+        Ok(Download {
+            end,
+            crc,
+            composite,
+            other_checksum: reply.checksum_type.is_some() && fields == [None; 3],
+            body: Box::new(ReadBody(reply.body.into_async_read())),
+        })
+    }
+
+    pub(super) async fn head_object(&self, name: &str) -> Result<Head, Fault> {
+        let reply = self
+            .client
+            .head_object()
+            .bucket(&self.bucket.name)
+            .key(self.key(name))
+            .request_payer(RequestPayer::Requester)
+            .checksum_mode(ChecksumMode::Enabled)
+            .send()
+            .await
+            .map_err(fault("s3:GetObject"))?;
+        self.note_version(reply.version_id());
+
+        let fields = [
+            reply.checksum_crc64_nvme(),
+            reply.checksum_crc32(),
+            reply.checksum_crc32_c(),
+        ];
+        let (crc, composite) = checksum::of_object(reply.checksum_type(), fields);
+        let class = reply.storage_class().map_or("", |class| class.as_str());
+        let restored = reply
+            .restore()
+            .is_some_and(|status| status.contains("expiry-date"));
+        let bytes = reply
+            .content_length
+            .and_then(|length| length.try_into().ok());
+        Ok(Head {
+            bytes: bytes.ok_or_else(incomplete)?,
+            class: match reply.archive_status {
+                // One of the archive tiers of Intelligent-Tiering.
+                Some(_) => StorageClass::Archived,
+                None => StorageClass::from_s3(class, restored),
+            },
+            crc,
+            composite,
+            other_checksum: reply.checksum_type.is_some() && fields == [None; 3],
+            label: reply
+                .metadata
+                .and_then(|mut metadata| metadata.remove(LABEL)),
+            etag: reply.e_tag.ok_or_else(incomplete)?,
+        })
+    }
+
+    /// HEAD with a part number would do too, at one request for each part instead of each thousand.
+    pub(super) async fn get_object_attributes(
+        &self,
+        name: &str,
+        etag: &str,
+        after: usize,
+    ) -> Result<(Vec<Part>, bool), Fault> {
+        let reply = self
+            .client
+            .get_object_attributes()
+            .bucket(&self.bucket.name)
+            .key(self.key(name))
+            .request_payer(RequestPayer::Requester)
+            .object_attributes(ObjectAttributes::Etag)
+            .object_attributes(ObjectAttributes::ObjectParts)
+            .set_part_number_marker((after > 0).then(|| after.to_string()))
+            .send()
+            .await
+            .map_err(fault("s3:GetObjectAttributes"))?;
+        // This request takes no If-Match, and its ETag has no quotes.
+        if reply.e_tag().ok_or_else(incomplete)?.trim_matches('"') != etag.trim_matches('"') {
+            return Err(Fault::Condition);
+        }
+        let Some(page) = reply.object_parts else {
+            return Ok((Vec::new(), false));
+        };
+        let parts: Option<Vec<_>> = page.parts().iter().map(part).collect();
+        let parts = parts.unwrap_or_default();
+        let more = page.is_truncated == Some(true) && !parts.is_empty();
+        Ok((parts, more))
+    }
+}
+
+fn part(part: &ObjectPart) -> Option<Part> {
+    let fields = [
+        part.checksum_crc64_nvme(),
+        part.checksum_crc32(),
+        part.checksum_crc32_c(),
+    ];
+    Some(Part {
+        bytes: part.size?.try_into().ok()?,
+        crc: checksum::parse(fields)?,
+    })
+}

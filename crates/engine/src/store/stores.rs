@@ -1,0 +1,99 @@
+//! Opening folders.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use skysort_core::cost::Usage;
+
+use super::files::Files;
+use super::location::Address;
+use super::policy::Policy;
+use super::{Backend, Location, Notify, Store, Traffic, s3};
+use crate::aws::{self, SdkConfig};
+use crate::http::Tuning;
+
+/// Gives the backend of a folder.
+type Backends = dyn Fn(&Location) -> Arc<dyn Backend> + Send + Sync;
+
+/// Opens folders that share one client, one request policy and one count of requests.
+#[derive(Clone)]
+pub struct Stores {
+    pub(super) backends: Arc<Backends>,
+    pub(super) policy: Arc<Policy>,
+}
+
+impl Stores {
+    /// For folders in S3 and on this machine. A request is given up when it has failed for as long as `patience`.
+    pub fn connect(config: &SdkConfig, tuning: Tuning, patience: Duration, notify: Notify) -> Self {
+        let service = s3::Service::new(aws::s3_client(config, tuning), aws::is_protected(config));
+        Self::real(Some(service), patience, notify)
+    }
+
+    /// For folders on this machine only.
+    pub fn local(patience: Duration, notify: Notify) -> Self {
+        Self::real(None, patience, notify)
+    }
+
+    /// Without a client, only local folders can be opened.
+    pub fn new(s3: Option<aws_sdk_s3::Client>, patience: Duration, notify: Notify) -> Self {
+        Self::real(
+            s3.map(|client| s3::Service::new(client, true)),
+            patience,
+            notify,
+        )
+    }
+
+    fn real(service: Option<s3::Service>, patience: Duration, notify: Notify) -> Self {
+        let backends = move |folder: &Location| -> Arc<dyn Backend> {
+            match folder.0.clone() {
+                Address::Path(root) => Arc::new(Files { root: root.into() }),
+                Address::S3 { bucket, key } => {
+                    let service = service.as_ref();
+                    let service = service.expect("a job's locations are all in S3 or all local");
+                    Arc::new(service.folder(bucket, key))
+                }
+            }
+        };
+        Self::with_backends(backends, patience, notify, rand::random())
+    }
+
+    /// Stores over any kind of storage. `backends` is given a folder, whose text ends with a slash. With the same
+    /// `seed`, and tokio's clock paused, the same answers lead to the same requests.
+    pub fn with_backends(
+        backends: impl Fn(&Location) -> Arc<dyn Backend> + Send + Sync + 'static,
+        patience: Duration,
+        notify: Notify,
+        seed: u64,
+    ) -> Self {
+        Self {
+            backends: Arc::new(backends),
+            policy: Arc::new(Policy::new(patience, notify, seed)),
+        }
+    }
+
+    /// Lets so many reads be in flight however often the store refuses them. A driver needs this: it is one client
+    /// among thousands, and what it reads is how it learns to slow the others.
+    pub fn keep_reads_in_flight(&self, reads: usize) {
+        self.policy.keep_reads_in_flight(reads);
+    }
+
+    /// The folder of this name.
+    pub fn open(&self, folder: &Location) -> Store {
+        Store::new(self, folder)
+    }
+
+    /// The requests made so far.
+    pub fn usage(&self) -> Usage {
+        self.policy.meter.usage()
+    }
+
+    /// The bytes moved so far, and the time lost to the store.
+    pub fn traffic(&self) -> Traffic {
+        self.policy.meter.traffic()
+    }
+
+    /// The object and the cause, if a request has been failing for some seconds and still is.
+    pub fn trouble(&self) -> Option<String> {
+        self.policy.meter.trouble()
+    }
+}

@@ -1,0 +1,83 @@
+//! Which bucket holds a name.
+//!
+//! Each bucket has its own rate limits. So a job may spread its intermediates over scratch buckets, by a hash of the
+//! name. They have the same names there, `_work/JOB/...`, from the bucket's root.
+
+use std::slice;
+use std::sync::Arc;
+
+use super::{Backend, Location, Stores};
+
+/// A folder in one bucket, or on this machine.
+#[derive(Clone)]
+pub(super) struct Stripe {
+    pub backend: Arc<dyn Backend>,
+    folder: String,
+}
+
+impl Stripe {
+    pub fn open(stores: &Stores, folder: &Location) -> Self {
+        let folder = folder.as_folder();
+        Self {
+            backend: (stores.backends)(&folder),
+            folder: folder.to_string(),
+        }
+    }
+
+    pub fn url(&self, name: &str) -> String {
+        format!("{}{name}", self.folder)
+    }
+}
+
+/// The folder itself, and the buckets that some of its names are spread over.
+pub(super) struct Stripes {
+    pub home: Stripe,
+    pub scratch: Vec<Stripe>,
+    /// What the names that are spread start with.
+    pub scratch_prefix: String,
+}
+
+impl Stripes {
+    /// Those that may hold names that start with `prefix`. A prefix that is shorter than the scratch buckets' leads
+    /// only to the home folder, so that no listing or deletion reaches another job's objects.
+    pub fn under(&self, prefix: &str) -> &[Stripe] {
+        if !self.scratch.is_empty() && prefix.starts_with(&self.scratch_prefix) {
+            &self.scratch
+        } else {
+            slice::from_ref(&self.home)
+        }
+    }
+
+    pub fn of(&self, name: &str) -> &Stripe {
+        match self.under(name) {
+            [only] => only,
+            stripes => &stripes[position(name, stripes.len())],
+        }
+    }
+}
+
+/// Part of the stored format: a job that is resumed must find its objects.
+fn position(name: &str, stripes: usize) -> usize {
+    // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ breaks them.
+    let hash = crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b1);
+    ((u64::from(hash) * stripes as u64) >> 32) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_series_is_spread_evenly() {
+        for stripes in [2, 3, 8, 40] {
+            let mut counts = vec![0; stripes];
+            for cell in 0..200 * stripes {
+                counts[position(&format!("_work/0123456789ab/runs-0/{cell:08}"), stripes)] += 1;
+            }
+            assert!(
+                counts.iter().all(|count| (150..250).contains(count)),
+                "{counts:?}"
+            );
+        }
+    }
+}
