@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skysort_core::formats::Damage;
-use skysort_core::names::JobId;
+use skysort_core::names::{JobId, Scratch};
 use skysort_core::records::{Layout, Summary, Suspect};
 
 use super::policy::{Op, Policy, Upload};
@@ -34,14 +34,13 @@ impl Store {
         }
     }
 
-    /// The same folder, with the intermediates of `job` spread over scratch `buckets`, if there are any. All who
-    /// share the job must name the same buckets, in the same order.
+    /// The same folder, with the intermediates of `job` spread over the `scratch` buckets, if there are any.
     #[must_use]
-    pub fn with_scratch(&self, job: JobId, buckets: &[String]) -> Self {
-        let open = |bucket: &String| Stripe::open(&self.stores, &Location::bucket(bucket));
+    pub fn with_scratch(&self, job: JobId, scratch: &Scratch) -> Self {
+        let open = |bucket: String| Stripe::open(&self.stores, &Location::bucket(&bucket));
         let stripes = Stripes {
             home: self.stripes.home.clone(),
-            scratch: buckets.iter().map(open).collect(),
+            scratch: scratch.buckets().map(open).collect(),
             scratch_prefix: job.work_folder(),
         };
         Self {

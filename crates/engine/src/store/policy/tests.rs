@@ -203,7 +203,7 @@ async fn clients_of_a_busy_store_are_served_more_often_than_refused() {
         let (refusals, took) = timed(join_all((0..clients.into()).map(client))).await;
         let refusals: u64 = refusals.into_iter().sum();
         assert!(
-            refusals < u64::from(reads * clients) * 3 / 2,
+            refusals < u64::from(reads * clients),
             "{clients}: {refusals}"
         );
         assert!(took < 66 * SECOND, "{clients}: {took:?}");

@@ -1,8 +1,8 @@
 //! A congestion window over one client's reads.
 //!
-//! Reads take turns, oldest first. A refusal halves the number that may wait for an answer at once, and each read that
-//! is served raises it. Below one, the window becomes a pause between reads, so that thousands of clients together
-//! can still ask for little more than the store serves.
+//! Reads take turns, oldest first. Each refusal lowers the number that may wait for an answer at once, and each read
+//! that is served raises it by half as much, so it is steady when about a third are refused. Below one, the window
+//! becomes a pause between reads, so that thousands of clients together can still ask for little more than is served.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -19,9 +19,8 @@ pub const READS_AT_ONCE: usize = 64;
 const SMALLEST: f64 = 1.0 / 32.0;
 /// A window of 1/n spreads one read over n of these. It is about the time that S3 takes to answer.
 const ROUND_TRIP: Duration = Duration::from_millis(50);
-/// A round of served reads grows the window by this share. Against halving, a window below one is steady when
-/// 37% of reads are refused: ln 1.5 / (ln 1.5 + ln 2).
-const GROWTH: f64 = 0.5;
+/// Until the first refusal it doubles each round trip, so this start costs a large merge one round trip.
+const FIRST: f64 = 16.0;
 
 #[derive(Debug)]
 pub(super) struct Window(Mutex<State>);
@@ -33,8 +32,8 @@ struct State {
     in_flight: usize,
     /// By the number of the request, so that one that is tried again keeps its place.
     queue: BTreeMap<u64, oneshot::Sender<()>>,
-    /// How many times the window has been halved.
-    epoch: u64,
+    /// The size before the store began to refuse reads, until the window has grown back to it.
+    before_refusals: Option<f64>,
     next_start: Instant,
 }
 
@@ -42,36 +41,36 @@ struct State {
 pub(super) struct Turn<'a> {
     window: &'a Window,
     request: u64,
-    epoch: u64,
 }
 
 impl Window {
     pub fn new() -> Self {
         Self(Mutex::new(State {
-            size: READS_AT_ONCE as f64,
+            size: FIRST,
             floor: SMALLEST,
             in_flight: 0,
             queue: BTreeMap::new(),
-            epoch: 0,
+            before_refusals: None,
             next_start: Instant::now(),
         }))
     }
 
     pub fn set_floor(&self, reads: usize) {
-        lock(&self.0).floor = (reads as f64).clamp(SMALLEST, READS_AT_ONCE as f64);
+        let mut state = lock(&self.0);
+        state.floor = (reads as f64).clamp(SMALLEST, READS_AT_ONCE as f64);
+        state.size = state.size.max(state.floor);
     }
 
     /// Whether refusals have made it smaller than it would be.
     pub fn is_reduced(&self) -> bool {
-        lock(&self.0).size < READS_AT_ONCE as f64
+        lock(&self.0).before_refusals.is_some()
     }
 
     /// Waits until `request` may make a try.
     pub async fn turn(&self, request: u64) -> Turn<'_> {
-        let mut turn = Turn {
+        let turn = Turn {
             window: self,
             request,
-            epoch: 0,
         };
         let queued = lock(&self.0).enter(request);
         if let Some(admitted) = queued {
@@ -82,7 +81,6 @@ impl Window {
         if start > Instant::now() {
             sleep_until(start).await;
         }
-        turn.epoch = lock(&self.0).epoch;
         turn
     }
 }
@@ -91,18 +89,23 @@ impl Turn<'_> {
     /// The store answered. `jitter` is near 1, and keeps clients from falling into step.
     pub fn served(self, jitter: f64) {
         let mut state = lock(&self.window.0);
-        state.size = (state.size + GROWTH * state.size.min(1.0)).min(READS_AT_ONCE as f64);
+        let growth = match state.before_refusals {
+            Some(_) => state.size.min(1.0) / 2.0,
+            None => 1.0,
+        };
+        let size = (state.size + growth).min(READS_AT_ONCE as f64);
+        state.size = size;
+        state.before_refusals.take_if(|before| size >= *before);
         state.pace(jitter);
     }
 
-    /// The store said to slow down. Reads that were in flight together count as one refusal.
+    /// The store said to slow down.
     pub fn refused(self, jitter: f64) {
         let mut state = lock(&self.window.0);
-        if self.epoch == state.epoch {
-            state.epoch += 1;
-            state.size = (state.size / 2.0).max(state.floor);
-            tracing::trace!(window = state.size, "the store refused a read");
-        }
+        let size = state.size;
+        state.before_refusals.get_or_insert(size);
+        state.size = (size - (size / 2.0).min(1.0)).max(state.floor);
+        tracing::trace!(window = state.size, "the store refused a read");
         state.pace(jitter);
     }
 }
@@ -153,21 +156,29 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn reads_that_are_refused_together_halve_it_once() {
+    async fn it_doubles_each_round_until_a_refusal_and_then_falls_by_those_refused() {
         let window = Window::new();
-        for turn in join_all((0..64).map(|request| window.turn(request))).await {
-            turn.refused(1.0);
+        let admit = || -> Vec<_> {
+            (0..100)
+                .filter_map(|request| window.turn(request).now_or_never())
+                .collect()
+        };
+        for size in [16, 32, 64, 64] {
+            let turns = admit();
+            assert_eq!(turns.len(), size);
+            turns.into_iter().for_each(|turn| turn.served(1.0));
         }
-        let admitted: Vec<_> = (0..64)
-            .filter_map(|request| window.turn(request).now_or_never())
-            .collect();
-        assert_eq!(admitted.len(), 32);
+        admit()
+            .into_iter()
+            .take(60)
+            .for_each(|turn| turn.refused(1.0));
+        assert_eq!(admit().len(), 4);
     }
 
     #[tokio::test(start_paused = true)]
     async fn it_slows_to_a_floor_and_recovers_in_seconds() {
         let window = Window::new();
-        for request in 0..20 {
+        for request in 0..30 {
             window.turn(request).await.refused(1.0);
         }
         let started = Instant::now();
@@ -182,7 +193,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_oldest_request_goes_first() {
         let window = Window::new();
-        let mut full = join_all((10..74).map(|request| window.turn(request))).await;
+        let mut full = join_all((10..26).map(|request| window.turn(request))).await;
         let mut young = window.turn(99).boxed();
         let mut old = window.turn(1).boxed();
         assert!((&mut young).now_or_never().is_none() && (&mut old).now_or_never().is_none());
