@@ -4,22 +4,28 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::commit::Finding;
 use crate::cost::Usage;
 use crate::facts::SplitFacts;
+use crate::formats::session::Launch;
 use crate::records::{Summary, Totals};
 use crate::task::Stop;
 
 /// The state of one invocation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// What the driver said of it, if it keeps a record.
+    pub launch: Option<Launch>,
     /// How far it has come.
     pub phase: Phase,
     /// How long it had run when this was written.
     pub elapsed: Duration,
     /// How long it took to open its sources, once it has.
     pub opened_after: Option<Duration>,
-    /// How many of its requests the store had refused by then.
-    pub refused_while_opening: u64,
+    /// For how long some request of its was waiting because the store had failed or refused it.
+    pub held_up: Duration,
+    /// The part of that which came before its sources were open.
+    pub held_up_opening: Duration,
     /// The error of a request that keeps failing, and that it is still retrying.
     pub trouble: Option<String>,
     /// The size of the records that it has taken in. This moves between cells too.
@@ -40,6 +46,8 @@ pub struct Report {
     pub splits: Vec<(u32, SplitFacts)>,
     /// From a tally: what the first pass read.
     pub read: Option<Totals>,
+    /// From a commit: what it found.
+    pub commit: Option<Finding>,
     /// Why the worker left cells undone.
     pub stop: Option<Stop>,
     /// Its requests.
@@ -53,11 +61,9 @@ impl Report {
             .saturating_sub(self.opened_after.unwrap_or_default())
     }
 
-    /// How many requests the store refused in its [`working_time`](Self::working_time).
-    pub fn refused_while_working(&self) -> u64 {
-        self.usage
-            .throttled
-            .saturating_sub(self.refused_while_opening)
+    /// The part of its [`working_time`](Self::working_time) in which the store held it up.
+    pub fn held_up_working(&self) -> Duration {
+        self.held_up.saturating_sub(self.held_up_opening)
     }
 }
 

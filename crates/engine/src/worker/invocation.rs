@@ -1,12 +1,13 @@
 //! The life of one invocation: storing its cells, stopping early, and leaving nothing behind a
 //! job that has ended.
 
+mod uploads;
+
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use skysort_core::budget::Budget;
-use skysort_core::conduct::{TIME_USED, UPLOADS_AT_ONCE};
+use skysort_core::conduct::TIME_USED;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
@@ -18,9 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::lease::{LeaseHolder, Renewal};
-use super::outbox::{Cell, Meter, Outbox};
-use super::store_stop;
-use crate::store::{Condition, END, Location, Payload, Store, Stores, Written, optional};
+use super::outbox::{Meter, Outbox};
+use crate::store::{END, Location, Store, Stores, optional};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
@@ -40,8 +40,8 @@ pub struct Invocation {
     started: Instant,
     report: Mutex<Report>,
     meter: Arc<Meter>,
-    /// Every cell that this invocation may have written.
-    written: Mutex<Vec<u32>>,
+    /// Every object that this invocation may have written.
+    written: Mutex<Vec<String>>,
     /// Whether the job had an outcome when this invocation began.
     had_ended: OnceCell<bool>,
     halted: CancellationToken,
@@ -54,8 +54,10 @@ impl Invocation {
         Self {
             layout,
             budget: Budget::new(layout, task.context.memory_bytes),
+            output: stores
+                .open(output)
+                .with_scratch(task.context.job, &task.context.scratch),
             task,
-            output: stores.open(output),
             stores,
             started: Instant::now(),
             report: Mutex::default(),
@@ -88,7 +90,11 @@ impl Invocation {
             self.report().stop = None;
         }
         if let Some(holder) = &mut holder {
-            let _ = timeout(CLOSING_PATIENCE, holder.close(&self.snapshot(true))).await;
+            let mut last = self.snapshot(true);
+            // The bill needs this write too, and the look at the outcome that follows it.
+            last.usage.requests.put += 1;
+            last.usage.requests.get += 1;
+            let _ = timeout(CLOSING_PATIENCE, holder.close(&last)).await;
         }
         self.remove_late_writes(holder.as_ref()).await;
         self.snapshot(true)
@@ -104,12 +110,13 @@ impl Invocation {
         self.report.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn written(&self) -> MutexGuard<'_, Vec<u32>> {
+    fn written(&self) -> MutexGuard<'_, Vec<String>> {
         self.written.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn snapshot(&self, has_ended: bool) -> Report {
         let report = self.report().clone();
+        let traffic = self.stores.traffic();
         Report {
             phase: match report.opened_after {
                 _ if has_ended => Phase::Ended,
@@ -118,15 +125,19 @@ impl Invocation {
             },
             elapsed: self.started.elapsed(),
             record_bytes: self.meter.record_bytes(),
+            trouble: self.stores.trouble(),
+            held_up: traffic.held_up,
+            read_bytes: traffic.read_bytes,
+            written_bytes: traffic.written_bytes,
             usage: self.stores.usage(),
             ..report
         }
     }
 
     async fn work(&self, produce: impl AsyncFnOnce(&Self, Outbox) -> Result<(), Stop>) {
-        let (cells, mut finished) = mpsc::unbounded_channel();
+        let (uploads, queue) = mpsc::unbounded_channel();
         let outbox = Outbox {
-            cells,
+            uploads,
             halted: self.halted.clone(),
             meter: self.meter.clone(),
         };
@@ -137,18 +148,7 @@ impl Invocation {
                 self.report().stop.get_or_insert(stop);
             }
         };
-        // An upload that was dropped could land after the last look at the outcome, so each one is
-        // seen to its end. The stream ends once the computing thread has, so that is gone too
-        // before the next invocation.
-        let finished = stream::poll_fn(|cx| finished.poll_recv(cx));
-        let upload = finished.for_each_concurrent(UPLOADS_AT_ONCE, |cell| async {
-            if !self.had_ended().await && !self.halted.is_cancelled() {
-                self.store(cell)
-                    .await
-                    .unwrap_or_else(|stop| self.halt(stop));
-            }
-        });
-        futures::future::join(produce, upload).await;
+        futures::future::join(produce, self.upload_all(queue)).await;
     }
 
     /// Halts the work if the job had ended before it began, or when time is nearly up.
@@ -192,70 +192,7 @@ impl Invocation {
     fn note_opened(&self) {
         let mut report = self.report();
         report.opened_after = Some(self.started.elapsed());
-        report.refused_while_opening = self.stores.usage().throttled;
-    }
-
-    async fn store(
-        &self,
-        Cell {
-            number,
-            object,
-            mut summary,
-        }: Cell,
-    ) -> Result<(), Stop> {
-        let mut beaten_in = None;
-        let mut etag = String::new();
-        if let Some((series, payload)) = self.task.work.series().zip(object) {
-            match self.upload(series, number, payload).await? {
-                Written::Stored { etag: stored } => etag = stored,
-                // Whoever got there first wrote the same bytes, so the cell is done either way.
-                Written::Conflict | Written::Missing => beaten_in = Some(series),
-            }
-        }
-        if let Some(series) = beaten_in.filter(|_| summary.is_some()) {
-            // The proof must be of the bytes that are in the store, all the same.
-            let stored = self.output.summary(&self.name(series, number)).await;
-            summary = Some(stored.map_err(store_stop)?);
-        }
-        {
-            let mut report = self.report();
-            report.done.push(number);
-            if let Some(summary) = summary {
-                report.summaries.push(summary);
-                report.etags.push(etag);
-            }
-        }
-        // If the other worker has the next cell too, it is ahead, and can have the rest.
-        if let Some(series) = beaten_in.filter(|_| number + 1 < self.task.cells.end)
-            && self
-                .output
-                .head(&self.name(series, number + 1))
-                .await
-                .map_err(store_stop)?
-                .is_some()
-        {
-            return Err(Stop::Yield);
-        }
-        Ok(())
-    }
-
-    async fn upload(
-        &self,
-        series: Series,
-        cell: u32,
-        mut payload: Payload,
-    ) -> Result<Written, Stop> {
-        payload.abandon = self.halted.clone();
-        let name = self.name(series, cell);
-        let mut condition = Condition::Absent;
-        if self.task.replace
-            && let Some(damaged) = self.output.head(&name).await.map_err(store_stop)?
-        {
-            condition = Condition::Matches(damaged.etag);
-        }
-        self.written().push(cell);
-        let written = self.output.write(&name, &payload, &condition).await;
-        written.map_err(store_stop)
+        report.held_up_opening = self.stores.traffic().held_up;
     }
 
     fn halt(&self, stop: Stop) {
@@ -288,13 +225,8 @@ impl Invocation {
         self.report().stop = Some(Stop::Ended);
         let committed = matches!(outcome, Outcome::Committed { .. });
         let mut late = Vec::from_iter(holder.map(|holder| holder.name().to_owned()));
-        if let Some(series) = self
-            .task
-            .work
-            .series()
-            .filter(|series| series.is_intermediate() || !committed)
-        {
-            late.extend(self.written().iter().map(|&cell| self.name(series, cell)));
+        if !committed || self.task.work.series().is_some_and(Series::is_intermediate) {
+            late.append(&mut self.written());
         }
         // There is nobody left to tell of a failure. `skysort clean` removes what stays.
         let _ = self.output.delete(&late).await;

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use skysort_core::facts::SplitFacts;
 use skysort_core::records::Summary;
 use skysort_core::task::Stop;
 use tokio::sync::{Notify, mpsc};
@@ -21,9 +22,22 @@ pub struct Cell {
     pub summary: Option<Summary>,
 }
 
+/// Something to store.
+pub(super) enum Upload {
+    /// A cell, and what was found in it if it is a split of the input.
+    Cell(Cell, Option<SplitFacts>),
+    /// A run of a split, other than its last.
+    Spill {
+        cell: u32,
+        spill: u32,
+        object: Payload,
+    },
+}
+
 /// Where finished cells go. It can be used from any thread.
+#[derive(Clone)]
 pub struct Outbox {
-    pub(super) cells: mpsc::UnboundedSender<Cell>,
+    pub(super) uploads: mpsc::UnboundedSender<Upload>,
     pub(super) halted: CancellationToken,
     pub(super) meter: Arc<Meter>,
 }
@@ -39,10 +53,26 @@ pub(super) struct Meter {
 impl Outbox {
     /// Queues `cell` for upload. Fails if the invocation is stopping.
     pub fn send(&self, cell: Cell) -> Result<(), Stop> {
-        if self.halted.is_cancelled() {
-            return Err(Stop::Yield);
-        }
-        self.cells.send(cell).map_err(|_| Stop::Yield)
+        self.queue(Upload::Cell(cell, None))
+    }
+
+    /// Queues a run of the split `cell` that is not its last.
+    pub fn send_spill(&self, cell: u32, spill: u32, object: Payload) -> Result<(), Stop> {
+        self.queue(Upload::Spill {
+            cell,
+            spill,
+            object,
+        })
+    }
+
+    /// Queues the last run of the split `cell`. It is stored only after the spills sent before it.
+    pub fn send_split(&self, cell: u32, object: Payload, facts: SplitFacts) -> Result<(), Stop> {
+        let cell = Cell {
+            number: cell,
+            object: Some(object),
+            summary: None,
+        };
+        self.queue(Upload::Cell(cell, Some(facts)))
     }
 
     /// Counts `bytes` of records as taken in. The first call says that the sources are open.
@@ -51,6 +81,13 @@ impl Outbox {
         self.meter
             .has_opened
             .get_or_init(|| self.meter.opened.notify_one());
+    }
+
+    fn queue(&self, upload: Upload) -> Result<(), Stop> {
+        if self.halted.is_cancelled() {
+            return Err(Stop::Yield);
+        }
+        self.uploads.send(upload).map_err(|_| Stop::Yield)
     }
 }
 

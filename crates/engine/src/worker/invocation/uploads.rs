@@ -1,0 +1,129 @@
+//! Storing what an invocation makes.
+
+use futures::{StreamExt, stream};
+use skysort_core::conduct::UPLOADS_AT_ONCE;
+use skysort_core::facts::SplitFacts;
+use skysort_core::names::Series;
+use skysort_core::task::Stop;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use super::Invocation;
+use crate::store::{Condition, Payload, Written};
+use crate::worker::outbox::{Cell, Upload};
+use crate::worker::store_stop;
+
+impl Invocation {
+    /// Stores all that comes from `queue`, unless the invocation halts.
+    ///
+    /// An upload that was dropped could land after the last look at the outcome, so each one is
+    /// seen to its end. The queue ends once the computing threads have, so they are gone too before
+    /// the next invocation.
+    pub(super) async fn upload_all(&self, mut queue: mpsc::UnboundedReceiver<Upload>) {
+        // A cell's object vouches for its spills, so it waits until their uploads have ended.
+        let mut spills: Vec<CancellationToken> = Vec::new();
+        let start = move |upload: Upload| {
+            let ended = CancellationToken::new();
+            let mut earlier = Vec::new();
+            match upload {
+                Upload::Spill { .. } => spills.push(ended.clone()),
+                Upload::Cell(..) => earlier = std::mem::take(&mut spills),
+            }
+            async move {
+                for spill in earlier {
+                    spill.cancelled().await;
+                }
+                if !self.had_ended().await
+                    && !self.halted.is_cancelled()
+                    && let Err(stop) = self.upload(upload).await
+                {
+                    self.halt(stop);
+                }
+                ended.cancel();
+            }
+        };
+        let queue = stream::poll_fn(|cx| queue.poll_recv(cx));
+        queue.for_each_concurrent(UPLOADS_AT_ONCE, start).await;
+    }
+
+    async fn upload(&self, upload: Upload) -> Result<(), Stop> {
+        match upload {
+            Upload::Cell(cell, facts) => self.store_cell(cell, facts).await,
+            Upload::Spill {
+                cell,
+                spill,
+                object,
+            } => {
+                let series = self.task.work.series().expect("only stored cells spill");
+                let name = series.spill_name(self.task.context.job, cell, spill);
+                self.write(name, object).await.map(drop)
+            }
+        }
+    }
+
+    async fn store_cell(&self, cell: Cell, facts: Option<SplitFacts>) -> Result<(), Stop> {
+        let Cell {
+            number,
+            object,
+            mut summary,
+        } = cell;
+        let mut beaten_in = None;
+        let mut etag = String::new();
+        if let Some((series, payload)) = self.task.work.series().zip(object) {
+            match self.write(self.name(series, number), payload).await? {
+                Written::Stored { etag: stored } => etag = stored,
+                // Whoever got there first wrote the same bytes, so the cell is done either way.
+                Written::Conflict | Written::Missing => beaten_in = Some(series),
+            }
+        }
+        if let Some(series) = beaten_in.filter(|_| summary.is_some()) {
+            // The proof must be of the bytes that are in the store, all the same.
+            let stored = self.output.summary(&self.name(series, number)).await;
+            summary = Some(stored.map_err(store_stop)?);
+        }
+        {
+            let mut report = self.report();
+            report.done.push(number);
+            if let Some(summary) = summary {
+                report.summaries.push(summary);
+                report.etags.push(etag);
+            }
+            if let Some(facts) = facts.filter(|_| beaten_in.is_none()) {
+                report.splits.push((number, facts));
+            }
+        }
+        match beaten_in {
+            Some(series) => self.yield_if_behind(series, number + 1).await,
+            None => Ok(()),
+        }
+    }
+
+    /// If the worker that stored a cell first has the `next` one too, it can have the rest.
+    async fn yield_if_behind(&self, series: Series, next: u32) -> Result<(), Stop> {
+        if next >= self.task.cells.end {
+            return Ok(());
+        }
+        match self
+            .output
+            .head(&self.name(series, next))
+            .await
+            .map_err(store_stop)?
+        {
+            Some(_) => Err(Stop::Yield),
+            None => Ok(()),
+        }
+    }
+
+    async fn write(&self, name: String, mut payload: Payload) -> Result<Written, Stop> {
+        payload.abandon = self.halted.clone();
+        let mut condition = Condition::Absent;
+        if self.task.replace
+            && let Some(damaged) = self.output.head(&name).await.map_err(store_stop)?
+        {
+            condition = Condition::Matches(damaged.etag);
+        }
+        self.written().push(name.clone());
+        let written = self.output.write(&name, &payload, &condition).await;
+        written.map_err(store_stop)
+    }
+}
