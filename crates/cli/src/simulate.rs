@@ -52,9 +52,6 @@ pub struct Simulate {
     /// Give each worker a whole core, as the stand-in does, and not Lambda's share for its memory
     #[arg(long)]
     whole_cores: bool,
-    /// Follow this plan, as --json prints it. Nothing checks that it fits a worker
-    #[arg(long, hide = true, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Plan>(text))]
-    plan: Option<Plan>,
     /// Print the figures as one JSON object
     #[arg(long)]
     json: bool,
@@ -87,7 +84,6 @@ impl Simulate {
             passes: self.passes.0,
             file_bytes: self.file_size,
             worker_link: self.worker_link,
-            plan: self.plan,
             whole_cores: self.whole_cores,
             ..Scenario::new(bytes, self.conditions)
         })?;

@@ -1,25 +1,53 @@
-//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED]]`. Each failure prints its seed.
+//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED]]`.
+//!
+//! Each failure prints its seed. To see one history unfold, set `SKYSORT_LOG` to `debug`, or to
+//! `trace` for every write and invocation too.
 
+use std::fmt;
+use std::num::ParseIntError;
 use std::process::ExitCode;
 
 use rayon::prelude::*;
 use skysort_sim::history::replay;
+use tokio::time::Instant;
+use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
 
-fn main() -> Result<ExitCode, std::num::ParseIntError> {
-    let argument = |number, default| {
-        std::env::args()
-            .nth(number)
-            .map_or(Ok(default), |text| text.parse::<u64>())
-    };
-    let (count, first) = (argument(1, 100_000)?, argument(2, 0)?);
-    let replays = (first..first + count)
+/// Stamps the log with virtual seconds.
+struct VirtualClock(Instant);
+
+impl FormatTime for VirtualClock {
+    fn format_time(&self, writer: &mut Writer<'_>) -> fmt::Result {
+        write!(writer, "{:9.3}", self.0.elapsed().as_secs_f64())
+    }
+}
+
+fn argument(number: usize, default: u64) -> Result<u64, ParseIntError> {
+    std::env::args()
+        .nth(number)
+        .map_or(Ok(default), |text| text.parse())
+}
+
+fn main() -> Result<ExitCode, ParseIntError> {
+    let count = argument(1, 100_000)?;
+    let first = argument(2, 0)?;
+    if let Ok(Ok(level)) = std::env::var("SKYSORT_LOG").map(|text| text.parse::<LevelFilter>()) {
+        tracing_subscriber::fmt()
+            .with_max_level(level)
+            .with_timer(VirtualClock(Instant::now()))
+            .init();
+    }
+    let endings: Vec<_> = (first..first + count)
         .into_par_iter()
-        .map(|seed| replay(seed, None));
-    let endings: Vec<_> = replays
-        .filter_map(|result| result.inspect_err(|failure| println!("{failure}")).ok())
+        .filter_map(|seed| {
+            replay(seed)
+                .inspect_err(|failure| println!("{failure}"))
+                .ok()
+        })
         .collect();
     let invocations: u64 = endings.iter().map(|ending| ending.invocations).sum();
-    let commands: u32 = endings.iter().map(|ending| ending.commands).sum();
+    let commands: usize = endings.iter().map(|ending| ending.commands).sum();
     println!(
         "{} of {count} histories passed, with {commands} commands and {invocations} invocations",
         endings.len()

@@ -1,24 +1,29 @@
-//! The product's planner and scheduler in virtual time.
+//! The product in virtual time.
 //!
-//! Drivers, workers and requests are tasks on a single-threaded runtime whose clock jumps to the next timer. Every
-//! request is simulated on its own, with its latency, its place under the rate limit and its faults. Objects have
-//! sizes and flaws, but no bytes. Killing something is dropping its future, and freezing it is not polling it.
+//! The engine's own driver, request policy and invocation shell run as tasks on a single-threaded
+//! runtime whose clock jumps to the next timer. Every request is simulated on its own, with its
+//! latency, its place under the rate limit and its faults. Killing something is dropping its
+//! future, and freezing it is not polling it. One seed gives one history.
 //!
-//! - `store` and `functions` model the cloud, under the same [`Conditions`](skysort_local_cloud::Conditions) as the
-//!   stand-in.
-//! - `driver` and `worker` model the engine. They are the only parts of the product that are written again here.
+//! - `store` and `functions` model the cloud, under the same
+//!   [`Conditions`](skysort_local_cloud::Conditions) as the stand-in.
+//! - `laptop` joins the driver to that cloud, and `worker` models the computing part of a worker.
 //! - [`simulate`] times one [`Scenario`].
-//! - [`history`] draws faults from a seed, and checks the promises against what is left in the store.
+//! - [`history`] draws faults from a seed, and checks the promises against all that happens.
 
-mod data;
-mod driver;
+mod figures;
 mod functions;
 pub mod history;
-mod objects;
+mod keys;
+mod laptop;
+mod machine;
+mod records;
 mod scenario;
 mod store;
+mod tenant;
 mod time;
 mod worker;
 mod world;
 
-pub use scenario::{Figures, PassFigures, Scenario, SimulationError, simulate};
+pub use figures::{Figures, PassFigures};
+pub use scenario::{Scenario, SimulationError, simulate};

@@ -1,23 +1,16 @@
-//! A sort to simulate, and the figures that come out.
+//! A sort to simulate.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
-use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Usage;
-use skysort_core::cuts::rank;
-use skysort_core::formats::job::{self, Outcome};
-use skysort_core::input::{Input, InputFile};
-use skysort_core::names::JobId;
-use skysort_core::plan::Plan;
-use skysort_core::planner::{self, Forecast, PlanError, Problem};
-use skysort_core::platform::Platform;
 use skysort_core::records::{Keys, Layout};
-use skysort_core::shape::Shape;
+use skysort_engine::Sorted;
 use skysort_local_cloud::Conditions;
 
-use crate::driver::{Driver, Exit};
-use crate::objects::{Job, Output};
+use crate::figures::Figures;
+use crate::laptop::Command;
+use crate::tenant::Tenant;
 use crate::time;
 use crate::world::World;
 
@@ -34,48 +27,21 @@ pub struct Scenario {
     pub keys: Keys,
     /// How many such jobs start together, on one bucket and one quota.
     pub jobs: u32,
-    /// As `--workers`.
+    /// The most workers that a job may run at once.
     pub workers: Option<u32>,
-    /// As `--passes`.
+    /// The number of passes, if the planner is not to choose.
     pub passes: Option<u8>,
-    /// As `--file-size`.
+    /// The size of the result's files, if the planner is not to choose.
     pub file_bytes: Option<u64>,
-    /// As `--worker-link`. The planner is never told the true one.
+    /// What the planner is told of a worker's link. It is never told the true one.
     pub worker_link: Option<f64>,
-    /// A plan to use in place of the planner's.
-    pub plan: Option<Plan>,
-    /// Whether each worker has a core of its own, as on the stand-in, and not Lambda's share for its memory.
+    /// Whether each worker has a core of its own, as on the stand-in, and not Lambda's share for
+    /// its memory.
     pub whole_cores: bool,
+    /// Whether to ask for the first job's status afterwards.
+    pub asks_status: bool,
     /// The cloud.
     pub conditions: Conditions,
-}
-
-/// What a scenario took.
-#[derive(Clone, Debug)]
-pub struct Figures {
-    /// The plan of each job.
-    pub plan: Plan,
-    /// What the planner expected of one job.
-    pub forecast: Forecast,
-    /// From the commands to the last manifest.
-    pub seconds: f64,
-    /// The whole bill, up to the end of the clean-up and of the last worker.
-    pub usage: Usage,
-    /// The length of the longest invocation.
-    pub longest_invocation_s: f64,
-    /// The first job's passes.
-    pub passes: Vec<PassFigures>,
-}
-
-/// The invocations that moved one pass's records.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct PassFigures {
-    /// When each was sent.
-    pub starts_s: Vec<f64>,
-    /// When each reply came that reported all its cells.
-    pub ends_s: Vec<f64>,
-    /// How many of the invocations had cells that had been handed out before.
-    pub repeats: u64,
 }
 
 /// Why a scenario gives no figures.
@@ -84,19 +50,12 @@ pub enum SimulationError {
     /// There is nothing to sort.
     #[error("the input must hold at least one record")]
     Empty,
-    /// There is no plan.
+    /// The driver refused the job.
     #[error(transparent)]
-    Plan(#[from] PlanError),
+    Refused(skysort_engine::Error),
     /// The job stopped, as the product would.
     #[error("the job stopped after {0:.0} simulated seconds: {1}")]
-    Stopped(f64, String),
-}
-
-impl PassFigures {
-    pub(crate) fn note_start(&mut self, now_s: f64, repeat: bool) {
-        self.starts_s.push(now_s);
-        self.repeats += u64::from(repeat);
-    }
+    Stopped(f64, skysort_engine::Error),
 }
 
 impl Scenario {
@@ -112,81 +71,15 @@ impl Scenario {
             passes: None,
             file_bytes: None,
             worker_link: None,
-            plan: None,
             whole_cores: false,
+            asks_status: false,
             conditions,
         }
     }
 
-    /// What the driver believes: the function's settings and the quota, which it can ask for, and guesses.
-    pub(crate) fn platform(&self) -> Platform {
-        let function = &self.conditions.functions;
-        let guess = Platform::lambda(
-            function.concurrency,
-            function.memory_bytes,
-            function.timeout.as_secs_f64(),
-        );
-        Platform {
-            link_bytes_per_s: self.worker_link.unwrap_or(guess.link_bytes_per_s),
-            ..guess
-        }
-    }
-
-    pub(crate) fn input_files(&self) -> u64 {
-        self.bytes
-            .div_ceil(self.input_file_bytes.max(1))
-            .min(self.layout.count(self.bytes))
-            .min(u32::MAX.into())
-    }
-
-    fn files(&self) -> Vec<InputFile> {
-        let (records, count) = (self.layout.count(self.bytes), self.input_files() as u32);
-        let file = |number| {
-            InputFile::new(
-                format!("data-0123456789ab-{number:08}.dat"),
-                (rank(records, count, number + 1) - rank(records, count, number))
-                    * self.layout.record_size() as u64,
-                format!("\"{number:032x}\""),
-            )
-        };
-        (0..count).map(file).collect()
-    }
-
-    fn problem(&self, input: &Input) -> Problem {
-        let Self {
-            workers,
-            passes,
-            file_bytes,
-            ..
-        } = *self;
-        Problem {
-            workers,
-            passes,
-            file_bytes,
-            ..Problem::new(self.layout, input)
-        }
-    }
-
-    /// The plan that a job would follow.
-    pub fn planned(&self) -> Result<Plan, PlanError> {
-        let chosen = || planner::plan(&self.problem(&Input::new(&self.files())), &self.platform());
-        self.plan.clone().map_or_else(chosen, Ok)
-    }
-
-    pub(crate) fn job(&self, input_version: u32, number: u64) -> Result<Job, PlanError> {
-        let record = job::Job {
-            scratch: Default::default(),
-            id: JobId([0; 6]),
-            engine: ENGINE_VERSION.into(),
-            started_at: 0.0,
-            input: "s3://bucket/input/".into(),
-            files: self.files(),
-            skipped: Vec::new(),
-            layout: self.layout,
-            plan: self.planned()?,
-        };
-        let shape = Shape::new(self.layout, Input::new(&record.files), &record.plan);
-        Ok(Job::new(record, shape, input_version, number))
+    pub(crate) fn input_files(&self) -> u32 {
+        let files = self.bytes.div_ceil(self.input_file_bytes.max(1));
+        u32::try_from(files.min(self.layout.count(self.bytes))).unwrap_or(u32::MAX)
     }
 }
 
@@ -195,49 +88,46 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
     if scenario.layout.count(scenario.bytes) == 0 {
         return Err(SimulationError::Empty);
     }
-    let plan = scenario.planned()?;
-    let forecast = Forecast::new(
-        &scenario.problem(&Input::new(&scenario.files())),
-        &scenario.platform(),
-        &plan,
-    );
     time::run(async {
-        let world = World::new(
-            Scenario {
-                plan: Some(plan.clone()),
-                ..scenario.clone()
-            },
-            None,
-        );
-        let sort = async |number| {
-            let driver = Driver::new(
-                &world,
-                &Rc::new(Output {
-                    number,
-                    ..Output::default()
-                }),
-            );
-            let job = driver.sort(false).await?;
-            let seconds = world.now_s();
-            driver
-                .clean_up(&job, &Outcome::Committed { manifest_crc32: 0 })
-                .await?;
-            Ok((seconds, driver.passes.take()))
-        };
-        let jobs = try_join_all((0..u64::from(scenario.jobs.max(1))).map(sort)).await;
-        let mut jobs = jobs.map_err(|(Exit::Halted(error) | Exit::Over(error))| {
-            SimulationError::Stopped(world.now_s(), error)
-        })?;
+        let world = World::new(scenario.clone());
+        let tenants: Vec<_> = (0..scenario.jobs.max(1))
+            .map(|number| Tenant::new(&world, number, false))
+            .collect();
+        let commands: Vec<_> = tenants.iter().map(Command::new).collect();
+        let results = try_join_all(commands.iter().map(|command| sort(&world, command))).await?;
         world.launcher.drain().await;
-        let seconds = jobs.iter().map(|(seconds, _)| *seconds).fold(0.0, f64::max);
-        let (usage, longest_invocation_s) = (*world.bill.borrow(), world.launcher.longest_s());
-        Ok(Figures {
+
+        let (plan, forecast) = commands[0].plan().expect("a new job is planned");
+        let mut figures = Figures {
             plan,
             forecast,
-            seconds,
-            usage,
-            longest_invocation_s,
-            passes: jobs.swap_remove(0).1,
-        })
+            seconds: 0.0,
+            usage: Usage::default(),
+            reported_usage: Usage::default(),
+            longest_invocation_s: world.launcher.longest().as_secs_f64(),
+            passes: tenants[0].timeline.lock().passes.clone(),
+            status: None,
+        };
+        for (tenant, sorted) in tenants.iter().zip(results) {
+            figures.seconds = figures.seconds.max(sorted.seconds);
+            figures.usage += *tenant.bill.lock();
+            figures.reported_usage += sorted.usage;
+        }
+        if scenario.asks_status {
+            let status = Command::new(&tenants[0]).status().await;
+            let stopped = |error| SimulationError::Stopped(figures.seconds, error);
+            figures.status = Some(status.map_err(stopped)?);
+        }
+        Ok(figures)
+    })
+}
+
+async fn sort(world: &Arc<World>, command: &Command) -> Result<Sorted, SimulationError> {
+    command.sort(false).await.map_err(|error| {
+        if command.plan().is_none() && !error.is_resumable() {
+            SimulationError::Refused(error)
+        } else {
+            SimulationError::Stopped(world.elapsed().as_secs_f64(), error)
+        }
     })
 }

@@ -1,75 +1,97 @@
 //! What all the tasks of one simulation share.
 
-use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use skysort_core::cost::Usage;
 use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 
 use crate::functions::Launcher;
-use crate::history::Safeguard;
 use crate::scenario::Scenario;
-use crate::store::Limits;
+use crate::store::RateLimits;
 
-/// One account, with one bucket and one function.
+/// One account, with its buckets and one function.
 pub struct World {
+    /// What is sorted, and the limits of the cloud. They never change.
     pub scenario: Scenario,
-    /// The scenario's conditions at first. A history changes them as it goes.
-    pub conditions: RefCell<Conditions>,
-    /// The share of cells whose records a worker garbles in its own memory, where no block's checksum sees it.
-    pub garble: Cell<f64>,
-    /// The safeguard that is switched off, if any.
-    pub removed: Option<Safeguard>,
-    pub limits: Limits,
+    pub limits: RateLimits,
     pub launcher: Launcher,
-    /// The true bill, which includes what dead workers never reported.
-    pub bill: RefCell<Usage>,
-    dice: RefCell<SmallRng>,
+    faults: Mutex<Arc<Faults>>,
+    dice: Mutex<SmallRng>,
     origin: Instant,
 }
 
+/// What goes wrong at the moment. A fault history changes it as it goes.
+#[derive(Clone, Debug)]
+pub struct Faults {
+    pub store: skysort_local_cloud::StoreFaults,
+    pub functions: skysort_local_cloud::FunctionConditions,
+    /// The share of merged cells whose records a worker changes in its own memory, where no
+    /// block's checksum sees it.
+    pub garble: f64,
+}
+
+impl From<&Conditions> for Faults {
+    fn from(conditions: &Conditions) -> Self {
+        Self {
+            store: conditions.faults.clone(),
+            functions: conditions.functions.clone(),
+            garble: 0.0,
+        }
+    }
+}
+
 impl World {
-    pub fn new(scenario: Scenario, removed: Option<Safeguard>) -> Rc<Self> {
-        Rc::new(Self {
-            conditions: RefCell::new(scenario.conditions.clone()),
-            garble: Cell::new(0.0),
-            removed,
-            limits: Limits::default(),
-            launcher: Launcher::new(&scenario.conditions.functions),
-            bill: RefCell::default(),
-            dice: RefCell::new(SmallRng::seed_from_u64(scenario.conditions.seed)),
+    pub fn new(scenario: Scenario) -> Arc<Self> {
+        let conditions = &scenario.conditions;
+        Arc::new(Self {
+            limits: RateLimits::new(conditions),
+            launcher: Launcher::new(&conditions.functions),
+            faults: Mutex::new(Arc::new(conditions.into())),
+            dice: Mutex::new(SmallRng::seed_from_u64(conditions.seed)),
             origin: Instant::now(),
             scenario,
         })
     }
 
-    pub fn now_s(&self) -> f64 {
-        self.origin.elapsed().as_secs_f64()
+    pub fn conditions(&self) -> &Conditions {
+        &self.scenario.conditions
     }
 
-    pub fn keeps(&self, safeguard: Safeguard) -> bool {
-        self.removed != Some(safeguard)
+    pub fn faults(&self) -> Arc<Faults> {
+        self.faults.lock().clone()
     }
 
-    /// A uniform draw from `low` to `high`.
-    pub fn between(&self, low: f64, high: f64) -> f64 {
-        low + (high - low) * self.dice.borrow_mut().random::<f64>()
+    pub fn set_faults(&self, faults: Faults) {
+        *self.faults.lock() = Arc::new(faults);
     }
 
-    /// A draw from the standard normal distribution.
-    pub fn normal(&self) -> f64 {
-        self.dice.borrow_mut().sample(rand_distr::StandardNormal)
+    /// The time since the simulation began.
+    pub fn elapsed(&self) -> Duration {
+        self.origin.elapsed()
     }
 
+    /// The source of every random draw.
+    pub fn dice(&self) -> MutexGuard<'_, SmallRng> {
+        self.dice.lock()
+    }
+
+    /// Draws whether something happens that does so in this `share` of cases.
     pub fn chance(&self, share: f64) -> bool {
-        share > 0.0 && self.between(0.0, 1.0) < share
+        share > 0.0 && self.dice().random_bool(share)
     }
 
-    /// Draws whether the fault strikes whose share is given by `share`.
-    pub fn strikes(&self, share: impl Fn(&Conditions) -> f64) -> bool {
-        self.chance(share(&self.conditions.borrow()))
+    /// Draws whether a fault strikes, and where in `places`.
+    pub fn chance_at(&self, share: f64, places: Range<usize>) -> Option<usize> {
+        (!places.is_empty() && self.chance(share)).then(|| self.dice().random_range(places))
+    }
+
+    /// A uniform draw from nothing to `longest`.
+    pub fn up_to(&self, longest: Duration) -> Duration {
+        longest.mul_f64(self.dice().random())
     }
 }

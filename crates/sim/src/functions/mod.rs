@@ -1,0 +1,169 @@
+//! The function service: what it does to workers, and what it bills for them.
+
+mod launcher;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use launcher::Launcher;
+use skysort_core::report::Report;
+use skysort_core::scheduler::Reply;
+use skysort_core::task::{Stop, Task};
+use skysort_local_cloud::FunctionConditions;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::machine::Machine;
+use crate::tenant::{CommandId, Event, Tenant};
+use crate::time::{sleep, within};
+use crate::worker::{self, Host};
+use crate::world::World;
+
+/// One Invoke request.
+#[derive(Clone)]
+pub struct Call {
+    pub tenant: Arc<Tenant>,
+    /// Who sent it, unless it is the service's own second delivery.
+    pub command: Option<CommandId>,
+    pub task: Task,
+    /// The size of worker that it asks for.
+    pub memory_bytes: u64,
+}
+
+/// What interrupts an invocation.
+#[derive(Clone, Copy)]
+enum Mishap {
+    Kill,
+    Vanish,
+    Pause,
+    SecondDelivery,
+}
+
+/// Starts an invocation if the limits allow. It runs to its end whether or not anyone waits for
+/// its reply. A worker that vanishes gives none.
+pub fn start(call: Call) -> Option<JoinHandle<Option<Reply>>> {
+    let world = &call.tenant.world;
+    let start_up = world.launcher.admit(world.elapsed(), call.memory_bytes)?;
+    Some(tokio::task::spawn_local(invocation(call, start_up)))
+}
+
+async fn invocation(call: Call, start_up: Duration) -> Option<Reply> {
+    let tenant = &call.tenant;
+    let world = &tenant.world;
+    let task = &call.task;
+    let admitted_at = world.elapsed();
+    let pass = tenant.timeline.lock().note_start(admitted_at, task);
+    if let Some(command) = call.command {
+        let name = |cell| Some(task.work.series()?.name(task.context.job, cell));
+        tenant.note(|| Event::Started {
+            command,
+            names: task.cells.clone().filter_map(name).collect(),
+        });
+    }
+    sleep(start_up).await;
+
+    let kill_switch = CancellationToken::new();
+    let reply = tokio::select! {
+        biased;
+        () = kill_switch.cancelled() => killed(),
+        () = sleep(time_to_live(world)) => killed(),
+        reply = live(&call, kill_switch.clone()) => reply,
+    };
+
+    let now = world.elapsed();
+    let report = match &reply {
+        Some(Reply::Reported(report)) => Some(report),
+        _ => None,
+    };
+    let survivor = report.map(|_| call.memory_bytes);
+    (world.launcher).release(now, now - admitted_at - start_up, survivor);
+    let mut bill = tenant.bill.lock();
+    bill.invocations += 1;
+    bill.add_time(call.memory_bytes, (now - admitted_at).as_secs_f64());
+    if let Some(pass) = pass.filter(|_| report.is_some_and(|report| report.stop.is_none())) {
+        tenant.timeline.lock().note_end(now, pass);
+    }
+    if let Some(command) = call.command {
+        tenant.note(|| Event::Stopped { command });
+    }
+    reply
+}
+
+/// Until the function's timeout, or until the mass kill if that strikes this invocation.
+fn time_to_live(world: &World) -> Duration {
+    let faults = &world.faults().functions;
+    let mass_kill_at = world.launcher.first_start().unwrap_or_default() + faults.mass_kill_after;
+    match mass_kill_at.checked_sub(world.elapsed()) {
+        Some(left) if world.chance(faults.mass_kill) => left.min(faults.timeout),
+        _ => faults.timeout,
+    }
+}
+
+/// The work, and the faults that strike it. One whose moment comes too late strikes before the
+/// reply is sent.
+async fn live(call: &Call, kill_switch: CancellationToken) -> Option<Reply> {
+    let world = &call.tenant.world;
+    let faults = &world.faults().functions;
+    if world.chance(faults.other_version) {
+        return reported(Report {
+            stop: Some(Stop::Retry("the worker is of another version".to_owned())),
+            ..Report::default()
+        });
+    }
+    let speed = if world.chance(faults.slow) {
+        1.0 / f64::from(FunctionConditions::SLOWDOWN)
+    } else {
+        1.0
+    };
+    let host = Host {
+        machine: Machine::worker(&call.tenant, speed, kill_switch),
+        memory_bytes: call.memory_bytes,
+        speed,
+    };
+    let mut work = Box::pin(worker::run(&host, call.task.clone()));
+    let mishaps = [
+        (Mishap::Kill, faults.kill),
+        (Mishap::Kill, faults.out_of_memory),
+        (Mishap::Vanish, faults.vanish),
+        (Mishap::Pause, faults.pause),
+        (Mishap::SecondDelivery, faults.invoke_twice),
+    ];
+    let Some((mishap, _)) = mishaps.into_iter().find(|(_, share)| world.chance(*share)) else {
+        return reported(work.await);
+    };
+
+    let early = within(world.up_to(usual_life(&host, &call.task)), &mut work).await;
+    match mishap {
+        Mishap::Kill => return killed(),
+        Mishap::Vanish => return None,
+        Mishap::Pause => sleep(faults.pause_for).await,
+        Mishap::SecondDelivery => deliver_again(call),
+    }
+    reported(match early {
+        Some(report) => report,
+        None => work.await,
+    })
+}
+
+/// About how long `task` takes if nothing holds it up: its records, one cell more, and a few
+/// requests in a row.
+fn usual_life(host: &Host, task: &Task) -> Duration {
+    let bytes = worker::record_bytes(task);
+    let transfer = (host.machine.down).time_for(bytes + bytes / task.cells.len().max(1) as u64);
+    transfer + 5 * host.machine.world().conditions().latency
+}
+
+fn deliver_again(call: &Call) {
+    start(Call {
+        command: None,
+        ..call.clone()
+    });
+}
+
+fn reported(report: Report) -> Option<Reply> {
+    Some(Reply::Reported(Box::new(report)))
+}
+
+fn killed() -> Option<Reply> {
+    Some(Reply::Died("the worker was killed".to_owned()))
+}

@@ -1,0 +1,267 @@
+//! What a seed gives: a small job, its faults, and the commands that race and die on it.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use skysort_core::names::{PART, WORK};
+use skysort_core::records::Keys;
+use skysort_local_cloud::Conditions;
+
+use crate::scenario::Scenario;
+use crate::world::Faults;
+
+/// All that is done in one history. Each job of the scenario meets the same commands.
+#[derive(Debug)]
+pub struct Script {
+    /// The job, on a cloud with no faults.
+    pub scenario: Scenario,
+    /// The faults that strike from the start.
+    pub faults: Faults,
+    /// One after another.
+    pub spells: Vec<Spell>,
+    /// How long the faults last after the last spell.
+    pub tail: Duration,
+    /// The turns of each laptop, one after another.
+    pub laptops: Vec<Vec<Turn>>,
+}
+
+/// A time of trouble for everyone.
+#[derive(Clone, Copy, Debug)]
+pub struct Spell {
+    pub wait: Duration,
+    pub trouble: Trouble,
+    pub length: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Trouble {
+    /// The store refuses nine requests in ten.
+    Storm,
+    /// It has a tenth of its rate.
+    RateCut,
+    Outage,
+    ExpiredCredentials,
+    /// Every worker dies, as if every cell were one that always fails.
+    WorkersDie,
+}
+
+/// One thing that a user does.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    pub wait: Duration,
+    pub action: Action,
+    /// What happens to the command, and how long after it began.
+    pub mishap: Option<(Mishap, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Sort,
+    Restart,
+    Cancel,
+    Clean,
+    ReplaceInput,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    Killed,
+    Interrupted,
+    SleepsForAnHour,
+}
+
+struct Dice(SmallRng);
+
+impl Script {
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed));
+        let scenario = dice.scenario();
+        let faults = dice.faults(&scenario.conditions);
+        let length = rough_length(&scenario);
+        let spells = (0..dice.pick([0, 0, 1, 2]))
+            .map(|_| dice.spell(length))
+            .collect();
+        let attempts = (0..dice.pick([1, 2, 5])).map(|_| Turn {
+            wait: Duration::ZERO,
+            action: Action::Sort,
+            mishap: dice.mishap(length),
+        });
+        let mut laptops = vec![attempts.collect()];
+        laptops.extend((0..dice.pick([0, 0, 1, 2])).map(|_| vec![dice.rival(length)]));
+        Self {
+            scenario,
+            faults,
+            spells,
+            tail: 3 * length,
+            laptops,
+        }
+    }
+
+    /// Whether anyone does `action`.
+    pub fn has(&self, action: Action) -> bool {
+        self.laptops
+            .iter()
+            .flatten()
+            .any(|turn| turn.action == action)
+    }
+}
+
+impl Trouble {
+    /// The `usual` faults, with this on top.
+    pub fn on_top_of(self, usual: &Faults) -> Faults {
+        let mut faults = usual.clone();
+        match self {
+            Self::Storm => faults.store.slow_down = 0.9,
+            Self::RateCut => faults.store.rate_left = 0.1,
+            Self::Outage => faults.store.outage = true,
+            Self::ExpiredCredentials => faults.store.expired_credentials = true,
+            Self::WorkersDie => faults.functions.kill_mid_upload = 1.0,
+        }
+        faults
+    }
+}
+
+/// About how long the jobs of `scenario` take. It does not ask the planner, so that a change to
+/// the product does not move the moments at which faults strike.
+fn rough_length(scenario: &Scenario) -> Duration {
+    let conditions = &scenario.conditions;
+    let share_s =
+        scenario.bytes as f64 / f64::from(conditions.functions.concurrency) / conditions.link;
+    let passes = f64::from(scenario.passes.unwrap_or(2));
+    Duration::from_secs_f64(passes * (1.5 * share_s + 2.0)) * scenario.jobs
+}
+
+impl Dice {
+    fn pick<T: Copy, const N: usize>(&mut self, options: [T; N]) -> T {
+        *options.choose(&mut self.0).expect("there are options")
+    }
+
+    fn up_to(&mut self, longest: Duration) -> Duration {
+        longest.mul_f64(self.0.random())
+    }
+
+    fn scenario(&mut self) -> Scenario {
+        let mut conditions = Conditions {
+            seed: self.0.random(),
+            link: self.pick([10e6, 75e6, 300e6]),
+            client_link: self.pick([2.5e6, 2.5e6, 1e5]),
+            client_round_trip: Duration::from_millis(self.pick([0, 80, 400])),
+            reads_per_second: self.pick([5500, 200]),
+            scratch_buckets: self.pick([0, 0, 0, 3]),
+            ..Conditions::default()
+        };
+        conditions.functions.memory_bytes = self.pick([64 << 20, 128 << 20]);
+        conditions.functions.concurrency = self.pick([1, 3, 8, 20]);
+        conditions.functions.timeout = Duration::from_secs(self.pick([60, 900]));
+        let workers = self.pick([None, Some(conditions.functions.concurrency)]);
+        // With room in the quota, only the driver can keep to its limit.
+        conditions.functions.concurrency *= if workers.is_some() {
+            self.pick([1, 4])
+        } else {
+            1
+        };
+        let bytes = self.pick([100, 5_000_000, 60_000_000, 200_000_000, 400_000_000]);
+        Scenario {
+            input_file_bytes: self.pick([3_000_000, 50_000_000, 1_000_000_000]),
+            keys: self.pick(Keys::ALL).1,
+            jobs: self.pick([1, 1, 1, 1, 1, 1, 2, 4]),
+            workers,
+            passes: self.pick([None, Some(2), Some(3), Some(3), Some(4)]),
+            whole_cores: true,
+            ..Scenario::new(bytes, conditions)
+        }
+    }
+
+    /// Switches each fault on in a quarter of histories.
+    fn faults(&mut self, calm: &Conditions) -> Faults {
+        let mut faults = Faults::from(calm);
+        let functions = &mut faults.functions;
+        let store = &mut faults.store;
+        functions.pause_for = Duration::from_secs(self.pick([5, 50, 800, 1000]));
+        functions.mass_kill_after = self.up_to(Duration::from_secs(10));
+        let shares = [
+            (&mut functions.kill, 0.3),
+            (&mut functions.slow, 0.3),
+            (&mut functions.out_of_memory, 0.1),
+            (&mut functions.vanish, 0.1),
+            (&mut functions.pause, 0.1),
+            (&mut functions.invoke_twice, 0.3),
+            (&mut functions.kill_mid_upload, 0.05),
+            (&mut functions.kill_after_put, 0.05),
+            (&mut functions.mass_kill, 1.0),
+            (&mut functions.other_version, 0.1),
+            (&mut store.swallow_reply, 0.3),
+            (&mut store.cut_invoke, 0.3),
+            (&mut store.slow_down, 0.3),
+            (&mut store.internal_error, 0.1),
+            (&mut store.stall, 0.02),
+            (&mut store.slow_ack, 0.05),
+            (&mut store.cut_body, 0.1),
+            (&mut store.flip_byte, 0.02),
+            (&mut store.lost_reply, 0.3),
+            (&mut store.conflict, 0.2),
+            (&mut store.request_timeout, 0.2),
+            (&mut store.short_page, 0.5),
+            (&mut store.failed_delete, 0.5),
+            (&mut store.lose_object, 0.03),
+            (&mut store.corrupt_object, 0.03),
+        ];
+        for (share, most) in shares {
+            if self.0.random_bool(0.25) {
+                *share = self.0.random_range(0.0..most);
+            }
+        }
+        store.damage_keys = WORK.to_owned();
+        // A part that rots in the store is beyond any promise, but one that is lost is not.
+        if self.0.random_bool(0.1) {
+            store.damage_keys = format!("/{PART}");
+            store.lose_object = self.0.random_range(0.0..0.2);
+            store.corrupt_object = 0.0;
+        }
+        faults.garble = if self.0.random_bool(0.05) { 0.02 } else { 0.0 };
+        faults
+    }
+
+    fn spell(&mut self, job_length: Duration) -> Spell {
+        Spell {
+            wait: self.up_to(job_length),
+            trouble: self.pick([
+                Trouble::Storm,
+                Trouble::RateCut,
+                Trouble::Outage,
+                Trouble::ExpiredCredentials,
+                Trouble::WorkersDie,
+            ]),
+            length: Duration::from_secs(self.pick([2, 10, 60, 60, 1000])),
+        }
+    }
+
+    fn mishap(&mut self, job_length: Duration) -> Option<(Mishap, Duration)> {
+        let after = self.up_to(job_length);
+        self.pick([
+            None,
+            None,
+            Some((Mishap::Killed, after)),
+            Some((Mishap::Killed, after / 3)),
+            Some((Mishap::Interrupted, after)),
+            Some((Mishap::SleepsForAnHour, after)),
+        ])
+    }
+
+    /// What someone else does to the same job.
+    fn rival(&mut self, job_length: Duration) -> Turn {
+        Turn {
+            wait: self.up_to(job_length) * self.pick([0, 1, 1, 1]),
+            action: self.pick([
+                Action::Sort,
+                Action::Restart,
+                Action::Cancel,
+                Action::Clean,
+                Action::ReplaceInput,
+            ]),
+            mishap: self.mishap(job_length),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The promises that can be checked from a tenant's log alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skysort_core::formats::job::Outcome;
+use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::sealed::unseal;
+use skysort_core::names::{MANIFEST, PART, WORK};
+
+use crate::records::Flaws;
+use crate::store::{Content, Object, Objects};
+use crate::tenant::{CommandId, Event, Tenant};
+
+/// Replays a log, and says which promises it breaks.
+pub struct Judge<'a> {
+    tenant: &'a Tenant,
+    /// Whether anything happens that gives a driver cause to make a cell again.
+    is_damaged: bool,
+    objects: Objects,
+    /// The key of the outcome record that says "committed".
+    commit: Option<String>,
+    /// The keys of the files that the manifest lists, once there is one.
+    result: Option<BTreeSet<String>>,
+    /// The names of the cells that the open job has ever stored.
+    finished: BTreeSet<String>,
+    commands: BTreeMap<CommandId, CommandState>,
+    broken: BTreeSet<&'static str>,
+}
+
+struct CommandState {
+    /// What was finished when it began, for as long as no other command has been at work.
+    inherited: Option<BTreeSet<String>>,
+    workers: u32,
+}
+
+impl<'a> Judge<'a> {
+    /// The promises that `tenant`'s log breaks. If reads are `unreliable`, a sound object can be
+    /// taken for a damaged one.
+    pub fn verdict(tenant: &'a Tenant, unreliable: bool) -> BTreeSet<&'static str> {
+        let mut judge = Self {
+            tenant,
+            is_damaged: unreliable,
+            objects: Objects::new(),
+            commit: None,
+            result: None,
+            finished: BTreeSet::new(),
+            commands: BTreeMap::new(),
+            broken: BTreeSet::new(),
+        };
+        for event in tenant.log() {
+            judge.see(event);
+        }
+        judge.broken
+    }
+
+    fn require(&mut self, holds: bool, otherwise: &'static str) {
+        if !holds {
+            self.broken.insert(otherwise);
+        }
+    }
+
+    fn see(&mut self, event: Event) {
+        match event {
+            Event::Stored { key, object } => self.see_write(key, Some(object)),
+            Event::Deleted { key } => self.see_write(key, None),
+            Event::Damaged => self.is_damaged = true,
+            Event::CommandBegan(command) => {
+                let is_alone = self.commands.is_empty();
+                (self.commands.values_mut()).for_each(|other| other.inherited = None);
+                let state = CommandState {
+                    inherited: is_alone.then(|| self.finished.clone()),
+                    workers: 0,
+                };
+                self.commands.insert(command, state);
+            }
+            Event::CommandEnded(command) => drop(self.commands.remove(&command)),
+            Event::Started { command, names } => self.see_start(command, &names),
+            Event::Stopped { command } => {
+                if let Some(state) = self.commands.get_mut(&command) {
+                    state.workers -= 1;
+                }
+            }
+        }
+    }
+
+    fn see_start(&mut self, command: CommandId, names: &[String]) {
+        let Some(state) = self.commands.get_mut(&command) else {
+            return;
+        };
+        state.workers += 1;
+        let limit = self.tenant.world.scenario.workers;
+        let is_within_limit = limit.is_none_or(|limit| state.workers <= limit);
+        let repeats = (state.inherited.as_ref())
+            .is_some_and(|finished| names.iter().any(|name| finished.contains(name)));
+        self.require(
+            is_within_limit,
+            "more workers ran at once than were allowed",
+        );
+        self.require(
+            !repeats || self.is_damaged,
+            "a resumed job made a finished cell again",
+        );
+    }
+
+    fn see_write(&mut self, key: String, object: Option<Object>) {
+        let is_input = key.starts_with(&self.tenant.input());
+        self.require(!is_input, "the input was modified");
+        let is_result = self.result.as_ref().is_some_and(|keys| keys.contains(&key));
+        let Some(object) = object else {
+            self.require(!is_result, "a committed part is missing");
+            self.objects.remove(&key);
+            return;
+        };
+        self.require(!is_result, "a committed file was written over");
+        match &object.content {
+            Content::Bytes(bytes) if key == self.tenant.output() + MANIFEST => {
+                self.see_manifest(&key, bytes)
+            }
+            Content::Bytes(bytes) if key.ends_with(".outcome.json") => {
+                self.see_outcome(&key, bytes)
+            }
+            Content::Made(_) => {
+                let start = key.find(WORK).or(key.find(PART)).unwrap_or(0);
+                self.finished.insert(key[start..].to_owned());
+            }
+            _ => {}
+        }
+        self.objects.insert(key, object);
+    }
+
+    fn see_outcome(&mut self, key: &str, bytes: &[u8]) {
+        self.require(!self.objects.contains_key(key), "a job ended twice");
+        self.finished.clear();
+        if let Ok(Outcome::Committed { .. }) = unseal(bytes) {
+            let first = self.commit.get_or_insert_with(|| key.to_owned());
+            let is_first = first == key;
+            self.require(is_first, "two jobs committed to one output");
+        }
+    }
+
+    fn see_manifest(&mut self, key: &str, bytes: &[u8]) {
+        let Ok(manifest) = Manifest::decode(bytes) else {
+            return self.require(false, "the manifest cannot be read");
+        };
+        let scenario = &self.tenant.world.scenario;
+        self.require(self.commit.is_some(), "a manifest came before its commit");
+        self.require(
+            manifest.bytes == scenario.bytes,
+            "the result is not the size of the input",
+        );
+        let mut keys = BTreeSet::from([key.to_owned()]);
+        for file in manifest.files {
+            let key = self.tenant.output() + &file.path;
+            let is_right = |part: &Object| match part.content {
+                Content::Made(marker) => marker.flaws == Flaws::NONE && part.bytes == file.bytes,
+                _ => false,
+            };
+            let part = self.objects.get(&key).map(is_right);
+            self.require(part.is_some(), "a committed part is missing");
+            self.require(part != Some(false), "a committed part holds wrong records");
+            keys.insert(key);
+        }
+        self.result = Some(keys);
+    }
+}

@@ -1,0 +1,84 @@
+//! Fault histories. A seed draws a small job, a set of faults, and commands that race and die. Then
+//! the faults stop, and the job must end, with a result that is right or an error that was earned.
+
+mod draw;
+mod judge;
+mod play;
+
+use futures::future::{join, join_all};
+
+use self::draw::Script;
+use self::play::Play;
+use crate::tenant::Tenant;
+use crate::time::{self, sleep};
+use crate::world::{Faults, World};
+
+/// A history in which something went wrong.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("history {seed} failed: {}", broken.join("; "))]
+pub struct Failure {
+    /// What replays it.
+    pub seed: u64,
+    /// The checks that failed.
+    pub broken: Vec<String>,
+}
+
+/// What a history came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Ending {
+    /// Its length.
+    pub seconds: f64,
+    /// How many workers ran.
+    pub invocations: u64,
+    /// How many commands ran.
+    pub commands: usize,
+}
+
+/// Replays the history of `seed`.
+pub fn replay(seed: u64) -> Result<Ending, Failure> {
+    let script = Script::draw(seed);
+    tracing::debug!(?script);
+    time::run(async {
+        let world = World::new(script.scenario.clone());
+        let plays: Vec<_> = (0..script.scenario.jobs)
+            .map(|number| Play::new(&script, Tenant::new(&world, number, true)))
+            .collect();
+        join(
+            faults(&script, &world),
+            join_all(plays.iter().map(Play::run)),
+        )
+        .await;
+        join_all(plays.iter().map(Play::conclude)).await;
+
+        let mut ending = Ending {
+            seconds: world.elapsed().as_secs_f64(),
+            ..Ending::default()
+        };
+        let mut broken = Vec::new();
+        for play in plays {
+            ending.invocations += play.tenant.bill.lock().invocations;
+            ending.commands += play.tenant.commands();
+            broken.extend(play.verdict());
+        }
+        if broken.is_empty() {
+            Ok(ending)
+        } else {
+            Err(Failure { seed, broken })
+        }
+    })
+}
+
+/// Keeps the script's faults in force, with each of its spells in turn, and then ends them all.
+async fn faults(script: &Script, world: &World) {
+    world.set_faults(script.faults.clone());
+    for spell in &script.spells {
+        sleep(spell.wait).await;
+        tracing::debug!(?spell, "a spell begins");
+        world.set_faults(spell.trouble.on_top_of(&script.faults));
+        sleep(spell.length).await;
+        world.set_faults(script.faults.clone());
+    }
+    sleep(script.tail).await;
+    tracing::debug!("the faults end");
+    world.set_faults(Faults::from(world.conditions()));
+}

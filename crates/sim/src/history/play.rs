@@ -1,0 +1,189 @@
+//! Running a script's commands on one job, and checking what they tell their user.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use skysort_core::formats::manifest::Manifest;
+use skysort_core::names::{MANIFEST, PART, WORK};
+use skysort_engine::{ErrorKind, Result, Sorted};
+
+use super::draw::{Action, Mishap, Script, Turn};
+use super::judge::Judge;
+use crate::laptop::Command;
+use crate::records::Flaws;
+use crate::store::Content;
+use crate::tenant::{Event, Tenant};
+use crate::time::{sleep, within};
+
+const HOUR: Duration = Duration::from_secs(3600);
+/// A command must end within this long: an hour's sleep, the spells, and then some timeouts.
+const DEADLINE: Duration = Duration::from_secs(3 * 3600);
+
+/// One job's part in a history.
+pub struct Play<'a> {
+    script: &'a Script,
+    pub tenant: Arc<Tenant>,
+    input_version: AtomicU8,
+    broken: Mutex<BTreeSet<String>>,
+}
+
+impl<'a> Play<'a> {
+    pub fn new(script: &'a Script, tenant: Arc<Tenant>) -> Self {
+        Self {
+            script,
+            tenant,
+            input_version: AtomicU8::new(0),
+            broken: Mutex::default(),
+        }
+    }
+
+    /// Runs all the script's laptops to their ends.
+    pub async fn run(&self) {
+        let laptop = async |turns: &Vec<Turn>| {
+            for &turn in turns {
+                sleep(turn.wait).await;
+                self.take(turn).await;
+            }
+        };
+        join_all(self.script.laptops.iter().map(laptop)).await;
+    }
+
+    /// With the faults over, the same command must finish the job, or a restart must if the job is
+    /// over. Then `clean` must leave nothing but the result.
+    pub async fn conclude(&self) {
+        let mut result = self.act(&self.command(), Action::Sort).await;
+        if is_final(&result) {
+            result = self.act(&self.command(), Action::Restart).await;
+        }
+        // A committed result stays, even if its input has changed since.
+        let is_outdated = self.script.has(Action::ReplaceInput) && is_final(&result);
+        if let (Err(error), false) = (result, is_outdated) {
+            self.fail(format!(
+                "the job did not finish once the faults had stopped: {error}"
+            ));
+        }
+        // A worker that is killed between a late write and its look at the outcome leaves that
+        // write for `clean`.
+        self.tenant.world.launcher.drain().await;
+        if let Err(error) = self.act(&self.command(), Action::Clean).await {
+            self.fail(format!("the clean-up failed: {error}"));
+        }
+        let Some(manifest) = self.manifest() else {
+            return self.fail("there is no result".to_owned());
+        };
+        let is_listed = |key: &str| manifest.files.iter().any(|file| key.ends_with(&file.path));
+        let is_litter = |key: &&String| key.contains(WORK) || key.contains(PART) && !is_listed(key);
+        if let Some(key) = self.tenant.objects.lock().keys().find(is_litter) {
+            self.fail(format!("the clean-up left objects behind: {key}"));
+        }
+    }
+
+    /// All the promises that were broken.
+    pub fn verdict(self) -> BTreeSet<String> {
+        let unreliable = self.script.faults.store.flip_byte > 0.0;
+        let mut broken = self.broken.into_inner();
+        broken.extend(
+            Judge::verdict(&self.tenant, unreliable)
+                .into_iter()
+                .map(str::to_owned),
+        );
+        broken
+    }
+
+    fn command(&self) -> Command {
+        Command::new(&self.tenant)
+    }
+
+    fn fail(&self, broken: String) {
+        tracing::warn!(broken);
+        self.broken.lock().insert(broken);
+    }
+
+    async fn take(&self, turn: Turn) {
+        let command = self.command();
+        let mut run = pin!(self.act(&command, turn.action));
+        if let Some((mishap, after)) = turn.mishap {
+            if within(after, &mut run).await.is_some() {
+                return;
+            }
+            tracing::debug!(?mishap, "a command is struck");
+            match mishap {
+                Mishap::Killed => return,
+                Mishap::Interrupted => command.interrupt(),
+                Mishap::SleepsForAnHour => sleep(HOUR).await,
+            }
+        }
+        // `act` has judged the result.
+        let _ = run.await;
+    }
+
+    async fn act(&self, command: &Command, action: Action) -> Result<()> {
+        tracing::debug!(?action, "a command begins");
+        let run = async {
+            match action {
+                Action::Sort | Action::Restart => {
+                    let result = command.sort(action == Action::Restart).await;
+                    self.check_sort(&result);
+                    result.map(drop)
+                }
+                Action::Cancel => command.cancel().await,
+                Action::Clean => command.clean().await,
+                Action::ReplaceInput => {
+                    let version = self.input_version.fetch_add(1, Ordering::Relaxed) + 1;
+                    self.tenant.write_input(version);
+                    Ok(())
+                }
+            }
+        };
+        let result = within(DEADLINE, run).await.unwrap_or_else(|| {
+            self.fail("a command never ended".to_owned());
+            Ok(())
+        });
+        tracing::debug!(?action, ?result, "a command ends");
+        result
+    }
+
+    fn check_sort(&self, result: &Result<Sorted>) {
+        match result {
+            Ok(sorted) if self.manifest().as_ref() != Some(&sorted.manifest) => {
+                self.fail("success was reported without the job's manifest".to_owned())
+            }
+            Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(
+                "a job failed for good, after faults that it should survive: {error}"
+            )),
+            _ => {}
+        }
+    }
+
+    fn may_fail_for_good(&self) -> bool {
+        let meddling = [Action::Restart, Action::Cancel, Action::ReplaceInput];
+        let is_unsound = |event: &Event| match event {
+            Event::Stored { object, .. } => matches!(object.content,
+                Content::Made(marker) if marker.flaws.has(Flaws::GARBLED | Flaws::MISREAD)),
+            _ => false,
+        };
+        meddling.into_iter().any(|action| self.script.has(action))
+            || self.tenant.log().iter().any(is_unsound)
+    }
+
+    /// The manifest that is in the store.
+    fn manifest(&self) -> Option<Manifest> {
+        let objects = self.tenant.objects.lock();
+        match &objects.get(&(self.tenant.output() + MANIFEST))?.content {
+            Content::Bytes(bytes) => Manifest::decode(bytes).ok(),
+            _ => None,
+        }
+    }
+}
+
+/// Whether a command says that running it again will not help, even with good credentials.
+fn is_final<T>(result: &Result<T>) -> bool {
+    result
+        .as_ref()
+        .is_err_and(|error| !error.is_resumable() && error.kind() != ErrorKind::Setup)
+}

@@ -1,0 +1,73 @@
+//! A laptop or a worker, as the network sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use skysort_engine::Location;
+use skysort_engine::store::{Backend, Notify, Stores};
+use tokio_util::sync::CancellationToken;
+
+use crate::store::Folder;
+use crate::tenant::Tenant;
+use crate::time::Link;
+use crate::world::World;
+
+/// A client of the cloud, with its link.
+pub struct Machine {
+    pub tenant: Arc<Tenant>,
+    pub down: Arc<Link>,
+    pub up: Arc<Link>,
+    pub round_trip: Duration,
+    /// Cancelling this kills a worker. A laptop has none.
+    pub kill_switch: Option<CancellationToken>,
+}
+
+impl Machine {
+    /// A worker whose link runs at `speed` times the usual.
+    pub fn worker(tenant: &Arc<Tenant>, speed: f64, kill_switch: CancellationToken) -> Arc<Self> {
+        let conditions = tenant.world.conditions();
+        let link = || Arc::new(Link::new(conditions.link * speed, conditions.stream_rate));
+        let down = link();
+        Arc::new(Self {
+            tenant: tenant.clone(),
+            up: if conditions.shared_link {
+                down.clone()
+            } else {
+                link()
+            },
+            down,
+            round_trip: conditions.round_trip,
+            kill_switch: Some(kill_switch),
+        })
+    }
+
+    pub fn laptop(tenant: &Arc<Tenant>) -> Arc<Self> {
+        let conditions = tenant.world.conditions();
+        Arc::new(Self {
+            tenant: tenant.clone(),
+            down: Arc::new(Link::new(conditions.client_link, f64::INFINITY)),
+            up: Arc::new(Link::new(conditions.client_link, f64::INFINITY)),
+            round_trip: conditions.client_round_trip,
+            kill_switch: None,
+        })
+    }
+
+    pub fn world(&self) -> &World {
+        &self.tenant.world
+    }
+
+    pub fn is_worker(&self) -> bool {
+        self.kill_switch.is_some()
+    }
+
+    /// The engine's client of the store, over this machine's link.
+    pub fn stores(self: &Arc<Self>, patience: Duration, notify: Notify) -> Stores {
+        let machine = self.clone();
+        let open = move |folder: &Location| -> Arc<dyn Backend> {
+            Arc::new(Folder::new(machine.clone(), folder))
+        };
+        let seed = self.world().dice().random();
+        Stores::with_backends(open, patience, notify, seed)
+    }
+}

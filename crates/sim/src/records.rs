@@ -1,0 +1,135 @@
+//! Objects of records, which have a size but no bytes.
+//!
+//! All that is kept of one is a [`Marker`], which says how its records differ from the right ones.
+//! A worker uploads the marker followed by padding, and gets it back by reading the range
+//! [`PROBE`]. Both go through the engine's own `Store`, so they are retried, hedged and reopened as
+//! real transfers are.
+
+use std::ops::{BitOr, Range};
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use skysort_engine::store::Payload;
+
+/// A range beyond the end of any object. It stands for whichever records a worker wants.
+pub const PROBE: Range<u64> = 1 << 60..(1 << 60) + MARKER_BYTES as u64;
+
+const MARKER_BYTES: usize = 8;
+const MAGIC: [u8; 4] = *b"\0sim";
+/// Never touched, so it takes address space but no memory.
+static PADDING: LazyLock<Bytes> = LazyLock::new(|| Bytes::from_static(vec![0; 256 << 20].leak()));
+
+/// How records differ from the right ones. Whatever is made from them inherits it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Flaws(u8);
+
+impl Flaws {
+    pub const NONE: Self = Self(0);
+    /// Some changed after the first pass had counted them.
+    pub const GARBLED: Self = Self(1);
+    /// Some come from an input file that took the place of the job's own.
+    pub const FOREIGN: Self = Self(2);
+    /// Some changed on their way from the input, before they were counted.
+    pub const MISREAD: Self = Self(4);
+
+    pub fn has(self, flaw: Self) -> bool {
+        self.0 & flaw.0 != 0
+    }
+
+    /// These flaws if `condition` holds, and otherwise none.
+    pub fn when(self, condition: bool) -> Self {
+        if condition { self } else { Self::NONE }
+    }
+}
+
+impl BitOr for Flaws {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// What there is to know of an object's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Marker {
+    pub flaws: Flaws,
+    /// Which version of an input file it is.
+    pub version: u8,
+}
+
+impl Marker {
+    pub fn of_input(version: u8) -> Self {
+        Self {
+            flaws: Flaws::NONE,
+            version,
+        }
+    }
+
+    /// Each field is followed by its complement, so that any flipped bit shows.
+    pub fn encode(self) -> [u8; MARKER_BYTES] {
+        let [a, b, c, d] = MAGIC;
+        let flaws = self.flaws.0;
+        [a, b, c, d, flaws, !flaws, self.version, !self.version]
+    }
+
+    /// Nothing if `bytes` are damaged, or are not a marker.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let marker = Self {
+            flaws: Flaws(*bytes.get(4)?),
+            version: *bytes.get(6)?,
+        };
+        (bytes == marker.encode()).then_some(marker)
+    }
+}
+
+/// An upload of `bytes` of records with `flaws`. It keeps `memory` until it is dropped.
+pub fn payload(bytes: u64, flaws: Flaws, memory: impl Send + 'static) -> Payload {
+    struct Head<T> {
+        marker: [u8; MARKER_BYTES],
+        _memory: T,
+    }
+    impl<T> AsRef<[u8]> for Head<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.marker
+        }
+    }
+
+    let mut chunks = vec![Bytes::from_owner(Head {
+        marker: Marker { flaws, version: 0 }.encode(),
+        _memory: memory,
+    })];
+    let mut left = (bytes as usize).saturating_sub(MARKER_BYTES);
+    while left > 0 {
+        let chunk = PADDING.slice(..left.min(PADDING.len()));
+        left -= chunk.len();
+        chunks.push(chunk);
+    }
+    Payload::new(chunks, 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_of_a_marker_shows() {
+        let marker = Marker {
+            flaws: Flaws::GARBLED | Flaws::MISREAD,
+            version: 3,
+        };
+        assert_eq!(Marker::decode(&marker.encode()), Some(marker));
+        for bit in 0..8 * MARKER_BYTES {
+            let mut bytes = marker.encode();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Marker::decode(&bytes), None);
+        }
+    }
+
+    #[test]
+    fn a_payload_has_the_size_asked_for() {
+        for bytes in [100, 1_000_000_000] {
+            assert_eq!(payload(bytes, Flaws::NONE, ()).bytes(), bytes);
+        }
+    }
+}

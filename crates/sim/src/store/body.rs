@@ -1,0 +1,77 @@
+//! The body of a download, and the faults that strike it on its way.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use skysort_engine::store::Body;
+use tokio::time::{Instant, sleep_until};
+
+use super::request::Request;
+use crate::time::Link;
+
+/// A body arrives in pieces that take about this long, so that a slow link does not look like a
+/// stall.
+const CHUNK_TIME: Duration = Duration::from_millis(10);
+
+/// Bytes on their way to a client.
+pub struct Delivery {
+    link: Arc<Link>,
+    bytes: Bytes,
+    sent: usize,
+    stall_at: Option<usize>,
+    stall_time: Duration,
+    stalled_until: Option<Instant>,
+    cut_at: Option<usize>,
+}
+
+impl Delivery {
+    /// Sends `bytes` in answer to `request`. Those of an object that `is_corrupt` always differ.
+    pub fn new(request: &Request, mut bytes: Bytes, is_corrupt: bool) -> Self {
+        let length = bytes.len();
+        let flip_at = match is_corrupt && length > 0 {
+            true => Some(length / 2),
+            false => request.strikes_at(|faults| faults.flip_byte, length),
+        };
+        if let Some(at) = flip_at {
+            let mut flipped = bytes.to_vec();
+            flipped[at] ^= 1;
+            bytes = flipped.into();
+        }
+        Self {
+            link: request.machine.down.clone(),
+            bytes,
+            sent: 0,
+            stall_at: request.strikes_at(|faults| faults.stall, length),
+            stall_time: request.faults.store.stall_time,
+            stalled_until: None,
+            cut_at: request.strikes_at(|faults| faults.cut_body, length),
+        }
+    }
+}
+
+#[async_trait]
+impl Body for Delivery {
+    async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.stall_at == Some(self.sent) {
+            let until = Instant::now() + self.stall_time;
+            sleep_until(*self.stalled_until.get_or_insert(until)).await;
+        }
+        if self.cut_at == Some(self.sent) {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        let most = buffer.len().min(self.link.bytes_in(CHUNK_TIME) as usize);
+        let end = [self.stall_at, self.cut_at]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > self.sent)
+            .fold(self.bytes.len().min(self.sent + most), usize::min);
+        let length = end - self.sent;
+        self.link.pass_ahead(length as u64).await;
+        buffer[..length].copy_from_slice(&self.bytes[self.sent..end]);
+        self.sent = end;
+        Ok(length)
+    }
+}

@@ -1,0 +1,325 @@
+//! The operations that the engine asks of a store.
+
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rand::Rng;
+use skysort_core::input::CrcKind;
+use skysort_core::records::Generator;
+use skysort_engine::Location;
+use skysort_engine::store::{
+    self, Backend, Condition, Download, Fault, Head, Page, Payload, Query,
+};
+
+use super::body::Delivery;
+use super::objects::{Content, Object};
+use super::request::{Op, Request};
+use crate::machine::Machine;
+use crate::records::{Marker, PROBE};
+use crate::tenant::Event;
+use crate::time::sleep;
+
+/// The most keys in a page of a listing.
+const PAGE_KEYS: u32 = 1000;
+/// The XML for one key of a listing. Assumed.
+const LISTED_KEY_BYTES: u64 = 350;
+/// The XML for one key of a bulk delete. Assumed.
+const DELETED_KEY_BYTES: u64 = 80;
+
+/// One folder of one bucket, as one machine reaches it.
+pub struct Folder {
+    machine: Arc<Machine>,
+    /// What its keys start with.
+    prefix: String,
+}
+
+impl Folder {
+    pub fn new(machine: Arc<Machine>, location: &Location) -> Self {
+        let prefix = location.to_string().replacen("s3://", "", 1);
+        Self { machine, prefix }
+    }
+
+    fn key(&self, name: &str) -> String {
+        [&self.prefix, name].concat()
+    }
+
+    fn request(&self, name: &str) -> Request {
+        Request::new(&self.machine, self.key(name))
+    }
+
+    /// The object that `request` names, once the answer has reached the client.
+    async fn look_up(&self, request: &Request) -> Result<Object, Fault> {
+        let object = self
+            .machine
+            .tenant
+            .objects
+            .lock()
+            .get(&request.key)
+            .cloned();
+        request.reply(0).await;
+        object.ok_or(Fault::Missing)
+    }
+
+    /// The bytes in `range` of `object`.
+    fn read(&self, object: &Object, range: Range<u64>) -> Result<Bytes, Fault> {
+        if let Content::Made(marker) | Content::Input { marker, .. } = object.content
+            && PROBE.contains(&range.start)
+        {
+            let skipped = (range.start - PROBE.start) as usize;
+            return Ok(Bytes::copy_from_slice(&marker.encode()[skipped..]));
+        }
+        if range.start > 0 && range.start >= object.bytes {
+            return Err(Fault::Range);
+        }
+        let range = range.start..range.end.min(object.bytes);
+        match &object.content {
+            Content::Bytes(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
+            Content::Input { first_record, .. } => Ok(self.generate(*first_record, range)),
+            Content::Made(_) => Err(Fault::Refused("it has no bytes".to_owned())),
+        }
+    }
+
+    /// The bytes in `range` of the input file that starts at `first_record`.
+    fn generate(&self, first_record: u64, range: Range<u64>) -> Bytes {
+        let scenario = &self.machine.world().scenario;
+        let layout = scenario.layout;
+        let generator = Generator {
+            keys: scenario.keys,
+            seed: scenario.conditions.seed,
+            records: layout.count(scenario.bytes),
+        };
+        let start = layout.floor(range.start);
+        let end = range.end.next_multiple_of(layout.record_size() as u64);
+        let mut records = vec![0; (end - start) as usize];
+        generator.fill(&layout, first_record + layout.count(start), &mut records);
+        Bytes::from(records).slice((range.start - start) as usize..(range.end - start) as usize)
+    }
+
+    /// At most `most` entries of the listing that `query` asks for. A token is the last name that
+    /// has been passed.
+    fn page(&self, query: &Query, token: Option<&str>, most: usize) -> Page {
+        let objects = self.machine.tenant.objects.lock();
+        let prefix = self.key(&query.prefix);
+        let after = |name: &str| {
+            let start = match self.key(name) {
+                key if !name.is_empty() && key >= prefix => Bound::Excluded(key),
+                _ => Bound::Included(prefix.clone()),
+            };
+            (objects.range((start, Bound::Unbounded)))
+                .take_while(|(key, _)| key.starts_with(&prefix))
+        };
+        let mut page = Page::default();
+        let mut passed = token.or(query.after.as_deref()).unwrap_or("").to_owned();
+        let mut rest = after(&passed);
+        for _ in 0..most {
+            let Some((key, object)) = rest.next() else {
+                return page;
+            };
+            let path = &key[self.prefix.len()..];
+            match path[query.prefix.len()..]
+                .find('/')
+                .filter(|_| query.delimited)
+            {
+                Some(slash) => {
+                    let folder = &path[..=query.prefix.len() + slash];
+                    page.folders.push(folder.to_owned());
+                    passed = format!("{folder}{}", char::MAX);
+                    rest = after(&passed);
+                }
+                None => {
+                    path.clone_into(&mut passed);
+                    page.objects.push(store::Object {
+                        path: path.to_owned(),
+                        bytes: object.bytes,
+                        etag: object.etag(),
+                        crc: Some(CrcKind::Crc64Nvme),
+                        ..Default::default()
+                    });
+                }
+            }
+        }
+        page.next = rest.next().map(|_| passed);
+        page
+    }
+
+    /// Kills a worker, if the fault with this `share` strikes.
+    async fn die_by(&self, share: f64) {
+        if let Some(kill_switch) = &self.machine.kill_switch
+            && self.machine.world().chance(share)
+        {
+            kill_switch.cancel();
+            std::future::pending().await
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for Folder {
+    async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download, Fault> {
+        let request = self.request(name);
+        request.admit(Op::Get).await?;
+        sleep(request.latency()).await;
+        let object = self.look_up(&request).await?;
+        if etag.is_some_and(|etag| !object.has_etag(etag)) {
+            return Err(Fault::Condition);
+        }
+        let bytes = self.read(&object, range.clone())?;
+        let end = range.start + bytes.len() as u64;
+        Ok(Download::new(
+            end,
+            Delivery::new(&request, bytes, object.is_corrupt),
+        ))
+    }
+
+    async fn head(&self, name: &str) -> Result<Head, Fault> {
+        let request = self.request(name);
+        request.admit(Op::Get).await?;
+        sleep(request.delay()).await;
+        let object = self.look_up(&request).await?;
+        Ok(Head {
+            bytes: object.bytes,
+            etag: object.etag(),
+            label: object.label,
+            ..Head::default()
+        })
+    }
+
+    async fn put(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<String, Fault> {
+        let request = Arc::new(self.request(name));
+        request.admit(Op::Put).await?;
+        self.die_by(request.faults.functions.kill_mid_upload).await;
+        let object = object_of(payload);
+        let upload = async {
+            match object.content {
+                // A worker's own record does not wait behind its cells.
+                Content::Bytes(_) if self.machine.is_worker() => {
+                    self.machine.up.pass_ahead(object.bytes).await
+                }
+                _ => self.machine.up.pass(object.bytes).await,
+            }
+        };
+        if payload.abandon.run_until_cancelled(upload).await.is_none() {
+            return Err(Fault::Refused("the upload was abandoned".to_owned()));
+        }
+        let etag = object.etag();
+        let write = write(request.clone(), object, condition.clone());
+        if let Err(fault) = unstoppable(write).await {
+            request.reply(0).await;
+            return Err(fault);
+        }
+        self.die_by(request.faults.functions.kill_after_put).await;
+        request.acknowledge().await.map(|()| etag)
+    }
+
+    async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
+        let request = self.request(&query.prefix);
+        request.admit(Op::List).await?;
+        sleep(request.delay()).await;
+        let mut most = query.limit.map_or(PAGE_KEYS, |limit| limit.min(PAGE_KEYS)) as usize;
+        if request.strikes(|faults| faults.short_page) {
+            most = self.machine.world().dice().random_range(0..most.min(20));
+        }
+        let page = self.page(query, token, most);
+        let entries = page.objects.len() + page.folders.len();
+        request.reply(LISTED_KEY_BYTES * entries as u64).await;
+        Ok(page)
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault> {
+        let request = Arc::new(self.request(&names[0]));
+        let keys = names.len() as u64;
+        self.machine.up.pass(DELETED_KEY_BYTES * keys).await;
+        request.admit(Op::Delete { keys }).await?;
+        let (failed, doomed): (Vec<_>, Vec<_>) = names
+            .iter()
+            .partition(|_| request.strikes(|faults| faults.failed_delete));
+        let doomed = doomed.into_iter().map(|name| self.key(name)).collect();
+        unstoppable(remove(request.clone(), doomed)).await;
+        request.acknowledge().await?;
+        Ok(failed.into_iter().cloned().collect())
+    }
+}
+
+/// A request that has been sent whole takes effect even if its client then dies or is frozen.
+async fn unstoppable<T: Send + 'static>(effect: impl Future<Output = T> + Send + 'static) -> T {
+    tokio::spawn(effect)
+        .await
+        .expect("the store does not panic")
+}
+
+fn object_of(payload: &Payload) -> Object {
+    let marker = payload.chunks.first().and_then(|head| Marker::decode(head));
+    let (content, crc32) = match marker {
+        Some(marker) => (Content::Made(marker), crc32fast::hash(&marker.encode())),
+        None => (
+            Content::Bytes(payload.chunks.concat().into()),
+            payload.crc32,
+        ),
+    };
+    Object {
+        bytes: payload.bytes(),
+        version: payload.bytes() << 32 | u64::from(crc32),
+        label: payload.label.clone(),
+        content,
+        is_corrupt: false,
+    }
+}
+
+async fn write(
+    request: Arc<Request>,
+    mut object: Object,
+    condition: Condition,
+) -> Result<(), Fault> {
+    sleep(request.delay()).await;
+    let key = &request.key;
+    let tenant = &request.machine.tenant;
+    let mut objects = tenant.objects.lock();
+    match (condition, objects.get(key)) {
+        (Condition::Absent, Some(_)) => return Err(Fault::Condition),
+        (Condition::Matches(_), None) => return Err(Fault::Missing),
+        (Condition::Matches(etag), Some(old)) if !old.has_etag(&etag) => {
+            return Err(Fault::Condition);
+        }
+        _ => {}
+    }
+    let may_damage = key.contains(&request.faults.store.damage_keys);
+    let is_lost = may_damage && request.strikes(|faults| faults.lose_object);
+    object.is_corrupt = may_damage && request.strikes(|faults| faults.corrupt_object);
+    if (is_lost || object.is_corrupt) && matches!(object.content, Content::Made(_)) {
+        tenant.note(|| Event::Damaged);
+    }
+    if is_lost {
+        objects.remove(key);
+        tenant.note(|| Event::Deleted { key: key.clone() });
+    } else {
+        tenant.note(|| Event::Stored {
+            key: key.clone(),
+            object: object.clone(),
+        });
+        objects.insert(key.clone(), object);
+    }
+    Ok(())
+}
+
+async fn remove(request: Arc<Request>, keys: Vec<String>) {
+    sleep(request.delay()).await;
+    let tenant = &request.machine.tenant;
+    let mut objects = tenant.objects.lock();
+    for key in keys {
+        if objects.remove(&key).is_some() {
+            tenant.note(|| Event::Deleted { key });
+        }
+    }
+}

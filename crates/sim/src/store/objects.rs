@@ -1,0 +1,49 @@
+//! What lies in the store.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::records::Marker;
+
+/// Objects by key. A key starts with its bucket.
+pub type Objects = BTreeMap<String, Object>;
+
+/// One stored object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub bytes: u64,
+    /// What its ETag is made from. As in S3, the same content always has the same.
+    pub version: u64,
+    pub label: Option<String>,
+    pub content: Content,
+    /// Whether a bit of it changed in the store.
+    pub is_corrupt: bool,
+}
+
+/// What an object holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// Real bytes: a manifest, or one of a job's small records.
+    Bytes(Bytes),
+    /// What a worker made of records.
+    Made(Marker),
+    /// A file of the input. Its records are generated when someone asks for them.
+    Input { marker: Marker, first_record: u64 },
+}
+
+impl Object {
+    /// As long as S3's, since its length weighs on tasks and listings.
+    pub fn etag(&self) -> String {
+        format!("\"{:032x}\"", self.version)
+    }
+
+    pub fn has_etag(&self, etag: &str) -> bool {
+        etag_version(etag) == Some(self.version)
+    }
+}
+
+/// The version that `etag` was made from.
+pub fn etag_version(etag: &str) -> Option<u64> {
+    u64::from_str_radix(etag.trim_matches('"'), 16).ok()
+}

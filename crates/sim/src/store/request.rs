@@ -1,0 +1,177 @@
+//! What every request goes through: its admission, its bill and its latency.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_distr::StandardNormal;
+use skysort_engine::store::Fault;
+use skysort_local_cloud::StoreFaults;
+
+use super::limits::Access;
+use crate::machine::Machine;
+use crate::time::sleep;
+use crate::world::Faults;
+
+/// The headers of a signed request. Assumed.
+const REQUEST_BYTES: u64 = 1500;
+/// The headers of a reply. Assumed.
+const REPLY_BYTES: u64 = 400;
+
+/// Latency is log-normal, with the 95th percentile at 2.5 medians, and a rare tail far beyond that.
+/// As on the stand-in.
+const LATENCY_SIGMA: f64 = 0.557;
+const TAIL_SHARE: f64 = 1e-4;
+const TAIL_MEDIANS: Range<f64> = 33.3..333.3;
+
+/// The kinds of request, as they are limited and billed.
+#[derive(Clone, Copy, Debug)]
+pub enum Op {
+    /// A GET or a HEAD.
+    Get,
+    List,
+    Put,
+    Delete {
+        keys: u64,
+    },
+}
+
+/// One try of a request.
+pub struct Request {
+    pub machine: Arc<Machine>,
+    /// The object, or for a listing its prefix.
+    pub key: String,
+    /// Those in force when it was made.
+    pub faults: Arc<Faults>,
+    /// Whether the faults apply to its key.
+    is_exposed: bool,
+}
+
+impl Request {
+    pub fn new(machine: &Arc<Machine>, key: String) -> Self {
+        let faults = machine.world().faults();
+        Self {
+            machine: machine.clone(),
+            is_exposed: key.contains(&faults.store.fault_keys),
+            key,
+            faults,
+        }
+    }
+
+    /// Draws whether the fault with this `share` strikes.
+    pub fn strikes(&self, share: impl Fn(&StoreFaults) -> f64) -> bool {
+        self.is_exposed && self.machine.world().chance(share(&self.faults.store))
+    }
+
+    /// Draws whether the fault with this `share` strikes, and at which of `bytes`.
+    pub fn strikes_at(&self, share: impl Fn(&StoreFaults) -> f64, bytes: usize) -> Option<usize> {
+        let share = if self.is_exposed {
+            share(&self.faults.store)
+        } else {
+            0.0
+        };
+        self.machine.world().chance_at(share, 0..bytes)
+    }
+
+    /// Sends the headers. If the store refuses the request, waits for it to say so.
+    pub async fn admit(&self, op: Op) -> Result<(), Fault> {
+        self.machine.up.pass(REQUEST_BYTES).await;
+        let verdict = self.judge(op);
+        if verdict.is_err() {
+            sleep(self.latency()).await;
+            self.reply(0).await;
+        }
+        verdict
+    }
+
+    /// Draws the time to the first byte.
+    pub fn latency(&self) -> Duration {
+        let world = self.machine.world();
+        let mut dice = world.dice();
+        let medians = if dice.random_bool(TAIL_SHARE) {
+            dice.random_range(TAIL_MEDIANS)
+        } else {
+            (LATENCY_SIGMA * dice.sample::<f64, _>(StandardNormal)).exp()
+        };
+        world.conditions().latency.mul_f64(medians)
+    }
+
+    /// Draws the time that the store takes over a request with no body to send, stall included.
+    pub fn delay(&self) -> Duration {
+        let mut delay = self.latency();
+        if self.strikes(|faults| faults.stall) {
+            delay += self.faults.store.stall_time;
+        }
+        delay
+    }
+
+    /// Waits for a reply with a body of `bytes` to reach the client.
+    pub async fn reply(&self, bytes: u64) {
+        sleep(self.machine.round_trip).await;
+        self.machine.down.pass(REPLY_BYTES + bytes).await;
+    }
+
+    /// Waits for the reply to a write that has taken effect.
+    pub async fn acknowledge(&self) -> Result<(), Fault> {
+        if self.strikes(|faults| faults.slow_ack) {
+            sleep(self.faults.store.stall_time).await;
+        }
+        self.reply(0).await;
+        if self.strikes(|faults| faults.lost_reply) {
+            return Err(transient("the connection closed with no reply"));
+        }
+        Ok(())
+    }
+
+    /// Decides whether the store takes the request, and bills it.
+    fn judge(&self, op: Op) -> Result<(), Fault> {
+        let world = self.machine.world();
+        let faults = &self.faults.store;
+        if faults.outage {
+            return Err(transient("the connection closed with no reply"));
+        }
+        if faults.expired_credentials && !self.machine.is_worker() {
+            return Err(Fault::Doubtful("400 ExpiredToken".to_owned()));
+        }
+        if self.strikes(|faults| faults.internal_error) {
+            return Err(transient("500 InternalError"));
+        }
+        if matches!(op, Op::Put) && self.strikes(|faults| faults.conflict) {
+            return Err(transient("409 ConditionalRequestConflict"));
+        }
+        if matches!(op, Op::Put) && self.strikes(|faults| faults.request_timeout) {
+            return Err(transient("400 RequestTimeout"));
+        }
+        let (access, requests) = match op {
+            Op::Get | Op::List => (Access::Read, 1),
+            Op::Put => (Access::Write, 1),
+            Op::Delete { keys } => (Access::Write, keys),
+        };
+        let admitted = !self.strikes(|faults| faults.slow_down)
+            && world.limits.admit(
+                world.elapsed(),
+                &self.key,
+                access,
+                requests,
+                faults.rate_left,
+            );
+        let mut bill = self.machine.tenant.bill.lock();
+        if !admitted {
+            bill.throttled += 1;
+            return Err(Fault::Throttled);
+        }
+        match op {
+            Op::Get => bill.requests.get += 1,
+            Op::List => bill.requests.list += 1,
+            Op::Put => bill.requests.put += 1,
+            Op::Delete { keys } => bill.requests.delete += keys,
+        }
+        Ok(())
+    }
+}
+
+/// A failure that is likely to pass.
+pub fn transient(cause: &str) -> Fault {
+    Fault::Transient(cause.to_owned())
+}

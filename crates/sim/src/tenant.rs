@@ -1,0 +1,149 @@
+//! One user of the cloud: an INPUT, an OUTPUT, a bill, and a log of what was done to them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use skysort_core::cost::Usage;
+use skysort_core::cuts::rank;
+
+use skysort_core::names::Series;
+use skysort_core::plan::Blocks;
+
+use crate::figures::Timeline;
+use crate::records::Marker;
+use crate::store::{Content, Object, Objects};
+use crate::world::World;
+
+/// The bucket of every INPUT and OUTPUT.
+pub const BUCKET: &str = "bucket";
+
+/// Tenants share the rate limits and the quota. Their keys never meet, so each has its own objects.
+pub struct Tenant {
+    pub world: Arc<World>,
+    number: u32,
+    pub objects: Mutex<Objects>,
+    /// The true bill, which includes what dead workers never reported.
+    pub bill: Mutex<Usage>,
+    pub timeline: Mutex<Timeline>,
+    /// How each series of records was last stored. Real mergers learn it from cuts and frames.
+    pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
+    commands: AtomicUsize,
+    /// Kept only for fault histories.
+    log: Option<Mutex<Vec<Event>>>,
+}
+
+/// How the records of one source of a merge are stored.
+#[derive(Clone, Copy, Debug)]
+pub struct SeriesShape {
+    /// How many objects the source has.
+    pub objects: u32,
+    pub blocks: Option<Blocks>,
+}
+
+/// Numbers the commands of one tenant.
+pub type CommandId = usize;
+
+/// Something that the promises are about. Keys start with their bucket.
+#[derive(Clone, Debug)]
+pub enum Event {
+    Stored {
+        key: String,
+        object: Object,
+    },
+    Deleted {
+        key: String,
+    },
+    /// The store lost or corrupted an object that it had acknowledged.
+    Damaged,
+    /// A worker began that is to make the objects with these names.
+    Started {
+        command: CommandId,
+        names: Vec<String>,
+    },
+    /// A worker's invocation ended.
+    Stopped {
+        command: CommandId,
+    },
+    CommandBegan(CommandId),
+    CommandEnded(CommandId),
+}
+
+impl Tenant {
+    /// A tenant with the scenario's input in place.
+    pub fn new(world: &Arc<World>, number: u32, keeps_log: bool) -> Arc<Self> {
+        let tenant = Self {
+            world: world.clone(),
+            number,
+            objects: Mutex::default(),
+            bill: Mutex::default(),
+            timeline: Mutex::default(),
+            shapes: Mutex::default(),
+            commands: AtomicUsize::new(0),
+            log: keeps_log.then(Mutex::default),
+        };
+        tenant.write_input(0);
+        Arc::new(tenant)
+    }
+
+    /// What the keys of its input start with.
+    pub fn input(&self) -> String {
+        format!("{BUCKET}/input-{}/", self.number)
+    }
+
+    /// What the keys of its output start with.
+    pub fn output(&self) -> String {
+        format!("{BUCKET}/output-{}/", self.number)
+    }
+
+    /// Puts `version` of every input file in place. All versions have the same names and sizes.
+    pub fn write_input(&self, version: u8) {
+        let scenario = &self.world.scenario;
+        let records = scenario.layout.count(scenario.bytes);
+        let files = scenario.input_files();
+        let record_bytes = scenario.layout.record_size() as u64;
+        let mut objects = self.objects.lock();
+        for file in 0..files {
+            let first_record = rank(records, files, file);
+            let object = Object {
+                bytes: (rank(records, files, file + 1) - first_record) * record_bytes,
+                version: version.into(),
+                label: None,
+                content: Content::Input {
+                    marker: Marker::of_input(version),
+                    first_record,
+                },
+                is_corrupt: false,
+            };
+            let key = format!("{}data-0123456789ab-{file:08}.dat", self.input());
+            objects.insert(key, object);
+        }
+    }
+
+    pub fn begin_command(&self) -> CommandId {
+        let command = self.commands.fetch_add(1, Ordering::Relaxed);
+        self.note(|| Event::CommandBegan(command));
+        command
+    }
+
+    /// How many commands have begun.
+    pub fn commands(&self) -> usize {
+        self.commands.load(Ordering::Relaxed)
+    }
+
+    pub fn note(&self, event: impl FnOnce() -> Event) {
+        if let Some(log) = &self.log {
+            let event = event();
+            tracing::trace!(tenant = self.number, ?event);
+            log.lock().push(event);
+        }
+    }
+
+    /// Everything noted so far, in order.
+    pub fn log(&self) -> Vec<Event> {
+        self.log
+            .as_ref()
+            .map_or_else(Vec::new, |log| log.lock().clone())
+    }
+}

@@ -1,0 +1,224 @@
+//! The computing part of a worker: the reads that each kind of work makes, and the time and the
+//! memory that it takes.
+//!
+//! This is the only part of the product that is written again for the simulator. What it makes is
+//! stored by the engine's own [`Invocation`], and it reads through the engine's own `Store`.
+
+mod costs;
+mod indexes;
+mod memory;
+mod merge;
+mod sort;
+mod source;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use skysort_core::formats::index::Index;
+use skysort_core::group::Target;
+use skysort_core::records::{Summary, Totals};
+use skysort_core::report::Report;
+use skysort_core::task::{Stop, Task, Work};
+use skysort_engine::worker::{Cell, Invocation, Outbox};
+use tokio::time::Instant;
+
+use self::costs::Cost;
+use self::memory::Held;
+use crate::machine::Machine;
+use crate::records::{self, Flaws};
+use crate::scenario::Scenario;
+use crate::tenant::SeriesShape;
+use crate::time::{Queue, sleep};
+
+/// What each right record adds to a checksum: the mean of a CRC-32.
+const RECORD_CHECKSUM: u128 = 1 << 31;
+
+/// Records are taken in by steps: this many for a cell, but none shorter than [`SHORTEST_STEP`].
+const STEPS_PER_CELL: u64 = 8;
+const SHORTEST_STEP: Duration = Duration::from_millis(200);
+
+/// The machine that an invocation runs on.
+pub struct Host {
+    pub machine: Arc<Machine>,
+    /// The memory that it is billed for, which sets its share of a processor.
+    pub memory_bytes: u64,
+    /// How fast it is, where 1 is usual.
+    pub speed: f64,
+}
+
+/// One invocation's computing part.
+struct Worker<'a> {
+    invocation: &'a Invocation,
+    outbox: Outbox,
+    machine: &'a Machine,
+    cpu: Queue,
+    vcpus: f64,
+    /// The most records that it takes in between two reports of its progress.
+    step_bytes: u64,
+    /// The flaws of all that it has read.
+    flaws: Mutex<Flaws>,
+}
+
+/// Does `task`, and returns what the worker replies.
+pub async fn run(host: &Host, task: Task) -> Report {
+    let machine = &host.machine;
+    let scenario = &machine.world().scenario;
+    let patience = Duration::from_secs_f64(task.context.patience_s);
+    let stores = machine.stores(patience, Box::new(drop));
+    let output = task.context.output.parse().expect("OUTPUT is a location");
+    let vcpus = if scenario.whole_cores {
+        1.0
+    } else {
+        costs::vcpus(host.memory_bytes)
+    };
+    // Real progress is continuous. Finer steps than these would only slow the simulation.
+    let cell_bytes = record_bytes(&task) / task.cells.len().max(1) as u64;
+    let step_bytes = (cell_bytes / STEPS_PER_CELL).max(machine.down.bytes_in(SHORTEST_STEP));
+    let produce = async move |invocation: &Invocation, outbox| {
+        let worker = Worker {
+            invocation,
+            outbox,
+            machine,
+            cpu: Queue::new(),
+            vcpus: vcpus * host.speed,
+            step_bytes,
+            flaws: Mutex::default(),
+        };
+        worker.produce().await
+    };
+    Invocation::new(task, stores, &output)
+        .run(scenario.conditions.functions.timeout, produce)
+        .await
+}
+
+/// About how many bytes of records `task` moves.
+pub fn record_bytes(task: &Task) -> u64 {
+    match &task.work {
+        Work::Sort { stretches, .. } => stretches
+            .pieces
+            .iter()
+            .flatten()
+            .map(|piece| piece.bytes())
+            .sum(),
+        Work::Merge(group) => group.bytes / u64::from(group.cells) * task.cells.len() as u64,
+        _ => 0,
+    }
+}
+
+impl Worker<'_> {
+    async fn produce(&self) -> Result<(), Stop> {
+        match &self.invocation.task.work {
+            Work::Sort {
+                stretches,
+                target,
+                expected,
+                ..
+            } => self.sort(stretches, *target, expected).await,
+            Work::Merge(group) => self.merge(group).await,
+            Work::Cut(group) => self.cut(group).await,
+            Work::Digest(group) => self.digest(group).await,
+            Work::Tally { parts, last } => self.tally(*parts, last.as_ref()).await,
+            _ => Err(Stop::Abort("only sorts are simulated".to_owned())),
+        }
+    }
+
+    fn scenario(&self) -> &Scenario {
+        &self.machine.world().scenario
+    }
+
+    /// Notes that each source that is stored as `target` has this many `objects`.
+    fn note_shape(&self, target: Target, objects: u32) {
+        let shape = SeriesShape {
+            objects,
+            blocks: target.blocks,
+        };
+        (self.machine.tenant.shapes.lock()).insert(target.series, shape);
+    }
+
+    fn inherit(&self, flaws: Flaws) {
+        let mut own = self.flaws.lock();
+        *own = *own | flaws;
+    }
+
+    fn flaws(&self) -> Flaws {
+        *self.flaws.lock()
+    }
+
+    /// Takes `bytes` of records into `memory` over this many `streams`, as fast as the link, the
+    /// processor and the pool allow. Returns the longest time for which it had to stand still.
+    async fn take_in(&self, bytes: u64, streams: usize, cost: Cost, memory: &mut Held) -> Duration {
+        let room = |bytes: u64| (bytes as f64 * cost.memory_share).ceil() as u64;
+        let mut longest_wait = Duration::ZERO;
+        let mut left = bytes;
+        while left > 0 {
+            let asked_at = Instant::now();
+            let granted = memory.grow(room(left.min(self.step_bytes))).await;
+            longest_wait = longest_wait.max(asked_at.elapsed());
+            let taken = left.min((granted as f64 / cost.memory_share).ceil() as u64);
+            let stored_bytes = (taken as f64 * cost.download_share) as u64;
+            let transfer = self.machine.down.book_streams(stored_bytes, streams);
+            let compute = self.cpu.book(cost.cpu_time(taken, self.vcpus));
+            sleep(transfer.max(compute)).await;
+            self.outbox.advance(taken);
+            left -= taken;
+        }
+        longest_wait
+    }
+
+    /// Cell `number` of `target`, which has `bytes` of records in `memory`.
+    fn cell(&self, number: u32, target: Target, bytes: u64, flaws: Flaws, memory: Held) -> Cell {
+        let layout = &self.invocation.layout;
+        let Some(blocks) = target.blocks else {
+            let summary = self.summary(number, bytes, flaws);
+            let mut payload = records::payload(bytes, flaws, memory);
+            payload.label = Some(summary.clone().into());
+            return Cell {
+                number,
+                object: Some(payload),
+                summary: Some(summary),
+            };
+        };
+        let stored_bytes = costs::stored_bytes(self.scenario().keys, target.blocks, bytes)
+            + Index::size_hint(layout, bytes, blocks.bytes);
+        Cell {
+            number,
+            object: Some(records::payload(stored_bytes, flaws, memory)),
+            summary: None,
+        }
+    }
+
+    /// The summary of part `number`. Its keys are all its number, so that parts are in order.
+    fn summary(&self, number: u32, bytes: u64, flaws: Flaws) -> Summary {
+        let mut key = number.to_be_bytes().to_vec();
+        key.resize(self.invocation.layout.key_size(), 0);
+        Summary {
+            totals: self.totals(bytes, flaws),
+            first_key: key.clone(),
+            last_key: key,
+            disorder: None,
+        }
+    }
+
+    /// What `bytes` of records with `flaws` add up to.
+    fn totals(&self, bytes: u64, flaws: Flaws) -> Totals {
+        let records = self.invocation.layout.count(bytes);
+        let checksum = u128::from(records) * RECORD_CHECKSUM
+            + u128::from(flaws.has(Flaws::GARBLED | Flaws::MISREAD));
+        Totals {
+            records,
+            checksum: format!("{checksum:x}")
+                .parse()
+                .expect("a checksum is hexadecimal"),
+        }
+    }
+}
+
+/// Makes all the `requests` at once. The engine's `Store` decides how many go out together.
+async fn side_by_side<T>(
+    requests: FuturesUnordered<impl Future<Output = Result<T, Stop>>>,
+) -> Result<Vec<T>, Stop> {
+    requests.try_collect().await
+}

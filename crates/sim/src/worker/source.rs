@@ -1,0 +1,76 @@
+//! Reading an intermediate.
+
+use skysort_core::conduct::READS_OF_DAMAGE;
+use skysort_core::formats::Damage;
+use skysort_core::group::Group;
+use skysort_core::names::Series;
+use skysort_core::task::Stop;
+use skysort_engine::store::Reader;
+use skysort_engine::worker::intermediate_stop;
+
+use super::Worker;
+use crate::records::{Marker, PROBE};
+
+/// An intermediate, and the cell that must be made again if it is lost.
+#[derive(Clone)]
+pub struct ObjectId {
+    name: String,
+    series: Series,
+    cell: u32,
+}
+
+/// A read that the store has begun to serve. The faults that strike its body show when it is
+/// [finished](Worker::finish_read).
+pub struct Opened {
+    object: ObjectId,
+    reader: Reader,
+}
+
+impl Worker<'_> {
+    pub fn object(&self, series: Series, cell: u32) -> ObjectId {
+        let name = self.invocation.name(series, cell);
+        ObjectId { name, series, cell }
+    }
+
+    /// Object number `object` of source number `source` of `group`.
+    pub fn source(&self, group: &Group, source: u32, object: u32) -> ObjectId {
+        let name = group.source_name(self.invocation.task.context.job, source, object);
+        let (series, cell) = group.source_object(source, object);
+        ObjectId { name, series, cell }
+    }
+
+    /// Waits for the first byte of `object`.
+    pub async fn open(&self, object: ObjectId) -> Result<Opened, Stop> {
+        let reader = self.invocation.output.open(&object.name, PROBE, None).await;
+        let reader = reader.map_err(intermediate_stop(object.series, object.cell))?;
+        Ok(Opened { object, reader })
+    }
+
+    /// Reads the body. One that fails its checksum is read again before it is reported.
+    pub async fn finish_read(&self, mut opened: Opened) -> Result<(), Stop> {
+        let ObjectId { series, cell, .. } = opened.object;
+        for reads in 1.. {
+            let body = opened.reader.read_to_end().await;
+            match Marker::decode(&body.map_err(intermediate_stop(series, cell))?) {
+                Some(marker) => {
+                    self.inherit(marker.flaws);
+                    return Ok(());
+                }
+                None if reads == READS_OF_DAMAGE => break,
+                None => opened = self.open(opened.object).await?,
+            }
+        }
+        Err(Stop::Repair {
+            series,
+            cell,
+            error: Damage::new("a block fails its checksum").to_string(),
+        })
+    }
+
+    /// Reads some of each of `objects`, side by side.
+    pub async fn read_all(&self, objects: Vec<ObjectId>) -> Result<(), Stop> {
+        let read = async |object| self.finish_read(self.open(object).await?).await;
+        super::side_by_side(objects.into_iter().map(read).collect()).await?;
+        Ok(())
+    }
+}
