@@ -1,0 +1,186 @@
+//! Checking a piece against whatever checksum the store keeps of its file.
+//!
+//! | the store keeps | the piece is compared with |
+//! | --- | --- |
+//! | a CRC of the file | that, with the help of the file's other pieces |
+//! | a CRC of each part | the CRC of the file that those add up to, likewise |
+//! | any other checksum, such as SHA-256 | a second read, since such a checksum says nothing of a range |
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use skysort_core::input::crc::Hasher;
+use skysort_core::input::{CrcKind, Piece};
+use tracing::debug;
+
+use super::stream::Source;
+use crate::store::{Crc, Head, Reader, Store, StoreError};
+
+/// What boto3 and the AWS CLI upload in, unless they are told otherwise.
+pub(super) const USUAL_PART_BYTES: u64 = 8 << 20;
+/// How much of a second read is held at a time.
+const SECOND_READ_BYTES: u64 = 32 << 10;
+
+/// What the store has said of a file's checksums.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Checksums {
+    crc: Option<Crc>,
+    composite: Option<Crc>,
+    other: bool,
+}
+
+impl Checksums {
+    pub fn of_reader(reader: &Reader) -> Self {
+        Self {
+            crc: reader.crc(),
+            composite: reader.composite().map(|composite| composite.crc),
+            other: reader.other_checksum(),
+        }
+    }
+
+    pub fn of_head(head: &Head) -> Self {
+        Self {
+            crc: head.crc,
+            composite: head.composite.map(|composite| composite.crc),
+            other: head.other_checksum,
+        }
+    }
+
+    /// The kind of CRC, of the file or of its parts.
+    fn kind(&self) -> Option<CrcKind> {
+        self.crc.or(self.composite).map(|crc| crc.kind)
+    }
+}
+
+/// Whether the store keeps a checksum of any kind of the file that has `head`.
+#[allow(dead_code)]
+pub(crate) fn has_checksum(head: &Head) -> bool {
+    let checksums = Checksums::of_head(head);
+    checksums.kind().is_some() || checksums.other
+}
+
+/// The check of one read of a piece.
+pub(super) struct Check {
+    kind: CrcKind,
+    hasher: Hasher,
+    against: Reference,
+}
+
+enum Reference {
+    /// Nothing here: the file's first piece brings in the file's CRC.
+    FirstPiece,
+    /// This CRC of the file.
+    File(u64),
+    /// This CRC of the parts' CRCs.
+    Parts(u64),
+    /// A second read of the file, whose other pieces count on a CRC that the store has not given after all.
+    FileAgain,
+    /// A second read of the piece.
+    PieceAgain,
+}
+
+impl Check {
+    /// Nothing if the store keeps no checksum of the file.
+    pub fn new(source: &Source, piece: &Piece, checksums: Checksums) -> Option<Self> {
+        // All the pieces of a file must use one kind, and those that trust the listing have not asked the store.
+        let listed = piece.crc.filter(|_| !piece.is_whole());
+        let Some(kind) = listed.or(checksums.kind()) else {
+            return checksums.other.then(|| Self {
+                kind: CrcKind::Crc64Nvme,
+                hasher: Hasher::new(CrcKind::Crc64Nvme),
+                against: Reference::PieceAgain,
+            });
+        };
+        let against = match (checksums.crc, checksums.composite) {
+            _ if piece.range.start > 0 => Reference::FirstPiece,
+            (Some(crc), _) if crc.kind == kind => Reference::File(crc.value),
+            (_, Some(crc)) if crc.kind == kind => Reference::Parts(crc.value),
+            _ => Reference::FileAgain,
+        };
+        let hasher = match against {
+            Reference::Parts(_) if piece.is_whole() => {
+                Hasher::in_parts(kind, source.part_bytes.load(Relaxed))
+            }
+            _ => Hasher::new(kind),
+        };
+        Some(Self {
+            kind,
+            hasher,
+            against,
+        })
+    }
+
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.hasher.update(bytes);
+    }
+
+    /// The piece's [residue](skysort_core::input::Evidence), or nothing if it is known to have been misread.
+    pub async fn finish(self, source: &Source, piece: &Piece) -> Result<Option<u64>, StoreError> {
+        let read_again = |range| read_again(&source.store, piece, self.kind, range);
+        let file_crc = match self.against {
+            Reference::PieceAgain => {
+                let again = read_again(piece.range.clone()).await?;
+                return Ok((again == self.hasher.crc()).then_some(0));
+            }
+            // The guess at the size of its parts was right, which saves asking for them.
+            Reference::Parts(composite)
+                if piece.is_whole() && composite == self.hasher.composite() =>
+            {
+                return Ok(Some(0));
+            }
+            Reference::Parts(_) => match crc_from_parts(source, piece, self.kind).await? {
+                Some(crc) => crc,
+                None => read_again(0..piece.file_bytes).await?,
+            },
+            Reference::FileAgain => read_again(0..piece.file_bytes).await?,
+            Reference::File(crc) => crc,
+            Reference::FirstPiece => 0,
+        };
+        let residue = file_crc
+            ^ self
+                .kind
+                .shift(self.hasher.crc(), piece.file_bytes - piece.range.end);
+        Ok((residue == 0 || !piece.is_whole()).then_some(residue))
+    }
+}
+
+/// The CRC of the file of `piece`, if the store gives one of `kind` for each of its parts.
+async fn crc_from_parts(
+    source: &Source,
+    piece: &Piece,
+    kind: CrcKind,
+) -> Result<Option<u64>, StoreError> {
+    let parts = source.store.parts(&piece.path, &piece.etag).await?;
+    let bytes: u64 = parts.iter().map(|part| part.bytes).sum();
+    if bytes != piece.file_bytes || parts.iter().any(|part| part.crc.kind != kind) {
+        return Ok(None);
+    }
+    if let [first, _, ..] = parts[..] {
+        source.part_bytes.store(first.bytes, Relaxed);
+    }
+    Ok(Some(kind.join(
+        parts.iter().map(|part| (part.crc.value, part.bytes)),
+    )))
+}
+
+/// The CRC of `range` of the file of `piece`, as another read gives it.
+async fn read_again(
+    store: &Store,
+    piece: &Piece,
+    kind: CrcKind,
+    range: Range<u64>,
+) -> Result<u64, StoreError> {
+    debug!(
+        file = store.url(&piece.path),
+        ?range,
+        "reading again, for want of a CRC"
+    );
+    let mut reader = store.open(&piece.path, range, Some(&piece.etag)).await?;
+    let mut hasher = Hasher::new(kind);
+    let mut buffer = vec![0; SECOND_READ_BYTES as usize];
+    while let bytes @ 1.. = reader.remaining().min(SECOND_READ_BYTES) as usize {
+        reader.read_exact(&mut buffer[..bytes]).await?;
+        hasher.update(&buffer[..bytes]);
+    }
+    Ok(hasher.crc())
+}

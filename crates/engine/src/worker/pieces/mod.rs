@@ -1,0 +1,330 @@
+//! Downloading splits of the input, as chunks of whole records.
+//!
+//! A [`schedule`] says which streams fill which chunk. Chunks are given memory in that order, and a stream is opened
+//! only once it has memory to read into. So what is read ahead lies in memory, and no stream stands unread for the
+//! store to close.
+
+mod check;
+mod judge;
+mod schedule;
+mod stream;
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+#[allow(unused_imports)]
+pub(crate) use check::has_checksum;
+#[allow(unused_imports)]
+pub(crate) use judge::{check_protected, judge, read_range};
+use schedule::{Limits, Schedule};
+use skysort_core::input::{Evidence, Piece, Selection, Waivers};
+use skysort_core::task::{Stop, Stretches, Work};
+use stream::{Filled, Slot, Source};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::invocation::Invocation;
+use super::outbox::Outbox;
+use super::store_stop;
+use crate::store::{READS_AT_ONCE, StoreError};
+
+/// Small files are read about this many bytes at once, which at 75 MiB/s covers a wait of 0.3 s for a first byte.
+const BYTES_AT_ONCE: u64 = 24 << 20;
+/// However large the files are, this many streams may run: one for each lane, and one to follow it.
+const FEWEST_STREAMS: u64 = 2 * schedule::LANES;
+
+/// The computing thread's end of a download.
+pub(super) struct Chunks {
+    arrivals: mpsc::UnboundedReceiver<Result<Arrival, Stop>>,
+    free: mpsc::UnboundedSender<BytesMut>,
+}
+
+enum Arrival {
+    Chunk {
+        offset: u64,
+        buffer: BytesMut,
+        bytes: usize,
+    },
+    /// The end of a split, with what it showed of the files that it shares.
+    End(Evidence),
+}
+
+/// An [`Arrival`] that has been asked for.
+enum Order {
+    Chunk {
+        offset: u64,
+        /// Its parts, each with the number of its piece in the split.
+        parts: Vec<(usize, oneshot::Receiver<Result<Filled, Stop>>)>,
+        /// The rest of its buffer.
+        unused: BytesMut,
+    },
+    End(Vec<Piece>),
+}
+
+impl Chunks {
+    /// Gives each chunk of the next split to `take`, with its offset in the split, and returns the split's evidence.
+    /// Within one window of the split, chunks come in any order.
+    pub fn split(
+        &mut self,
+        mut take: impl FnMut(u64, &[u8]) -> Result<(), Stop>,
+    ) -> Result<Evidence, Stop> {
+        loop {
+            match self.arrivals.blocking_recv().unwrap_or(Err(Stop::Yield))? {
+                Arrival::Chunk {
+                    offset,
+                    buffer,
+                    bytes,
+                } => {
+                    take(offset, &buffer[..bytes])?;
+                    // Nobody takes it back once the last chunk has been asked for.
+                    let _ = self.free.send(buffer);
+                }
+                Arrival::End(evidence) => return Ok(evidence),
+            }
+        }
+    }
+
+    /// The old form of [`split`](Self::split).
+    #[allow(dead_code)]
+    pub fn stretch(&mut self, mut take: impl FnMut(&[u8])) -> Result<Evidence, Stop> {
+        self.split(|_, chunk| {
+            take(chunk);
+            Ok(())
+        })
+    }
+}
+
+/// The pieces of each split of `selection`.
+pub async fn resolve(
+    invocation: &Invocation,
+    selection: &Selection,
+) -> Result<Vec<Vec<Piece>>, Stop> {
+    let parse = |list: &[u8]| selection.pieces(&invocation.layout, list);
+    let Some((name, bytes)) = selection.list() else {
+        return parse(&[]).map_err(|damage| Stop::Abort(damage.to_string()));
+    };
+    let fetched = invocation.output.fetch(name, bytes, parse).await;
+    fetched.map_err(|error| match error {
+        StoreError::Missing(_) | StoreError::Damaged(..) => Stop::Halt(format!(
+            "{error}; it is the list of input files, which resuming the job makes again"
+        )),
+        _ => store_stop(error),
+    })
+}
+
+/// Starts to download `selection`, and goes on until the handle is dropped. It returns once the store has answered.
+///
+/// Each split is divided into windows of `window_bytes`, which must be whole records. All the chunks of one window come
+/// before any of the next.
+#[allow(dead_code)]
+pub(super) async fn read(
+    invocation: &Invocation,
+    outbox: &Outbox,
+    selection: &Selection,
+    window_bytes: u64,
+) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
+    let splits = resolve(invocation, selection).await?;
+    let source = source(invocation, &selection.folder)?;
+    let (task, chunks) = start(
+        invocation,
+        source.clone(),
+        splits,
+        window_bytes,
+        schedule::LANES,
+    );
+    tokio::select! {
+        biased;
+        () = source.answered.cancelled() => outbox.advance(0),
+        () = source.ended.cancelled() => {}
+    }
+    Ok((task, chunks))
+}
+
+/// The old form of [`read`].
+#[allow(dead_code)]
+pub(super) fn download(
+    invocation: &Invocation,
+    stretches: &Stretches,
+) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
+    let source = source(invocation, &stretches.folder)?;
+    Ok(start(
+        invocation,
+        source,
+        stretches.pieces.clone(),
+        u64::MAX,
+        1,
+    ))
+}
+
+fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
+    let waivers = match invocation.task.work {
+        // What a scan reads is only compared, so nothing wrong in it can go unnoticed.
+        Work::Scan(_) => Waivers {
+            fixed_format: true,
+            unchecked_input: true,
+        },
+        _ => invocation.task.context.waivers,
+    };
+    let store = invocation
+        .stores
+        .open(&folder.parse().map_err(Stop::Abort)?);
+    Ok(Arc::new(Source::new(store, invocation.layout, waivers)))
+}
+
+fn start(
+    invocation: &Invocation,
+    source: Arc<Source>,
+    splits: Vec<Vec<Piece>>,
+    window_bytes: u64,
+    lanes: u64,
+) -> (AbortOnDropHandle<()>, Chunks) {
+    let limits = Limits {
+        chunk_bytes: invocation.budget.chunk_bytes(),
+        buffers: invocation.budget.chunks_ahead() + 1,
+        window_bytes,
+        lanes,
+    };
+    let (free, buffers) = mpsc::unbounded_channel();
+    let mut memory = own_mapping((limits.chunk_bytes * limits.buffers) as usize);
+    for _ in 0..limits.buffers {
+        let _ = free.send(memory.split_to(limits.chunk_bytes as usize));
+    }
+    let (deliver, arrivals) = mpsc::unbounded_channel();
+    let task = tokio::spawn(async move {
+        let _ended = source.ended.clone().drop_guard();
+        let (place, orders) = mpsc::unbounded_channel();
+        let dispatch = async {
+            // Its streams run until this is dropped.
+            let _streams = dispatch(&source, splits, limits, buffers, place).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = collect(&source, orders, &deliver) => {
+                if let Err(stop) = result {
+                    let _ = deliver.send(Err(stop));
+                }
+            }
+            () = dispatch => {}
+        }
+    });
+    (AbortOnDropHandle::new(task), Chunks { arrivals, free })
+}
+
+fn own_mapping(bytes: usize) -> BytesMut {
+    BytesMut::zeroed(bytes.max(33 << 20))
+}
+
+/// Gives each chunk a buffer as soon as one is free, and each stream its slots in that buffer.
+async fn dispatch(
+    source: &Arc<Source>,
+    splits: Vec<Vec<Piece>>,
+    limits: Limits,
+    mut buffers: mpsc::UnboundedReceiver<BytesMut>,
+    place: mpsc::UnboundedSender<Order>,
+) -> JoinSet<()> {
+    let mut tasks = JoinSet::new();
+    let in_flight = Arc::new(Semaphore::new(BYTES_AT_ONCE as usize));
+    for pieces in splits {
+        let Schedule { streams, chunks } = Schedule::new(&pieces, limits);
+        let mut senders: Vec<Option<mpsc::UnboundedSender<Slot>>> = vec![None; streams.len()];
+        for (number, chunk) in chunks.into_iter().enumerate() {
+            let Some(mut buffer) = buffers.recv().await else {
+                return tasks;
+            };
+            let mut parts = Vec::new();
+            for (at, bytes) in chunk.parts {
+                let stream = &streams[at];
+                let sender = match senders[at].take() {
+                    Some(sender) => sender,
+                    None => {
+                        let share = stream.piece.bytes().clamp(
+                            BYTES_AT_ONCE / READS_AT_ONCE as u64,
+                            BYTES_AT_ONCE / FEWEST_STREAMS,
+                        );
+                        let permit = in_flight.clone().acquire_many_owned(share as u32).await;
+                        let (sender, slots) = mpsc::unbounded_channel();
+                        let serve = stream::serve(source.clone(), stream.clone(), slots);
+                        tasks.spawn(async move {
+                            serve.await;
+                            drop(permit);
+                        });
+                        sender
+                    }
+                };
+                let (done, filled) = oneshot::channel();
+                // A stream that has failed has said why in an earlier slot.
+                let _ = sender.send(Slot {
+                    buffer: buffer.split_to(bytes),
+                    done,
+                });
+                senders[at] = (number < stream.last_chunk).then_some(sender);
+                parts.push((stream.of_piece, filled));
+            }
+            let _ = place.send(Order::Chunk {
+                offset: chunk.offset,
+                parts,
+                unused: buffer,
+            });
+            while tasks.try_join_next().is_some() {}
+        }
+        let _ = place.send(Order::End(pieces));
+    }
+    tasks
+}
+
+/// Waits for each order in turn, and passes it on to the computing thread.
+async fn collect(
+    source: &Source,
+    mut orders: mpsc::UnboundedReceiver<Order>,
+    deliver: &mpsc::UnboundedSender<Result<Arrival, Stop>>,
+) -> Result<(), Stop> {
+    let mut residues = Vec::new();
+    while let Some(order) = orders.recv().await {
+        let arrival = match order {
+            Order::Chunk {
+                offset,
+                parts,
+                unused,
+            } => {
+                // The parts are neighbours in one buffer, so joining them copies nothing.
+                let mut buffer = BytesMut::new();
+                for (piece, filled) in parts {
+                    let lost = |_| Stop::Retry("a download ended without a word".to_owned());
+                    let filled = filled.await.map_err(lost)??;
+                    buffer.unsplit(filled.buffer);
+                    residues.resize(residues.len().max(piece + 1), 0);
+                    residues[piece] ^= filled.residue;
+                }
+                let bytes = buffer.len();
+                buffer.unsplit(unused);
+                Arrival::Chunk {
+                    offset,
+                    buffer,
+                    bytes,
+                }
+            }
+            Order::End(pieces) => {
+                let mut evidence = Evidence::default();
+                for (piece, residue) in pieces.iter().zip(residues.drain(..)) {
+                    if piece.is_whole() && residue != 0 {
+                        return Err(source.misread(piece));
+                    }
+                    evidence.add(piece, residue);
+                }
+                Arrival::End(evidence)
+            }
+        };
+        deliver.send(Ok(arrival)).map_err(|_| Stop::Yield)?;
+    }
+    Ok(())
+}
+
+/// Goes with `CrcCheck`.
+#[allow(dead_code)]
+fn old_check(crc: crate::store::Crc) -> u64 {
+    let mut check = crate::store::CrcCheck::new(crc);
+    check.update(&[]);
+    check.residue(0, 0)
+}

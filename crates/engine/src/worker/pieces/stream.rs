@@ -1,0 +1,230 @@
+//! Reading one piece of a file into the slots that it is given.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::BytesMut;
+use skysort_core::input::{HEAD_BYTES, Piece, Waivers};
+use skysort_core::records::Layout;
+use skysort_core::task::Stop;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+use tracing::warn;
+
+use super::check::{Check, Checksums, USUAL_PART_BYTES};
+use super::judge::{check_protected, judge};
+use super::schedule::Stream;
+use crate::store::{END, READS_OF_DAMAGE, Reader, Store, StoreError};
+use crate::worker::input_stop;
+
+/// What all the streams of a download share.
+pub(super) struct Source {
+    pub store: Store,
+    layout: Layout,
+    waivers: Waivers,
+    /// The size of the parts of the last file that was found to have some. The next is likely to have the same.
+    pub part_bytes: AtomicU64,
+    /// Cancelled when the store first answers.
+    pub answered: CancellationToken,
+    /// Cancelled when the download is over, for better or worse.
+    pub ended: CancellationToken,
+}
+
+/// Memory for the next bytes of a stream.
+pub(super) struct Slot {
+    pub buffer: BytesMut,
+    pub done: oneshot::Sender<Result<Filled, Stop>>,
+}
+
+pub(super) struct Filled {
+    pub buffer: BytesMut,
+    /// The stream's [residue](skysort_core::input::Evidence) if this is its last slot, and otherwise zero.
+    pub residue: u64,
+}
+
+impl Source {
+    pub fn new(store: Store, layout: Layout, waivers: Waivers) -> Self {
+        Self {
+            store,
+            layout,
+            waivers,
+            part_bytes: USUAL_PART_BYTES.into(),
+            answered: CancellationToken::new(),
+            ended: CancellationToken::new(),
+        }
+    }
+
+    pub fn misread(&self, piece: &Piece) -> Stop {
+        let url = self.store.url(&piece.path);
+        Stop::Retry(format!("{url} does not match the store's checksum of it"))
+    }
+}
+
+/// Fills `slots`, which add up to the stream's piece. A failure is reported in one of them.
+pub(super) async fn serve(
+    source: Arc<Source>,
+    stream: Stream,
+    slots: mpsc::UnboundedReceiver<Slot>,
+) {
+    if stream.fits_in_memory {
+        serve_at_once(&source, &stream.piece, slots).await;
+    } else {
+        serve_in_turn(&source, &stream.piece, slots).await;
+    }
+}
+
+/// Waits for all its slots before it opens, and hands none on before the piece is checked.
+async fn serve_at_once(
+    source: &Source,
+    piece: &Piece,
+    mut incoming: mpsc::UnboundedReceiver<Slot>,
+) {
+    let mut slots = Vec::new();
+    while let Some(slot) = incoming.recv().await {
+        slots.push(slot);
+    }
+    let mut result = read_until_right(source, piece, &mut slots).await;
+    for Slot { buffer, done } in slots.into_iter().rev() {
+        let filled = result.as_mut().map(|residue| Filled {
+            buffer,
+            residue: std::mem::take(residue),
+        });
+        let _ = done.send(filled.map_err(|stop| stop.clone()));
+    }
+}
+
+async fn read_until_right(source: &Source, piece: &Piece, slots: &mut [Slot]) -> Result<u64, Stop> {
+    for _ in 0..READS_OF_DAMAGE {
+        let mut reading = Reading::open(source, piece).await?;
+        for slot in &mut *slots {
+            reading.fill(&mut slot.buffer).await?;
+        }
+        if let Some(residue) = reading.finish().await? {
+            return Ok(residue);
+        }
+        warn!(
+            file = source.store.url(&piece.path),
+            "misread; reading it again"
+        );
+    }
+    Err(source.misread(piece))
+}
+
+/// Opens at its first slot, and hands each on as soon as it is full.
+async fn serve_in_turn(source: &Source, piece: &Piece, mut slots: mpsc::UnboundedReceiver<Slot>) {
+    let mut open = None;
+    let mut bytes_left = piece.bytes();
+    while let Some(Slot { mut buffer, done }) = slots.recv().await {
+        bytes_left -= buffer.len() as u64;
+        let fill = async {
+            let mut reading = match open.take() {
+                Some(reading) => reading,
+                None => Reading::open(source, piece).await?,
+            };
+            reading.fill(&mut buffer).await?;
+            if bytes_left == 0 {
+                return reading.finish().await?.ok_or_else(|| source.misread(piece));
+            }
+            open = Some(reading);
+            Ok(0)
+        };
+        let result = fill.await;
+        let _ = done.send(result.map(|residue| Filled { buffer, residue }));
+        if open.is_none() {
+            return;
+        }
+    }
+}
+
+/// One read of a piece.
+struct Reading<'a> {
+    source: &'a Source,
+    piece: &'a Piece,
+    reader: Reader,
+    /// What is left of the bytes that were read first, to judge the file by.
+    head: BytesMut,
+    check: Option<Check>,
+}
+
+impl<'a> Reading<'a> {
+    async fn open(source: &'a Source, piece: &'a Piece) -> Result<Self, Stop> {
+        let is_judged = piece.range.start == 0 && !source.waivers.fixed_format;
+        let head_bytes = if is_judged {
+            piece.file_bytes.min(HEAD_BYTES as u64)
+        } else {
+            0
+        };
+        let (mut reader, checksums) = request(&source.store, piece, head_bytes)
+            .await
+            .map_err(input_stop)?;
+        source.answered.cancel();
+        let check = Check::new(source, piece, checksums);
+        if check.is_none() {
+            check_protected(&source.store, source.waivers, &piece.path)
+                .map_err(|refusal| Stop::Halt(refusal.to_string()))?;
+        }
+        let mut head = BytesMut::zeroed(head_bytes as usize);
+        reader.read_exact(&mut head).await.map_err(input_stop)?;
+        if is_judged
+            && let Some(refusal) = judge(&source.store, &source.layout, piece, &head)
+                .await
+                .map_err(input_stop)?
+        {
+            return Err(Stop::Abort(refusal.to_string()));
+        }
+        Ok(Self {
+            source,
+            piece,
+            reader,
+            head,
+            check,
+        })
+    }
+
+    async fn fill(&mut self, buffer: &mut [u8]) -> Result<(), Stop> {
+        let (from_head, rest) = buffer.split_at_mut(self.head.len().min(buffer.len()));
+        from_head.copy_from_slice(&self.head.split_to(from_head.len()));
+        self.reader.read_exact(rest).await.map_err(input_stop)?;
+        if let Some(check) = &mut self.check {
+            check.update(buffer);
+        }
+        Ok(())
+    }
+
+    /// The piece's residue, or nothing if it is known to have been misread.
+    async fn finish(self) -> Result<Option<u64>, Stop> {
+        drop(self.reader);
+        match self.check {
+            Some(check) => check
+                .finish(self.source, self.piece)
+                .await
+                .map_err(input_stop),
+            None => Ok(Some(0)),
+        }
+    }
+}
+
+/// Opens `piece`, and at least the first `head_bytes` of its file. S3 gives checksums only with a whole object, so the
+/// rest takes a second request, unless the listing has said enough.
+async fn request(
+    store: &Store,
+    piece: &Piece,
+    head_bytes: u64,
+) -> Result<(Reader, Checksums), StoreError> {
+    let open = |range| store.open(&piece.path, range, Some(&piece.etag));
+    // To ask for all of a file and hang up early costs a connection, where a HEAD would cost the whole fleet a read.
+    if piece.is_whole() || piece.range.start == 0 && piece.crc.is_some() {
+        let reader = open(0..END).await?;
+        let checksums = Checksums::of_reader(&reader);
+        return Ok((reader, checksums));
+    }
+    let range = piece.range.start..piece.range.end.max(head_bytes);
+    if piece.crc.is_some() {
+        return Ok((open(range).await?, Checksums::default()));
+    }
+    let (reader, head) = futures::future::try_join(open(range), store.head(&piece.path)).await?;
+    match head.filter(|head| head.etag == piece.etag) {
+        Some(head) => Ok((reader, Checksums::of_head(&head))),
+        None => Err(StoreError::Changed(store.url(&piece.path))),
+    }
+}
