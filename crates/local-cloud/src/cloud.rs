@@ -6,6 +6,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     sync::Arc,
+    time::SystemTime,
 };
 
 use anyhow::Context;
@@ -33,6 +34,8 @@ pub(crate) struct Setup {
     pub me: usize,
     /// Which of the member's annexes this process is; 0 for the member itself.
     pub annex: usize,
+    /// When the member started.
+    pub started: SystemTime,
 }
 
 /// A running stand-in cloud, or one member of a fleet.
@@ -142,14 +145,12 @@ impl Cloud {
             Some(member)
         };
 
-        let handshakes = 1 + u32::from(options.tls);
         let front = Front {
             state,
             secret: secret.clone(),
             fleet,
             s3,
             member: member.clone(),
-            handshakes,
         };
         tasks.spawn(server::serve(listener, acceptor, Arc::new(front)));
         Ok(Self {
@@ -214,6 +215,7 @@ impl Setup {
                 peers,
                 me,
                 annex: 0,
+                started: SystemTime::now(),
             },
             listener,
         ))

@@ -21,6 +21,6 @@ mod workers;
 pub use cloud::Cloud;
 use fleet::Fleet;
 use front::HangUp;
-pub use functions::{Architecture, FunctionConditions};
+pub use functions::FunctionConditions;
 pub use options::{Conditions, Options, Partitions, StoreFaults, from_arguments};
 pub use workers::{UploadMoment, WorkerHandle, WorkerPass, Workers};

@@ -10,7 +10,7 @@ use skysort_units::{parse_rate, parse_share, parse_time};
 use crate::functions::FunctionConditions;
 
 /// How every scratch bucket's name starts.
-pub(crate) const SCRATCH_PREFIX: &str = "skysort-scratch-";
+const SCRATCH_PREFIX: &str = "skysort-scratch-";
 
 /// How to start a stand-in cloud.
 #[derive(Args, Clone, Debug, Deserialize, Serialize)]
@@ -84,7 +84,7 @@ pub struct Conditions {
     #[arg(long, default_value = "unlimited", value_parser = parse_rate, value_name = "RATE")]
     #[serde(with = "rate")]
     pub stream_rate: f64,
-    /// Round trip between workers and the store; a connection carries one TCP window in each
+    /// Round trip between workers and the store; a download moves one TCP window in each
     #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
     pub round_trip: Duration,
     /// Bytes a second that all other clients together can move each way, such as 20Mbit
@@ -141,6 +141,14 @@ impl Conditions {
             Some(into_period) if into_period >= self.rival_off.as_nanos() => self.rival_reads,
             _ => 0,
         }
+    }
+
+    pub(crate) fn is_scratch_bucket(&self, bucket: &str) -> bool {
+        bucket.starts_with(SCRATCH_PREFIX)
+            && self
+                .scratch_bucket_names()
+                .iter()
+                .any(|name| name == bucket)
     }
 
     /// The names of the scratch buckets.

@@ -29,13 +29,23 @@ pub struct Link {
 
 struct State {
     slowdown: f64,
-    lanes: [Lane; 2],
+    all: [Lane; 2],
+    small: [Lane; 2],
 }
 
+/// The time at which everything booked so far will have passed.
 #[derive(Clone, Copy)]
-struct Lane {
-    all: Instant,
-    small: Instant,
+pub struct Lane(Instant);
+
+impl Lane {
+    pub fn new(now: Instant) -> Self {
+        Self(now)
+    }
+
+    pub fn book(&mut self, cost: Duration, now: Instant) -> Instant {
+        self.0 = self.0.max(now - BURST) + cost;
+        self.0
+    }
 }
 
 /// The bytes that a connection moves in one turn on a link of this rate.
@@ -46,13 +56,11 @@ pub fn quantum_bytes(bytes_per_second: f64) -> usize {
 impl Link {
     /// With `shared`, both directions draw on the one rate.
     pub fn new(bytes_per_second: f64, shared: bool) -> Self {
-        let now = Instant::now();
+        let lanes = [Lane::new(Instant::now()); 2];
         let state = State {
             slowdown: 1.0,
-            lanes: [Lane {
-                all: now,
-                small: now,
-            }; 2],
+            all: lanes,
+            small: lanes,
         };
         Self {
             bytes_per_second,
@@ -77,13 +85,13 @@ impl Link {
     pub fn book(&self, direction: Direction, bytes: usize, now: Instant) -> Instant {
         let mut state = self.state.lock().unwrap();
         let cost = Duration::from_secs_f64(bytes as f64 * state.slowdown / self.bytes_per_second);
-        let lane = &mut state.lanes[if self.shared { 0 } else { direction as usize }];
-        lane.all = lane.all.max(now - BURST) + cost;
+        let lane = if self.shared { 0 } else { direction as usize };
+        let passed = state.all[lane].book(cost, now);
         if bytes > SMALL_BYTES {
-            return lane.all;
+            passed
+        } else {
+            state.small[lane].book(cost, now)
         }
-        lane.small = lane.small.max(now - BURST) + cost;
-        lane.small
     }
 }
 

@@ -2,12 +2,14 @@
 
 mod invoke;
 mod link;
+mod path;
 pub mod server;
 mod socket;
 mod state;
 pub mod tls;
+mod window;
 
-use std::{error::Error, fmt, sync::Arc};
+use std::{error::Error, fmt, sync::Arc, time::Duration};
 
 use http::{Request, Response};
 use hyper::body::Incoming;
@@ -51,8 +53,6 @@ pub struct Front {
     pub s3: S3Endpoint,
     /// `None` in an annex, which serves only S3.
     pub member: Option<Arc<Member>>,
-    /// Round trips that opening a connection takes.
-    pub handshakes: u32,
 }
 
 impl Front {
@@ -80,16 +80,9 @@ impl Front {
         let client = self
             .state
             .client(claim.and_then(|claim| claim.access_key.strip_prefix(WORKER_KEY_PREFIX)));
-        let is_first = line.attach(&client.link);
-
-        let round_trip = self.state.conditions.client_round_trip;
-        let is_far = client.worker.is_none() && !round_trip.is_zero();
-        if is_far {
-            tokio::time::sleep(
-                round_trip / 2 + round_trip * if is_first { self.handshakes } else { 0 },
-            )
-            .await;
-        }
+        let handshakes = line.attach(self.state.path(&client));
+        let round_trip = self.state.round_trip(&client);
+        travel(round_trip * handshakes + round_trip / 2).await;
         line.arrived().await;
         let response = match for_lambda {
             true => {
@@ -105,9 +98,14 @@ impl Front {
             }
             false => Box::pin(self.s3.handle(client, line, request)).await?,
         };
-        if is_far {
-            tokio::time::sleep(round_trip / 2).await;
-        }
+        travel(round_trip / 2).await;
         Ok(response)
+    }
+}
+
+/// Even a timer of zero waits for the next millisecond.
+async fn travel(time: Duration) {
+    if !time.is_zero() {
+        tokio::time::sleep(time).await;
     }
 }

@@ -83,7 +83,7 @@ async fn connection(
     // A member that gives up on many calls at once is not flooding.
     http.http2().max_pending_accept_reset_streams(usize::MAX);
 
-    let line = Arc::new(Line::default());
+    let line = Arc::new(Line::new(tls.is_some()));
     let socket = Socket::new(stream, line.clone(), idle_timeout);
     let service = service_fn(|request| front.clone().handle(line.clone(), request));
     let serving = async {

@@ -6,7 +6,7 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -18,12 +18,14 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::link::{Direction, Link};
+use super::{link::Direction, path::Path, window};
 
-/// What the requests on a connection share with its socket. The link is known only once a request names its client.
+/// What the requests on a connection share with its socket. The path is known only once a request names its client.
 #[derive(Default)]
 pub struct Line {
-    link: OnceLock<Arc<Link>>,
+    path: OnceLock<Mutex<Path>>,
+    /// Round trips that opening the connection took.
+    handshakes: u32,
     /// When the bytes read so far have passed the link.
     arrival: Mutex<Option<Instant>>,
     /// Closes the connection, with every HTTP/2 stream on it.
@@ -31,9 +33,17 @@ pub struct Line {
 }
 
 impl Line {
-    /// Returns whether this is the first request on the connection.
-    pub fn attach(&self, link: &Arc<Link>) -> bool {
-        self.link.set(link.clone()).is_ok()
+    pub fn new(is_tls: bool) -> Self {
+        Self {
+            handshakes: 1 + u32::from(is_tls),
+            ..Self::default()
+        }
+    }
+
+    /// Puts the connection on its client's path. Returns the round trips that this request spent on opening it.
+    pub fn attach(&self, path: Path) -> u32 {
+        let is_first = self.path.set(Mutex::new(path)).is_ok();
+        if is_first { self.handshakes } else { 0 }
     }
 
     /// Waits until the bytes read so far have passed the link.
@@ -44,11 +54,9 @@ impl Line {
         }
     }
 
-    fn limit(&self) -> Option<&Link> {
-        self.link
-            .get()
-            .map(Arc::as_ref)
-            .filter(|link| link.is_limited())
+    fn limit(&self) -> Option<MutexGuard<'_, Path>> {
+        let path = self.path.get()?.lock().unwrap();
+        path.is_limited().then_some(path)
     }
 }
 
@@ -80,6 +88,22 @@ impl Socket {
         }
     }
 
+    /// Books the next turn to write, if the connection is limited.
+    fn book_turn(&mut self, slices: &[IoSlice<'_>]) -> bool {
+        let Some(mut path) = self.line.limit() else {
+            return false;
+        };
+        if path.heeds_windows() {
+            path.note_window(window::advertised_bytes(&self.stream));
+        }
+        let waiting_bytes: usize = slices.iter().map(|slice| slice.len()).sum();
+        self.credit_bytes = waiting_bytes.min(path.quantum_bytes());
+        let now = Instant::now();
+        self.write_turn
+            .set(path.book(Direction::ToClient, self.credit_bytes, now), now);
+        true
+    }
+
     fn poll_send(
         &mut self,
         cx: &mut Context<'_>,
@@ -88,7 +112,7 @@ impl Socket {
         let sent = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
         if sent.is_ready() {
             self.idle.0 = None;
-        } else if self.line.link.get().is_some() {
+        } else if self.line.path.get().is_some() {
             // Only clients have links. A fellow member's stream lasts for as long as its own client's does.
             self.idle
                 .0
@@ -111,10 +135,10 @@ impl AsyncRead for Socket {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut this.stream).poll_read(cx, buffer))?;
         this.unbooked_bytes += buffer.filled().len() - before;
-        if let Some(link) = this.line.limit() {
+        if let Some(mut path) = this.line.limit() {
             // The size of a read is known only afterwards, so it is the next read, or the reply, that waits.
             let now = Instant::now();
-            let arrival = link.book(
+            let arrival = path.book(
                 Direction::FromClient,
                 std::mem::take(&mut this.unbooked_bytes),
                 now,
@@ -141,18 +165,8 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        let Some(link) = this.line.limit() else {
+        if this.credit_bytes == 0 && !this.book_turn(slices) {
             return this.poll_send(cx, slices);
-        };
-        if this.credit_bytes == 0 {
-            let now = Instant::now();
-            this.credit_bytes = slices
-                .iter()
-                .map(|slice| slice.len())
-                .sum::<usize>()
-                .min(link.quantum_bytes());
-            this.write_turn
-                .set(link.book(Direction::ToClient, this.credit_bytes, now), now);
         }
         ready!(this.write_turn.poll(cx));
         let within_credit = slices.iter().scan(this.credit_bytes, |left, slice| {

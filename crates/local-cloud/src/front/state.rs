@@ -6,6 +6,7 @@ use std::{
         Arc, Mutex, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use rand::{SeedableRng, rngs::StdRng};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 use twox_hash::XxHash3_64;
 
-use super::link::Link;
+use super::{link::Link, path::Path};
 use crate::{Conditions, StoreFaults};
 
 /// What a member tells its own front, or that of an annex.
@@ -102,6 +103,26 @@ impl FrontState {
             .get(name)
             .cloned()
             .unwrap_or_else(|| self.new_worker(name.to_owned()))
+    }
+
+    pub fn round_trip(&self, client: &Client) -> Duration {
+        match client.worker {
+            Some(_) => self.conditions.round_trip,
+            None => self.conditions.client_round_trip,
+        }
+    }
+
+    /// The path of a new connection. Other clients than workers are limited only by their link.
+    pub fn path(&self, client: &Client) -> Path {
+        let link = client.link.clone();
+        match client.worker {
+            Some(_) => Path::new(
+                link,
+                self.conditions.stream_rate,
+                self.conditions.round_trip,
+            ),
+            None => Path::new(link, f64::INFINITY, Duration::ZERO),
+        }
     }
 
     fn new_worker(&self, name: String) -> Arc<Client> {

@@ -2,60 +2,88 @@
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode};
+use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
-use super::FunctionConditions;
-use super::invocation::Reply;
+use super::function::{self, Function, Version};
 
-pub const FUNCTION_NAME: &str = "skysort";
-pub const FUNCTION_ARN: &str = "arn:aws:lambda:us-east-1:000000000000:function:skysort";
-pub const VERSION: &str = "$LATEST";
 /// The limit on a synchronous request, and on any response.
 pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 const MAX_EVENT_BYTES: usize = 1 << 20;
 
 pub type Answer = Response<Bytes>;
 
+/// What a caller wants run.
+#[derive(Clone)]
+pub struct Invoke {
+    pub version: Version,
+    pub payload: Bytes,
+}
+
+/// What the caller gets.
+pub struct Reply {
+    pub request_id: String,
+    pub version: Version,
+    /// Whether the payload is an error document.
+    pub failed: bool,
+    pub payload: Bytes,
+}
+
 /// A valid request.
 pub enum Operation {
     /// Invoke, and wait for the result.
-    Invoke(Bytes),
+    Invoke(Invoke),
     /// Invoke asynchronously.
-    Enqueue(Bytes),
+    Enqueue(Invoke),
     /// A request that starts nothing, and its answer.
     Answered(Answer),
 }
 
-pub fn parse(request: Request<Bytes>, conditions: &FunctionConditions) -> Operation {
+pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
     let (head, payload) = request.into_parts();
-    let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
+    let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
     let route: Vec<_> = path.trim_matches('/').split('/').collect();
-    let found = |document| json_response(StatusCode::OK, &document);
-    Operation::Answered(match (&head.method, route.as_slice()) {
-        (_, [_, "functions", name, ..]) if !names_the_function(name) => error(
+    let mut parameters = head.uri.query().unwrap_or_default().split('&');
+    let qualifier = parameters
+        .find_map(|parameter| parameter.strip_prefix("Qualifier="))
+        .map(|qualifier| percent_decode_str(qualifier).decode_utf8_lossy());
+    let name = match route[..] {
+        [_, "functions", name, ..] => name,
+        _ => function::NAME,
+    };
+    let Some(version) = function.find(name, qualifier.as_deref()) else {
+        let qualifier = qualifier.map(|qualifier| format!(":{qualifier}"));
+        let message = format!(
+            "Function not found: {name}{}",
+            qualifier.unwrap_or_default()
+        );
+        return Operation::Answered(error(
             StatusCode::NOT_FOUND,
             "ResourceNotFoundException",
-            &format!("Function not found: {name}"),
-        ),
+            &message,
+        ));
+    };
+    let found = |document| json_response(StatusCode::OK, &document);
+    Operation::Answered(match (&head.method, route.as_slice()) {
         (&Method::POST, ["2015-03-31", "functions", _, "invocations"]) => {
             let kind = head
                 .headers
                 .get("x-amz-invocation-type")
                 .map_or(&b"RequestResponse"[..], HeaderValue::as_bytes);
-            return parse_invoke(kind, payload);
+            return parse_invoke(kind, version, payload);
         }
         (&Method::GET, ["2015-03-31", "functions", _, "configuration"]) => {
-            found(configuration(conditions))
+            found(function.configuration(version))
         }
         (&Method::GET, ["2015-03-31", "functions", _]) => {
-            found(json!({"Configuration": configuration(conditions)}))
+            found(json!({"Configuration": function.configuration(version)}))
         }
         // No concurrency is reserved for the function.
         (&Method::GET, ["2019-09-30", "functions", _, "concurrency"]) => found(json!({})),
         (&Method::GET, ["2016-08-19", "account-settings"]) => found(json!({
             "AccountLimit": {
-                "ConcurrentExecutions": conditions.concurrency,
-                "UnreservedConcurrentExecutions": conditions.concurrency,
+                "ConcurrentExecutions": function.concurrency(),
+                "UnreservedConcurrentExecutions": function.concurrency(),
             },
             "AccountUsage": {"FunctionCount": 1},
         })),
@@ -66,15 +94,7 @@ pub fn parse(request: Request<Bytes>, conditions: &FunctionConditions) -> Operat
     })
 }
 
-/// Accepts the name, the ARN or the ARN's tail, each with or without the version.
-fn names_the_function(name: &str) -> bool {
-    let name = name.strip_suffix(":$LATEST").unwrap_or(name);
-    name.rsplit_once(":function:")
-        .map_or(name, |(_, name)| name)
-        == FUNCTION_NAME
-}
-
-fn parse_invoke(kind: &[u8], payload: Bytes) -> Operation {
+fn parse_invoke(kind: &[u8], version: Version, payload: Bytes) -> Operation {
     let limit = if kind == b"Event" {
         MAX_EVENT_BYTES
     } else {
@@ -103,8 +123,8 @@ fn parse_invoke(kind: &[u8], payload: Bytes) -> Operation {
         ));
     }
     match kind {
-        b"RequestResponse" => Operation::Invoke(payload),
-        b"Event" => Operation::Enqueue(payload),
+        b"RequestResponse" => Operation::Invoke(Invoke { version, payload }),
+        b"Event" => Operation::Enqueue(Invoke { version, payload }),
         b"DryRun" => Operation::Answered(empty(StatusCode::NO_CONTENT)),
         _ => {
             let message = "The invocation type must be RequestResponse, Event or DryRun";
@@ -117,28 +137,12 @@ fn parse_invoke(kind: &[u8], payload: Bytes) -> Operation {
     }
 }
 
-fn configuration(conditions: &FunctionConditions) -> Value {
-    json!({
-        "FunctionName": FUNCTION_NAME,
-        "FunctionArn": FUNCTION_ARN,
-        "Version": VERSION,
-        "Runtime": "provided.al2023",
-        "Handler": "bootstrap",
-        "PackageType": "Zip",
-        "Architectures": [if cfg!(target_arch = "aarch64") { "arm64" } else { "x86_64" }],
-        "MemorySize": conditions.memory_mib(),
-        "Timeout": conditions.timeout.as_secs_f64().ceil() as u64,
-        "State": "Active",
-        "LastUpdateStatus": "Successful",
-    })
-}
-
 /// A function that failed still gives 200.
 pub fn invoked(reply: Reply) -> Answer {
     let mut answer = Response::builder()
         .header("content-type", "application/json")
         .header("x-amzn-requestid", reply.request_id)
-        .header("x-amz-executed-version", VERSION);
+        .header("x-amz-executed-version", reply.version.name());
     if reply.failed {
         answer = answer.header("x-amz-function-error", "Unhandled");
     }

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, ValueEnum};
-
+use clap::Args;
+use skysort_core::cost::Architecture;
 use skysort_units::{parse_share, parse_size, parse_time};
 
 /// The function's limits and faults. A share is a probability from 0 to 1, drawn for each invocation.
@@ -20,7 +20,7 @@ pub struct FunctionConditions {
     pub limit_cpu: bool,
 
     /// The architecture that the function reports, which sets its price
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "x86_64|arm64", value_parser = parse_architecture)]
     pub arch: Option<Architecture>,
 
     /// The most invocations that run at once; further ones get 429
@@ -96,29 +96,19 @@ pub struct FunctionConditions {
     pub invocation_log: Option<PathBuf>,
 }
 
-/// A function's instruction set.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
-pub enum Architecture {
-    /// Intel or AMD
-    #[value(name = "x86_64")]
-    X86_64,
-    /// Graviton
-    Arm64,
-}
-
 impl FunctionConditions {
     /// How many times slower a slow invocation runs.
     pub const SLOWDOWN: u32 = 5;
     /// The period over which `scale_up` is counted.
     pub const SCALE_UP_PERIOD: Duration = Duration::from_secs(10);
-
-    pub(super) fn memory_mib(&self) -> u64 {
-        self.memory_bytes >> 20
-    }
 }
 
 impl Default for FunctionConditions {
     fn default() -> Self {
         crate::from_arguments([]).expect("the defaults parse")
     }
+}
+
+fn parse_architecture(name: &str) -> Result<Architecture, String> {
+    serde_json::from_value(name.into()).map_err(|_| format!("`{name}` is not x86_64 or arm64"))
 }

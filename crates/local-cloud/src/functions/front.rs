@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::{Request, StatusCode};
 use tokio::time::{Instant, sleep};
 
-use super::api::{self, Answer};
+use super::api::{self, Answer, Invoke};
 use super::launcher::{Launcher, QUEUE_POLL};
 use super::log::Trigger;
 use super::routes::{Outcome, Routes};
@@ -15,6 +15,7 @@ use crate::Workers;
 
 /// Marks an offer to a launcher as an asynchronous event.
 const EVENT_HEADER: &str = "x-event";
+const VERSION_HEADER: &str = "x-version";
 /// How a launcher tells a front that an invocation ended with no answer for its caller.
 const VANISHED: StatusCode = StatusCode::GONE;
 
@@ -38,8 +39,8 @@ impl Front {
     }
 
     /// Runs a synchronous invocation. The future must not be dropped early, or its launcher stays counted as busy.
-    pub async fn invoke(&self, payload: Bytes) -> Answer {
-        match self.route(payload, Trigger::Synchronous).await {
+    pub async fn invoke(&self, invoke: Invoke) -> Answer {
+        match self.route(&invoke, Trigger::Synchronous).await {
             Some(answer) if answer.status() == VANISHED => std::future::pending().await,
             Some(answer) => answer,
             None => api::throttled(),
@@ -47,10 +48,10 @@ impl Front {
     }
 
     /// Runs an event once, as soon as the limits allow.
-    pub fn enqueue(self: &Arc<Self>, payload: Bytes) {
+    pub fn enqueue(self: &Arc<Self>, invoke: Invoke) {
         let this = self.clone();
         self.launcher.spawn(async move {
-            while this.route(payload.clone(), Trigger::Event).await.is_none() {
+            while this.route(&invoke, Trigger::Event).await.is_none() {
                 sleep(QUEUE_POLL).await;
             }
         });
@@ -63,7 +64,15 @@ impl Front {
         } else {
             Trigger::Synchronous
         };
-        match self.launcher.invoke(offer.into_body(), trigger) {
+        let version = offer
+            .headers()
+            .get(VERSION_HEADER)
+            .and_then(|name| self.launcher.function.version(name.to_str().ok()?));
+        let Some(version) = version else {
+            return api::service_error("The members differ in --memory.");
+        };
+        let payload = offer.into_body();
+        match self.launcher.invoke(Invoke { version, payload }, trigger) {
             Ok(reply) => reply
                 .await
                 .map_or_else(|_| api::empty(VANISHED), api::invoked),
@@ -72,16 +81,18 @@ impl Front {
     }
 
     /// Gives `None` if no launcher took the invocation.
-    async fn route(&self, payload: Bytes, trigger: Trigger) -> Option<Answer> {
+    async fn route(&self, invoke: &Invoke, trigger: Trigger) -> Option<Answer> {
         let fleet = self.workers.fleet();
         for _ in fleet.launchers() {
             let index = self.routes.lock().unwrap().pick(Instant::now())?;
             let member = fleet.launchers()[index];
-            let mut offer = Request::post("/invoke");
+            let mut offer = Request::post("/invoke").header(VERSION_HEADER, invoke.version.name());
             if trigger == Trigger::Event {
                 offer = offer.header(EVENT_HEADER, "true");
             }
-            let offer = offer.body(payload.clone()).expect("the request is valid");
+            let offer = offer
+                .body(invoke.payload.clone())
+                .expect("the request is valid");
             let result = if member == fleet.me() {
                 Ok(self.accept(offer).await)
             } else {

@@ -9,24 +9,17 @@ use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
 use super::FunctionConditions;
-use super::api::MAX_PAYLOAD_BYTES;
+use super::api::{Invoke, MAX_PAYLOAD_BYTES};
 use super::faults::{Draw, Fault, Kind};
 use super::launcher::Launcher;
+use super::pace::Pace;
 use super::runtime_api::{Call, Event};
 use super::worker::Worker;
 
-/// A slow worker runs for this long, and is then frozen for the rest of its turn.
-const SLOW_SLICE: Duration = Duration::from_millis(5);
+/// The memory that comes with one processor on Lambda.
+const PROCESSOR_BYTES: u64 = 1769 << 20;
 /// How often a fault that waits for its moment is looked at.
 const FAULT_POLL: Duration = Duration::from_millis(2);
-
-/// What the caller gets.
-pub struct Reply {
-    pub request_id: String,
-    /// Whether the payload is an error document.
-    pub failed: bool,
-    pub payload: Bytes,
-}
 
 /// How an invocation ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -64,27 +57,27 @@ pub type Ending = (Fate, Bytes);
 /// One invocation, from admission to its end.
 pub struct Invocation {
     pub request_id: String,
-    pub payload: Bytes,
+    pub request: Invoke,
     pub kind: Kind,
     pub draw: Draw,
     pub started: Instant,
     pub hits: Vec<Hit>,
-    paused_until: Option<Instant>,
+    pace: Pace,
     /// What the worker has posted. It counts once the worker asks for its next event.
     result: Option<Ending>,
 }
 
 impl Invocation {
-    pub fn new(request_id: String, payload: Bytes, draw: Draw) -> Self {
-        let kind = Kind::of(&payload);
+    pub fn new(request_id: String, request: Invoke, draw: Draw) -> Self {
+        let started = Instant::now();
         Self {
             request_id,
-            payload,
-            kind,
+            kind: Kind::of(&request.payload),
+            request,
+            pace: Pace::new(draw.slow, started),
             draw,
-            started: Instant::now(),
+            started,
             hits: vec![],
-            paused_until: None,
             result: None,
         }
     }
@@ -105,11 +98,16 @@ impl Invocation {
         } else {
             1.0
         });
+        if conditions.limit_cpu {
+            let processors = worker.version.memory_bytes as f64 / PROCESSOR_BYTES as f64;
+            self.pace
+                .limit_cpu(processors, worker.usage.cpu_time, Instant::now());
+        }
         worker.process.thaw();
         let ending = self.supervise(worker, launcher).await;
         // As on Lambda, nothing runs between invocations.
         worker.process.freeze();
-        if over_memory(worker, conditions) && ending.0.spares_the_worker() {
+        if worker.is_over_memory() && ending.0.spares_the_worker() {
             return self.out_of_memory();
         }
         ending
@@ -121,11 +119,10 @@ impl Invocation {
         let mut event = Some(Event {
             request_id: self.request_id.clone(),
             deadline: SystemTime::now() + deadline.saturating_duration_since(Instant::now()),
-            payload: self.payload.clone(),
+            payload: self.request.payload.clone(),
         });
-        let (mut measure_at, mut switch_at) =
-            (Instant::now() + launcher.measuring_period(), Instant::now());
-        let (mut frozen, mut resting) = (false, true);
+        let mut measure_at = Instant::now() + launcher.measuring_period();
+        let mut frozen = false;
         loop {
             let now = Instant::now();
             if let Some(next) = worker.waiting.take_if(|_| event.is_some()) {
@@ -140,7 +137,7 @@ impl Invocation {
                 return self.failure(Fate::TimedOut, "Sandbox.Timedout", &cause);
             }
             if now >= measure_at {
-                if over_memory(worker, conditions) {
+                if worker.is_over_memory() {
                     return self.out_of_memory();
                 }
                 measure_at = now + launcher.measuring_period();
@@ -148,24 +145,14 @@ impl Invocation {
             if let Some(ending) = self.strike_what_is_due(launcher) {
                 return ending;
             }
-            self.paused_until.take_if(|until| *until <= now);
-            if self.paused_until.is_none()
+            self.pace.advance(now, || worker.process.cpu_time());
+            if !self.pace.is_held()
                 && let Some(result) = self.result.take_if(|_| worker.waiting.is_some())
             {
                 return result;
             }
 
-            if self.draw.slow && now >= switch_at {
-                resting = !resting;
-                switch_at = now
-                    + SLOW_SLICE
-                        * if resting {
-                            FunctionConditions::SLOWDOWN - 1
-                        } else {
-                            1
-                        };
-            }
-            if frozen != (self.paused_until.is_some() || self.draw.slow && resting) {
+            if frozen != self.pace.is_frozen() {
                 frozen = !frozen;
                 if frozen {
                     worker.process.freeze()
@@ -175,8 +162,7 @@ impl Invocation {
             }
 
             let wake_at = [
-                self.paused_until,
-                self.draw.slow.then_some(switch_at),
+                self.pace.next_change(),
                 (!self.draw.timed.is_empty())
                     .then_some(now + FAULT_POLL.max(self.started.elapsed() / 200)),
                 self.mass_kill_at(launcher),
@@ -258,11 +244,11 @@ impl Invocation {
             self.note(fault);
             match fault {
                 Fault::InvokeTwice => {
-                    launcher.invoke_again(self.request_id.clone(), self.payload.clone())
+                    launcher.invoke_again(self.request_id.clone(), self.request.clone())
                 }
-                Fault::Pause => {
-                    self.paused_until = Some(Instant::now() + launcher.conditions.pause_for)
-                }
+                Fault::Pause => self
+                    .pace
+                    .pause_until(Instant::now() + launcher.conditions.pause_for),
                 Fault::OutOfMemory => return Some(self.out_of_memory()),
                 Fault::Vanish => return Some((Fate::Vanished, Bytes::new())),
                 _ => return Some(self.killed()),
@@ -309,10 +295,4 @@ impl Invocation {
                 .into(),
         )
     }
-}
-
-/// Takes a new reading, and judges it.
-fn over_memory(worker: &mut Worker, conditions: &FunctionConditions) -> bool {
-    worker.usage = worker.process.usage().unwrap_or(worker.usage);
-    worker.usage.peak_memory_bytes > conditions.memory_bytes
 }

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -15,18 +14,21 @@ use tokio_util::task::TaskTracker;
 
 use super::FunctionConditions;
 use super::admission::{Admission, Throttle, share_of};
+use super::api::{Invoke, Reply};
 use super::faults::{Draw, Fault, Kind, Lengths};
-use super::invocation::{Ending, Fate, Invocation, Reply};
+use super::function::{Function, Version};
+use super::invocation::{Ending, Fate, Invocation};
 use super::log::{self, Entry, InvocationLog, Trigger};
 use super::process::Group;
 use super::worker::{Blueprint, Worker};
-use crate::Workers;
+use crate::{Conditions, Workers};
 
 /// How often a queued event asks for a slot, and idle workers are looked over.
 pub const QUEUE_POLL: Duration = Duration::from_millis(100);
 
 pub struct Launcher {
     pub conditions: FunctionConditions,
+    pub function: Function,
     seed: u64,
     /// Its number in the fleet, which sets its workers' names and faults apart.
     member: usize,
@@ -49,11 +51,11 @@ struct State {
 
 impl Launcher {
     pub fn start(
-        conditions: FunctionConditions,
-        seed: u64,
+        cloud: &Conditions,
         program: PathBuf,
         store: Arc<Workers>,
     ) -> anyhow::Result<Arc<Self>> {
+        let conditions = cloud.functions.clone();
         ensure!(
             conditions.other_version == 0.0 || conditions.other_worker.is_some(),
             "--other-version needs --other-worker, the program of that version"
@@ -65,7 +67,8 @@ impl Launcher {
                 other.display()
             );
         }
-        let (member, launchers) = (store.fleet().me(), store.fleet().launchers());
+        let member = store.fleet().me();
+        let launchers = store.fleet().launchers();
         let index = launchers.iter().position(|&launcher| launcher == member);
         let share = |total| index.map_or(0, |index| share_of(total, index, launchers.len()));
         let admission = Admission::new(
@@ -74,7 +77,8 @@ impl Launcher {
             Instant::now(),
         );
         let launcher = Arc::new(Self {
-            seed,
+            function: Function::new(cloud),
+            seed: cloud.seed,
             member,
             program,
             store,
@@ -109,18 +113,18 @@ impl Launcher {
     /// If it vanishes, or the launcher stops, the channel closes without one.
     pub fn invoke(
         self: &Arc<Self>,
-        payload: Bytes,
+        invoke: Invoke,
         trigger: Trigger,
     ) -> Result<oneshot::Receiver<Reply>, Throttle> {
-        self.admit(payload, trigger, uuid::Uuid::new_v4().to_string())
+        self.admit(invoke, trigger, uuid::Uuid::new_v4().to_string())
     }
 
     /// Runs a second copy of an invocation, as soon as the limits allow.
-    pub fn invoke_again(self: &Arc<Self>, request_id: String, payload: Bytes) {
+    pub fn invoke_again(self: &Arc<Self>, request_id: String, invoke: Invoke) {
         let this = self.clone();
         self.spawn(async move {
             while this
-                .admit(payload.clone(), Trigger::Duplicate, request_id.clone())
+                .admit(invoke.clone(), Trigger::Duplicate, request_id.clone())
                 .is_err()
             {
                 sleep(QUEUE_POLL).await;
@@ -162,14 +166,14 @@ impl Launcher {
 
     fn admit(
         self: &Arc<Self>,
-        payload: Bytes,
+        invoke: Invoke,
         trigger: Trigger,
         request_id: String,
     ) -> Result<oneshot::Receiver<Reply>, Throttle> {
         let mut state = self.state.lock().unwrap();
         let mut draw = Draw::new(&self.conditions, self.seed, self.member, state.admitted);
         let warm = state.admission.admit(Instant::now(), |worker| {
-            worker.other_version == draw.other_version
+            worker.version == invoke.version && worker.other_version == draw.other_version
         })?;
         state.admitted += 1;
         drop(state);
@@ -177,13 +181,15 @@ impl Launcher {
         self.first_invocation.get_or_init(Instant::now);
         draw.timed
             .retain(|&(fault, _)| fault != Fault::InvokeTwice || trigger != Trigger::Duplicate);
-        let (this, (caller, reply)) = (self.clone(), oneshot::channel());
+        let this = self.clone();
+        let (caller, reply) = oneshot::channel();
         self.spawn(async move {
-            let mut invocation = Invocation::new(request_id, payload, draw);
+            let mut invocation = Invocation::new(request_id, invoke, draw);
             let (fate, payload) = this.run(&mut invocation, warm, trigger).await;
             if fate != Fate::Vanished {
                 let _ = caller.send(Reply {
                     request_id: invocation.request_id,
+                    version: invocation.request.version,
                     failed: fate != Fate::Ok,
                     payload,
                 });
@@ -204,7 +210,10 @@ impl Launcher {
         let cold = warm.is_none();
         let mut worker = match warm {
             Some(worker) => Ok(worker),
-            None => self.start_worker(&mut invocation.draw).await,
+            None => {
+                self.start_worker(invocation.request.version, &mut invocation.draw)
+                    .await
+            }
         };
         let (pid, before) = worker
             .as_ref()
@@ -236,9 +245,10 @@ impl Launcher {
                 end: log::unix_seconds(),
                 fate,
                 faults: &invocation.hits,
+                memory_bytes: invocation.request.version.memory_bytes,
                 peak_memory_bytes: after.peak_memory_bytes,
-                cpu_seconds: after.cpu_seconds - before.cpu_seconds,
-                request: log::readable(&invocation.payload),
+                cpu_seconds: after.cpu_time.saturating_sub(before.cpu_time).as_secs_f64(),
+                request: log::readable(&invocation.request.payload),
                 response: log::readable(&response),
             });
         }
@@ -261,7 +271,7 @@ impl Launcher {
         (fate, response)
     }
 
-    async fn start_worker(&self, draw: &mut Draw) -> anyhow::Result<Worker> {
+    async fn start_worker(&self, version: Version, draw: &mut Draw) -> anyhow::Result<Worker> {
         let name = format!(
             "w{}-{}",
             self.member,
@@ -276,6 +286,8 @@ impl Launcher {
             pass: self.store.enrol(&name).await?,
             name,
             program: other.unwrap_or(&self.program),
+            version,
+            variables: self.function.variables(),
             other_version: draw.other_version,
             process_group: self.group.id(),
             rng: StdRng::seed_from_u64(draw.rng.random()),

@@ -32,6 +32,7 @@ pub struct Entry<'a> {
     pub end: f64,
     pub fate: Fate,
     pub faults: &'a [Hit],
+    pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     pub cpu_seconds: f64,
     pub request: Value,

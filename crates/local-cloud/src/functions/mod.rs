@@ -8,9 +8,11 @@ mod api;
 mod conditions;
 mod faults;
 mod front;
+mod function;
 mod invocation;
 mod launcher;
 mod log;
+mod pace;
 mod process;
 mod routes;
 mod runtime_api;
@@ -25,7 +27,7 @@ use http_body_util::Full;
 
 use self::api::Operation;
 pub use self::api::error;
-pub use self::conditions::{Architecture, FunctionConditions};
+pub use self::conditions::FunctionConditions;
 use self::front::Front;
 use self::launcher::Launcher;
 use crate::{Conditions, Workers};
@@ -43,12 +45,7 @@ impl Functions {
         worker_program: PathBuf,
         workers: Arc<Workers>,
     ) -> anyhow::Result<Self> {
-        let launcher = Launcher::start(
-            conditions.functions.clone(),
-            conditions.seed,
-            worker_program,
-            workers.clone(),
-        )?;
+        let launcher = Launcher::start(conditions, worker_program, workers.clone())?;
         Ok(Self {
             front: Arc::new(Front::new(workers, launcher.clone())),
             launcher,
@@ -57,11 +54,11 @@ impl Functions {
 
     /// Answers a request whose signature for the service `lambda` has been checked.
     pub async fn handle(&self, request: Request<Bytes>) -> Response<Full<Bytes>> {
-        let answer = match api::parse(request, &self.launcher.conditions) {
+        let answer = match api::parse(request, &self.launcher.function) {
             Operation::Answered(answer) => answer,
-            Operation::Invoke(payload) => self.front.invoke(payload).await,
-            Operation::Enqueue(payload) => {
-                self.front.enqueue(payload);
+            Operation::Invoke(invoke) => self.front.invoke(invoke).await,
+            Operation::Enqueue(invoke) => {
+                self.front.enqueue(invoke);
                 api::empty(StatusCode::ACCEPTED)
             }
         };

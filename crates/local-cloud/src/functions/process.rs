@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use tokio::process::{Child, ChildStdin, Command};
@@ -50,7 +51,7 @@ impl Group {
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub peak_memory_bytes: u64,
-    pub cpu_seconds: f64,
+    pub cpu_time: Duration,
 }
 
 /// A running worker program. Dropping it kills it.
@@ -121,25 +122,24 @@ impl Process {
     /// Reads the kernel's own high-water mark, so a peak between two readings is not missed.
     /// Gives `None` for a dead process, and where there is no `/proc`.
     pub fn usage(&self) -> Option<Usage> {
-        let read = |file| std::fs::read_to_string(format!("/proc/{}/{file}", self.id()?)).ok();
-        let status = read("status")?;
-        let peak_kib: u64 = status
-            .split_once("VmHWM:")?
-            .1
-            .split_whitespace()
-            .next()?
-            .parse()
-            .ok()?;
-        // User and system time are the 12th and 13th fields after the name, in hundredths of a second.
-        let stat = read("stat")?;
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: u64 = times
-            .map(|field| field.parse::<u64>().ok())
-            .sum::<Option<_>>()?;
+        let status = self.read("status")?;
+        let peak_kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
         Some(Usage {
-            peak_memory_bytes: peak_kib * 1024,
-            cpu_seconds: ticks as f64 / 100.0,
+            peak_memory_bytes: peak_kib.parse::<u64>().ok()? * 1024,
+            cpu_time: self.cpu_time()?,
         })
+    }
+
+    pub fn cpu_time(&self) -> Option<Duration> {
+        // User and system time are the 12th and 13th fields after the name, in hundredths of a second.
+        let stat = self.read("stat")?;
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: Option<u64> = times.map(|field| field.parse::<u64>().ok()).sum();
+        Some(Duration::from_millis(ticks? * 10))
+    }
+
+    fn read(&self, file: &str) -> Option<String> {
+        std::fs::read_to_string(format!("/proc/{}/{file}", self.id()?)).ok()
     }
 }
 

@@ -17,7 +17,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::api::{Answer, FUNCTION_ARN, json_response};
+use super::api::{Answer, json_response};
+use super::function;
 
 /// What a worker is given to do.
 pub struct Event {
@@ -114,7 +115,7 @@ async fn answer(request: Request<Incoming>, calls: &mpsc::Sender<Call>) -> Optio
                     "Lambda-Runtime-Deadline-Ms",
                     event.deadline.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64,
                 )
-                .header("Lambda-Runtime-Invoked-Function-Arn", FUNCTION_ARN)
+                .header("Lambda-Runtime-Invoked-Function-Arn", function::ARN)
                 .body(event.payload)
                 .ok()
         }

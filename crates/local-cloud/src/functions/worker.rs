@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use tokio::sync::{mpsc, oneshot};
 
 use super::FunctionConditions;
-use super::api::{FUNCTION_NAME, VERSION};
 use super::faults::Fault;
+use super::function::{self, Version};
 use super::process::{Process, Usage};
 use super::runtime_api::{Event, RuntimeApi};
 use crate::{UploadMoment, WorkerPass};
@@ -19,6 +19,8 @@ use crate::{UploadMoment, WorkerPass};
 /// A worker, busy or idle. Dropping it ends it.
 pub struct Worker {
     pub name: String,
+    pub version: Version,
+    /// Whether it runs `--other-worker`.
     pub other_version: bool,
     pub process: Process,
     pub runtime: RuntimeApi,
@@ -35,6 +37,9 @@ pub struct Worker {
 pub struct Blueprint<'a> {
     pub name: String,
     pub program: &'a Path,
+    pub version: Version,
+    /// The function's own environment variables.
+    pub variables: Vec<(&'static str, String)>,
     pub other_version: bool,
     pub process_group: i32,
     pub pass: WorkerPass,
@@ -43,6 +48,12 @@ pub struct Blueprint<'a> {
 }
 
 impl Worker {
+    /// Takes a new reading, and judges it.
+    pub fn is_over_memory(&mut self) -> bool {
+        self.usage = self.process.usage().unwrap_or(self.usage);
+        self.usage.peak_memory_bytes > self.version.memory_bytes
+    }
+
     pub async fn start(
         blueprint: Blueprint<'_>,
         conditions: &FunctionConditions,
@@ -50,6 +61,8 @@ impl Worker {
         let Blueprint {
             name,
             program,
+            version,
+            variables,
             other_version,
             process_group,
             pass,
@@ -62,16 +75,16 @@ impl Worker {
 
         let lambda = [
             ("AWS_LAMBDA_RUNTIME_API", &*runtime.address.to_string()),
-            ("AWS_LAMBDA_FUNCTION_NAME", FUNCTION_NAME),
-            ("AWS_LAMBDA_FUNCTION_VERSION", VERSION),
+            ("AWS_LAMBDA_FUNCTION_NAME", function::NAME),
+            ("AWS_LAMBDA_FUNCTION_VERSION", &version.name()),
             (
                 "AWS_LAMBDA_FUNCTION_MEMORY_SIZE",
-                &conditions.memory_mib().to_string(),
+                &version.memory_mib().to_string(),
             ),
             ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
             (
                 "AWS_LAMBDA_LOG_GROUP_NAME",
-                &format!("/aws/lambda/{FUNCTION_NAME}"),
+                &format!("/aws/lambda/{}", function::NAME),
             ),
             ("AWS_LAMBDA_LOG_STREAM_NAME", &name),
             ("AWS_EC2_METADATA_DISABLED", "true"),
@@ -83,6 +96,11 @@ impl Worker {
         .map(|(key, value)| (OsString::from(key), OsString::from(value)));
         let env = lambda
             .into_iter()
+            .chain(
+                variables
+                    .into_iter()
+                    .map(|(key, value)| (key.into(), value.into())),
+            )
             .chain(
                 pass.env
                     .iter()
@@ -97,6 +115,7 @@ impl Worker {
                 .with_context(|| format!("cannot start the worker {}", program.display()))?;
         Ok(Self {
             name,
+            version,
             other_version,
             process,
             runtime,

@@ -1,9 +1,9 @@
 //! Buckets, each of which is one record in the store that holds its settings.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use s3s::{
@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::{address::object_name, policy::Policy};
 use crate::{
     front::FrontState,
-    options::SCRATCH_PREFIX,
     refusal::{Refusal, Result},
     store::{Change, Condition, Encryption, Query, Store, Summary, history_prefix},
 };
@@ -108,9 +107,16 @@ impl Buckets {
 
     pub async fn list(&self) -> Result<Vec<Bucket>> {
         let records = self.store.list_all(RECORDS.to_owned()).await?;
-        let buckets = records.into_iter().map(|(name, summary)| Bucket {
-            name: Some(name[RECORDS.len()..].trim_end_matches('/').to_owned()),
-            creation_date: Some(summary.modified.into()),
+        let scratch = self.state.conditions.scratch_bucket_names().into_iter();
+        let mut created: BTreeMap<_, _> =
+            scratch.map(|name| (name, SystemTime::UNIX_EPOCH)).collect();
+        for (name, summary) in records {
+            let name = name[RECORDS.len()..].trim_end_matches('/');
+            created.insert(name.to_owned(), summary.modified);
+        }
+        let buckets = created.into_iter().map(|(name, date)| Bucket {
+            name: Some(name),
+            creation_date: Some(date.into()),
             ..Bucket::default()
         });
         Ok(buckets.collect())
@@ -154,26 +160,15 @@ impl Buckets {
                 Ok(self.store.get_record(&name).await?.unwrap_or_default())
             }
             Some(_) => Ok(Settings::default()),
+            // Scratch buckets need no record, since a fleet cannot store one while it starts.
+            None if self.state.conditions.is_scratch_bucket(bucket) => Ok(Settings::default()),
             // A bucket outlives the loss of the shard that held its record.
-            None if self.is_scratch(bucket) || self.holds_objects(bucket).await? => {
-                Ok(Settings::default())
-            }
+            None if self.holds_objects(bucket).await? => Ok(Settings::default()),
             None => Err(Refusal::new(
                 S3ErrorCode::NoSuchBucket,
                 format_args!("The bucket {bucket} does not exist."),
             )),
         }
-    }
-
-    /// Scratch buckets need no record, since a fleet cannot store one while it starts.
-    fn is_scratch(&self, bucket: &str) -> bool {
-        bucket.starts_with(SCRATCH_PREFIX)
-            && self
-                .state
-                .conditions
-                .scratch_bucket_names()
-                .iter()
-                .any(|name| name == bucket)
     }
 
     async fn holds_objects(&self, bucket: &str) -> Result<bool> {

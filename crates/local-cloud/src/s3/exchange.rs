@@ -24,7 +24,7 @@ use crate::{
     front::{Client, FrontState, Line, Order},
     member::Call,
     refusal::{Refusal, Result},
-    store::{Access, RateLimits, Store},
+    store::{Access, Partition, RateLimits, Store},
 };
 
 /// The spread of a log-normal latency whose 95th percentile is 2.5 medians: ln(2.5) / 1.645.
@@ -179,7 +179,12 @@ impl Exchange {
         }
     }
 
-    pub async fn charge(&self, partition: u64, access: Access, requests: usize) -> Result<()> {
+    pub async fn charge(
+        &self,
+        partition: Partition,
+        access: Access,
+        requests: usize,
+    ) -> Result<()> {
         let admitted = self
             .shared
             .limits

@@ -67,6 +67,7 @@ impl S3Endpoint {
         let limits = RateLimits {
             fleet: fleet.clone(),
             conditions: state.conditions.clone(),
+            started: setup.started,
         };
         let shared = Arc::new(Shared {
             buckets: Buckets::new(store.clone(), state.clone()),

@@ -6,7 +6,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -37,27 +37,38 @@ pub struct Charge {
     slice_per_second: f64,
 }
 
+/// One of a bucket's rate limits.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Partition {
+    id: u64,
+    has_rival: bool,
+}
+
 /// The front's view of the limits.
 pub struct RateLimits {
     pub fleet: Arc<Fleet>,
     pub conditions: Conditions,
+    /// From when the rival's coming and going is timed.
+    pub started: SystemTime,
 }
 
 impl RateLimits {
-    pub fn partition(&self, bucket: &str, key: &str) -> u64 {
+    pub fn partition(&self, bucket: &str, key: &str) -> Partition {
+        let has_rival = !self.conditions.is_scratch_bucket(bucket);
         let folder = key.rsplit_once('/').map_or("", |(folder, _)| folder);
         let bucket = XxHash3_64::oneshot(bucket.as_bytes());
         let folder = XxHash3_64::oneshot(folder.as_bytes());
-        bucket.wrapping_add(match self.conditions.partitions {
+        let id = bucket.wrapping_add(match self.conditions.partitions {
             Partitions::Hashed(count) => folder % u64::from(count.get()),
             Partitions::PerPrefix => folder,
-        })
+        });
+        Partition { id, has_rival }
     }
 
     /// Whether the partition has room for these requests, with `rate_left` of its rate.
     pub async fn admit(
         &self,
-        partition: u64,
+        partition: Partition,
         access: Access,
         requests: usize,
         rate_left: f64,
@@ -69,17 +80,21 @@ impl RateLimits {
         let stores = self.fleet.stores();
         let slices =
             (per_second as usize / MIN_SLICE_PER_SECOND).clamp(1, stores.len().min(MAX_SLICES));
-        let slice_per_second = f64::from(per_second) * rate_left / slices as f64;
+        let taken = match access {
+            Access::Read if partition.has_rival => self
+                .conditions
+                .rival_reads_at(self.started.elapsed().unwrap_or_default()),
+            _ => 0,
+        };
+        let left_per_second = (f64::from(per_second) * rate_left - f64::from(taken)).max(0.0);
         let call = Call::Charge(Charge {
-            partition,
+            partition: partition.id,
             access,
             requests,
-            slice_per_second,
+            slice_per_second: left_per_second / slices as f64,
         });
-        let (home, first) = (
-            (partition % stores.len() as u64) as usize,
-            rand::random_range(0..slices),
-        );
+        let home = (partition.id % stores.len() as u64) as usize;
+        let first = rand::random_range(0..slices);
         let ask = |slice| {
             self.fleet
                 .call(stores[(home + slice) % stores.len()], &call)

@@ -40,7 +40,7 @@ pub use self::{
         Summary, history_prefix, name_of_history,
     },
     index::{Index, Page, Query, Report},
-    limits::{Access, Charge, Limiter, RateLimits},
+    limits::{Access, Charge, Limiter, Partition, RateLimits},
     shard::Shard,
 };
 use crate::{

@@ -7,6 +7,7 @@ mod harness;
 mod limits;
 #[path = "../common/ports.rs"]
 mod ports;
+mod sizes;
 mod worker;
 
 use std::time::Duration;
@@ -36,6 +37,9 @@ fn main() {
         limits::failures_reach_the_caller,
         limits::bad_requests_are_refused,
         limits::memory_and_descriptors_are_capped,
+        sizes::the_configuration_names_the_sizes_and_the_scratch_buckets,
+        sizes::each_size_has_its_own_memory_and_its_own_warm_workers,
+        sizes::a_worker_gets_no_more_than_its_share_of_a_processor,
         limits::time_is_capped,
         limits::callers_over_the_quota_get_429_and_events_wait,
         limits::new_workers_are_rationed,

@@ -1,6 +1,6 @@
 //! The function under test: it does what its event says, on AWS's own runtime client.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lambda_runtime::{Error, LambdaEvent, service_fn};
 use serde_json::{Value, json};
@@ -27,6 +27,10 @@ async fn handle(event: LambdaEvent<Value>) -> Result<Value, Error> {
     }
     if let Some(mib) = order["touch_mib"].as_u64() {
         std::hint::black_box(vec![1_u8; (mib as usize) << 20]);
+    }
+    if let Some(ms) = order["spin_ms"].as_u64() {
+        let until = Instant::now() + Duration::from_millis(ms);
+        while Instant::now() < until {}
     }
     if let Some(key) = order["put"].as_str() {
         let store = s3_client(&std::env::vars().collect());

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use skysort_local_cloud::{Conditions, from_arguments};
 
 use crate::{
     harness::Machine,
@@ -73,4 +74,61 @@ async fn a_bulk_delete_exhausts_only_its_own_folders_writes() {
         assert_eq!(code(bucket.put("cold/key", "").send().await), elsewhere);
         assert_eq!(code(bucket.read("hot/key").await), "NoSuchKey");
     }
+}
+
+#[tokio::test]
+async fn one_stream_is_held_to_its_own_rate() {
+    let machine = Machine::start("--link unlimited --stream-rate 4MB").await;
+    let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
+    let bucket = Bucket::new(&pass.env, "data");
+    assert!(seconds(bucket.put("key", pattern(1_000_000)).send()).await > 0.22);
+    assert!(seconds(bucket.read("key")).await > 0.22);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_download_moves_one_window_each_round_trip() {
+    let machine = Machine::start("--round-trip 20ms").await;
+    machine
+        .bucket
+        .put("key", pattern(1_000_000))
+        .send()
+        .await
+        .unwrap();
+    let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
+
+    // The SDK cannot size its sockets, so its request is relayed through one with a window of at most 32 kB.
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut env = pass.env.clone();
+    let endpoint = format!("http://{}", relay.local_addr().unwrap());
+    let store = env.insert("AWS_ENDPOINT_URL".to_owned(), endpoint).unwrap();
+    tokio::spawn(async move {
+        let narrow = tokio::net::TcpSocket::new_v4().unwrap();
+        narrow.set_recv_buffer_size(16_000).unwrap();
+        let mut narrow = narrow
+            .connect(store["http://".len()..].parse().unwrap())
+            .await?;
+        tokio::io::copy_bidirectional(&mut relay.accept().await?.0, &mut narrow).await
+    });
+    let download = async { Bucket::new(&env, "data").read("key").await.unwrap() };
+    assert!(seconds(download).await > 0.6);
+}
+
+#[tokio::test]
+async fn a_rival_takes_reads_but_not_writes_and_not_from_scratch_buckets() {
+    let Machine { bucket, cloud, .. } =
+        &Machine::start("--rival-reads 5500 --scratch-buckets 1").await;
+    assert_eq!(code(bucket.put("key", "").send().await), "ok");
+    assert_eq!(code(bucket.read("key").await), "SlowDown");
+    let scratch = Bucket::new(&cloud.env(), "skysort-scratch-0");
+    assert_eq!(code(scratch.read("key").await), "NoSuchKey");
+}
+
+#[test]
+fn the_rival_stays_away_and_then_comes_by_turns() {
+    let options = "--rival-reads 7 --rival-off 2s --rival-on 1s".split(' ');
+    let conditions: Conditions = from_arguments(options).unwrap();
+    let reads =
+        [0, 1, 2, 3, 4, 5].map(|second| conditions.rival_reads_at(Duration::from_secs(second)));
+    assert_eq!(reads, [0, 0, 7, 0, 0, 7]);
 }
