@@ -1,5 +1,7 @@
 //! How workers and the driver treat the store. The engine acts on these numbers, and the simulator models them.
 
+use std::time::Duration;
+
 use crate::platform::Platform;
 use crate::step::{Span, Step};
 
@@ -17,8 +19,9 @@ pub const BACK_OFF_S: (f64, f64) = (0.05, 1.0);
 pub const WORKER_PATIENCE_S: f64 = 75.0;
 /// The share of its time after which a worker stops, so as to report before it is killed.
 pub const TIME_USED: f64 = 0.9;
-/// How often a worker looks whether the job has ended.
-pub const OUTCOME_PERIOD_S: f64 = 10.0;
+/// The least and the most time between a worker's records. It stops that soon after a revocation.
+pub const LEASE_PERIOD: (Duration, Duration) =
+    (Duration::from_millis(500), Duration::from_secs(10));
 /// How often the driver saves its session, and so how much of its cost a dead one can fail to count.
 pub const SESSION_PERIOD_S: f64 = 2.0;
 
@@ -27,18 +30,8 @@ pub fn transfer_s(step: &Step, span: &Span, platform: &Platform) -> f64 {
     (span.cells.len() + 1) as f64 * step.cell_bytes as f64 / platform.link_bytes_per_s
 }
 
-/// The age at which a worker starts to look whether a rival has done its cells: when it is late enough to have lost
-/// them, or at once if it is a `repeat`, since the first attempt can finish at any moment.
-pub fn due_s(step: &Step, span: &Span, platform: &Platform, repeat: bool) -> f64 {
-    if repeat {
-        0.0
-    } else {
-        1.3 * transfer_s(step, span, platform)
-    }
-}
-
-/// The pause before its next look. Throttling makes every worker late, so one that has been `throttled` looks less
-/// often, and leaves the store's reads to the work.
-pub fn rival_pause_s(age_s: f64, throttled: u64) -> f64 {
-    (age_s / 24.0).max(0.4) * (1.0 + throttled as f64 / 32.0).min(12.0)
+/// How long a worker waits to rewrite its record, once it has run for `elapsed`. The `period` of
+/// its lease rests on a guess, so one that takes much longer writes less often.
+pub fn renewal_pause(period: Duration, elapsed: Duration) -> Duration {
+    period.max(elapsed / 8).min(LEASE_PERIOD.1)
 }

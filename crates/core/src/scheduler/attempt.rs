@@ -1,50 +1,81 @@
-//! What the scheduler remembers of an invocation until it is answered.
+//! What the scheduler knows of an invocation, for as long as its worker may be running.
 
-use super::reads::Load;
-use crate::step::Span;
+use std::time::Duration;
+
+use super::admission::Demand;
+use super::speeds::{Speeds, work_bytes};
+use crate::conduct::renewal_pause;
+use crate::report::{Phase, Report};
+use crate::step::{Span, Step};
 
 #[derive(Clone, Debug)]
 pub(super) struct Attempt {
+    /// The cells that it is expected to do.
     pub span: Span,
-    pub started_s: f64,
+    pub role: Role,
+    pub started: Duration,
     /// How many times its first cell had been handed out before.
     pub tries: u32,
     /// Whether it may write over its cells.
     pub replace: bool,
-    pub role: Role,
-    pub load: Load,
-    pub audit: Option<Audit>,
-    /// Whether an audit has found a cell stored.
-    pub is_under_way: bool,
-    /// Whether an audit has found it late.
-    pub was_late: bool,
+    pub lease_period: Duration,
+    /// What it still counts for in the congestion window.
+    pub demand: Demand,
+    /// Its latest record. Until it has one, this is of a worker that has just begun.
+    pub report: Report,
+    /// When that was first seen, or else when it was invoked.
+    pub heard: Duration,
+    /// Why its reply will not come, if that is known.
+    pub lost: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     /// Its cells are its own.
-    Owner { has_twin: bool },
+    Owner { has_backup: bool },
     /// It does the same cells as an owner, in case that fails.
-    Twin,
-    /// Its cells are back on the board. It cannot be cancelled, but stops when it finds another worker ahead.
-    Straggler,
-}
-
-/// The latest survey of a running attempt.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Audit {
-    pub age_s: f64,
-    /// The time since the one before.
-    pub gap_s: f64,
-    pub is_answered: bool,
+    Backup,
+    /// It has no cells any more, but holds a slot.
+    Dismissed,
 }
 
 impl Attempt {
-    pub fn cells(&self) -> u32 {
-        self.span.cells.len() as u32
-    }
-
     pub fn owns(&self) -> bool {
         matches!(self.role, Role::Owner { .. })
+    }
+
+    /// Whether a record of it has been seen.
+    pub fn is_heard(&self) -> bool {
+        !self.report.elapsed.is_zero()
+    }
+
+    /// Whether it may well store a cell, although others have failed. A cell can take longer than
+    /// the job's patience, which must not run out while it is being made.
+    pub fn is_promising(&self) -> bool {
+        let may_not_exist = self.lost.is_some() && !self.is_heard();
+        self.owns() && self.tries < 2 && self.report.trouble.is_none() && !may_not_exist
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.report.phase == Phase::Ended
+    }
+
+    /// When its latest record was written, at the earliest.
+    pub fn reported_at(&self) -> Duration {
+        self.started + self.report.elapsed
+    }
+
+    /// How long its worker waits between that record and the next.
+    pub fn renewal_pause(&self) -> Duration {
+        renewal_pause(self.lease_period, self.report.elapsed)
+    }
+
+    /// When it will end, if it goes on from its latest record at the usual speed.
+    pub fn estimated_end(&self, step: &Step, speeds: &Speeds) -> Duration {
+        if self.report.phase == Phase::Opening {
+            return self.reported_at() + speeds.span_time(step, self.span.count());
+        }
+        let left = work_bytes(step, self.span.count()).saturating_sub(self.report.record_bytes);
+        self.reported_at() + speeds.time_for(step, left)
     }
 }

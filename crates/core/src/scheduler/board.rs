@@ -7,9 +7,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::Serialize;
 
+use super::Reason;
 use crate::names::Series;
 use crate::step::{PassOutlook, Span, Step, StepId};
 
@@ -43,11 +45,24 @@ enum Urgency {
     Usual,
 }
 
+/// Cells that have been handed out.
+#[derive(Debug)]
+pub(super) struct Claim {
+    pub span: Span,
+    /// How many times the first of them has come back.
+    pub tries: u32,
+    pub reason: Reason,
+    /// Whether their objects are damaged, and are to be written over.
+    pub replace: bool,
+}
+
 #[derive(Clone, Debug)]
 struct Cells {
     states: Vec<State>,
     /// How many times each was handed out and came back.
     tries: Vec<u8>,
+    /// Why each last came back.
+    reasons: Vec<Reason>,
     open: u32,
     /// How many of the open ones have been tried.
     returned: u32,
@@ -72,7 +87,7 @@ pub(super) struct Board {
     /// The steps that have become complete, and have yet to be announced.
     completed: VecDeque<StepId>,
     /// Cells that were found damaged, and when each was made again.
-    repairs: BTreeMap<(StepId, u32), Option<f64>>,
+    repairs: BTreeMap<(StepId, u32), Option<Duration>>,
 }
 
 impl Cells {
@@ -109,6 +124,7 @@ impl Board {
         let open = |step: &Step| Cells {
             states: vec![State::Open; step.cells as usize],
             tries: vec![0; step.cells as usize],
+            reasons: vec![Reason::First; step.cells as usize],
             open: step.cells,
             returned: 0,
             done: 0,
@@ -137,11 +153,10 @@ impl Board {
         self.cells[step].wanted
     }
 
-    /// The steps with cells to hand out now, most urgent first, and whether each holds up other work.
-    pub fn ready(&self) -> impl Iterator<Item = (StepId, bool)> {
-        self.ready
-            .iter()
-            .map(|&(urgency, _, step)| (step, urgency != Urgency::Usual))
+    /// The step to hand out cells of next, and whether it holds up other work.
+    pub fn most_urgent(&self) -> Option<(StepId, bool)> {
+        let &(urgency, _, step) = self.ready.first()?;
+        Some((step, urgency != Urgency::Usual))
     }
 
     /// The wanted steps, and how many cells of each have yet to be handed out.
@@ -157,15 +172,6 @@ impl Board {
         span.cells
             .clone()
             .find(|&cell| self.cells[span.step].states[cell as usize] != State::Done)
-    }
-
-    /// Whether the next cell of `span` is waiting to be handed out.
-    pub fn is_waiting(&self, span: &Span) -> bool {
-        let cells = &self.cells[span.step];
-        cells.wanted
-            && self
-                .first_undone(span)
-                .is_some_and(|cell| cells.states[cell as usize] == State::Open)
     }
 
     pub fn count_done(&self, span: &Span) -> u32 {
@@ -186,9 +192,8 @@ impl Board {
         self.repairs.get(&(step, cell)) == Some(&None)
     }
 
-    /// Hands out about `wanted` cells of a ready step, from its first open stretch. Also returns how often the first
-    /// has been tried, and whether it is to be replaced.
-    pub fn claim(&mut self, step: StepId, wanted: f64) -> (Span, u32, bool) {
+    /// Hands out about `wanted` cells of a ready step, from its first open stretch.
+    pub fn claim(&mut self, step: StepId, wanted: f64) -> Claim {
         let start = self.cells[step]
             .states
             .iter()
@@ -206,17 +211,18 @@ impl Board {
         let len = (len.round() as u32)
             .min(sound)
             .clamp(1, self.steps[step].max_span);
-        (
-            self.take(step, start..start + len),
-            self.cells[step].tries[start as usize].into(),
-            sound == 0,
-        )
-    }
-
-    /// Hands out at most `most` cells from `start` on, as far as they are open and not damaged.
-    pub fn claim_from(&mut self, step: StepId, start: u32, most: u32) -> Option<Span> {
-        let len = self.count_sound(step, start).min(most);
-        (len > 0).then(|| self.take(step, start..start + len))
+        let replace = sound == 0;
+        let cells = &self.cells[step];
+        Claim {
+            tries: cells.tries[start as usize].into(),
+            reason: if replace {
+                Reason::Repair
+            } else {
+                cells.reasons[start as usize]
+            },
+            replace,
+            span: self.take(step, start..start + len),
+        }
     }
 
     fn count_sound(&self, step: StepId, start: u32) -> u32 {
@@ -236,25 +242,30 @@ impl Board {
         Span { step, cells }
     }
 
-    /// Puts back what is left of a span. That counts as a try, for cells that have had fewer than `most_tries`.
-    pub fn unclaim(&mut self, span: &Span, most_tries: u8) {
+    /// Puts back what is left of a span. With a `reason` that counts as a try.
+    pub fn unclaim(&mut self, span: &Span, reason: Option<Reason>) {
         let cells = &mut self.cells[span.step];
         for cell in span.cells.clone() {
-            if cells.states[cell as usize] == State::Claimed {
-                cells.tries[cell as usize] += u8::from(cells.tries[cell as usize] < most_tries);
-                cells.set(cell, State::Open);
+            let index = cell as usize;
+            if cells.states[index] != State::Claimed {
+                continue;
             }
+            if let Some(reason) = reason {
+                cells.tries[index] = cells.tries[index].saturating_add(1);
+                cells.reasons[index] = reason;
+            }
+            cells.set(cell, State::Open);
         }
         self.requeue(span.step);
     }
 
     /// Returns whether any of them is news.
-    pub fn mark_done(&mut self, now_s: f64, step: StepId, done: &[u32]) -> bool {
+    pub fn mark_done(&mut self, now: Duration, step: StepId, done: &[u32]) -> bool {
         let before = self.cells[step].done;
         for &cell in done.iter().filter(|&&cell| cell < self.steps[step].cells) {
             self.cells[step].set(cell, State::Done);
-            if let Some(repaired_s) = self.repairs.get_mut(&(step, cell)) {
-                repaired_s.get_or_insert(now_s);
+            if let Some(repaired) = self.repairs.get_mut(&(step, cell)) {
+                repaired.get_or_insert(now);
             }
         }
         self.requeue(step);
@@ -265,12 +276,12 @@ impl Board {
         news
     }
 
-    /// Reopens a cell that a worker who started at `witness_s` found damaged. Returns false if that is old news.
-    pub fn handle_damage(&mut self, step: StepId, cell: u32, witness_s: f64) -> bool {
+    /// Reopens a cell that a worker who started at `witnessed` found damaged. Returns false if that is old news.
+    pub fn handle_damage(&mut self, step: StepId, cell: u32, witnessed: Duration) -> bool {
         let repaired_since = self
             .repairs
             .get(&(step, cell))
-            .is_some_and(|at| at.is_none_or(|at_s| at_s > witness_s));
+            .is_some_and(|at| at.is_none_or(|at| at > witnessed));
         if repaired_since || self.cells[step].states[cell as usize] != State::Done {
             return false;
         }

@@ -1,30 +1,70 @@
 //! What the scheduler asks of its caller, and what it is told.
 
-use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-/// Why a cell is handed out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Reason {
-    /// Nobody has tried it.
-    #[default]
-    First,
-    /// An earlier attempt died, failed or fell silent.
-    Retry,
-    /// Another attempt has it, but is slow or may fail.
-    Speculation,
-    /// An earlier attempt ran out of time, or had more than its share.
-    Continuation,
-    /// Its object was found damaged.
-    Repair,
+use crate::formats::session::Reason;
+use crate::report::Report;
+use crate::step::{Span, StepId};
+use crate::task::Stop;
+
+/// Names an attempt or a survey.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// Something for the caller to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Invoke a worker, and answer with [`handle_reply`](super::Scheduler::handle_reply).
+    Invoke(Assignment),
+    /// Read an attempt's record, and answer with
+    /// [`handle_record`](super::Scheduler::handle_record).
+    Check(Ticket),
+    /// Delete an attempt's record, which stops its worker.
+    Revoke(Ticket),
+    /// Stop waiting for an attempt's reply. Its worker has ended, or has long been silent.
+    Forget(Ticket),
+    /// List which cells of `span` are stored, and answer with
+    /// [`handle_survey`](super::Scheduler::handle_survey). A step that stores nothing has none.
+    Survey {
+        /// What to answer with.
+        ticket: Ticket,
+        /// The cells.
+        span: Span,
+    },
+    /// All the cells of a step are stored, so what follows it can be planned.
+    Complete(StepId),
+    /// Delete the objects of a step. It does no harm if some stay.
+    Release(StepId),
+    /// Stop: every step is complete, or the job cannot go on.
+    Finish(Result<(), Stop>),
 }
 
-/// What keeps a job from using all its workers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Limit {
-    /// The store serves too few requests.
-    Store,
-    /// Others hold part of the concurrency quota.
-    Quota,
+/// The work of one invocation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    /// Names the attempt.
+    pub ticket: Ticket,
+    /// Its cells.
+    pub span: Span,
+    /// Why the first of them is handed out.
+    pub reason: Reason,
+    /// Whether it may write over them.
+    pub replace: bool,
+    /// How often its worker should rewrite its record.
+    pub lease_period: Duration,
+}
+
+/// What became of an invocation.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    /// The worker answered.
+    Reported(Box<Report>),
+    /// The worker died: it was killed, or ran out of memory or time.
+    Died(String),
+    /// No worker started, because the quota is used up.
+    Refused,
+    /// No worker started, for a reason that should pass.
+    NotStarted(String),
+    /// There was no answer, and the worker may or may not be running.
+    Lost(String),
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::budget::Budget;
-use skysort_core::conduct::TIME_USED;
+use skysort_core::conduct::{TIME_USED, renewal_pause};
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
@@ -178,7 +178,7 @@ impl Invocation {
                 biased;
                 () = finished.cancelled() => return,
                 () = self.meter.opened() => self.note_opened(),
-                () = sleep(period) => {}
+                () = sleep(renewal_pause(period, self.started.elapsed())) => {}
             }
             // A store that does not answer is failing the work too, which will say so.
             if let Some(holder) = &mut holder

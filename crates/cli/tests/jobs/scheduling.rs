@@ -1,0 +1,82 @@
+//! Jobs end, and keep to their limits, when workers or their replies go missing.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::world::{SMALL_CELLS, World};
+
+/// Keeps each worker of the first pass running for some seconds.
+const SLOW_RUNS: &str = "--slow-ack 100% --stall-time 3s --fault-keys /runs-";
+const LOG: &str = "--invocation-log invocations";
+
+fn sort(options: &str) -> String {
+    format!("sort @in/ @out/ {SMALL_CELLS} {options}")
+}
+
+/// The invocations that have ended, by the cloud's own log.
+fn invocations(world: &World) -> Vec<Value> {
+    let log = fs::read_to_string(world.path("invocations")).unwrap();
+    let lines = log
+        .split_inclusive('\n')
+        .filter(|line| line.ends_with('\n'));
+    lines
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
+}
+
+fn most_at_once(world: &World) -> usize {
+    let times = |invocation: &Value| {
+        invocation["start"].as_f64().unwrap()..invocation["end"].as_f64().unwrap()
+    };
+    let all: Vec<_> = invocations(world).iter().map(times).collect();
+    let running_at = |time: f64| all.iter().filter(|other| other.contains(&time)).count();
+    all.iter().map(|one| running_at(one.start)).max().unwrap()
+}
+
+#[test]
+fn a_job_finishes_although_every_reply_is_swallowed() {
+    let world = World::cloud("--swallow-reply 100%");
+    let expected = world.input(10_000);
+    world.run(&sort("--passes 2")).ok();
+    world.assert_result("out", &expected);
+    world.assert_tidy();
+}
+
+#[test]
+fn a_step_that_cannot_be_stored_ends_the_job_with_the_stores_error() {
+    let world = World::cloud("--request-timeout 100% --fault-keys /cuts-1-1/");
+    world.input(40_000);
+    let line = "sort @in/ @out/ --workers 64 --memory 32MiB --worker-link 1MiB --passes 3";
+    world
+        .run(&format!("{line} --patience 20s"))
+        .fails(1, &["cuts-1-1/", "RequestTimeout", "To resume"]);
+}
+
+#[test]
+fn a_job_whose_workers_all_vanish_ends() {
+    // The store's latency outlasts the moment at which each worker is struck.
+    let world = World::cloud("--vanish 100% --stall 100% --stall-time 5m --fault-keys _work/");
+    world.input(10_000);
+    world
+        .run(&sort("--passes 2 --patience 3s"))
+        .fails(1, &["To resume"]);
+}
+
+#[test]
+fn paused_workers_keep_their_slots() {
+    let world = World::cloud(&format!("{LOG} --pause 40% --pause-for 8s"));
+    let expected = world.input(10_000);
+    world.run(&sort("--passes 2")).ok();
+    world.assert_result("out", &expected);
+    assert!(most_at_once(&world) <= 4, "{}", most_at_once(&world));
+}
+
+#[test]
+fn workers_keep_their_slots_when_their_connections_are_cut() {
+    let world = World::cloud(&format!("{LOG} {SLOW_RUNS} --cut-invoke 100%"));
+    let expected = world.input(10_000);
+    world.run(&sort("--passes 2")).ok();
+    world.assert_result("out", &expected);
+    assert!(most_at_once(&world) <= 4, "{}", most_at_once(&world));
+}

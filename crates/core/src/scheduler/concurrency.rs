@@ -1,0 +1,109 @@
+//! Concurrency: how many workers may run.
+//!
+//! The account's quota may be shared with other jobs, so this job's part is found by probing: back
+//! off to what is running at a refusal, then try for more. A few slots are kept spare, so that what
+//! a failed worker leaves is taken up at once.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use crate::platform::Platform;
+
+/// How long the limit stays put after a refusal or a probe: a few round trips to the functions.
+const PROBE_PERIOD: Duration = Duration::from_millis(250);
+/// The first probe after a refusal is this small a part of the quota. Each one doubles the last.
+const PROBE_PARTS: u32 = 256;
+/// How long a job takes to count the whole quota as its own again.
+const RECLAIM: Duration = Duration::from_secs(300);
+
+#[derive(Debug)]
+pub(super) struct Concurrency {
+    platform: Platform,
+    /// The least of the quota and the user's limit.
+    most: u32,
+    limit: u32,
+    probe: u32,
+    next_probe: Duration,
+    /// When others were last seen to hold part of the quota, and how many workers this job had.
+    crowded: Option<(Duration, u32)>,
+    paused_until: Duration,
+}
+
+impl Concurrency {
+    pub fn new(platform: &Platform, workers: u32) -> Self {
+        let most = workers.min(platform.concurrency).max(1);
+        Self {
+            platform: *platform,
+            most,
+            limit: most,
+            probe: 1,
+            next_probe: Duration::ZERO,
+            crowded: None,
+            paused_until: Duration::ZERO,
+        }
+    }
+
+    /// How many workers new work can be spread over.
+    pub fn usable(&self) -> u32 {
+        let busy = Platform::busy_workers(self.most);
+        match self.crowded {
+            Some(_) => busy.min(self.limit + self.limit / 4 + 1),
+            None => busy,
+        }
+    }
+
+    /// This job's part of the quota. Slots that others leave free for a moment do not count.
+    pub fn share(&self, now: Duration) -> f64 {
+        self.crowded.map_or(1.0, |(at, running)| {
+            let reclaimed = now.saturating_sub(at).div_duration_f64(RECLAIM);
+            (f64::from(running) / f64::from(self.most) + reclaimed).min(1.0)
+        })
+    }
+
+    /// Whether others hold slots that this job wants.
+    pub fn is_limiting(&self, now: Duration) -> bool {
+        self.crowded
+            .is_some_and(|(at, _)| now < at + 8 * PROBE_PERIOD)
+    }
+
+    /// When the function will have scaled up to `count` workers.
+    pub fn scaled_up_at(&self, count: u32) -> Duration {
+        let beyond_burst = count.saturating_sub(self.platform.burst_workers);
+        Duration::from_secs_f64(f64::from(beyond_burst) / self.platform.new_workers_per_s)
+    }
+
+    /// Whether another worker may start beside those `running`.
+    pub fn has_room(&mut self, now: Duration, running: u32) -> bool {
+        if running >= self.limit && now >= self.next_probe {
+            self.limit = self.limit.saturating_add(self.probe).min(self.most);
+            self.probe = self.probe.saturating_mul(2);
+            self.next_probe = now + PROBE_PERIOD;
+        }
+        running < self.limit && now >= self.paused_until.max(self.scaled_up_at(running + 1))
+    }
+
+    /// Whether all slots beside those `running` are spare.
+    pub fn only_spares_left(&self, running: u32) -> bool {
+        running >= Platform::busy_workers(self.most)
+    }
+
+    /// Takes in that an invocation was refused, with others `running`.
+    pub fn on_refusal(&mut self, now: Duration, running: u32) {
+        // An early refusal may only mean that the function scales up a little late.
+        if now > self.scaled_up_at(running + self.most / 8) {
+            self.crowded = Some((now, running));
+        }
+        if running < self.limit {
+            debug!(running, "the concurrency quota is used up");
+        }
+        self.limit = self.limit.min(running);
+        self.probe = (self.most / PROBE_PARTS).max(1);
+        self.next_probe = now + PROBE_PERIOD;
+    }
+
+    /// Takes in that the functions did not answer. Asking again at once would only spin.
+    pub fn on_failure(&mut self, now: Duration) {
+        self.paused_until = now + PROBE_PERIOD;
+    }
+}

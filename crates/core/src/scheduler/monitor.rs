@@ -1,0 +1,278 @@
+//! Following running attempts, by their replies and by the records that they keep in the store.
+//!
+//! A reply is only the fast path: a final record says the same. An attempt holds its slot until one
+//! of them comes, or until it has been silent for so long that it must have vanished.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tracing::{debug, info};
+
+use super::attempt::{Attempt, Role};
+use super::congestion::Sample;
+use super::{Action, Reason, Reply, Scheduler, Ticket};
+use crate::report::{Phase, Report};
+use crate::task::Stop;
+
+/// The most records that are read at once.
+const MOST_CHECKS: usize = 96;
+/// The least time between two looks at a record.
+const LEAST_GAP: Duration = Duration::from_millis(50);
+/// A check that takes longer met a store in trouble, which may have held up the worker too.
+const SLOW_CHECK: Duration = Duration::from_secs(1);
+/// A frozen worker cannot be told from one that has vanished, so a slot is held for this long.
+const VANISHED: Duration = Duration::from_secs(60);
+/// An invocation that failed, and has no record this long after it was due, started no worker.
+const NEVER_STARTED: Duration = Duration::from_secs(3);
+/// How long a worker may run on after its last record.
+const EXIT: Duration = Duration::from_secs(1);
+
+/// When each attempt's record is next read.
+#[derive(Debug, Default)]
+pub(super) struct Checks {
+    due: BTreeSet<(Duration, Ticket)>,
+    /// The checks under way, and when each began.
+    under_way: BTreeMap<Ticket, Duration>,
+}
+
+impl Scheduler {
+    /// Takes in the end of an invocation.
+    pub fn handle_reply(&mut self, now: Duration, ticket: Ticket, reply: Reply) {
+        self.advance(now);
+        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+            return;
+        };
+        match reply {
+            Reply::Reported(report) => {
+                // Only a reply can say that the job has ended.
+                if report.stop == Some(Stop::Ended) {
+                    self.stop_on(Err(Stop::Ended));
+                }
+                self.take_report(ticket, *report);
+            }
+            Reply::Died(error) => {
+                self.has_faults = true;
+                self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error)));
+            }
+            Reply::Refused => return self.handle_refusal(ticket),
+            Reply::NotStarted(error) => {
+                info!(ticket = ticket.0, error, "no worker started");
+                self.concurrency.on_failure(now);
+                self.patience.on_outage(Some(error));
+                return self.withdraw(ticket, Some(Reason::Retry));
+            }
+            Reply::Lost(error) => {
+                info!(ticket = ticket.0, error, "a reply was lost");
+                self.concurrency.on_failure(now);
+                attempt.lost = Some(error.clone());
+                if !self.config.has_records {
+                    self.dismiss(ticket, Reason::Retry, Some(Stop::Wait(error)));
+                    self.forget(ticket);
+                }
+                return;
+            }
+        }
+        self.remove(ticket);
+    }
+
+    /// Takes in the `record` of an attempt, or that it has none.
+    pub fn handle_record(&mut self, now: Duration, ticket: Ticket, record: Option<Report>) {
+        self.advance(now);
+        let asked = self.checks.under_way.remove(&ticket).unwrap_or(now);
+        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+            return;
+        };
+        match record.filter(|record| record.elapsed > attempt.report.elapsed) {
+            Some(record) => {
+                self.take_report(ticket, record);
+                self.judge(ticket);
+            }
+            None if now > asked + SLOW_CHECK => attempt.heard += now - asked,
+            None => self.handle_silence(ticket, asked),
+        }
+        self.schedule_check(ticket);
+    }
+
+    /// Starts the checks that are due.
+    pub(super) fn start_checks(&mut self) {
+        while self.checks.under_way.len() < MOST_CHECKS
+            && let Some(&(due, ticket)) = self.checks.due.first()
+            && due <= self.now
+        {
+            self.checks.due.pop_first();
+            match self.attempts.get(&ticket) {
+                None => {}
+                Some(attempt) if attempt.has_ended() => self.forget(ticket),
+                Some(_) if !self.config.has_records => self.handle_record(self.now, ticket, None),
+                Some(_) => {
+                    self.checks.under_way.insert(ticket, self.now);
+                    self.actions.push_back(Action::Check(ticket));
+                }
+            }
+        }
+    }
+
+    /// Has the record of `ticket` read when it should next have news.
+    pub(super) fn schedule_check(&mut self, ticket: Ticket) {
+        let Some(attempt) = self.attempts.get(&ticket) else {
+            return;
+        };
+        let due = if attempt.has_ended() {
+            self.now + EXIT
+        } else if attempt.demand.opening > 0.0 {
+            let age = self.now.saturating_sub(attempt.started);
+            (attempt.started + self.admission.round_trip()).max(self.now + age / 4)
+        } else {
+            let renewed =
+                attempt.reported_at() + attempt.renewal_pause() + self.admission.overhead();
+            let silent = self.silent_at(attempt);
+            match (self.now < renewed, self.now < silent) {
+                (true, _) => renewed,
+                (false, true) => silent,
+                (false, false) => self.now + attempt.renewal_pause().max((self.now - silent) / 4),
+            }
+        };
+        self.checks
+            .due
+            .insert((due.max(self.now + LEAST_GAP), ticket));
+    }
+
+    /// Learns what a new record or a reply has to tell.
+    fn take_report(&mut self, ticket: Ticket, report: Report) {
+        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+            return;
+        };
+        if attempt.has_ended() {
+            return;
+        }
+        let sample = Sample {
+            since: attempt.reported_at(),
+            served: served(&report).saturating_sub(served(&attempt.report)),
+            refused: report
+                .usage
+                .throttled
+                .saturating_sub(attempt.report.usage.throttled),
+        };
+        self.admission.on_sample(self.now, sample);
+        if report.phase != Phase::Opening && attempt.demand.opening > 0.0 {
+            let reads = std::mem::take(&mut attempt.demand.opening);
+            let took = report.opened_after.unwrap_or(report.elapsed);
+            self.admission.on_opened(self.now, reads, took);
+        }
+        if let Some(error) = &report.trouble {
+            self.patience.on_trouble(error);
+        }
+        attempt.heard = self.now;
+        attempt.report = report.clone();
+        let span = attempt.span.clone();
+        let has_replaced = attempt.replace;
+        self.speeds
+            .on_report(ticket, &self.board.steps()[span.step], &span, &report);
+        self.mark_done(span.step, &report.done, has_replaced);
+        if report.phase == Phase::Ended {
+            let stop = report.stop.unwrap_or(Stop::Yield);
+            let reason = if stop == Stop::Yield {
+                Reason::Continuation
+            } else {
+                Reason::Retry
+            };
+            self.dismiss(ticket, reason, Some(stop));
+        }
+    }
+
+    /// Decides whether an attempt that has just been heard of should go on.
+    fn judge(&mut self, ticket: Ticket) {
+        let attempt = &self.attempts[&ticket];
+        if attempt.has_ended() {
+            return;
+        }
+        let step = &self.board.steps()[attempt.span.step];
+        if attempt.role == Role::Dismissed || self.board.first_undone(&attempt.span).is_none() {
+            self.revoke(ticket, Reason::Speculation);
+        } else if self.speculation.is_slow(attempt, step, &self.speeds)
+            && self.speculation.take_budget(self.now)
+        {
+            info!(ticket = ticket.0, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
+            self.has_faults = true;
+            self.revoke(ticket, Reason::Speculation);
+        }
+    }
+
+    /// Takes in that an attempt had no news when it was `asked`.
+    fn handle_silence(&mut self, ticket: Ticket, asked: Duration) {
+        let attempt = &self.attempts[&ticket];
+        let Some(silence) = asked.checked_sub(self.silent_at(attempt)) else {
+            return;
+        };
+        let may_not_exist = attempt.lost.is_some() && !attempt.is_heard();
+        let is_gone = silence
+            >= if may_not_exist {
+                NEVER_STARTED
+            } else {
+                VANISHED
+            };
+        let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
+        if has_cells && (is_gone || self.speculation.take_budget(self.now)) {
+            info!(ticket = ticket.0, span = ?attempt.span, "replacing a silent worker");
+            self.patience.on_outage(attempt.lost.clone());
+            self.has_faults = true;
+            self.revoke(ticket, Reason::Retry);
+        }
+        if is_gone {
+            self.forget(ticket);
+        }
+    }
+
+    fn silent_at(&self, attempt: &Attempt) -> Duration {
+        if self.config.has_records {
+            self.speculation
+                .silent_at(attempt, self.admission.refused_share())
+        } else {
+            let step = &self.board.steps()[attempt.span.step];
+            self.speculation.overdue_at(attempt, step, &self.speeds)
+        }
+    }
+
+    fn handle_refusal(&mut self, ticket: Ticket) {
+        self.withdraw(ticket, None);
+        self.concurrency.on_refusal(self.now, self.running());
+        if self.attempts.is_empty() {
+            let verdict = self.patience.on_starved();
+            self.stop_on(verdict);
+        }
+    }
+
+    /// Takes back the cells of an attempt that never began. With a `reason` that counts as a try.
+    fn withdraw(&mut self, ticket: Ticket, reason: Option<Reason>) {
+        if let Some(attempt) = self.remove(ticket)
+            && attempt.owns()
+            && !self.promote_backup(&attempt.span)
+        {
+            self.board.unclaim(&attempt.span, reason);
+        }
+    }
+
+    /// Takes away an attempt's cells, and stops its worker.
+    pub(super) fn revoke(&mut self, ticket: Ticket, reason: Reason) {
+        self.dismiss(ticket, reason, None);
+        if self.config.has_records {
+            self.actions.push_back(Action::Revoke(ticket));
+        }
+    }
+
+    fn forget(&mut self, ticket: Ticket) {
+        debug!(ticket = ticket.0, "freeing a slot without a reply");
+        self.remove(ticket);
+        self.actions.push_back(Action::Forget(ticket));
+    }
+
+    fn remove(&mut self, ticket: Ticket) -> Option<Attempt> {
+        let attempt = self.attempts.remove(&ticket)?;
+        self.admission.on_end(attempt.demand);
+        Some(attempt)
+    }
+}
+
+fn served(report: &Report) -> u64 {
+    report.usage.requests.total()
+}

@@ -1,0 +1,122 @@
+//! Patience: when to stop trying. Every kind of failure is bounded, so every job ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::step::StepId;
+use crate::task::Stop;
+
+/// How many attempts may fail at one cell. With half of all invocations killed, fewer than one
+/// cell in 60,000 would meet this many.
+const MAX_FAILURES: u32 = 16;
+/// How many times one object is made again.
+const MAX_REPAIRS: u32 = 5;
+/// A quota that other jobs are using up is worth this many times the wait for a service.
+const QUOTA_PATIENCE: u32 = 6;
+/// A longer gap between polls means that the laptop slept, which says nothing about the services.
+const LONGEST_TICK: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(super) struct Patience {
+    patience: Duration,
+    /// Other jobs' workers cannot be cancelled, so they can hold the whole quota for this long.
+    function_timeout: Duration,
+    /// What has gone wrong since a cell was last stored.
+    outage: Option<Outage>,
+    failures: BTreeMap<(StepId, u32), u32>,
+    repairs: BTreeMap<(StepId, u32), u32>,
+}
+
+#[derive(Debug, Default)]
+struct Outage {
+    lasted: Duration,
+    /// The latest error of a service.
+    error: Option<String>,
+    /// Whether it has cost an attempt.
+    has_struck: bool,
+}
+
+impl Patience {
+    pub fn new(patience: Duration, function_timeout: Duration) -> Self {
+        Self {
+            patience,
+            function_timeout,
+            outage: None,
+            failures: BTreeMap::new(),
+            repairs: BTreeMap::new(),
+        }
+    }
+
+    pub fn on_tick(&mut self, passed: Duration) {
+        if let Some(outage) = &mut self.outage {
+            outage.lasted += passed.min(LONGEST_TICK);
+        }
+    }
+
+    /// Takes in that a cell has been stored.
+    pub fn on_progress(&mut self) {
+        self.outage = None;
+    }
+
+    /// Takes in that a worker is still retrying a request, which has failed with `error`.
+    pub fn on_trouble(&mut self, error: &str) {
+        self.outage.get_or_insert_default().error = Some(error.to_owned());
+    }
+
+    /// Takes in that an attempt was lost to a service's `error`, or without a word.
+    pub fn on_outage(&mut self, error: Option<String>) {
+        let outage = self.outage.get_or_insert_default();
+        outage.error = error.or(outage.error.take());
+        outage.has_struck = true;
+    }
+
+    /// Why the job should stop, if the services have failed it for too long.
+    pub fn exhausted(&self) -> Option<Stop> {
+        let outage = self.outage.as_ref()?;
+        (outage.has_struck && outage.lasted >= self.patience).then(|| {
+            let silence = "workers are invoked, but they neither reply nor keep their records";
+            no_work(self.patience, outage.error.as_deref().unwrap_or(silence))
+        })
+    }
+
+    /// Takes in that the quota is used up although this job has no worker.
+    pub fn on_starved(&mut self) -> Result<(), Stop> {
+        let limit = self.function_timeout + QUOTA_PATIENCE * self.patience;
+        if self.outage.get_or_insert_default().lasted < limit {
+            return Ok(());
+        }
+        let error = "Lambda refuses to start a worker, because the concurrency quota is used up";
+        Err(no_work(limit, error))
+    }
+
+    /// Takes in that an attempt failed at a cell.
+    pub fn on_failure(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
+        if count(&mut self.failures, step, cell) < MAX_FAILURES {
+            return Ok(());
+        }
+        Err(Stop::Retry(format!(
+            "{MAX_FAILURES} workers failed at the same piece of work; the last error: {error}"
+        )))
+    }
+
+    /// Takes in that a stored cell must be made again.
+    pub fn on_damage(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
+        if count(&mut self.repairs, step, cell) <= MAX_REPAIRS {
+            return Ok(());
+        }
+        Err(Stop::Retry(format!(
+            "an intermediate was made again {MAX_REPAIRS} times and is still damaged: {error}"
+        )))
+    }
+}
+
+fn no_work(waited: Duration, error: &str) -> Stop {
+    let seconds = waited.as_secs_f64();
+    Stop::Wait(format!("no work could be done for {seconds:.0} s: {error}"))
+}
+
+fn count(counts: &mut BTreeMap<(StepId, u32), u32>, step: StepId, cell: u32) -> u32 {
+    let count = counts.entry((step, cell)).or_default();
+    *count += 1;
+    *count
+}

@@ -1,0 +1,169 @@
+//! What an attempt leaves undone goes back on the board, and what it found damaged is made again.
+//!
+//! A record can be a few cells out of date, so a *survey* first lists which cells are stored.
+
+use std::time::Duration;
+
+use tracing::{info, warn};
+
+use super::attempt::Role;
+use super::{Action, Reason, Scheduler, Ticket};
+use crate::step::{Span, StepId};
+use crate::task::Stop;
+
+/// Why a survey was asked for.
+#[derive(Debug)]
+pub(super) enum Survey {
+    Leftover(Leftover),
+    /// To see what else is missing, in a step where something was.
+    Recount(StepId),
+}
+
+/// The span of an attempt that will not finish it.
+#[derive(Debug)]
+pub(super) struct Leftover {
+    span: Span,
+    started: Duration,
+    /// Why its cells go back on the board, unless another attempt has them.
+    reason: Option<Reason>,
+    /// Why its worker stopped, if it has.
+    stop: Option<Stop>,
+}
+
+impl Scheduler {
+    /// Takes in the answer to a survey: the cells that are `stored`.
+    pub fn handle_survey(&mut self, now: Duration, ticket: Ticket, stored: &[u32]) {
+        self.advance(now);
+        match self.surveys.remove(&ticket) {
+            Some(Survey::Leftover(leftover)) => {
+                self.mark_done(leftover.span.step, stored, false);
+                let verdict = self.recover(leftover);
+                self.stop_on(verdict);
+            }
+            Some(Survey::Recount(step)) => self.board.recount(step, stored),
+            None => {}
+        }
+    }
+
+    /// Has a stored `cell` of `step` made again, because of `error`.
+    pub fn redo(&mut self, step: StepId, cell: u32, error: String) {
+        if self.board.handle_damage(step, cell, Duration::MAX) {
+            warn!(step, cell, error, "making a cell again");
+            let verdict = self.patience.on_damage(step, cell, &error);
+            self.stop_on(verdict);
+        }
+    }
+
+    /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound one
+    /// does, so only an attempt that `has_replaced` it can say that it is done.
+    pub(super) fn mark_done(&mut self, step: StepId, cells: &[u32], has_replaced: bool) {
+        let is_sound = |cell: &u32| has_replaced || !self.board.is_damaged(step, *cell);
+        let sound: Vec<_> = cells.iter().copied().filter(is_sound).collect();
+        if self.board.mark_done(self.now, step, &sound) {
+            self.patience.on_progress();
+        }
+    }
+
+    /// Ends the claim of attempt `ticket` to its cells. Its worker has ended if there is a `stop`.
+    pub(super) fn dismiss(&mut self, ticket: Ticket, reason: Reason, stop: Option<Stop>) {
+        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+            return;
+        };
+        let owned = attempt.owns();
+        attempt.role = Role::Dismissed;
+        self.admission.on_end(std::mem::take(&mut attempt.demand));
+        let span = attempt.span.clone();
+        let started = attempt.started;
+        if self.board.first_undone(&span).is_none() {
+            return;
+        }
+        let reason = (owned && !self.promote_backup(&span)).then_some(reason);
+        // The error of a worker that was replaced may be all that the job ever hears.
+        if reason.is_some() || stop.as_ref().is_some_and(|stop| *stop != Stop::Yield) {
+            let leftover = Leftover {
+                span: span.clone(),
+                started,
+                reason,
+                stop,
+            };
+            self.survey(span, Survey::Leftover(leftover));
+        }
+    }
+
+    /// Makes the backup of `span` its owner, if it has one.
+    pub(super) fn promote_backup(&mut self, span: &Span) -> bool {
+        let mut attempts = self.attempts.values_mut();
+        let backup = attempts.find(|attempt| attempt.role == Role::Backup && attempt.span == *span);
+        backup
+            .map(|backup| backup.role = Role::Owner { has_backup: false })
+            .is_some()
+    }
+
+    fn recover(&mut self, leftover: Leftover) -> Result<(), Stop> {
+        let Leftover {
+            span,
+            started,
+            reason,
+            stop,
+        } = leftover;
+        if reason.is_some() {
+            self.board.unclaim(&span, reason);
+            self.sizing.invalidate();
+        }
+        let undone = self
+            .board
+            .first_undone(&span)
+            .filter(|_| self.board.is_wanted(span.step));
+        let Some((cell, stop)) = undone.zip(stop) else {
+            return Ok(());
+        };
+        info!(?span, cell, %stop, "a worker stopped early");
+        match stop {
+            Stop::Repair {
+                series,
+                cell,
+                error,
+            } => match self.board.maker(series, cell) {
+                Some(step) => self.repair(step, cell, started, &error),
+                None => Err(Stop::Halt(error)),
+            },
+            Stop::Wait(error) => {
+                self.patience.on_outage(Some(error));
+                Ok(())
+            }
+            Stop::Yield | Stop::Retry(_) if cell > span.cells.start => Ok(()),
+            Stop::Yield | Stop::Retry(_) => {
+                self.patience.on_failure(span.step, cell, &stop.to_string())
+            }
+            Stop::Halt(_) | Stop::Abort(_) | Stop::Ended => Err(stop),
+        }
+    }
+
+    /// Reopens a cell that a worker which started at `witnessed` found damaged.
+    fn repair(
+        &mut self,
+        step: StepId,
+        cell: u32,
+        witnessed: Duration,
+        error: &str,
+    ) -> Result<(), Stop> {
+        if !self.board.handle_damage(step, cell, witnessed) {
+            return Ok(());
+        }
+        warn!(step, cell, error, "making a damaged intermediate again");
+        self.patience.on_damage(step, cell, error)?;
+        let is_recount =
+            |survey: &Survey| matches!(survey, Survey::Recount(other) if *other == step);
+        if !self.surveys.values().any(is_recount) {
+            let cells = 0..self.board.steps()[step].cells;
+            self.survey(Span { step, cells }, Survey::Recount(step));
+        }
+        Ok(())
+    }
+
+    fn survey(&mut self, span: Span, survey: Survey) {
+        let ticket = self.ticket();
+        self.surveys.insert(ticket, survey);
+        self.actions.push_back(Action::Survey { ticket, span });
+    }
+}

@@ -1,0 +1,238 @@
+//! Span sizing: how many cells to give the next worker.
+//!
+//! Every span costs a round of openings and a cell's time of half-idle link, so spans should be few
+//! and long, and should all end together. The work that is left is therefore divided by
+//! *water-filling*: each slot takes work from the time that it is free and the store has served its
+//! openings, and the level that they all reach is the *horizon* that new spans are cut to.
+//!
+//! On a busy store, with `o` seconds of openings for each worker and `T` seconds of work, that
+//! gives a horizon of `sqrt(2 T o)`: fewer workers, with longer spans.
+//!
+//! The groups of a pass each set off many reads as they end. So that those do not all queue at
+//! once, early groups are cut short of the horizon and late ones beyond it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Ticket;
+use super::admission::Admission;
+use super::attempt::{Attempt, Role};
+use super::board::Board;
+use super::concurrency::Concurrency;
+use super::speeds::Speeds;
+use crate::step::{PassOutlook, Step, StepId};
+
+/// How long a horizon is used before it is worked out again.
+const FRESH: Duration = Duration::from_millis(250);
+/// No span is longer than this many even shares, so that a job with part of a shared quota can
+/// grow into the rest.
+const MOST_SHARES: f64 = 1.6;
+/// The shortest span of a job that has little of the quota, in even shares. Slots that it leaves
+/// free go to other jobs, so short spans would only cost openings.
+const CROWDED_SHARES: f64 = 0.4;
+/// The share of groups that are cut short. See `journal/overlapping-passes.md`.
+const SHORT_SHARE: f64 = 0.6;
+
+/// What a horizon is worked out from.
+pub(super) struct Inputs<'a> {
+    pub board: &'a Board,
+    pub attempts: &'a BTreeMap<Ticket, Attempt>,
+    pub concurrency: &'a Concurrency,
+    pub admission: &'a Admission,
+    pub speeds: &'a Speeds,
+}
+
+#[derive(Debug)]
+pub(super) struct Sizing {
+    passes: Vec<Pass>,
+    /// For each step, the bytes of its pass that come before its middle.
+    places: Vec<f64>,
+    workers: f64,
+    longest_span: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Pass {
+    bytes: f64,
+    /// The bytes of the steps that have yet to be planned.
+    unplanned_bytes: u64,
+    /// The reads that its groups set off as they end.
+    reads_after: f64,
+    horizon: Duration,
+    /// Until when the horizon holds, and for how many more spans. Each moves it, being rounded.
+    fresh_until: Duration,
+    fresh_for: usize,
+}
+
+impl Sizing {
+    pub fn new(workers: u32, longest_span: Duration) -> Self {
+        Self {
+            passes: Vec::new(),
+            places: Vec::new(),
+            workers: workers.into(),
+            longest_span,
+        }
+    }
+
+    /// Takes in all the `steps` that there now are, and the `outlook` for those to come.
+    pub fn replan(&mut self, steps: &[Step], outlook: &[PassOutlook]) {
+        let count = steps.iter().map(|step| usize::from(step.pass) + 1).max();
+        let mut planned = vec![PassOutlook::default(); count.unwrap_or(0).max(outlook.len())];
+        self.places.clear();
+        for step in steps {
+            let pass = &mut planned[usize::from(step.pass)];
+            let bytes = u64::from(step.cells) * step.cell_bytes.max(1);
+            self.places.push(pass.bytes as f64 + bytes as f64 / 2.0);
+            if step.kind.is_bulk() {
+                pass.bytes += bytes;
+                pass.cells += u64::from(step.cells);
+                pass.opens = pass.opens.max(step.opens);
+            }
+        }
+        let expected = |number: usize| outlook.get(number).copied().unwrap_or_default();
+        let last = planned.len().saturating_sub(1);
+        self.passes.clear();
+        for (number, pass) in planned.iter().enumerate() {
+            let mut reads_after = 0.0;
+            if (1..last).contains(&number) {
+                // A digest reads the index of each cell.
+                reads_after += pass.cells.max(expected(number).cells) as f64;
+            }
+            // The last merge waits for every group, however they are spread.
+            if number + 1 < last {
+                let opens = planned[number + 1].opens.max(expected(number + 1).opens);
+                reads_after += f64::from(opens) * self.workers;
+            }
+            self.passes.push(Pass {
+                bytes: pass.bytes.max(expected(number).bytes) as f64,
+                unplanned_bytes: expected(number).bytes.saturating_sub(pass.bytes),
+                reads_after,
+                ..Pass::default()
+            });
+        }
+    }
+
+    /// Call when cells have come back, which moves the horizon.
+    pub fn invalidate(&mut self) {
+        self.passes.iter_mut().for_each(|pass| pass.fresh_for = 0);
+    }
+
+    /// How many cells of step `id` a worker that starts now should get.
+    pub fn span_cells(&mut self, now: Duration, id: StepId, inputs: &Inputs<'_>) -> f64 {
+        let step = &inputs.board.steps()[id];
+        if !step.kind.is_bulk() {
+            return 1.0;
+        }
+        let horizon = self.horizon(now, step, inputs).saturating_sub(now);
+        let pass = &self.passes[usize::from(step.pass)];
+        let cell = inputs.speeds.cell_time(step);
+        let work = cell.mul_f64(pass.bytes / step.cell_bytes.max(1) as f64);
+        let share = work.div_f64(self.workers);
+        // If a share takes several spans, those after the first start at different times anyway.
+        let waves = share.div_duration_f64(self.longest_span).max(1.0);
+
+        let spread = store_time(pass.reads_after, inputs)
+            .min(share)
+            .div_f64(waves);
+        let place = (waves * self.places[id] / pass.bytes).min(1.0);
+        let length = (horizon.min(self.longest_span) + spread.mul_f64(place))
+            .saturating_sub(spread.mul_f64(SHORT_SHARE));
+
+        let crowding = 1.0 - inputs.concurrency.share(now);
+        let least = share.mul_f64(crowding * CROWDED_SHARES / waves);
+        let opening = store_time(step.opens.into(), inputs);
+        let paced =
+            Duration::from_secs_f64((2.0 * work.as_secs_f64() * opening.as_secs_f64()).sqrt());
+        let reading = store_time(
+            step.cell_reads * pass.bytes / step.cell_bytes.max(1) as f64,
+            inputs,
+        );
+        let most = share.max(paced).max(reading).mul_f64(MOST_SHARES);
+        let cells = |time: Duration| time.as_secs_f64() / cell.as_secs_f64().max(1e-9);
+        cells(length.min(self.longest_span).max(least)).min(cells(most).ceil())
+    }
+
+    fn horizon(&mut self, now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
+        let number = usize::from(step.pass);
+        let unplanned = self.passes[..=number]
+            .iter()
+            .map(|pass| pass.unplanned_bytes)
+            .sum();
+        let pass = &mut self.passes[number];
+        if now >= pass.fresh_until || pass.fresh_for == 0 {
+            pass.horizon = level(now, step, unplanned, inputs);
+            // While the horizon is further than any span reaches, its exact place does not matter.
+            let beyond = pass.horizon.saturating_sub(now + 2 * self.longest_span) / 4;
+            let free = (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
+            pass.fresh_until = now + beyond.max(FRESH);
+            pass.fresh_for = 1 + free / 16 + beyond.as_secs() as usize;
+        }
+        pass.fresh_for -= 1;
+        pass.horizon
+    }
+}
+
+/// How long the store takes to serve `reads`.
+fn store_time(reads: f64, inputs: &Inputs<'_>) -> Duration {
+    Duration::from_secs_f64(reads / inputs.admission.reads_per_s())
+}
+
+/// When all slots would have taken in the work of `step`'s pass, and of those before it.
+fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) -> Duration {
+    let Inputs {
+        board,
+        attempts,
+        concurrency,
+        speeds,
+        ..
+    } = inputs;
+    let mut work = speeds.time_for(step, unplanned_bytes);
+    for (other, open) in board.backlog() {
+        if other.pass <= step.pass && other.kind.is_bulk() {
+            work += speeds.cell_time(other) * open;
+        }
+    }
+    let unused = attempts.len() as u32 + 2..=concurrency.usable();
+    let mut free_at = vec![now];
+    free_at.extend(unused.map(|count| concurrency.scaled_up_at(count).max(now)));
+    free_at.extend(
+        attempts
+            .values()
+            .map(|attempt| slot_free_at(now, attempt, inputs)),
+    );
+    free_at.sort_unstable();
+    let opening = store_time(step.opens.into(), inputs);
+    water_fill(&free_at, work, opening, speeds.cell_time(step) / 2)
+}
+
+fn slot_free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {
+    let due = match attempt.role {
+        Role::Dismissed => attempt.heard + attempt.renewal_pause(),
+        _ => attempt.estimated_end(&inputs.board.steps()[attempt.span.step], inputs.speeds),
+    };
+    // What has outlasted its time is likely to last as long again.
+    now + due.abs_diff(now)
+}
+
+/// When slots that are free at the ascending times `free_at` would have done `work` between them.
+/// They start at least an `opening` apart, and none starts for less work than `least`.
+fn water_fill(
+    free_at: &[Duration],
+    work: Duration,
+    opening: Duration,
+    least: Duration,
+) -> Duration {
+    let mut next_turn = Duration::ZERO;
+    let mut sum = work;
+    let mut level = Duration::MAX;
+    for (&free, count) in free_at.iter().zip(1..) {
+        let start = free.max(next_turn);
+        if start + least >= level {
+            break;
+        }
+        next_turn = start + opening;
+        sum += start;
+        level = sum / count;
+    }
+    level
+}

@@ -1,0 +1,137 @@
+//! Speeds: how long a usual worker takes.
+//!
+//! The platform's link speed is only a first guess. After that it is the median of the worker's
+//! *peers*, the attempts with the same kind of work in the same pass. When everyone is slow the
+//! median moves, so nobody is late.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Ticket;
+use crate::platform::Platform;
+use crate::report::{Phase, Report};
+use crate::step::{Kind, Span, Step};
+
+/// How many peers a median is taken from, at most and at least.
+const MOST_PEERS: usize = 63;
+const LEAST_PEERS: usize = 3;
+/// A worker's speed counts once it has done this share of a cell. Before that it is mostly noise.
+const LEAST_PROGRESS: f64 = 0.5;
+
+/// What an estimate rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Basis {
+    /// The platform's figure.
+    Guess,
+    /// Workers with other work, or too few with the same.
+    Others,
+    Peers,
+}
+
+#[derive(Debug)]
+pub(super) struct Speeds {
+    platform: Platform,
+    peers: BTreeMap<(u8, Kind), Peers>,
+    /// The latest median of workers that move records, in bytes a second.
+    latest: Option<f64>,
+}
+
+#[derive(Debug, Default)]
+struct Peers {
+    /// Each one's bytes a second, the latest last.
+    recent: VecDeque<(Ticket, f64)>,
+    median: f64,
+}
+
+impl Speeds {
+    pub fn new(platform: &Platform) -> Self {
+        Self {
+            platform: *platform,
+            peers: BTreeMap::new(),
+            latest: None,
+        }
+    }
+
+    pub fn basis(&self, step: &Step) -> Basis {
+        match (self.measured(step), self.latest) {
+            (Some(_), _) => Basis::Peers,
+            (None, Some(_)) => Basis::Others,
+            (None, None) => Basis::Guess,
+        }
+    }
+
+    /// The time for one more cell of `step`.
+    pub fn cell_time(&self, step: &Step) -> Duration {
+        self.time_for(step, step.cell_bytes.max(1))
+    }
+
+    /// The time from invoking a worker for `cells` cells of `step` to its reply.
+    pub fn span_time(&self, step: &Step, cells: u32) -> Duration {
+        self.lead_time(step) + self.time_for(step, work_bytes(step, cells))
+    }
+
+    /// The time that an invocation spends on anything but bytes, on a store that keeps up.
+    pub fn lead_time(&self, step: &Step) -> Duration {
+        let round_trips = 4.0 + f64::from(step.opens) / 32.0;
+        Duration::from_secs_f64(self.platform.invoke_s + self.platform.latency_s * round_trips)
+    }
+
+    /// The time for a worker of `step` to move `bytes`.
+    pub fn time_for(&self, step: &Step, bytes: u64) -> Duration {
+        let speed = self.measured(step).or(self.latest);
+        Duration::from_secs_f64(bytes as f64 / speed.unwrap_or(self.platform.link_bytes_per_s))
+    }
+
+    /// Takes in the `report` of the attempt `ticket`, which was given `span`.
+    pub fn on_report(&mut self, ticket: Ticket, step: &Step, span: &Span, report: &Report) {
+        let Some(speed) = speed(step, span.count(), report) else {
+            return;
+        };
+        let peers = self.peers.entry((step.pass, step.kind)).or_default();
+        peers.recent.retain(|&(other, _)| other != ticket);
+        peers.recent.push_back((ticket, speed));
+        if peers.recent.len() > MOST_PEERS {
+            peers.recent.pop_front();
+        }
+        let mut speeds: Vec<_> = peers.recent.iter().map(|&(_, speed)| speed).collect();
+        let middle = speeds.len() / 2;
+        peers.median = *speeds.select_nth_unstable_by(middle, f64::total_cmp).1;
+        if step.kind.is_bulk() && (peers.recent.len() >= LEAST_PEERS || self.peers.len() == 1) {
+            self.latest = self
+                .peers
+                .get(&(step.pass, step.kind))
+                .map(|peers| peers.median);
+        }
+    }
+
+    fn measured(&self, step: &Step) -> Option<f64> {
+        let peers = self.peers.get(&(step.pass, step.kind))?;
+        (peers.recent.len() >= LEAST_PEERS).then_some(peers.median)
+    }
+}
+
+/// The bytes whose transfers come one after another in a span. The first cell's download and the
+/// last one's upload overlap nothing, so they count as one cell more.
+pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
+    let cells = u64::from(cells) + u64::from(step.kind.is_bulk() && step.series.is_some());
+    step.overread_bytes + cells * step.cell_bytes.max(1)
+}
+
+/// A worker's bytes a second, if its `report` shows them.
+fn speed(step: &Step, cells: u32, report: &Report) -> Option<f64> {
+    let least_bytes = (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
+    let is_reading = (least_bytes..reading_bytes(step, cells)).contains(&report.record_bytes);
+    let bytes = match report.phase {
+        Phase::Working if step.kind.is_bulk() && is_reading => {
+            step.overread_bytes + report.record_bytes
+        }
+        Phase::Ended if report.done.len() as u32 == cells => work_bytes(step, cells),
+        _ => return None,
+    };
+    Some(bytes as f64 / report.working_time().as_secs_f64().max(1e-6))
+}
+
+/// A worker that has taken in this much may have only uploads left. Cells vary a little in size.
+pub(super) fn reading_bytes(step: &Step, cells: u32) -> u64 {
+    u64::from(cells) * step.cell_bytes - step.cell_bytes / 8
+}

@@ -1,0 +1,311 @@
+//! The event loop: the scheduler's actions become invocations and requests, and their results
+//! become its events.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use skysort_core::ENGINE_VERSION;
+use skysort_core::conduct::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
+use skysort_core::formats::sealed::unseal;
+use skysort_core::formats::session::Reason;
+use skysort_core::names::Scratch;
+use skysort_core::report::{Phase, Report};
+use skysort_core::scheduler::{
+    Action, Assignment, Config, PassProgress, Reply, Scheduler, TICK, Ticket,
+};
+use skysort_core::step::{PassOutlook, Span, Step, StepId};
+use skysort_core::task::{Context, Lease, Stop, Task};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
+
+use super::{Harvest, Run};
+use crate::driver::ledger::Ledger;
+use crate::driver::workflow::{Change, Workflow};
+use crate::driver::{Client, Event, Fleet, Progress};
+use crate::store::{END, Store, StoreError};
+
+const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
+
+pub(super) struct EventLoop<'a> {
+    client: &'a Client,
+    fleet: &'a Fleet,
+    output: &'a Store,
+    workflow: &'a mut dyn Workflow,
+    ledger: &'a mut Ledger,
+    context: Context,
+    scheduler: Scheduler,
+    origin: Instant,
+    /// The invocations whose workers may be running.
+    invocations: BTreeMap<Ticket, Invocation>,
+    answers: JoinSet<Answer>,
+    /// Deletions, which nothing waits for. What stays is deleted when the job ends.
+    chores: JoinSet<()>,
+    harvest: Harvest,
+    shown: Vec<PassProgress>,
+}
+
+struct Invocation {
+    step: StepId,
+    reply: AbortHandle,
+}
+
+enum Answer {
+    Reply(Ticket, Result<Reply, Stop>),
+    Record(Ticket, Result<Box<Report>, StoreError>),
+    Survey(Ticket, Result<Vec<u32>, StoreError>),
+}
+
+impl<'a> EventLoop<'a> {
+    pub fn new(client: &'a Client, fleet: &'a Fleet, run: Run<'a>, ledger: &'a mut Ledger) -> Self {
+        let patience = client.settings.patience;
+        let context = Context {
+            engine: ENGINE_VERSION.to_owned(),
+            output: run.output.url(""),
+            scratch: Scratch::default(),
+            job: run.job,
+            generation: run.generation,
+            layout: run.layout,
+            waivers: run.waivers,
+            memory_bytes: run.memory_bytes,
+            patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),
+        };
+        let config = Config {
+            workers: run.workers,
+            patience,
+            has_records: ledger.session().is_some(),
+            last_ticket: Ticket(0),
+        };
+        let scheduler = Scheduler::new(run.steps.to_vec(), run.stored, &fleet.platform, config);
+        Self {
+            client,
+            fleet,
+            output: run.output,
+            workflow: run.workflow,
+            ledger,
+            context,
+            scheduler,
+            origin: Instant::now(),
+            invocations: BTreeMap::new(),
+            answers: JoinSet::new(),
+            chores: JoinSet::new(),
+            harvest: Harvest::default(),
+            shown: Vec::new(),
+        }
+    }
+
+    pub async fn run(mut self) -> Result<Harvest, Stop> {
+        self.add_steps(Vec::new());
+        let mut tick = interval(TICK);
+        let mut progress_tick = interval(PROGRESS_PERIOD);
+        let mut session_tick = interval(Duration::from_secs_f64(SESSION_PERIOD_S));
+        loop {
+            while let Some(action) = self.scheduler.poll(self.origin.elapsed()) {
+                match action {
+                    Action::Invoke(assignment) => self.invoke(assignment)?,
+                    Action::Check(ticket) => self.check(ticket),
+                    Action::Revoke(ticket) => self.delete(Vec::from_iter(self.record_name(ticket))),
+                    Action::Forget(ticket) => self.forget(ticket),
+                    Action::Survey { ticket, span } => self.survey(ticket, span),
+                    Action::Complete(step) => self.workflow.handle_complete(step),
+                    Action::Release(step) => self.delete(self.workflow.objects(step)),
+                    Action::Finish(verdict) => {
+                        self.show_progress();
+                        return verdict.map(|()| self.harvest);
+                    }
+                }
+            }
+            tokio::select! {
+                biased;
+                _ = session_tick.tick() => self.ledger.checkpoint(),
+                _ = progress_tick.tick() => self.show_progress(),
+                change = self.workflow.next_change() => match change? {
+                    Change::Add(steps) => self.add_steps(steps),
+                    Change::Redo { step, cell, error } => self.scheduler.redo(step, cell, error),
+                },
+                Some(answer) = self.answers.join_next() => self.handle_answer(answer)?,
+                Some(_) = self.chores.join_next() => {}
+                _ = tick.tick() => {}
+            }
+        }
+    }
+
+    fn add_steps(&mut self, steps: Vec<Step>) {
+        let outlook: Vec<PassOutlook> = match self.workflow.is_planned() {
+            true => Vec::new(),
+            false => self.workflow.outlook(),
+        };
+        self.scheduler.add_steps(steps, outlook);
+    }
+
+    fn invoke(&mut self, assignment: Assignment) -> Result<(), Stop> {
+        let Assignment {
+            ticket,
+            span,
+            reason,
+            replace,
+            lease_period,
+        } = assignment;
+        self.ledger.check_limit()?;
+        let step = &self.scheduler.steps()[span.step];
+        self.ledger
+            .handle_start(ticket, step, &span, reason != Reason::First);
+        let task = Task {
+            context: Context {
+                memory_bytes: step.memory_bytes.unwrap_or(self.context.memory_bytes),
+                ..self.context.clone()
+            },
+            work: self.workflow.work(&span),
+            cells: span.cells,
+            replace,
+            lease: self.record_name(ticket).map(|name| Lease {
+                name,
+                period: lease_period,
+            }),
+        };
+        let task = serde_json::to_vec(&task).expect("a task serializes");
+        let invoker = self.fleet.invoker.clone();
+        let reply = self
+            .answers
+            .spawn(async move { Answer::Reply(ticket, invoker.invoke(task).await) });
+        self.invocations.insert(
+            ticket,
+            Invocation {
+                step: span.step,
+                reply,
+            },
+        );
+        Ok(())
+    }
+
+    fn record_name(&self, ticket: Ticket) -> Option<String> {
+        Some(self.context.job.attempt(self.ledger.session()?, ticket.0))
+    }
+
+    fn check(&mut self, ticket: Ticket) {
+        let name = self
+            .record_name(ticket)
+            .expect("only runs with records are checked");
+        let output = self.output.clone();
+        self.answers.spawn(async move {
+            Answer::Record(
+                ticket,
+                output.fetch(&name, 0..END, unseal).await.map(Box::new),
+            )
+        });
+    }
+
+    fn forget(&mut self, ticket: Ticket) {
+        if let Some(invocation) = self.invocations.remove(&ticket) {
+            invocation.reply.abort();
+        }
+        self.ledger
+            .handle_reply(ticket, &Reply::Lost(String::new()));
+    }
+
+    fn survey(&mut self, ticket: Ticket, span: Span) {
+        let series = self.scheduler.steps()[span.step].series;
+        let output = self.output.clone();
+        let job = self.context.job;
+        self.answers.spawn(async move {
+            let stored = match series {
+                Some(series) => output.stored(job, series, span.cells).await,
+                None => Ok(Vec::new()),
+            };
+            Answer::Survey(ticket, stored)
+        });
+    }
+
+    fn delete(&mut self, names: Vec<String>) {
+        let output = self.output.clone();
+        self.chores
+            .spawn(async move { drop(output.delete(&names).await) });
+    }
+
+    fn handle_answer(&mut self, answer: Result<Answer, JoinError>) -> Result<(), Stop> {
+        let now = self.origin.elapsed();
+        match answer {
+            Ok(Answer::Reply(ticket, reply)) => {
+                if !matches!(reply, Ok(Reply::Lost(_))) {
+                    self.ledger
+                        .handle_reply(ticket, reply.as_ref().unwrap_or(&Reply::Refused));
+                }
+                let reply = reply?;
+                if let Reply::Reported(report) = &reply {
+                    self.handle_report(ticket, report);
+                }
+                if !matches!(reply, Reply::Lost(_)) {
+                    self.invocations.remove(&ticket);
+                }
+                self.scheduler.handle_reply(now, ticket, reply);
+            }
+            Ok(Answer::Record(ticket, record)) => {
+                let record = match record {
+                    Ok(record) => Some(*record),
+                    Err(
+                        StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..),
+                    ) => None,
+                    Err(error) => return Err(stop(error)),
+                };
+                if let Some(record) = &record {
+                    if record.phase == Phase::Ended {
+                        self.ledger
+                            .handle_reply(ticket, &Reply::Reported(record.clone().into()));
+                    }
+                    self.handle_report(ticket, record);
+                }
+                self.scheduler.handle_record(now, ticket, record);
+            }
+            Ok(Answer::Survey(ticket, stored)) => {
+                self.scheduler
+                    .handle_survey(now, ticket, &stored.map_err(stop)?);
+            }
+            Err(error) if error.is_cancelled() => {}
+            Err(panic) => return Err(Stop::Halt(panic.to_string())),
+        }
+        Ok(())
+    }
+
+    /// Takes in what a worker has said, in its record or in its reply.
+    fn handle_report(&mut self, ticket: Ticket, report: &Report) {
+        let Some(invocation) = self.invocations.get(&ticket) else {
+            return;
+        };
+        self.workflow.handle_report(invocation.step, report);
+        let summaries = report
+            .done
+            .iter()
+            .copied()
+            .zip(report.summaries.iter().cloned());
+        self.harvest.summaries.extend(summaries);
+        self.harvest.read = report.read.or(self.harvest.read);
+    }
+
+    /// Running workers' progress is an estimate, and a correction may not take back what was shown.
+    fn show_progress(&mut self) {
+        let mut passes = self.scheduler.progress();
+        for (pass, shown) in passes.iter_mut().zip(&self.shown) {
+            pass.done_bytes = pass.done_bytes.max(shown.done_bytes);
+        }
+        self.shown.clone_from(&passes);
+        (self.client.observer)(Event::Progress(Progress {
+            passes,
+            running: self.ledger.running(),
+            seconds: self.ledger.seconds(),
+            usage: self.ledger.usage(),
+        }));
+    }
+}
+
+fn interval(period: Duration) -> Interval {
+    let mut interval = tokio::time::interval(period);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    interval
+}
+
+/// What it means for the job that a request of the driver's own has failed.
+fn stop(error: StoreError) -> Stop {
+    match error {
+        StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
+        _ => Stop::Halt(error.to_string()),
+    }
+}
