@@ -152,8 +152,7 @@ pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
 pub fn s3_client(config: &SdkConfig, tuning: Tuning) -> aws_sdk_s3::Client {
     let config = aws_sdk_s3::config::Builder::from(config)
         .http_client(Client::http1(ca_bundle(config), tuning))
-        // Other stores seldom have a host name for each bucket.
-        .force_path_style(endpoint_url(config, "S3").is_some())
+        .force_path_style(is_path_style(config))
         .retry_config(RetryConfig::disabled())
         .timeout_config(TimeoutConfig::disabled())
         .stalled_stream_protection(StalledStreamProtectionConfig::disabled())
@@ -180,6 +179,22 @@ pub fn endpoint_url(config: &SdkConfig, service: &str) -> Option<String> {
         return for_all;
     }
     setting(config, service, "AWS_ENDPOINT_URL", "endpoint_url").or(for_all)
+}
+
+/// Whether a bucket is named in a request's path, and not in its host. Other stores than S3 seldom have a host name for
+/// each bucket.
+fn is_path_style(config: &SdkConfig) -> bool {
+    // The AWS CLI's setting is a line `addressing_style = virtual` in the profile's `s3` block.
+    let block = setting(config, "S3", "AWS_S3_ADDRESSING_STYLE", "s3").unwrap_or_default();
+    let style = block.lines().find_map(|line| match line.split_once('=') {
+        Some((name, value)) => (name.trim() == "addressing_style").then_some(value.trim()),
+        None => Some(line.trim()).filter(|value| !value.is_empty()),
+    });
+    match style {
+        Some("path") => true,
+        Some("virtual") => false,
+        _ => endpoint_url(config, "S3").is_some(),
+    }
 }
 
 /// Whether the store is reached over TLS, or on this machine.

@@ -1,20 +1,25 @@
 //! Workers on Lambda, invoked synchronously: the reply says at once that a worker has finished, or died.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use aws_sdk_lambda::Client;
 use aws_sdk_lambda::config::http::HttpResponse;
-use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
+use aws_sdk_lambda::error::SdkError;
+use aws_sdk_lambda::operation::invoke::InvokeError;
 use serde::Deserialize;
+use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
+use super::function::{failure, look_up};
+use super::offer::alias;
 use super::{Invoker, reported};
 use crate::aws::{self, SdkConfig};
-use crate::error::{Error, Result, describe};
+use crate::error::{ErrorKind, Result};
+use crate::http::was_sent;
 
 /// Invocations past the endpoint's limit of 128 streams a connection would wait unseen.
 const INVOCATIONS_PER_CLIENT: usize = 100;
@@ -22,126 +27,102 @@ const INVOCATIONS_PER_CLIENT: usize = 100;
 const REPLY_GRACE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Lambda {
+    config: SdkConfig,
     function: String,
-    timeout: Duration,
+    platform: Platform,
+    scratch: Scratch,
     /// Each invocation holds a clone of the `Arc` that it uses.
-    clients: Vec<Arc<Client>>,
+    clients: Mutex<Vec<Arc<Client>>>,
 }
 
 impl Lambda {
     /// Looks up the function and its limits.
     pub async fn connect(config: &SdkConfig, function: &str) -> Result<(Self, Platform)> {
-        let client = Client::new(config);
-        let (settings, reserved, account) = tokio::join!(
-            client
-                .get_function_configuration()
-                .function_name(function)
-                .send(),
-            // Concurrency belongs to the function itself, not to an alias or a version of it.
-            client
-                .get_function_concurrency()
-                .function_name(unqualified(function))
-                .send(),
-            client.get_account_settings().send(),
-        );
-        let settings = settings
-            .map_err(|e| Error::Failed(explain(&e, function, "GetFunctionConfiguration")))?;
-        let reserved =
-            reserved.map_err(|e| Error::Failed(explain(&e, function, "GetFunctionConcurrency")))?;
-        let account =
-            account.map_err(|e| Error::Failed(explain(&e, function, "GetAccountSettings")))?;
-        let unreserved = account
-            .account_limit
-            .and_then(|limit| limit.unreserved_concurrent_executions);
-        let limits = (
-            reserved.reserved_concurrent_executions.or(unreserved),
-            settings.memory_size,
-            settings.timeout,
-        );
-        let (Some(concurrency @ 1..), Some(memory_mib @ 1..), Some(timeout_s @ 1..)) = limits
-        else {
-            return Err(Error::Failed(format!(
-                "the function {function} is allowed no concurrency; raise its reserved concurrency"
-            )));
-        };
-        let clients = (concurrency as usize).div_ceil(INVOCATIONS_PER_CLIENT);
+        Self::open(config, function, Duration::ZERO).await
+    }
+
+    /// Looks up the function and its limits, for as long as `patience` if Lambda does not answer.
+    pub async fn open(
+        config: &SdkConfig,
+        function: &str,
+        patience: Duration,
+    ) -> Result<(Self, Platform)> {
+        let (platform, scratch) = look_up(&Client::new(config), function, patience).await?;
         let lambda = Self {
+            config: config.clone(),
             function: function.to_owned(),
-            timeout: Duration::from_secs(timeout_s as u64),
-            clients: (0..clients)
-                .map(|_| Arc::new(aws::lambda_client(config)))
-                .collect(),
+            platform,
+            scratch,
+            clients: Mutex::default(),
         };
-        Ok((
-            lambda,
-            Platform::lambda(
-                concurrency as u32,
-                (memory_mib as u64) << 20,
-                timeout_s.into(),
-            ),
-        ))
+        Ok((lambda, platform))
+    }
+
+    /// One with room for another invocation. Those whose replies never come keep their room, so there is no bound.
+    fn client(&self) -> Arc<Client> {
+        let mut clients = self.clients.lock().unwrap_or_else(PoisonError::into_inner);
+        let has_room = |client: &&Arc<Client>| Arc::strong_count(client) <= INVOCATIONS_PER_CLIENT;
+        clients.iter().find(has_room).cloned().unwrap_or_else(|| {
+            let client = Arc::new(aws::lambda_client(&self.config));
+            clients.push(client.clone());
+            client
+        })
     }
 }
 
 #[async_trait]
 impl Invoker for Lambda {
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
-        let with_room = self
-            .clients
-            .iter()
-            .find(|client| Arc::strong_count(client) <= INVOCATIONS_PER_CLIENT);
-        let client = with_room.unwrap_or(&self.clients[0]).clone();
+        self.invoke_sized(self.platform.billed_memory_bytes, task)
+            .await
+    }
+
+    async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
+        let size = self.platform.billed_bytes(memory_bytes);
+        let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));
+        let client = self.client();
         let invoke = client
             .invoke()
             .function_name(&self.function)
-            .payload(task.into())
-            .send();
-        let error = match tokio::time::timeout(self.timeout + REPLY_GRACE, invoke).await {
+            .set_qualifier(qualifier.clone())
+            .payload(task.into());
+        let longest = Duration::from_secs_f64(self.platform.timeout_s) + REPLY_GRACE;
+        match tokio::time::timeout(longest, invoke.send()).await {
             Ok(Ok(reply)) => {
                 let payload = reply.payload().map_or(&[][..], AsRef::as_ref);
-                return Ok(if reply.function_error.is_some() {
-                    Reply::Died(cause_of_death(payload))
-                } else {
-                    reported(payload)
-                });
+                Ok(match reply.function_error {
+                    Some(_) => Reply::Died(cause_of_death(payload)),
+                    None => reported(payload),
+                })
             }
-            Ok(Err(error)) => error,
-            Err(_) => return Ok(Reply::Died("the worker never replied".to_owned())),
-        };
-        let text = explain(&error, &self.function, "InvokeFunction");
-        match (
-            &error,
-            error
-                .raw_response()
-                .map(|response| response.status().as_u16()),
-        ) {
-            (_, Some(429)) => Ok(Reply::Refused),
-            // 409 is a function that is being updated. A request that was signed before the laptop slept arrives stale.
-            (_, Some(400..500))
-                if error.code() != Some("InvalidSignatureException") && !is_passing(&error) =>
-            {
-                Err(Stop::Halt(text))
-            }
-            (SdkError::DispatchFailure(failure), _) if failure.is_user() => Err(Stop::Halt(text)),
-            _ => Ok(Reply::Lost(text)),
+            Ok(Err(error)) => match qualifier {
+                Some(alias) => unserved(&error, &format!("{}:{alias}", self.function)),
+                None => unserved(&error, &self.function),
+            },
+            Err(_) => Ok(Reply::Died("the worker never replied".to_owned())),
         }
+    }
+
+    fn scratch(&self) -> Scratch {
+        self.scratch.clone()
     }
 }
 
-fn is_passing<E>(error: &SdkError<E, HttpResponse>) -> bool {
-    error
-        .raw_response()
-        .is_some_and(|response| matches!(response.status().as_u16(), 408 | 409))
-}
-
-/// `name:alias` and `arn:…:function:name:alias`, without the alias.
-fn unqualified(function: &str) -> &str {
-    let name_start = function
-        .find("function:")
-        .map_or(0, |at| at + "function:".len());
-    function[name_start..]
-        .find(':')
-        .map_or(function, |colon| &function[..name_start + colon])
+/// Tells an invocation that surely started no worker from one that may have.
+fn unserved(error: &SdkError<InvokeError, HttpResponse>, function: &str) -> Result<Reply, Stop> {
+    let status = error.raw_response().map(|reply| reply.status().as_u16());
+    if status == Some(429) {
+        return Ok(Reply::Refused);
+    }
+    let failure = failure(error, function, "InvokeFunction");
+    if failure.kind() != ErrorKind::Outage {
+        return Err(Stop::Halt(failure.to_string()));
+    }
+    Ok(match status {
+        Some(400..500) => Reply::Lost(failure.to_string()),
+        None if !was_sent(error) => Reply::Lost(failure.to_string()),
+        _ => Reply::Lost(failure.to_string()),
+    })
 }
 
 fn cause_of_death(payload: &[u8]) -> String {
@@ -156,24 +137,4 @@ fn cause_of_death(payload: &[u8]) -> String {
         error_message,
     } = serde_json::from_slice(payload).unwrap_or_default();
     format!("the worker died: {error_type} {error_message}")
-}
-
-fn explain<E>(error: &SdkError<E, HttpResponse>, function: &str, action: &str) -> String
-where
-    E: ProvideErrorMetadata + std::error::Error + 'static,
-{
-    let message = error.message().unwrap_or_default();
-    match error.code() {
-        Some("ResourceNotFoundException") => {
-            format!(
-                "there is no Lambda function {function} in this region; run `skysort deploy --function {function}`"
-            )
-        }
-        Some("AccessDeniedException") => {
-            format!("the credentials lack the permission lambda:{action} ({message})")
-        }
-        Some("ExpiredTokenException") => format!("the AWS credentials have expired ({message})"),
-        Some(code) => format!("Lambda refused {action} on {function}: {code} {message}"),
-        None => format!("Lambda did not answer: {}", describe(error)),
-    }
 }

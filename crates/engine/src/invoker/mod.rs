@@ -1,11 +1,14 @@
 //! The driver's end of an invocation: workers on Lambda, or in processes on this machine.
 
+mod function;
 mod lambda;
+pub mod offer;
 mod processes;
 
 use async_trait::async_trait;
 pub(crate) use lambda::Lambda;
 pub(crate) use processes::Processes;
+use skysort_core::names::Scratch;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
@@ -15,14 +18,26 @@ pub trait Invoker: Send + Sync {
     /// Runs one task, once, and waits for its end. It fails only if no task can be run until a person acts.
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop>;
 
+    /// Like [`invoke`](Self::invoke), on the worker with `memory_bytes`, which is one of its platform's sizes.
+    async fn invoke_sized(&self, _memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
+        self.invoke(task).await
+    }
+
+    /// The buckets that its workers have for intermediates.
+    fn scratch(&self) -> Scratch {
+        Scratch::default()
+    }
+
     /// Ends the workers that can be ended. No invocation may be under way.
     async fn stop(&self) {}
 }
 
 fn reported(payload: &[u8]) -> Reply {
-    serde_json::from_slice(payload).map(Reply::Reported).unwrap_or_else(|error| {
-        Reply::Died(format!(
-            "the worker's reply cannot be read ({error}); if it is of another version, run `skysort deploy`"
-        ))
-    })
+    serde_json::from_slice(payload)
+        .map(Reply::Reported)
+        .unwrap_or_else(|error| {
+            Reply::Died(format!(
+                "the worker's reply cannot be read ({error}); it may be of another version"
+            ))
+        })
 }

@@ -16,9 +16,9 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use super::{Invoker, reported};
 use crate::Settings;
-use crate::error::{Error, Result};
+use crate::error::{ErrorKind, Remedy, Result};
 
-/// Unless `--memory` says otherwise, a worker gets its share of half the machine's memory, within these bounds.
+/// Unless the settings say otherwise, a worker gets its share of half the machine's memory, within these bounds.
 /// More than this would only make runs that are slower to start on.
 const DEFAULT_MEMORY_BYTES: (u64, u64) = (64 << 20, 1 << 30);
 
@@ -55,11 +55,12 @@ impl Processes {
             .map_or(cores.min(that_fit / 2).max(1), u64::from)
             .min(that_fit) as u32;
         if count == 0 {
-            return Err(Error::Failed(format!(
-                "--memory is {}, but this machine has only {}",
+            let error = ErrorKind::Limit.error(format!(
+                "a worker would have {}, but this machine has only {}",
                 units::memory(memory_bytes),
                 units::memory(machine_bytes)
-            )));
+            ));
+            return Err(error.with_remedy(Remedy::MemoryAtMost(machine_bytes / 2)));
         }
         let greeting = serde_json::to_vec(&settings.aws).map_err(io::Error::from)?;
         let processes = Self {

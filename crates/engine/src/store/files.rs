@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use rustix::io::Errno;
 use skysort_core::input::is_hidden;
 use tempfile::NamedTempFile;
@@ -61,6 +61,9 @@ impl Backend for Files {
             return Err(Fault::Missing);
         }
         let file = describe(name.to_owned(), &metadata)?;
+        if is_unreadable(&path) {
+            return Err(io::Error::from(Errno::ACCESS).into());
+        }
         Ok(Head {
             bytes: file.bytes,
             etag: file.etag,
@@ -294,7 +297,10 @@ fn list(root: &Path, query: &Query) -> io::Result<Page> {
             page.folders
                 .extend(Some(name + "/").filter(|name| query.delimited && is_wanted(name)));
         } else if is_wanted(&name) {
-            page.objects.push(describe(name, &metadata)?);
+            page.objects.push(Object {
+                unreadable: is_unreadable(entry.path()),
+                ..describe(name, &metadata)?
+            });
         }
     }
     Ok(page)
@@ -316,6 +322,10 @@ fn describe(path: String, metadata: &Metadata) -> io::Result<Object> {
             .map(|time| time.elapsed().unwrap_or_default()),
         ..Object::default()
     })
+}
+
+fn is_unreadable(path: &Path) -> bool {
+    access(path, Access::READ_OK) == Err(Errno::ACCESS)
 }
 
 /// Any write changes it, even one that puts the modification time back.

@@ -78,36 +78,79 @@ impl Location {
     }
 }
 
+impl Location {
+    /// Parses the name of a folder that may be about to be made. It refuses names that are legal, but are almost
+    /// surely slips, and that other tools could not open afterwards.
+    pub fn parse_output(text: &str) -> Result<Self, String> {
+        let location = text.parse()?;
+        match slip(text) {
+            Some(problem) => Err(format!("{text:?} {problem}")),
+            None => Ok(location),
+        }
+    }
+}
+
+fn slip(text: &str) -> Option<&'static str> {
+    let key = text.strip_prefix("s3://");
+    let name = key.unwrap_or(text);
+    let any_part = |is_wrong: fn(&str) -> bool| name.split('/').any(is_wrong);
+    Some(if text == "-" {
+        "is no folder, and a result cannot go to standard output; name a folder"
+    } else if text.starts_with('~') {
+        "starts with a `~` that the shell did not expand; leave it unquoted, or write the path in full"
+    } else if name.contains("//") {
+        "has `//`, as when a variable is empty; put one slash between names"
+    } else if name.contains('*') {
+        "has a `*`; name one folder, with no wildcard"
+    } else if name.contains(char::is_control) {
+        "has a control character; remove it"
+    } else if any_part(|part| part.trim() != part) {
+        "has a name that starts or ends with a space; remove the space"
+    } else if key.is_some() && any_part(|part| part == "." || part == "..") {
+        "has `.` or `..` as a name, which S3 takes literally; write the prefix in full"
+    } else {
+        return None;
+    })
+}
+
 impl FromStr for Location {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        const EXPECTED: &str = "expected a path, s3://bucket/key or s3://bucket/prefix/";
-        match text.split_once("://") {
-            Some(("s3", rest)) => {
-                let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
-                let address = Address::S3 {
-                    bucket: bucket.to_owned(),
-                    key: key.to_owned(),
-                };
-                if bucket.is_empty() {
-                    Err(EXPECTED.to_owned())
-                } else {
-                    Ok(Self(address))
-                }
+        let refuse = |problem: &str| format!("{text:?} {problem}");
+        let malformed = || refuse("is not a path, s3://bucket/key or s3://bucket/prefix/");
+        if let Some(rest) = text.strip_prefix("s3://") {
+            let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+            if bucket.is_empty() {
+                return Err(malformed());
             }
-            Some((scheme, _)) if !scheme.contains('/') => Err(EXPECTED.to_owned()),
-            None if text.starts_with("s3:") => Err(EXPECTED.to_owned()),
-            _ => {
-                let path = resolve(&std::path::absolute(text).map_err(|_| EXPECTED)?);
-                let path = path
-                    .into_os_string()
-                    .into_string()
-                    .map_err(|path| format!("{path:?} is not UTF-8"))?;
-                Ok(Self(Address::Path(path)))
-            }
+            return Ok(Self(Address::S3 {
+                bucket: bucket.to_owned(),
+                key: key.to_owned(),
+            }));
         }
+        if let Some(meant) = meant_url(text) {
+            return Err(refuse(&format!("is not an s3:// URL; write {meant:?}")));
+        }
+        if text
+            .split_once("://")
+            .is_some_and(|(scheme, _)| !scheme.contains('/'))
+        {
+            return Err(malformed());
+        }
+        let path = resolve(&std::path::absolute(text).map_err(|_| malformed())?);
+        let path = path.into_os_string().into_string();
+        let path =
+            path.map_err(|path| refuse(&format!("leads to {path:?}, which is not UTF-8")))?;
+        Ok(Self(Address::Path(path)))
     }
+}
+
+/// The URL that was probably meant by one in capitals, with Hadoop's scheme, or with a slash too few.
+fn meant_url(text: &str) -> Option<String> {
+    let (scheme, rest) = text.split_once(':')?;
+    let is_s3 = ["s3", "s3a", "s3n"].contains(&scheme.trim().to_lowercase().as_str());
+    is_s3.then(|| format!("s3://{}", rest.trim_start_matches('/')))
 }
 
 /// Like `canonicalize`, for a path whose end need not exist yet. A link to a file keeps its own name.
@@ -131,6 +174,50 @@ impl fmt::Display for Location {
         match &self.0 {
             Address::Path(path) => f.write_str(path),
             Address::S3 { bucket, key } => write!(f, "s3://{bucket}/{key}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slip_in_an_output_is_refused_and_quoted() {
+        for text in [
+            "-",
+            "~/x",
+            "out ",
+            "out /",
+            "out/*",
+            "a//b",
+            "s3://b/x//",
+            "s3://b//x",
+            "s3://b/x/ ",
+            "s3://b/x\r",
+            "s3://b/../x",
+        ] {
+            let error = Location::parse_output(text).unwrap_err();
+            assert!(error.starts_with(&format!("{text:?} ")), "{error}");
+            // What is already there under such a name can still be read and removed.
+            assert!(text.parse::<Location>().is_ok());
+        }
+        for text in [
+            "./-",
+            "../week 1/",
+            "/tmp/a~",
+            "s3://b",
+            "s3://b/day=1/größer/",
+        ] {
+            assert!(Location::parse_output(text).is_ok(), "{text}");
+        }
+    }
+
+    #[test]
+    fn another_spelling_of_the_scheme_gets_a_suggestion() {
+        for text in ["S3://b/k", "s3a://b/k", "s3n://b/k", "s3:/b/k", " s3://b/k"] {
+            let error = text.parse::<Location>().unwrap_err();
+            assert!(error.ends_with(r#"write "s3://b/k""#), "{error}");
         }
     }
 }

@@ -23,6 +23,8 @@ pub struct Object {
     pub crc: Option<CrcKind>,
     /// The time since it was written, by the store's own clock. S3 gives whole seconds.
     pub age: Option<Duration>,
+    /// Whether it is a local file that this user may not read. Allowing that changes its ETag, so no job may pin it.
+    pub unreadable: bool,
 }
 
 impl From<Object> for InputFile {

@@ -1,0 +1,157 @@
+//! Looking up a Lambda function: its limits, its sizes and its scratch buckets.
+
+use std::time::Duration;
+
+use aws_sdk_lambda::config::http::HttpResponse;
+use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
+use aws_sdk_lambda::{Client, types};
+use skysort_core::cost::Architecture;
+use skysort_core::names::Scratch;
+use skysort_core::platform::{MemorySizes, Platform};
+use tokio::time::{Instant, sleep};
+
+use super::offer::Offer;
+use crate::error::{Error, ErrorKind, Remedy, Result, describe};
+
+/// The SDK has already tried three times when a lookup fails.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// Asks for as long as `patience`, if Lambda does not answer.
+pub(super) async fn look_up(
+    client: &Client,
+    function: &str,
+    patience: Duration,
+) -> Result<(Platform, Scratch)> {
+    let started = Instant::now();
+    loop {
+        match look_up_once(client, function).await {
+            Err(error) if error.kind() == ErrorKind::Outage && started.elapsed() < patience => {
+                tracing::warn!(%error, "looking up the function again");
+                sleep(PAUSE).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scratch)> {
+    let (settings, reserved, account) = tokio::join!(
+        client
+            .get_function_configuration()
+            .function_name(function)
+            .send(),
+        // Concurrency belongs to the function itself, not to an alias or a version of it.
+        client
+            .get_function_concurrency()
+            .function_name(unqualified(function))
+            .send(),
+        client.get_account_settings().send(),
+    );
+    let settings = settings.map_err(|it| failure(&it, function, "GetFunctionConfiguration"))?;
+    let reserved = reserved.map_err(|it| failure(&it, function, "GetFunctionConcurrency"))?;
+    let account = account.map_err(|it| failure(&it, function, "GetAccountSettings"))?;
+
+    let unreserved = account
+        .account_limit
+        .and_then(|limit| limit.unreserved_concurrent_executions);
+    let concurrency = reserved.reserved_concurrent_executions.or(unreserved);
+    let (Some(concurrency @ 1..), Some(memory_mib @ 1..), Some(timeout_s @ 1..)) =
+        (concurrency, settings.memory_size, settings.timeout)
+    else {
+        return Err(ErrorKind::Setup.error(format!(
+            "the function {function} is allowed no concurrency; raise its reserved concurrency"
+        )));
+    };
+    let memory_bytes = (memory_mib as u64) << 20;
+    let variables = settings.environment().and_then(|it| it.variables());
+    let offer = variables.map(Offer::from_variables).unwrap_or_default();
+    // The sizes hold the function's latest code, which a version that the user named need not.
+    let smaller_mib: Vec<_> = (offer.sizes.bytes())
+        .filter(|bytes| *bytes < memory_bytes && unqualified(function) == function)
+        .map(|bytes| bytes >> 20)
+        .collect();
+    let platform = Platform {
+        smaller_sizes: MemorySizes::of(&smaller_mib),
+        architecture: match settings.architectures() {
+            [types::Architecture::Arm64] => Architecture::Arm64,
+            _ => Architecture::X86_64,
+        },
+        scratch_buckets: offer.scratch.count,
+        ..Platform::lambda(concurrency as u32, memory_bytes, timeout_s.into())
+    };
+    tracing::debug!(function, ?platform, "looked up the function");
+    Ok((platform, offer.scratch))
+}
+
+/// `name:alias` and `arn:…:function:name:alias`, without the alias.
+fn unqualified(function: &str) -> &str {
+    let name_start = function
+        .find("function:")
+        .map_or(0, |at| at + "function:".len());
+    function[name_start..]
+        .find(':')
+        .map_or(function, |colon| &function[..name_start + colon])
+}
+
+/// Why Lambda did not carry out `action`. It is an [`Outage`](ErrorKind::Outage) if it is likely to pass.
+pub(super) fn failure<E>(error: &SdkError<E, HttpResponse>, function: &str, action: &str) -> Error
+where
+    E: ProvideErrorMetadata + std::error::Error + 'static,
+{
+    let message = error.message().unwrap_or_default();
+    let status = error.raw_response().map(|reply| reply.status().as_u16());
+    let Some(code) = error.code() else {
+        let kind = match (error, status) {
+            (SdkError::DispatchFailure(failure), _) if failure.is_user() => ErrorKind::Setup,
+            (_, Some(status)) if !is_passing(status) => ErrorKind::Setup,
+            _ => ErrorKind::Outage,
+        };
+        return kind.error(match status {
+            Some(status @ 300..) => format!("Lambda answered {action} with HTTP status {status}"),
+            _ => format!("Lambda did not answer: {}", describe(error)),
+        });
+    };
+    let refusal = format!("Lambda refused {action} on {function}: {code} {message}");
+    match code {
+        "ResourceNotFoundException" => ErrorKind::Setup
+            .error(format!(
+                "there is no Lambda function {function} in this region"
+            ))
+            .with_remedy(Remedy::Deploy),
+        // IAM takes some seconds to spread a new role, and only the wording tells this from a missing permission.
+        "AccessDeniedException" if message.contains("cannot be assumed") => {
+            ErrorKind::Outage.error(refusal)
+        }
+        "AccessDeniedException" => ErrorKind::Setup.error(format!(
+            "the credentials lack the permission lambda:{action} on {function} ({message})"
+        )),
+        "ExpiredTokenException" => {
+            ErrorKind::Setup.error(format!("the AWS credentials have expired ({message})"))
+        }
+        // A request that was signed before the laptop slept arrives stale.
+        "InvalidSignatureException" if message.contains("expired") => {
+            ErrorKind::Outage.error(refusal)
+        }
+        _ if status.is_some_and(is_passing) => ErrorKind::Outage.error(refusal),
+        _ => ErrorKind::Setup.error(refusal),
+    }
+}
+
+/// 409 is a function that is being updated, and 200 a reply that was cut short.
+fn is_passing(status: u16) -> bool {
+    matches!(status, 200 | 408 | 409 | 429 | 500 | 502..)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_alias_is_cut_from_a_name_or_an_arn() {
+        let arn = "arn:aws:lambda:us-east-1:123456789012:function:sort";
+        for name in ["sort", arn] {
+            assert_eq!(unqualified(name), name);
+            assert_eq!(unqualified(&format!("{name}:live")), name);
+        }
+    }
+}

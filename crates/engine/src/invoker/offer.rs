@@ -1,0 +1,89 @@
+//! How a function tells drivers of its smaller sizes and its scratch buckets: by variables in its configuration.
+
+use std::collections::HashMap;
+
+use skysort_core::names::Scratch;
+use skysort_core::platform::MemorySizes;
+
+const SIZES: &str = "SKYSORT_SIZES";
+const SCRATCH: &str = "SKYSORT_SCRATCH";
+
+/// What a function offers besides workers of its own size. A function with no variables offers nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Offer {
+    /// Each is a published version, behind an [`alias`].
+    pub sizes: MemorySizes,
+    /// The buckets for intermediates.
+    pub scratch: Scratch,
+}
+
+/// The alias of the version that has `memory_bytes`.
+pub fn alias(memory_bytes: u64) -> String {
+    format!("mib-{}", memory_bytes >> 20)
+}
+
+impl Offer {
+    /// What a function with these environment variables offers. A list that makes no sense offers nothing.
+    pub fn from_variables(variables: &HashMap<String, String>) -> Self {
+        let list = |name| {
+            variables
+                .get(name)
+                .into_iter()
+                .flat_map(|list| list.split(','))
+        };
+        let sizes: Vec<_> = list(SIZES).filter_map(|mib| mib.parse().ok()).collect();
+        let prefix = list(SCRATCH)
+            .next()
+            .and_then(|first| first.strip_suffix("-0"));
+        let scratch = prefix.map(|prefix| Scratch {
+            prefix: prefix.to_owned(),
+            count: list(SCRATCH).count() as u32,
+        });
+        let scratch = scratch.filter(|scratch| scratch.buckets().eq(list(SCRATCH)));
+        Self {
+            sizes: MemorySizes::of(&sizes),
+            scratch: scratch.unwrap_or_default(),
+        }
+    }
+
+    /// The environment variables that make this offer.
+    pub fn variables(&self) -> HashMap<String, String> {
+        let sizes: Vec<_> = self
+            .sizes
+            .bytes()
+            .map(|bytes| (bytes >> 20).to_string())
+            .collect();
+        let buckets: Vec<_> = self.scratch.buckets().collect();
+        let lists = [(SIZES, sizes), (SCRATCH, buckets)].into_iter();
+        lists
+            .filter(|(_, list)| !list.is_empty())
+            .map(|(name, list)| (name.to_owned(), list.join(",")))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offer_survives_its_variables() {
+        let offer = Offer {
+            sizes: MemorySizes::below(640 << 20),
+            scratch: Scratch {
+                prefix: "a-b".to_owned(),
+                count: 2,
+            },
+        };
+        let variables = offer.variables();
+        assert_eq!(variables[SIZES], "384,512");
+        assert_eq!(variables[SCRATCH], "a-b-0,a-b-1");
+        assert_eq!(Offer::from_variables(&variables), offer);
+    }
+
+    #[test]
+    fn no_bucket_is_used_that_was_not_listed() {
+        let variables = [(SCRATCH.to_owned(), "a-0,other".to_owned())].into();
+        assert_eq!(Offer::from_variables(&variables), Offer::default());
+    }
+}
