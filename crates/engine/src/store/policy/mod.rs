@@ -27,7 +27,7 @@ use silence::{SilenceLimit, listen};
 use tokio::time::Instant;
 pub(super) use upload::Upload;
 pub use window::READS_AT_ONCE;
-use window::Window;
+use window::{Turn, Window};
 
 use super::{Fault, Result};
 
@@ -119,10 +119,15 @@ impl Policy {
         attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Result<T> {
         let mut backoff = Backoff::new(self);
+        let mut turn = self.window.turn(backoff.request);
         loop {
             let limit = self.limit(op, backoff.failures);
             let (result, took) = match op {
-                Op::Get | Op::List => self.read(op, limit, &mut backoff, &attempt).await,
+                Op::Get | Op::List => {
+                    let queued = self.queue(&mut turn, &mut backoff).await;
+                    let (result, took) = self.read(op, limit, &attempt).await;
+                    (result, queued + took)
+                }
                 _ => self.timed(limit, self.counted(op, attempt())).await,
             };
             match result {
@@ -148,24 +153,28 @@ impl Policy {
         }
     }
 
-    /// One try of a read, in its turn. Returns the time lost on it too.
+    /// Waits for a read's turn. Returns how much of that time counts against its patience.
+    async fn queue(&self, turn: &mut Turn<'_>, backoff: &mut Backoff<'_>) -> Duration {
+        if self.window.is_reduced() {
+            backoff.hold_up();
+        }
+        let started = Instant::now();
+        turn.wait().await;
+        match backoff.failures {
+            // It may have been behind many reads that were served.
+            0 => Duration::ZERO,
+            // A longer wait was a sleep of the laptop.
+            _ => started.elapsed().min(self.time_limit()),
+        }
+    }
+
+    /// One try of a read, and the time that it took.
     async fn read<'a, T>(
         &self,
         op: Op,
         limit: Duration,
-        backoff: &mut Backoff<'_>,
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> (Result<T, Fault>, Duration) {
-        if self.window.is_reduced() {
-            backoff.hold_up();
-        }
-        let queued = Instant::now();
-        let turn = self.window.turn(backoff.request).await;
-        // A first try may wait long behind reads that are being served. A longer wait than the limit was a sleep.
-        let in_queue = match backoff.failures {
-            0 => Duration::ZERO,
-            _ => queued.elapsed().min(self.time_limit()),
-        };
         let hedged = async {
             tokio::select! {
                 biased;
@@ -175,17 +184,17 @@ impl Policy {
         };
         let (result, took) = self.timed(limit, hedged).await;
         match result {
-            Err(Fault::Throttled) => turn.refused(self.random(0.5..1.5)),
+            Err(Fault::Throttled) => self.window.refused(),
             Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
             _ => {
-                turn.served(self.random(0.5..1.5));
+                self.window.served();
                 if op == Op::Get {
                     let latency = &mut lock(&self.hedging).latency;
                     *latency = Some(latency.map_or(took, |usual| (usual * 7 + took) / 8));
                 }
             }
         }
-        (result, in_queue + took)
+        (result, took)
     }
 
     /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles the request.

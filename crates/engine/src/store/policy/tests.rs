@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
+use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
 use crate::store::{
@@ -187,31 +188,42 @@ async fn many_refused_reads_still_end_within_the_patience() {
 
 #[tokio::test(start_paused = true)]
 async fn clients_of_a_busy_store_are_served_more_often_than_refused() {
-    for (clients, reads_per_s) in [(1, 50), (128, 150), (500, 1000)] {
-        let backend = Arc::new(Scripted {
-            rate: Some((SECOND / reads_per_s, Mutex::new(Instant::now()))),
-            ..Scripted::default()
-        });
-        let reads = 60 * reads_per_s / clients;
-        let client = async |seed| {
-            let (stores, store) = backend.client(seed);
-            try_join_all((0..reads).map(|_| read(&store, 1)))
-                .await
-                .unwrap();
-            stores.usage().throttled
-        };
-        let (refusals, took) = timed(join_all((0..clients.into()).map(client))).await;
-        let refusals: u64 = refusals.into_iter().sum();
+    for (clients, reads_per_s) in [(1, 50), (4, 150), (25, 1000)] {
+        let (refusals, took) = share(clients, reads_per_s).await;
         assert!(
-            refusals < u64::from(reads * clients),
+            refusals < 60 * u64::from(reads_per_s),
             "{clients}: {refusals}"
         );
         assert!(took < 66 * SECOND, "{clients}: {took:?}");
-        println!(
-            "{clients} {reads_per_s} {refusals} {} {took:?}",
-            reads * clients
-        );
     }
+}
+
+/// The refusals and the time, when `clients` share a minute's worth of reads.
+async fn share(clients: u32, reads_per_s: u32) -> (u64, Duration) {
+    let backend = Arc::new(Scripted {
+        rate: Some((SECOND / reads_per_s, Mutex::new(Instant::now()))),
+        ..Scripted::default()
+    });
+    let client = async |seed| {
+        let (stores, store) = backend.client(seed);
+        let reads = (0..60 * reads_per_s / clients).map(|_| read(&store, 1));
+        try_join_all(reads).await.unwrap();
+        stores.usage().throttled
+    };
+    let (refusals, took) = timed(join_all((0..clients.into()).map(client))).await;
+    (refusals.into_iter().sum(), took)
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_that_do_not_come_from_load_do_not_starve_a_client() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let fates = [Fate::Served, Fate::Fails(|| Fault::Throttled)];
+    let next: Vec<_> = (0..4000)
+        .map(|_| *fates.choose(&mut random).unwrap())
+        .collect();
+    let (_, store) = Scripted::new(next, Fate::Served).client(0);
+    let (result, took) = timed(try_join_all((0..800).map(|_| read(&store, 1)))).await;
+    assert!(result.is_ok() && took < 40 * SECOND, "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]

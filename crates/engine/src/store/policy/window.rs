@@ -1,26 +1,23 @@
 //! A congestion window over one client's reads.
 //!
-//! Reads take turns, oldest first. Each refusal lowers the number that may wait for an answer at once, and each read
-//! that is served raises it by half as much, so it is steady when about a third are refused. Below one, the window
-//! becomes a pause between reads, so that thousands of clients together can still ask for little more than is served.
+//! Reads take turns, oldest first. Each refusal lowers by one the number that may be under way at once, and each read
+//! that is served raises it by a half, so it is steady when a third are refused. A read keeps its turn while it backs
+//! off, so a client whose reads are all refused makes only a few tries a second.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
 
 use super::lock;
 
 /// How many of a client's reads wait for their first byte at once. More would only queue, and take descriptors.
 pub const READS_AT_ONCE: usize = 64;
-/// The window's floor, at which a client tries about once in a second and a half.
-const SMALLEST: f64 = 1.0 / 32.0;
-/// A window of 1/n spreads one read over n of these. It is about the time that S3 takes to answer.
-const ROUND_TRIP: Duration = Duration::from_millis(50);
-/// Until the first refusal it doubles each round trip, so this start costs a large merge one round trip.
+/// Until the first refusal the window doubles each round trip, so this start costs a large merge one round trip.
 const FIRST: f64 = 16.0;
+/// Refusals need not come from load, and then slowing down does not end them. This lets a client make over 20 reads a
+/// second when half are refused at random. To hold back many clients at once is the scheduler's job.
+const SMALLEST: f64 = 4.0;
 
 #[derive(Debug)]
 pub(super) struct Window(Mutex<State>);
@@ -29,18 +26,18 @@ pub(super) struct Window(Mutex<State>);
 struct State {
     size: f64,
     floor: f64,
+    /// The size before the store began to refuse reads, until the window has grown back to it.
+    before_refusals: Option<f64>,
     in_flight: usize,
     /// By the number of the request, so that one that is tried again keeps its place.
     queue: BTreeMap<u64, oneshot::Sender<()>>,
-    /// The size before the store began to refuse reads, until the window has grown back to it.
-    before_refusals: Option<f64>,
-    next_start: Instant,
 }
 
-/// A place in the queue, and then in the window.
+/// One request's place in the queue or in the window.
 pub(super) struct Turn<'a> {
     window: &'a Window,
     request: u64,
+    has_entered: bool,
 }
 
 impl Window {
@@ -48,16 +45,15 @@ impl Window {
         Self(Mutex::new(State {
             size: FIRST,
             floor: SMALLEST,
+            before_refusals: None,
             in_flight: 0,
             queue: BTreeMap::new(),
-            before_refusals: None,
-            next_start: Instant::now(),
         }))
     }
 
     pub fn set_floor(&self, reads: usize) {
         let mut state = lock(&self.0);
-        state.floor = (reads as f64).clamp(SMALLEST, READS_AT_ONCE as f64);
+        state.floor = reads.clamp(1, READS_AT_ONCE) as f64;
         state.size = state.size.max(state.floor);
     }
 
@@ -66,139 +62,137 @@ impl Window {
         lock(&self.0).before_refusals.is_some()
     }
 
-    /// Waits until `request` may make a try.
-    pub async fn turn(&self, request: u64) -> Turn<'_> {
-        let turn = Turn {
-            window: self,
-            request,
-        };
-        let queued = lock(&self.0).enter(request);
-        if let Some(admitted) = queued {
-            // The sender is dropped unused only with `turn`.
-            let _ = admitted.await;
-        }
-        let start = lock(&self.0).next_start;
-        if start > Instant::now() {
-            sleep_until(start).await;
-        }
-        turn
-    }
-}
-
-impl Turn<'_> {
-    /// The store answered. `jitter` is near 1, and keeps clients from falling into step.
-    pub fn served(self, jitter: f64) {
-        let mut state = lock(&self.window.0);
-        let growth = match state.before_refusals {
-            Some(_) => state.size.min(1.0) / 2.0,
-            None => 1.0,
+    /// The store answered a read.
+    pub fn served(&self) {
+        let mut state = lock(&self.0);
+        let growth = if state.before_refusals.is_some() {
+            0.5
+        } else {
+            1.0
         };
         let size = (state.size + growth).min(READS_AT_ONCE as f64);
         state.size = size;
         state.before_refusals.take_if(|before| size >= *before);
-        state.pace(jitter);
     }
 
     /// The store said to slow down.
-    pub fn refused(self, jitter: f64) {
-        let mut state = lock(&self.window.0);
+    pub fn refused(&self) {
+        let mut state = lock(&self.0);
         let size = state.size;
         state.before_refusals.get_or_insert(size);
-        state.size = (size - (size / 2.0).min(1.0)).max(state.floor);
-        tracing::trace!(window = state.size, "the store refused a read");
-        state.pace(jitter);
+        state.size = (size - 1.0).max(state.floor);
+    }
+
+    /// The turn of `request`, which takes no room until it is waited for.
+    pub fn turn(&self, request: u64) -> Turn<'_> {
+        Turn {
+            window: self,
+            request,
+            has_entered: false,
+        }
+    }
+}
+
+impl Turn<'_> {
+    /// Waits until the request may make a try. One that has tried before waits only if the window has shrunk.
+    pub async fn wait(&mut self) {
+        let admitted = {
+            let mut state = lock(&self.window.0);
+            if std::mem::replace(&mut self.has_entered, true) {
+                state.leave(self.request);
+            }
+            if state.has_room() && state.queue.is_empty() {
+                state.in_flight += 1;
+                return;
+            }
+            let (admit, admitted) = oneshot::channel();
+            state.queue.insert(self.request, admit);
+            state.admit();
+            admitted
+        };
+        // The sender is dropped unused only with this turn.
+        let _ = admitted.await;
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let mut state = lock(&self.window.0);
-        if state.queue.remove(&self.request).is_none() {
-            state.in_flight -= 1;
-        }
-        while state.has_room()
-            && let Some((_, next)) = state.queue.pop_first()
-        {
-            state.in_flight += 1;
-            // If it has stopped waiting, its own turn is about to be dropped.
-            let _ = next.send(());
+        if self.has_entered {
+            let mut state = lock(&self.window.0);
+            state.leave(self.request);
+            state.admit();
         }
     }
 }
 
 impl State {
     fn has_room(&self) -> bool {
-        self.in_flight < (self.size as usize).max(1)
+        self.in_flight < self.size as usize
     }
 
-    /// Admits `request` at once, or returns the signal that it must wait for.
-    fn enter(&mut self, request: u64) -> Option<oneshot::Receiver<()>> {
-        if self.has_room() && self.queue.is_empty() {
-            self.in_flight += 1;
-            return None;
+    fn leave(&mut self, request: u64) {
+        if self.queue.remove(&request).is_none() {
+            self.in_flight -= 1;
         }
-        let (admit, admitted) = oneshot::channel();
-        self.queue.insert(request, admit);
-        Some(admitted)
     }
 
-    fn pace(&mut self, jitter: f64) {
-        let idle_round_trips = (1.0 / self.size - 1.0).max(0.0);
-        self.next_start = Instant::now() + ROUND_TRIP.mul_f64(idle_round_trips * jitter);
+    fn admit(&mut self) {
+        while self.has_room()
+            && let Some((_, next)) = self.queue.pop_first()
+        {
+            self.in_flight += 1;
+            // If it has stopped waiting, its turn is about to be dropped.
+            let _ = next.send(());
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use futures::future::join_all;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn it_doubles_each_round_until_a_refusal_and_then_falls_by_those_refused() {
-        let window = Window::new();
-        let admit = || -> Vec<_> {
-            (0..100)
-                .filter_map(|request| window.turn(request).now_or_never())
-                .collect()
+    /// As many turns as there is room for.
+    fn fill(window: &Window) -> Vec<Turn<'_>> {
+        let enter = |request| {
+            let mut turn = window.turn(request);
+            turn.wait().now_or_never().map(|()| turn)
         };
+        (0..100).map_while(enter).collect()
+    }
+
+    #[test]
+    fn it_doubles_each_round_until_a_refusal_and_then_falls_by_those_refused() {
+        let window = Window::new();
         for size in [16, 32, 64, 64] {
-            let turns = admit();
-            assert_eq!(turns.len(), size);
-            turns.into_iter().for_each(|turn| turn.served(1.0));
+            assert_eq!(fill(&window).len(), size);
+            (0..size).for_each(|_| window.served());
         }
-        admit()
-            .into_iter()
-            .take(60)
-            .for_each(|turn| turn.refused(1.0));
-        assert_eq!(admit().len(), 4);
+        for size in [34, 4, 4] {
+            (0..30).for_each(|_| window.refused());
+            assert_eq!(fill(&window).len(), size);
+        }
+        (0..119).for_each(|_| window.served());
+        assert!(window.is_reduced());
+        window.served();
+        assert!(!window.is_reduced());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn it_slows_to_a_floor_and_recovers_in_seconds() {
+    #[test]
+    fn a_second_try_waits_for_a_window_that_has_shrunk_but_goes_before_newer_reads() {
         let window = Window::new();
-        for request in 0..30 {
-            window.turn(request).await.refused(1.0);
-        }
-        let started = Instant::now();
-        window.turn(0).await.served(1.0);
-        assert_eq!(started.elapsed().as_millis(), 1550);
-        while window.is_reduced() {
-            window.turn(0).await.served(1.0);
-        }
-        assert!(started.elapsed() < Duration::from_secs(5));
-    }
+        let mut turns = fill(&window);
+        let mut newer = window.turn(99);
+        let mut newer = newer.wait().boxed();
+        assert!((&mut newer).now_or_never().is_none());
 
-    #[tokio::test(start_paused = true)]
-    async fn the_oldest_request_goes_first() {
-        let window = Window::new();
-        let mut full = join_all((10..26).map(|request| window.turn(request))).await;
-        let mut young = window.turn(99).boxed();
-        let mut old = window.turn(1).boxed();
-        assert!((&mut young).now_or_never().is_none() && (&mut old).now_or_never().is_none());
-        full.pop();
-        assert!((&mut young).now_or_never().is_none());
-        assert!(old.now_or_never().is_some());
+        window.refused();
+        let mut refused = turns.pop().unwrap();
+        let mut again = refused.wait().boxed();
+        assert!((&mut again).now_or_never().is_none());
+        turns.pop();
+        assert!(newer.now_or_never().is_none());
+        assert!(again.now_or_never().is_some());
     }
 }
