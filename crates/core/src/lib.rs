@@ -26,6 +26,7 @@ pub mod records;
 pub mod report;
 pub mod scheduler;
 pub mod shape;
+pub mod stage;
 pub mod step;
 pub mod task;
 

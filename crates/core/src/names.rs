@@ -4,6 +4,7 @@
 //! _manifest.json                             the result
 //! part-JOB-00000000.dat                      its files
 //! _job/000001.job.json                       one generation: what it is,
+//! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
@@ -72,6 +73,17 @@ impl Generation {
         format!("{RECORDS}{:06}.session-", self.0)
     }
 
+    /// What the names of the [`Stage`](crate::stage::Stage)s of its `job` start with. They name
+    /// the job, since a driver that has slept may store one after OUTPUT was emptied and used again.
+    pub fn stages(self, job: JobId) -> String {
+        format!("{RECORDS}{:06}.stage-{job}-", self.0)
+    }
+
+    /// The name of one of those.
+    pub fn stage(self, job: JobId, StageId { pass, batch }: StageId) -> String {
+        format!("{}{pass}-{batch}.json", self.stages(job))
+    }
+
     /// The generation whose job record is called `name`.
     pub fn of_job(name: &str) -> Option<Self> {
         let number = name
@@ -124,6 +136,15 @@ pub struct GroupId {
     pub pass: u8,
     /// Its number within the pass.
     pub number: u32,
+}
+
+/// One stage. They are ordered so that each comes after those whose results it merges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StageId {
+    /// Its pass, from 1.
+    pub pass: u8,
+    /// In pass 1, the batch whose runs it merges. Every later pass has one stage, with the number 0.
+    pub batch: u32,
 }
 
 impl Series {

@@ -1,17 +1,18 @@
-//! A job's plan: the few numbers that fix every one of its cells.
+//! A job's plan: what the planner chose before anything was read.
 
 use serde::{Deserialize, Serialize};
 
 use crate::formats::frame::Codec;
 
-/// How a job is sorted. It is stored with the job, and never changes.
+/// How a job's first pass is done, and what its merges are expected to be. It is stored with the job.
+/// Each merge is decided later, as a [`Stage`](crate::stage::Stage).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// How many workers it is made for.
     pub workers: u32,
     /// The memory that each needs in the first pass.
     pub memory_bytes: u64,
-    /// How many stretches the first pass divides the input into.
+    /// How many splits the first pass divides the input into.
     pub runs: u32,
     /// The size of run at which a split spills. Without one, every split is one run.
     pub run_bytes: Option<u64>,
@@ -46,6 +47,23 @@ impl Plan {
     /// How many times every record is read and written.
     pub fn passes(&self) -> usize {
         1 + self.merges.len()
+    }
+
+    /// The memory that the workers of `pass` need. Passes count from 0.
+    pub fn memory_of(&self, pass: usize) -> u64 {
+        let merge = pass
+            .checked_sub(1)
+            .and_then(|number| self.merges.get(number));
+        merge
+            .and_then(|merge| merge.memory_bytes)
+            .unwrap_or(self.memory_bytes)
+    }
+
+    /// The most memory that any of its workers needs.
+    pub fn most_memory_bytes(&self) -> u64 {
+        (0..self.passes())
+            .map(|pass| self.memory_of(pass))
+            .fold(0, u64::max)
     }
 
     /// The most workers worth running at once. Beyond the planned number, they serve to take over from stragglers.

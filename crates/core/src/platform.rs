@@ -2,8 +2,6 @@
 
 use crate::cost::Architecture;
 
-/// The share of the store's read rate that openings get. Streams under way and looks at the outcome need the rest.
-pub(crate) const OPENING_SHARE: f64 = 0.9;
 /// One worker in this many is kept spare.
 const WORKERS_PER_SPARE: u32 = 50;
 
@@ -160,6 +158,11 @@ impl Platform {
             0 => 1.0,
             billed_bytes => billed_bytes as f64 / PROCESSOR_BYTES as f64,
         }
+    }
+
+    /// How many reads of intermediates the store serves.
+    pub fn intermediate_reads_per_s(&self) -> f64 {
+        self.reads_per_s * f64::from(self.scratch_buckets.max(1))
     }
 
     /// How many of `workers` are given new work. The others are spare, for what failed workers leave.

@@ -1,116 +1,75 @@
-//! Unfolding a plan into steps, and spans of those into work.
+//! Unfolding a job's stages into steps, and spans of those into work.
 //!
 //! ```text
-//! sort ─▶ cut ─▶ merge ─▶ digest ─┐
-//! sort ─▶ cut ─▶ merge ─▶ digest ─┼─▶ cut ─▶ merge ─▶ tally
-//! sort ─▶ cut ─▶ merge ─▶ digest ─┘
+//! sort ┄▶ cut ─▶ merge ─▶ digest ─┐
+//! sort ┄▶ cut ─▶ merge ─▶ digest ─┼─▶ cut ─▶ merge
+//! sort ┄▶ cut ─▶ merge ─▶ digest ─┘
 //! ```
 //!
-//! Each row is a group, which depends on no other row. So one group's merge can run while another's runs are sorted.
+//! Each row is a batch of the input, which depends on no other row. So one batch can be merged
+//! while another is sorted. What follows a dotted arrow is added with its [`Stage`].
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::budget::Budget;
-use crate::formats::index::{Directory, Index};
-use crate::formats::rows::Rows;
-use crate::group::Sources;
-use crate::input::Input;
-use crate::names::{GroupId, Series};
+use crate::facts::SplitFacts;
+use crate::formats::Damage;
+use crate::formats::index::Index;
+use crate::group::{Group, Sources, Target};
+use crate::input::{Input, Splits};
+use crate::names::{GroupId, JobId, Series, StageId};
 use crate::plan::Plan;
 use crate::records::{Layout, Totals};
-use crate::step::{Kind, Span, Step, StepId};
-use crate::task::{Group, Stretches, Target, Work};
+use crate::stage::{Stage, StagePlanner};
+use crate::step::{Kind, PassOutlook, Span, Step, StepId};
+use crate::task::{Stretches, Work};
 
-/// All the steps of a sort.
+/// The steps of a sort, as far as its stages have been decided.
 #[derive(Clone, Debug)]
 pub struct Shape {
     layout: Layout,
+    plan: Plan,
     input: Input,
-    runs: Vec<Range<u64>>,
+    splits: Splits,
+    /// The splits of each batch. A batch's number is also that of the step that sorts it.
+    batches: Vec<Range<u32>>,
+    stages: BTreeMap<StageId, Stage>,
     steps: Vec<Step>,
-    details: Vec<Detail>,
+    /// What each step after the batches' is.
+    merge_work: Vec<Work>,
+    merged: BTreeMap<GroupId, MergedGroup>,
 }
 
-#[derive(Clone, Debug)]
-enum Detail {
-    Sort { first_run: usize, target: Target },
-    Other(Work),
-}
-
-/// A merged group, as the next pass sees it.
-struct Source {
+/// The steps that a later merge needs of a group.
+#[derive(Clone, Copy, Debug)]
+struct MergedGroup {
     merge: StepId,
     digest: StepId,
-    bytes: u64,
-    cells: u32,
 }
 
-/// The bytes of index and cuts that one worker should handle, since the whole fleet may be waiting for it: a
-/// cell's worth, since cells are sized to the link, but within these bounds.
-const SHARD_BYTES: (u64, u64) = (256 << 10, 8 << 20);
-
 impl Shape {
-    /// The steps that sort `input` by `plan`. An empty input has none.
+    /// The first pass of the sort of `input` by `plan`. An empty input has no steps.
     pub fn new(layout: Layout, input: Input, plan: &Plan) -> Self {
-        let runs = input.stretches(&layout, plan.runs);
+        let splits = input.splits(&layout, plan.runs);
+        let count = splits.count();
+        let batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
+        let batch = |start: u32| start..count.min(start.saturating_add(batch_size));
         let mut shape = Self {
             layout,
+            plan: plan.clone(),
             input,
-            runs,
+            splits,
+            batches: (0..count).step_by(batch_size as usize).map(batch).collect(),
+            stages: BTreeMap::new(),
             steps: Vec::new(),
-            details: Vec::new(),
+            merge_work: Vec::new(),
+            merged: BTreeMap::new(),
         };
-        if shape.runs.is_empty() {
-            return shape;
-        }
-        let Some(first) = plan.merges.first() else {
-            let sort = shape.add_sort(
-                0..1,
-                Target {
-                    series: Series::Parts,
-                    blocks: None,
-                },
-            );
-            shape.add_tally(sort, None);
-            return shape;
-        };
-        let mut groups = Vec::new();
-        for (runs, number) in chunks(shape.runs.len(), first.fan_in).zip(0..) {
-            let sizes = shape.runs[runs.clone()]
-                .iter()
-                .map(|run| run.end - run.start);
-            let (bytes, largest) = (sizes.clone().sum(), sizes.max().unwrap_or(0));
-            let index_bytes = Index::size_hint(&layout, largest, first.blocks.bytes);
-            let group = shape.group(
-                plan,
-                GroupId { pass: 1, number },
-                0..runs.len(),
-                bytes,
-                index_bytes,
-            );
-            let sort = shape.add_sort(
-                runs,
-                Target {
-                    series: Series::Runs(number),
-                    blocks: Some(first.blocks),
-                },
-            );
-            groups.extend(shape.add_merge(group, vec![sort], vec![sort]));
-        }
-        for (merge, pass) in plan.merges.iter().zip(1..).skip(1) {
-            let earlier = std::mem::take(&mut groups);
-            for (numbers, number) in chunks(earlier.len(), merge.fan_in).zip(0..) {
-                let sources = earlier[numbers.clone()].iter();
-                let bytes = sources.clone().map(|source| source.bytes).sum();
-                let index_bytes = Directory::size_hint(
-                    &layout,
-                    sources.clone().map(|s| s.cells).max().unwrap_or(0),
-                );
-                let group =
-                    shape.group(plan, GroupId { pass, number }, numbers, bytes, index_bytes);
-                let (digests, merges) = sources.map(|source| (source.digest, source.merge)).unzip();
-                groups.extend(shape.add_merge(group, digests, merges));
-            }
+        shape.steps = (0..shape.batches.len())
+            .map(|batch| shape.sort_step(batch))
+            .collect();
+        if plan.merges.is_empty() && count > 0 {
+            shape.add_tally(0, None);
         }
         shape
     }
@@ -120,206 +79,312 @@ impl Shape {
         &self.steps
     }
 
-    /// How many files the result has.
+    /// The splits that `step` sorts, by their numbers in the whole input, if it is of the first pass.
+    pub fn batch(&self, step: StepId) -> Option<Range<u32>> {
+        self.batches.get(step).cloned()
+    }
+
+    /// The step that sorts `split`, and which of its cells that is.
+    pub fn cell_of(&self, split: u32) -> (StepId, u32) {
+        let step = self.batches.partition_point(|batch| batch.end <= split);
+        (step, split - self.batches[step].start)
+    }
+
+    /// The facts about `split` that a stage was made from, if its batch has one.
+    pub fn settled_facts(&self, split: u32) -> Option<&SplitFacts> {
+        let (step, cell) = self.cell_of(split);
+        self.stage_of_batch(step)?.splits.get(cell as usize)
+    }
+
+    /// Whether a stage is still to be decided for the batch that `step` sorts.
+    pub fn awaits_stage(&self, step: StepId) -> bool {
+        step < self.batches.len() && !self.is_planned() && self.stage_of_batch(step).is_none()
+    }
+
+    /// Whether the steps reach all the way to the result.
+    pub fn is_planned(&self) -> bool {
+        self.batches.is_empty() || self.plan.merges.is_empty() || self.last_stage().is_some()
+    }
+
+    /// How many times every record is read and written, as far as is known.
+    pub fn passes(&self) -> usize {
+        let decided = self.stages.last_key_value().map_or(0, |(id, stage)| {
+            usize::from(id.pass) + if stage.is_last() { 1 } else { 2 }
+        });
+        decided.max(self.plan.passes())
+    }
+
+    /// How many files the result has, or before its stage is decided, is expected to have.
     pub fn parts(&self) -> u32 {
-        self.steps
+        let last = self
+            .steps
             .iter()
-            .find(|step| step.series == Some(Series::Parts))
-            .map_or(0, |step| step.cells)
+            .rfind(|step| step.series == Some(Series::Parts));
+        let expected = || self.outlook().last().map_or(0, |pass| pass.cells as u32);
+        last.map_or_else(expected, |step| step.cells)
+    }
+
+    /// What the first pass read of the input, once the last merge is decided.
+    pub fn totals(&self) -> Option<Totals> {
+        Some(self.last_stage()?.groups[0].totals)
+    }
+
+    /// What each pass is expected to be.
+    pub fn outlook(&self) -> Vec<PassOutlook> {
+        let bytes = self.input.bytes();
+        let sort = PassOutlook {
+            bytes: self.input.weight(),
+            cells: self.splits.count().into(),
+            opens: 1,
+        };
+        let merges = self.plan.merges.iter().map(|merge| PassOutlook {
+            bytes,
+            cells: bytes.div_ceil(merge.cell_bytes),
+            opens: merge.fan_in,
+        });
+        [sort].into_iter().chain(merges).collect()
     }
 
     /// What a worker must be told to do `span`, of a job whose input is in `folder`.
     pub fn work(&self, folder: &str, span: &Span) -> Work {
-        match &self.details[span.step] {
-            Detail::Other(work) => work.clone(),
-            Detail::Sort { first_run, target } => {
-                let pieces = span
-                    .cells
-                    .clone()
-                    .map(|cell| self.input.pieces(&self.runs[first_run + cell as usize]));
-                Work::Sort {
-                    stretches: Stretches {
-                        folder: folder.to_owned(),
-                        pieces: pieces.collect(),
-                    },
-                    target: *target,
-                    run_bytes: u64::MAX,
-                    expected: Vec::new(),
-                }
-            }
+        let Some(batch) = self.batches.get(span.step) else {
+            return self.merge_work[span.step - self.batches.len()].clone();
+        };
+        let splits = batch.start + span.cells.start..batch.start + span.cells.end;
+        let settled = splits.clone().filter_map(|split| self.settled_facts(split));
+        Work::Sort {
+            expected: settled.map(|facts| facts.totals.checksum).collect(),
+            stretches: Stretches {
+                folder: folder.to_owned(),
+                pieces: splits
+                    .map(|split| {
+                        self.input
+                            .pieces(&(self.splits.bytes(0..split)..self.splits.bytes(0..split + 1)))
+                    })
+                    .collect(),
+            },
+            target: self.sort_target(span.step),
+            run_bytes: self.plan.run_bytes.unwrap_or(u64::MAX),
         }
     }
 
-    fn group(
-        &self,
-        plan: &Plan,
-        id: GroupId,
-        sources: Range<usize>,
-        bytes: u64,
-        source_index_bytes: u64,
-    ) -> Group {
-        let pass = plan.merges[usize::from(id.pass) - 1];
-        // Cuts fall between blocks, so cells smaller than a block could come out empty.
-        let cells = bytes
-            .div_ceil(pass.cell_bytes)
-            .min(bytes / pass.blocks.bytes)
-            .max(1) as u32;
-        let target = match plan.merges.get(usize::from(id.pass)) {
-            Some(next) => Target {
-                series: Series::Merged(id),
-                blocks: Some(next.blocks),
-            },
-            None => Target {
-                series: Series::Parts,
-                blocks: None,
-            },
-        };
-        let rows_bytes =
-            u64::from(cells) * Rows::new(&self.layout, sources.len() as u32).row_bytes();
-        // A run has one index, which every shard would have to read whole.
-        let divisible_bytes = rows_bytes
-            + if id.pass > 1 {
-                Index::size_hint(&self.layout, bytes, pass.blocks.bytes)
-            } else {
-                0
-            };
-        let shard_bytes = (divisible_bytes / 64)
-            .max(pass.cell_bytes.clamp(SHARD_BYTES.0, SHARD_BYTES.1))
-            .min(Budget::new(self.layout, plan.memory_bytes).index_bytes() / 2);
-        Group {
-            id,
-            sources: match id.pass {
-                1 => Sources::Runs {
-                    batch: id.number,
-                    cells: 0..sources.len() as u32,
-                    spills: Vec::new(),
-                },
-                _ => Sources::Groups((sources.start as u32..sources.end as u32).collect()),
-            },
-            totals: Totals {
-                records: self.layout.count(bytes),
-                ..Totals::default()
-            },
-            block_bytes: pass.blocks.bytes,
-            source_index_bytes,
-            bytes,
-            cells,
-            cuts_per_shard: (cells + 1).div_ceil(divisible_bytes.div_ceil(shard_bytes) as u32),
-            target,
-        }
-    }
-
-    fn add(&mut self, step: Step, detail: Detail) -> StepId {
-        self.steps.push(step);
-        self.details.push(detail);
-        self.steps.len() - 1
-    }
-
-    fn add_sort(&mut self, runs: Range<usize>, target: Target) -> StepId {
-        let run_weight = self.input.weight() / self.runs.len() as u64;
-        let step = Step {
-            series: Some(target.series),
-            ..Step::new(Kind::Sort, runs.len() as u32, run_weight)
-        };
-        self.add(
-            step.naming_input(),
-            Detail::Sort {
-                first_run: runs.start,
-                target,
-            },
-        )
-    }
-
-    /// Adds the steps of a group that is planned from the objects of `indexed` and merges those of `sorted`.
-    fn add_merge(
-        &mut self,
-        group: Group,
-        indexed: Vec<StepId>,
-        sorted: Vec<StepId>,
-    ) -> Option<Source> {
-        let (id, fan_in) = (group.id, group.fan_in());
-        let step = |kind, series, cells, bytes: u64, opens, needs| Step {
-            pass: id.pass,
+    /// The names of the objects that `step` stores for `job`.
+    pub fn objects(&self, job: JobId, step: StepId) -> Vec<String> {
+        let Step {
             series: Some(series),
-            opens,
-            needs,
+            cells,
+            ..
+        } = self.steps[step]
+        else {
+            return Vec::new();
+        };
+        let mut names: Vec<_> = (0..cells).map(|cell| series.name(job, cell)).collect();
+        let splits = self
+            .stage_of_batch(step)
+            .map_or(&[][..], |stage| &stage.splits);
+        for (facts, cell) in splits.iter().zip(0..) {
+            names.extend((0..facts.spills).map(|spill| series.spill_name(job, cell, spill)));
+        }
+        names
+    }
+
+    /// What decides this job's stages, for workers that may hold `streams` streams.
+    pub fn planner(&self, streams: u32) -> StagePlanner<'_> {
+        StagePlanner {
+            layout: self.layout,
+            plan: &self.plan,
+            batches: self.batches.len() as u32,
+            streams,
+        }
+    }
+
+    /// The stages of the latest pass, if it has them all and another pass must follow.
+    pub fn decided_pass(&self) -> Option<Vec<&Stage>> {
+        let pass = self
+            .stages
+            .last_key_value()
+            .filter(|_| !self.is_planned())?
+            .0
+            .pass;
+        let stages: Vec<_> = self
+            .stages
+            .range(StageId { pass, batch: 0 }..)
+            .map(|(_, stage)| stage)
+            .collect();
+        (pass > 1 || stages.len() == self.batches.len()).then_some(stages)
+    }
+
+    /// Adds the steps of `stage`, unless it has been added, and returns those that are new.
+    pub fn add(&mut self, stage: Stage) -> Result<&[Step], Damage> {
+        let first = self.steps.len();
+        if !self.stages.contains_key(&stage.id) {
+            Damage::unless(
+                self.fits(&stage),
+                "it does not follow from the stages before it",
+            )?;
+            for group in &stage.groups {
+                self.add_group(&stage, group);
+            }
+            self.stages.insert(stage.id, stage);
+        }
+        Ok(&self.steps[first..])
+    }
+
+    fn stage_of_batch(&self, step: StepId) -> Option<&Stage> {
+        self.stages.get(&StageId {
+            pass: 1,
+            batch: step as u32,
+        })
+    }
+
+    fn last_stage(&self) -> Option<&Stage> {
+        self.stages
+            .values()
+            .next_back()
+            .filter(|stage| stage.is_last())
+    }
+
+    /// Whether all that `stage` refers to is there. A checksum shows only that it is as written.
+    fn fits(&self, stage: &Stage) -> bool {
+        let splits = self
+            .batches
+            .get(stage.id.batch as usize)
+            .map(ExactSizeIterator::len);
+        let has_sources = |group: &Group| match &group.sources {
+            Sources::Runs { batch, cells, .. } => {
+                stage.id
+                    == StageId {
+                        pass: 1,
+                        batch: *batch,
+                    }
+                    && splits == Some(stage.splits.len())
+                    && cells.end as usize <= stage.splits.len()
+            }
+            Sources::Groups(_) => {
+                let mut sources =
+                    (0..group.fan_in()).filter_map(|source| group.source_group(source));
+                group.id.pass > 1 && sources.all(|id| self.merged.contains_key(&id))
+            }
+        };
+        let is_sized = |group: &Group| {
+            group.fan_in() > 0
+                && group.cells > 0
+                && group.cuts_per_shard > 0
+                && group.block_bytes > 0
+        };
+        !stage.groups.is_empty()
+            && stage
+                .groups
+                .iter()
+                .all(|group| is_sized(group) && has_sources(group))
+    }
+
+    fn sort_target(&self, batch: StepId) -> Target {
+        let blocks = self.plan.merges.first().map(|merge| merge.blocks);
+        let series = if blocks.is_some() {
+            Series::Runs(batch as u32)
+        } else {
+            Series::Parts
+        };
+        Target { series, blocks }
+    }
+
+    fn sort_step(&self, batch: StepId) -> Step {
+        let splits = self.splits.count();
+        let split_weight = self.input.weight() / u64::from(splits);
+        let step = Step {
+            series: Some(self.sort_target(batch).series),
+            // A split reads each file that starts in it, and the one that it starts in.
+            cell_reads: self.input.files() as f64 / f64::from(splits) + 1.0,
+            memory_bytes: Some(self.plan.memory_bytes),
+            ..Step::new(Kind::Sort, self.batches[batch].len() as u32, split_weight)
+        };
+        step.naming_input()
+    }
+
+    fn add_group(&mut self, stage: &Stage, group: &Group) {
+        let fan_in = group.fan_in();
+        // The steps that the cuts are placed from, and those whose records are merged.
+        let (indexed, sorted): (Vec<_>, Vec<_>) = match group.sources {
+            Sources::Runs { batch, .. } => (vec![batch as StepId], vec![batch as StepId]),
+            Sources::Groups(_) => (0..fan_in)
+                .filter_map(|source| group.source_group(source))
+                .map(|id| (self.merged[&id].digest, self.merged[&id].merge))
+                .unzip(),
+        };
+        let step = |kind, series, cells, bytes: u64| Step {
+            pass: group.id.pass,
+            series: Some(series),
+            memory_bytes: Some(stage.memory_bytes),
             ..Step::new(kind, cells, bytes / u64::from(cells))
         };
+        let is_first = matches!(group.sources, Sources::Runs { .. });
         let index_bytes = Index::size_hint(&self.layout, group.bytes, group.block_bytes);
-        let reads = if id.pass > 1 { 2 * fan_in } else { fan_in };
-        let cut = step(
-            Kind::Cut,
-            Series::Cuts(id),
-            group.shards(),
-            index_bytes,
-            reads,
-            indexed,
-        );
-        let cut = self.add(cut, Detail::Other(Work::Cut(group.clone())));
-
-        let needs = sorted.iter().copied().chain([cut]).collect();
-        let merge = step(
-            Kind::Merge,
-            group.target.series,
-            group.cells,
-            group.bytes,
-            fan_in,
-            needs,
-        );
-        let merge = Step {
-            overread_bytes: u64::from(fan_in) * group.block_bytes,
-            ..merge
+        let cut = Step {
+            // A digest is read twice: for its directory, and for a window of its indexes.
+            opens: if is_first { fan_in } else { 2 * fan_in },
+            needs: indexed,
+            ..step(
+                Kind::Cut,
+                Series::Cuts(group.id),
+                group.shards(),
+                index_bytes,
+            )
         };
-        let merge = self.add(merge, Detail::Other(Work::Merge(group.clone())));
+        let cut = self.push(cut, Work::Cut(group.clone()));
+
+        let source_objects: u32 = sorted.iter().map(|&source| self.steps[source].cells).sum();
+        let merge = Step {
+            opens: fan_in,
+            // A merged source is many objects, and each is opened as a stream runs into it.
+            cell_reads: if is_first {
+                0.0
+            } else {
+                f64::from(source_objects) / f64::from(group.cells)
+            },
+            overread_bytes: u64::from(fan_in) * group.block_bytes,
+            needs: sorted.iter().copied().chain([cut]).collect(),
+            ..step(Kind::Merge, group.target.series, group.cells, group.bytes)
+        };
+        let merge = self.push(merge, Work::Merge(group.clone()));
 
         let Some(blocks) = group.target.blocks else {
-            self.add_tally(merge, Some((cut, group)));
-            return None;
+            return self.add_tally(merge, Some((cut, group.clone())));
         };
         let index_bytes = Index::size_hint(&self.layout, group.bytes, blocks.bytes);
-        let digest = step(
-            Kind::Digest,
-            Series::Digest(id),
-            1,
-            index_bytes,
-            group.cells,
-            vec![cut, merge],
-        );
-        let (bytes, cells) = (group.bytes, group.cells);
-        let digest = self.add(
-            Step {
-                frees: sorted,
-                ..digest
-            },
-            Detail::Other(Work::Digest(group)),
-        );
-        Some(Source {
-            merge,
-            digest,
-            bytes,
-            cells,
-        })
+        let shares_sources = is_first && stage.groups.len() > 1;
+        let digest = Step {
+            opens: group.cells,
+            needs: vec![cut, merge],
+            frees: if shares_sources { Vec::new() } else { sorted },
+            ..step(Kind::Digest, Series::Digest(group.id), 1, index_bytes)
+        };
+        let digest = self.push(digest, Work::Digest(group.clone()));
+        self.merged.insert(group.id, MergedGroup { merge, digest });
     }
 
     fn add_tally(&mut self, output: StepId, last: Option<(StepId, Group)>) {
         let Step {
-            pass, cells: parts, ..
+            pass,
+            cells: parts,
+            memory_bytes,
+            ..
         } = self.steps[output];
         let (cut, last) = last.unzip();
         let needs = cut.into_iter().chain([output]).collect();
         let step = Step {
             pass,
             needs,
+            memory_bytes,
             opens: parts.div_ceil(1000),
             ..Step::new(Kind::Tally, 1, 400 * u64::from(parts))
         };
-        self.add(step, Detail::Other(Work::Tally { parts, last }));
+        self.push(step, Work::Tally { parts, last });
     }
-}
 
-/// `0..count`, in pieces of `size`.
-fn chunks(count: usize, size: u32) -> impl Iterator<Item = Range<usize>> {
-    (0..count)
-        .step_by(size as usize)
-        .map(move |start| start..count.min(start + size as usize))
+    fn push(&mut self, step: Step, work: Work) -> StepId {
+        self.steps.push(step);
+        self.merge_work.push(work);
+        self.steps.len() - 1
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
 use crate::input::{Piece, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
@@ -28,12 +29,14 @@ pub struct Task {
 
 /// The record that a worker keeps of itself, which is its [`Report`](crate::report::Report).
 /// Deleting the record stops the worker when it next comes to rewrite it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
     /// Its name under OUTPUT.
     pub name: String,
     /// How often it is rewritten.
     pub period: Duration,
+    /// What the driver knew of the invocation, so that the record can be billed without it.
+    pub launch: Option<Launch>,
 }
 
 /// The part of a task that depends only on the job.

@@ -178,7 +178,14 @@ impl From<Stop> for Error {
 
 impl From<PlanError> for Error {
     fn from(error: PlanError) -> Self {
-        ErrorKind::Limit.error(error)
+        let remedy = match error {
+            PlanError::Memory { enough, .. } => enough.map(Remedy::MemoryAtLeast),
+            PlanError::Passes { nearest, .. } => Some(Remedy::Passes(nearest.into())),
+            PlanError::FileSize { largest, .. } => Some(Remedy::FileSizeAtMost(largest)),
+        };
+        remedy
+            .into_iter()
+            .fold(ErrorKind::Limit.error(error), Error::with_remedy)
     }
 }
 

@@ -1,21 +1,27 @@
-//! Choosing a plan: try the sensible ones against a model of the platform, and keep the best.
+//! Choosing a plan: rate the sensible ones against a model of the platform, and keep the best.
+//!
+//! - [`search`] walks over the choices: passes, workers, memory sizes, codec, runs and fan-ins.
+//! - [`sizing`] turns one set of choices into a plan whose every part fits its worker.
+//! - [`forecast`] says what a plan would take, from the [`speed`] of a worker in each pass.
 
-mod candidates;
 mod forecast;
+mod search;
+pub(crate) mod sizing;
+pub(crate) mod speed;
 
 pub use forecast::Forecast;
+use serde::{Deserialize, Serialize};
+use skysort_units as units;
+pub use speed::Ratios;
 
 use crate::budget::Budget;
+use crate::input::Input;
 use crate::plan::Plan;
 use crate::platform::Platform;
 use crate::records::Layout;
-use skysort_units as units;
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
-
-/// Plans are ranked by seconds times dollars to this power: one that costs 20% less may be about 1% slower.
-const COST_WEIGHT: f64 = 0.05;
 
 /// A sort to plan, and what the user has fixed.
 #[derive(Clone, Copy, Debug)]
@@ -24,10 +30,14 @@ pub struct Problem {
     pub layout: Layout,
     /// The input's size.
     pub bytes: u64,
-    /// Its [weight](crate::input::Input::weight).
+    /// Its [weight](Input::weight).
     pub weight: u64,
     /// How many files it has.
     pub files: u64,
+    /// How well a sample of it compresses.
+    pub ratios: Ratios,
+    /// What to make least of.
+    pub prefer: Prefer,
     /// The number of workers to plan for, if the input is large enough to occupy them.
     pub workers: Option<u32>,
     /// The number of passes.
@@ -36,32 +46,56 @@ pub struct Problem {
     pub file_bytes: Option<u64>,
 }
 
+/// Which of time and money matters more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Prefer {
+    /// The fastest plan, or a much cheaper one that is nearly as fast.
+    #[default]
+    Time,
+    /// The cheapest plan, or a much faster one that is nearly as cheap.
+    Cost,
+}
+
 /// Why there is no plan.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
-    /// Nothing fits.
-    #[error("{} of memory is too little for a worker of this job; raise --memory", units::memory(*.0))]
-    Memory(u64),
-    /// Nothing fits in the first size of memory, but a plan fits in the second.
-    #[error("{} of memory is too little for a worker of this job; raise --memory to {}", units::memory(*.0), units::memory(*.1))]
-    MemoryBelow(u64, u64),
-    /// The forced number of passes does not work, but the second does.
-    #[error("{0} pass(es) cannot sort this input with this memory; use --passes auto or {1}")]
-    Passes(u8, usize),
+    /// Nothing fits in a worker's memory.
+    #[error("{} of memory is too little for a worker of this job", units::memory(*given))]
+    Memory {
+        /// What a worker has.
+        given: u64,
+        /// A size that would do, if there is one.
+        enough: Option<u64>,
+    },
+    /// The forced number of passes does not work.
+    #[error("{forced} pass(es) cannot sort this input with this memory")]
+    Passes {
+        /// The number that was asked for.
+        forced: u8,
+        /// The nearest that works.
+        nearest: u8,
+    },
     /// The forced file size does not fit.
-    #[error("files of {} do not fit in a worker's memory beside its streams; lower --file-size", units::bytes(*.0))]
-    FileSize(u64),
+    #[error("files of {} do not fit in a worker's memory beside its streams", units::bytes(*forced))]
+    FileSize {
+        /// The size that was asked for.
+        forced: u64,
+        /// A size that works, and is nearly the largest that does.
+        largest: u64,
+    },
 }
 
 impl Problem {
-    /// The sort of `input`, with nothing fixed.
-    pub fn new(layout: Layout, input: &crate::input::Input) -> Self {
-        let (bytes, weight, files) = (input.bytes(), input.weight(), input.files());
+    /// The sort of `input`, with nothing fixed and nothing known to compress.
+    pub fn new(layout: Layout, input: &Input) -> Self {
         Self {
             layout,
-            bytes,
-            weight,
-            files,
+            bytes: input.bytes(),
+            weight: input.weight(),
+            files: input.files(),
+            ratios: Ratios::NONE,
+            prefer: Prefer::default(),
             workers: None,
             passes: None,
             file_bytes: None,
@@ -71,90 +105,69 @@ impl Problem {
 
 /// The best plan for `problem`.
 pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
-    if let Some(plan) = best(problem, platform) {
-        return Ok(plan);
-    }
-    let any_passes = |passes| {
-        best(
-            &Problem {
+    search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))
+}
+
+/// Which of the user's choices leaves no plan, and what would do in its place.
+fn obstacle(problem: &Problem, platform: &Platform) -> PlanError {
+    let has_plan = |problem: Problem| search::best(&problem, platform).is_some();
+    if let Some(forced) = problem.passes {
+        let from = forced.min(MAX_PASSES);
+        let works = |&passes: &u8| {
+            has_plan(Problem {
                 passes: Some(passes),
                 ..*problem
-            },
-            platform,
-        )
-    };
-    let more = problem.passes.unwrap_or(1).min(MAX_PASSES);
-    match (
-        problem.passes,
-        (more..=MAX_PASSES).chain(1..more).find_map(any_passes),
-        problem.file_bytes,
-    ) {
-        (Some(forced), Some(nearest), _) => Err(PlanError::Passes(forced, nearest.passes())),
-        (_, _, Some(file_bytes))
-            if plan(
-                &Problem {
-                    file_bytes: None,
-                    passes: None,
-                    ..*problem
-                },
-                platform,
-            )
-            .is_ok() =>
-        {
-            Err(PlanError::FileSize(file_bytes))
+            })
+        };
+        if let Some(nearest) = (from..=MAX_PASSES).chain(1..from).find(works) {
+            return PlanError::Passes { forced, nearest };
         }
-        _ => {
-            let free = Problem {
-                file_bytes: None,
-                passes: None,
+    }
+    if let Some(forced) = problem.file_bytes {
+        let works = |&bytes: &u64| {
+            has_plan(Problem {
+                file_bytes: Some(bytes),
                 ..*problem
-            };
-            let mut sizes = (0..16).map(|doublings| Budget::MIN_MEMORY_BYTES << doublings);
-            let enough = sizes.find(|&memory_bytes| {
-                best(
-                    &free,
-                    &Platform {
-                        memory_bytes,
-                        ..*platform
-                    },
-                )
-                .is_some()
-            });
-            let given = platform.memory_bytes;
-            Err(enough.map_or(PlanError::Memory(given), |enough| {
-                PlanError::MemoryBelow(given, enough)
-            }))
+            })
+        };
+        if let Some(largest) = round_sizes_below(forced.min(platform.memory_bytes)).find(works) {
+            return PlanError::FileSize { forced, largest };
         }
     }
+    let free = Problem {
+        file_bytes: None,
+        passes: None,
+        ..*problem
+    };
+    let fits = |&memory_bytes: &u64| {
+        search::best(
+            &free,
+            &Platform {
+                memory_bytes,
+                ..*platform
+            },
+        )
+        .is_some()
+    };
+    PlanError::Memory {
+        given: platform.memory_bytes,
+        enough: (0..16)
+            .map(|doublings| Budget::MIN_MEMORY_BYTES << doublings)
+            .find(fits),
+    }
 }
 
-fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
-    if platform.memory_bytes < Budget::MIN_MEMORY_BYTES {
-        return None;
-    }
-    let mut plans = candidates::all(problem, platform);
-    if problem.workers.is_some()
-        && problem.passes.is_none()
-        && plans.iter().any(|plan| plan.workers > 1)
-    {
-        // One pass takes one worker, and is right only if the input is too small to share.
-        plans.retain(|plan| {
-            plan.workers > 1 || problem.weight < candidates::smallest_cell_bytes(platform) * 8
-        });
-    }
-    let rank = |Forecast { seconds, usage }| seconds * usage.dollars().powf(COST_WEIGHT);
-    let ranked = plans
-        .into_iter()
-        .map(|plan| (rank(Forecast::new(problem, platform, &plan)), plan));
-    ranked
-        .min_by(|a, b| a.0.total_cmp(&b.0))
-        .map(|(_, plan)| plan)
+/// Sizes from `bytes` down, each a tenth less than the last, and short enough to be typed.
+fn round_sizes_below(bytes: u64) -> impl Iterator<Item = u64> {
+    let two_digits = |bytes: u64| bytes - bytes % 10_u64.pow(bytes.max(10).ilog10() - 1);
+    let smaller = move |&bytes: &u64| Some(two_digits(bytes * 9 / 10)).filter(|&bytes| bytes > 0);
+    std::iter::successors(Some(two_digits(bytes)), smaller)
 }
 
-/// How many cells of at most `most_cell_bytes` to divide one sweep over `bytes` into: how test data is made, and
-/// input is read for `verify`.
+/// How many cells of at most `most_cell_bytes` to divide one sweep over `bytes` into: how test data
+/// is made, and input is read for `verify`.
 pub fn sweep(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
-    let cell_bytes = candidates::cell_bytes(platform, bytes, platform.concurrency)
-        .max(candidates::smallest_cell_bytes(platform));
+    let cell_bytes = sizing::cell_bytes(platform, bytes, platform.concurrency)
+        .max(sizing::smallest_cell_bytes(platform));
     bytes.div_ceil(cell_bytes.min(most_cell_bytes).max(1)) as u32
 }

@@ -4,12 +4,13 @@ use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skysort_core::budget::Budget;
+use skysort_core::facts::SplitFacts;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Input, InputFile};
 use skysort_core::names::Series;
 use skysort_core::planner::{self, Problem};
-use skysort_core::platform::Platform;
+use skysort_core::platform::{MemorySizes, Platform};
 use skysort_core::records::Layout;
 use skysort_core::shape::Shape;
 use skysort_core::step::Span;
@@ -26,7 +27,10 @@ fn magnitude(low: f64, high: f64) -> impl Strategy<Value = u64> {
 fn platforms() -> impl Strategy<Value = Platform> {
     (0..3, magnitude(0.0, 11.0), magnitude(25.0, 33.0)).prop_map(|(kind, workers, memory_bytes)| {
         match kind {
-            0 => Platform::lambda(workers as u32, memory_bytes, 900.0),
+            0 => Platform {
+                smaller_sizes: MemorySizes::below(memory_bytes),
+                ..Platform::lambda(workers as u32, memory_bytes, 900.0)
+            },
             1 => Platform::processes(workers as u32, memory_bytes),
             _ => Platform::files(workers as u32, memory_bytes),
         }
@@ -60,14 +64,30 @@ proptest! {
         prop_assert!(plan.workers <= platform.concurrency.min(workers.unwrap_or(u32::MAX)));
         prop_assert!(passes.is_none_or(|passes| plan.passes() == usize::from(passes)));
 
-        let budget = Budget::new(layout, platform.memory_bytes);
-        for run in input.stretches(&layout, plan.runs) {
-            prop_assert!(run.end - run.start <= budget.run_bytes(1));
+        prop_assert!(plan.most_memory_bytes() <= platform.memory_bytes);
+
+        let splits = input.splits(&layout, plan.runs);
+        let facts = |split| {
+            let bytes = splits.bytes(split..split + 1);
+            SplitFacts { bytes, stored_bytes: bytes, ..SplitFacts::default() }
+        };
+        let largest_run = Budget::new(layout, plan.memory_bytes).run_bytes(1);
+        prop_assert!((0..splits.count()).all(|split| facts(split).bytes <= largest_run));
+        let mut shape = Shape::new(layout, input, &plan);
+        for batch in 0..shape.steps().len() {
+            if shape.awaits_stage(batch) {
+                let facts: Vec<_> = shape.batch(batch).unwrap().map(facts).collect();
+                shape.add(shape.planner(platform.streams).after_batch(batch as u32, &facts)).unwrap();
+            }
         }
-        let shape = Shape::new(layout, input, &plan);
+        while let Some(earlier) = shape.decided_pass() {
+            shape.add(shape.planner(platform.streams).after_pass(&earlier)).unwrap();
+        }
+        prop_assert_eq!(shape.passes(), plan.passes());
         prop_assert_eq!(shape.steps().iter().filter(|step| step.series == Some(Series::Parts)).count(), 1);
         for step in 0..shape.steps().len() {
             let Work::Merge(group) = shape.work("", &Span { step, cells: 0..1 }) else { continue };
+            let budget = Budget::new(layout, shape.steps()[step].memory_bytes.unwrap());
             let (share, fan_in) = (group.bytes.div_ceil(group.cells.into()), group.fan_in());
             let largest_cell = group.bytes.min(share + (u64::from(fan_in) + 1) * group.block_bytes);
             prop_assert!(largest_cell <= budget.merge_pool_bytes(fan_in, group.block_bytes), "{group:?}");

@@ -143,9 +143,15 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
         .map(|file_bytes| layout.fit(file_bytes).min(bytes))
     {
         _ if platform.memory_bytes < Budget::MIN_MEMORY_BYTES || most_bytes(2) == 0 => {
-            Err(PlanError::Memory(platform.memory_bytes))
+            Err(PlanError::Memory {
+                given: platform.memory_bytes,
+                enough: Some(2 * platform.memory_bytes.max(Budget::MIN_MEMORY_BYTES)),
+            })
         }
-        Some(file_bytes) if file_bytes > most_bytes(1) => Err(PlanError::FileSize(file_bytes)),
+        Some(file_bytes) if file_bytes > most_bytes(1) => Err(PlanError::FileSize {
+            forced: file_bytes,
+            largest: most_bytes(1),
+        }),
         Some(file_bytes) => Ok(bytes.div_ceil(file_bytes)),
         None => Ok(planner::sweep(platform, bytes, most_bytes(2)).into()),
     };

@@ -4,13 +4,12 @@ use skysort_core::cost::Usage;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Session;
-use skysort_core::input::Input;
 use skysort_core::names::Generation;
 use skysort_core::scheduler::{self, PassProgress};
-use skysort_core::shape::Shape;
 
 use super::Client;
 use super::output::{Claim, Output};
+use super::stages::Stages;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
@@ -40,21 +39,18 @@ impl Client {
                 job,
                 outcome,
             } = output.existing().await?;
-            let steps = Shape::new(job.layout, Input::new(&job.files), &job.plan)
-                .steps()
-                .to_vec();
-            let (stored, manifest) = match outcome {
-                // The last step has one cell, and with it done, no other is wanted.
-                Some(Outcome::Committed { .. }) => (
-                    steps
-                        .len()
-                        .checked_sub(1)
-                        .map(|last| (last, 0))
-                        .into_iter()
-                        .collect(),
-                    output.manifest().await?,
-                ),
-                _ => (output.stored(&job, &steps).await?, None),
+            let mut stages = Stages::new(&output.store, generation, &job, 0);
+            let (passes, manifest) = match outcome {
+                Some(Outcome::Committed { .. }) => (stages.all_done(), output.manifest().await?),
+                _ => {
+                    stages.load().await?;
+                    let shape = stages.shape();
+                    let stored = output.stored(&job, shape.steps()).await?;
+                    (
+                        scheduler::progress(shape.steps().to_vec(), stored, &shape.outlook()),
+                        None,
+                    )
+                }
             };
             let sessions = output.sessions(generation).await?;
             let mut usage = Usage::default();
@@ -63,7 +59,7 @@ impl Client {
                 job,
                 outcome,
                 manifest,
-                passes: scheduler::progress(steps, stored, &[]),
+                passes,
                 sessions,
                 usage,
             })

@@ -210,34 +210,36 @@ impl Client {
             return Ok(ending);
         }
         check_resumable(job, &fleet.platform)?;
-        let shape = Shape::new(job.layout, Input::new(&job.files), &job.plan);
+        let mut stages = Stages::new(&output.store, generation, job, fleet.platform.streams);
         let mut stored = Vec::new();
         if !fresh {
             self.notice(format!(
                 "resuming the job at {}, by the plan that it began with",
                 output.url()
             ));
-            stored = output.stored(job, shape.steps()).await?;
+            stages.load().await?;
+            stored = output.stored(job, stages.shape().steps()).await?;
         }
         (self.observer)(Event::Planned {
             plan: job.plan.clone(),
             forecast: forecast(job, &fleet.platform),
         });
         ledger.join(&output.store, generation);
+        let steps = stages.shape().steps().to_vec();
         let run = Run {
             waivers: Waivers::default(),
             output: &output.store,
             job: job.id,
             generation: Some(generation),
             layout: job.layout,
-            memory_bytes: job.plan.memory_bytes,
+            memory_bytes: job.plan.most_memory_bytes(),
             // Beyond the planned number, workers still serve to take over from stragglers.
             workers: self
                 .most_workers(&fleet.platform)
                 .min(job.plan.most_workers()),
-            steps: shape.steps(),
+            steps: &steps,
             stored,
-            workflow: &mut Stages { job, shape: &shape },
+            workflow: &mut stages,
         };
         match self.run(fleet, run, ledger).await {
             Ok(harvest) => {
@@ -245,7 +247,7 @@ impl Client {
                     .commit(
                         generation,
                         job,
-                        shape.parts(),
+                        stages.shape().parts(),
                         harvest.summaries,
                         harvest.read,
                     )
@@ -267,10 +269,10 @@ fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
             "was started by skysort {}, and this is {ENGINE_VERSION}; resume it with that version",
             job.engine
         )
-    } else if job.plan.memory_bytes > platform.memory_bytes {
+    } else if job.plan.most_memory_bytes() > platform.memory_bytes {
         format!(
             "was planned for workers with {} of memory; give them that much",
-            units::memory(job.plan.memory_bytes)
+            units::memory(job.plan.most_memory_bytes())
         )
     } else {
         return Ok(());

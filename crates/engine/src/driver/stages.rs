@@ -1,15 +1,243 @@
-//! The stages of a sort.
+//! Deciding a sort's stages while it runs: gathering the facts, and storing what follows from them.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use futures::future::{BoxFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use skysort_core::facts::SplitFacts;
+use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::input::{Evidence, Input, Verdict};
+use skysort_core::names::{Generation, StageId};
+use skysort_core::report::Report;
+use skysort_core::scheduler::PassProgress;
 use skysort_core::shape::Shape;
-use skysort_core::step::{Span, StepId};
-use skysort_core::task::Work;
+use skysort_core::stage::Stage;
+use skysort_core::step::{PassOutlook, Span, StepId};
+use skysort_core::task::{Stop, Work};
 
-use super::workflow::Workflow;
+use super::workflow::{Change, Workflow};
+use crate::store::{Condition, END, Store, StoreError, optional};
+use crate::worker::store_stop;
 
+/// The stages of one job, and the facts that the undecided ones wait for.
 pub(super) struct Stages<'a> {
-    pub job: &'a Job,
-    pub shape: &'a Shape,
+    store: Store,
+    generation: Generation,
+    job: &'a Job,
+    /// The most streams that a worker may hold open.
+    streams: u32,
+    shape: Shape,
+    /// By split, for the batches that have no stage yet.
+    facts: BTreeMap<u32, SplitFacts>,
+    /// Splits that have been read again. A report could be of either reading, so only the label of
+    /// the stored object counts.
+    reread: BTreeSet<u32>,
+    /// The batches whose cells are all stored, and that have no stage yet.
+    sorted: BTreeSet<StepId>,
+    /// Stages that are being stored.
+    offered: BTreeSet<StageId>,
+    requests: FuturesUnordered<BoxFuture<'static, Result<Answer, StoreError>>>,
+    changes: VecDeque<Change>,
+}
+
+enum Answer {
+    /// What the label of a split's object says, if both are there.
+    Facts(u32, Option<SplitFacts>),
+    /// The stage that is stored, whoever offered it.
+    Stage(Stage),
+}
+
+impl<'a> Stages<'a> {
+    /// The first pass of `job`, for workers that may hold `streams` streams.
+    pub fn new(store: &Store, generation: Generation, job: &'a Job, streams: u32) -> Self {
+        Self {
+            store: store.clone(),
+            generation,
+            job,
+            streams,
+            shape: Shape::new(job.layout, Input::new(&job.files), &job.plan),
+            facts: BTreeMap::new(),
+            reread: BTreeSet::new(),
+            sorted: BTreeSet::new(),
+            offered: BTreeSet::new(),
+            requests: FuturesUnordered::new(),
+            changes: VecDeque::new(),
+        }
+    }
+
+    /// Adds the stages that earlier drivers have stored.
+    pub async fn load(&mut self) -> Result<(), StoreError> {
+        let records = self
+            .store
+            .list(&self.generation.stages(self.job.id))
+            .await?;
+        let reads = records
+            .iter()
+            .map(|record| self.store.fetch(&record.path, 0..END, unseal));
+        let mut stages: Vec<Stage> = try_join_all(reads).await?;
+        stages.sort_by_key(|stage| stage.id);
+        for stage in stages {
+            self.add(stage)?;
+        }
+        // Their steps are part of the shape that a run starts with.
+        self.changes.clear();
+        Ok(())
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The progress of a job that has committed.
+    pub fn all_done(&self) -> Vec<PassProgress> {
+        let done = |pass: PassOutlook| PassProgress {
+            done_bytes: pass.bytes,
+            total_bytes: pass.bytes,
+            ..PassProgress::default()
+        };
+        self.shape.outlook().into_iter().map(done).collect()
+    }
+
+    fn name(&self, stage: StageId) -> String {
+        self.generation.stage(self.job.id, stage)
+    }
+
+    fn add(&mut self, stage: Stage) -> Result<(), StoreError> {
+        let url = self.store.url(&self.name(stage.id));
+        let damaged = |damage: Damage| StoreError::Damaged(url, damage.to_string());
+        let steps = self.shape.add(stage).map_err(damaged)?;
+        self.changes.push_back(Change::Add(steps.to_vec()));
+        self.sorted.retain(|&batch| self.shape.awaits_stage(batch));
+        Ok(())
+    }
+
+    fn facts_of(&self, split: u32) -> Option<&SplitFacts> {
+        self.shape
+            .settled_facts(split)
+            .or_else(|| self.facts.get(&split))
+    }
+
+    /// Offers each stage whose facts are now known, and has misread splits read again.
+    fn decide(&mut self) {
+        for batch in self.sorted.clone() {
+            let splits = self.shape.batch(batch).expect("only batches are sorted");
+            let evidence = |split| self.facts_of(split).map(|facts| facts.evidence);
+            match Evidence::verdict(evidence, splits.clone()) {
+                Verdict::Waiting(_) => {}
+                Verdict::Settled => {
+                    let facts: Vec<_> = splits.map(|split| self.facts[&split]).collect();
+                    self.sorted.remove(&batch);
+                    self.offer(
+                        self.shape
+                            .planner(self.streams)
+                            .after_batch(batch as u32, &facts),
+                    );
+                }
+                Verdict::ReadAgain(suspects) => {
+                    let error =
+                        "the input as it was read does not match the store's checksum of it";
+                    suspects
+                        .into_iter()
+                        .for_each(|split| self.read_again(split, error));
+                }
+            }
+        }
+        if let Some(earlier) = self.shape.decided_pass() {
+            let next = StageId {
+                pass: earlier[0].id.pass + 1,
+                batch: 0,
+            };
+            if !self.offered.contains(&next) {
+                self.offer(self.shape.planner(self.streams).after_pass(&earlier));
+            }
+        }
+    }
+
+    fn offer(&mut self, stage: Stage) {
+        self.offered.insert(stage.id);
+        let store = self.store.clone();
+        let name = self.name(stage.id);
+        let request = async move {
+            let won = store
+                .put(&name, &seal(&stage).into(), &Condition::Absent)
+                .await?;
+            let stage: Stage = if won {
+                stage
+            } else {
+                store.fetch(&name, 0..END, unseal).await?
+            };
+            for group in &stage.groups {
+                tracing::debug!(id = ?group.id, won, fan_in = group.fan_in(), group.bytes, group.cells, "stage stored");
+            }
+            Ok(Answer::Stage(stage))
+        };
+        self.requests.push(request.boxed());
+    }
+
+    /// A split whose batch has been offered a stage was shown to be right, and is left as it is.
+    fn read_again(&mut self, split: u32, error: &str) {
+        let (step, cell) = self.shape.cell_of(split);
+        let stage = StageId {
+            pass: 1,
+            batch: step as u32,
+        };
+        if !self.shape.awaits_stage(step) || self.offered.contains(&stage) {
+            return;
+        }
+        tracing::warn!(split, error, "reading a split again");
+        self.facts.remove(&split);
+        self.reread.insert(split);
+        self.sorted.remove(&step);
+        self.changes.push_back(Change::Redo {
+            step,
+            cell,
+            error: error.to_owned(),
+        });
+    }
+
+    /// Reads the facts about a split whose report was lost, from its object's label.
+    fn read_label(&mut self, split: u32) {
+        let (step, cell) = self.shape.cell_of(split);
+        let series = self.shape.steps()[step].series.expect("runs are stored");
+        let name = series.name(self.job.id, cell);
+        let stage_name = self.name(StageId {
+            pass: 1,
+            batch: step as u32,
+        });
+        let store = self.store.clone();
+        let request = async move {
+            let label = store.head(&name).await?.and_then(|head| head.label);
+            let facts = label.and_then(|label| SplitFacts::from_label(&label).ok());
+            // Another driver may be so far ahead that it has merged the run and deleted it.
+            if facts.is_none()
+                && let Some(stage) = optional(store.fetch(&stage_name, 0..END, unseal).await)?
+            {
+                return Ok(Answer::Stage(stage));
+            }
+            Ok(Answer::Facts(split, facts))
+        };
+        self.requests.push(request.boxed());
+    }
+
+    async fn wait_for_change(&mut self) -> Result<Change, StoreError> {
+        loop {
+            if let Some(change) = self.changes.pop_front() {
+                return Ok(change);
+            }
+            let Some(answer) = self.requests.next().await else {
+                return std::future::pending().await;
+            };
+            match answer? {
+                Answer::Facts(split, Some(facts)) => drop(self.facts.insert(split, facts)),
+                Answer::Facts(split, None) => self.read_again(split, "a sorted run is lost"),
+                Answer::Stage(stage) => self.add(stage)?,
+            }
+            self.decide();
+        }
+    }
 }
 
 impl Workflow for Stages<'_> {
@@ -17,10 +245,56 @@ impl Workflow for Stages<'_> {
         self.shape.work(&self.job.input, span)
     }
 
+    fn outlook(&self) -> Vec<PassOutlook> {
+        self.shape.outlook()
+    }
+
+    fn is_planned(&self) -> bool {
+        self.shape.is_planned() && self.changes.is_empty()
+    }
+
     fn objects(&self, step: StepId) -> Vec<String> {
-        let step = &self.shape.steps()[step];
-        (0..step.cells)
-            .filter_map(|cell| Some(step.series?.name(self.job.id, cell)))
-            .collect()
+        self.shape.objects(self.job.id, step)
+    }
+
+    fn handle_report(&mut self, step: StepId, report: &Report) {
+        let Some(batch) = self
+            .shape
+            .batch(step)
+            .filter(|_| self.shape.awaits_stage(step))
+        else {
+            return;
+        };
+        for &(cell, facts) in &report.splits {
+            let split = batch.start + cell;
+            if batch.contains(&split) && !self.reread.contains(&split) {
+                self.facts.insert(split, facts);
+            }
+        }
+    }
+
+    fn handle_complete(&mut self, step: StepId) {
+        let is_offered = self.offered.contains(&StageId {
+            pass: 1,
+            batch: step as u32,
+        });
+        if self.shape.awaits_stage(step) && !is_offered {
+            self.sorted.insert(step);
+            for split in self.shape.batch(step).into_iter().flatten() {
+                if self.reread.contains(&split) {
+                    self.facts.remove(&split);
+                }
+                if !self.facts.contains_key(&split) {
+                    self.read_label(split);
+                }
+            }
+        }
+        self.decide();
+    }
+
+    fn next_change(&mut self) -> BoxFuture<'_, Result<Change, Stop>> {
+        self.wait_for_change()
+            .map(|change| change.map_err(store_stop))
+            .boxed()
     }
 }

@@ -137,7 +137,11 @@ impl Client {
     ) -> Result<Vec<Summary>> {
         let memory_bytes = fleet.platform.memory_bytes;
         if memory_bytes < Budget::MIN_MEMORY_BYTES {
-            return Err(PlanError::Memory(memory_bytes).into());
+            return Err(PlanError::Memory {
+                given: memory_bytes,
+                enough: Some(Budget::MIN_MEMORY_BYTES),
+            }
+            .into());
         }
         let step = Step::new(
             Kind::Scan,

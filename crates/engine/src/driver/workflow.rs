@@ -39,7 +39,6 @@ pub(super) trait Workflow: Send {
 }
 
 /// Something that a [`Workflow`] has decided.
-#[expect(dead_code)]
 pub(super) enum Change {
     /// These steps follow those that there are.
     Add(Vec<Step>),

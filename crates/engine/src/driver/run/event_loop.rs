@@ -158,6 +158,7 @@ impl<'a> EventLoop<'a> {
             cells: span.cells,
             replace,
             lease: self.record_name(ticket).map(|name| Lease {
+                launch: None,
                 name,
                 period: lease_period,
             }),

@@ -1,0 +1,201 @@
+//! Finding the best plan among millions, by coordinate descent.
+//!
+//! For each number of passes and each codec, the search starts from the largest workers, and tries
+//! every value of one or two choices while it holds the others, until no such move is a gain.
+
+use super::forecast::Forecast;
+use super::sizing::{self, ladder};
+use super::{MAX_PASSES, Prefer, Problem};
+use crate::budget::Budget;
+use crate::cost::Prices;
+use crate::formats::frame::Codec;
+use crate::plan::Plan;
+use crate::platform::Platform;
+
+/// Plans are ranked by what is preferred, times the other to this power. So a plan that costs half
+/// as much may be 7% slower, or the reverse.
+const SECOND_CHOICE_WEIGHT: f64 = 0.1;
+const RUN_RUNGS: usize = 14;
+const MOST_NARROWING: u8 = 10;
+
+/// All that is free to choose in a plan of two or more passes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Choice {
+    pub passes: u8,
+    pub codec: Codec,
+    pub workers: u32,
+    /// From 0 for the largest runs, up.
+    pub run_rung: usize,
+    /// From 0 for a last fan-in that is like the others, up for smaller ones.
+    pub narrowing: u8,
+    pub sort_memory: u64,
+    pub middle_memory: u64,
+    pub last_memory: u64,
+}
+
+/// The best plan, if any fits.
+pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
+    if platform.memory_bytes < Budget::MIN_MEMORY_BYTES {
+        return None;
+    }
+    let search = Search {
+        problem,
+        platform,
+        worker_counts: worker_counts(problem, platform),
+    };
+    let allows = |passes: &u8| problem.passes.is_none_or(|forced| forced == *passes);
+    let mut plans = Vec::new();
+    if problem.bytes > 0 {
+        let pays = |&codec: &Codec| problem.ratios.encoding(codec).codec == codec;
+        for codec in [Codec::None, Codec::Lz4, Codec::Zstd]
+            .into_iter()
+            .filter(pays)
+        {
+            let passes = (2..=MAX_PASSES).filter(allows);
+            plans.extend(passes.filter_map(|passes| search.descend(passes, codec)));
+        }
+    }
+    // One pass takes one worker, so if more were asked for, it is only for input too small to share.
+    let must_share = problem.workers.is_some()
+        && problem.weight >= 8 * sizing::smallest_cell_bytes(platform)
+        && plans.iter().any(|plan| plan.workers > 1);
+    if problem.bytes == 0 || allows(&1) && !must_share {
+        let sizes = platform.memory_choices();
+        plans.extend(sizes.filter_map(|bytes| sizing::one_pass(problem, platform, bytes)));
+    }
+    let ranked = plans.into_iter().map(|plan| (search.rank(&plan), plan));
+    ranked
+        .min_by(|a, b| a.0.total_cmp(&b.0))
+        .map(|(_, plan)| plan)
+}
+
+fn worker_counts(problem: &Problem, platform: &Platform) -> Vec<u32> {
+    let allowed = problem
+        .workers
+        .unwrap_or(u32::MAX)
+        .min(platform.concurrency)
+        .max(1);
+    let useful = problem.weight / sizing::smallest_cell_bytes(platform).min(1 << 20);
+    let most = useful.clamp(1, allowed.into());
+    let fewest = if problem.workers.is_some() { most } else { 1 };
+    ladder(fewest, most).map(|workers| workers as u32).collect()
+}
+
+struct Search<'a> {
+    problem: &'a Problem,
+    platform: &'a Platform,
+    worker_counts: Vec<u32>,
+}
+
+impl Search<'_> {
+    fn descend(&self, passes: u8, codec: Codec) -> Option<Plan> {
+        let largest = self.platform.memory_bytes;
+        let mut best = Choice {
+            passes,
+            codec,
+            workers: *self.worker_counts.last()?,
+            run_rung: 1,
+            narrowing: 0,
+            sort_memory: largest,
+            middle_memory: largest,
+            last_memory: largest,
+        };
+        let mut best_rank = self.rank_choice(&best);
+        loop {
+            let before = best_rank;
+            for moves in [
+                Self::vary_workers,
+                Self::vary_fan_ins,
+                Self::vary_merge_memory,
+                Self::vary_sort_memory,
+            ] {
+                for choice in moves(self, best) {
+                    let rank = self.rank_choice(&choice);
+                    if rank < best_rank {
+                        best = choice;
+                        best_rank = rank;
+                    }
+                }
+            }
+            if best_rank == before {
+                return sizing::plan(self.problem, self.platform, &best);
+            }
+        }
+    }
+
+    fn vary_workers(&self, choice: Choice) -> Vec<Choice> {
+        let counts = self.worker_counts.iter();
+        counts
+            .flat_map(|&workers| with_each_run_size(Choice { workers, ..choice }))
+            .collect()
+    }
+
+    fn vary_fan_ins(&self, choice: Choice) -> Vec<Choice> {
+        let narrowings = 0..=MOST_NARROWING;
+        narrowings
+            .flat_map(|narrowing| {
+                with_each_run_size(Choice {
+                    narrowing,
+                    ..choice
+                })
+            })
+            .collect()
+    }
+
+    fn vary_merge_memory(&self, choice: Choice) -> Vec<Choice> {
+        let with_each_last = |middle_memory| {
+            let sizes = self.platform.memory_choices();
+            sizes.map(move |last_memory| Choice {
+                middle_memory,
+                last_memory,
+                ..choice
+            })
+        };
+        self.platform
+            .memory_choices()
+            .flat_map(with_each_last)
+            .collect()
+    }
+
+    /// A change of size means new workers, so one size for all passes is tried as a move of its own.
+    fn vary_sort_memory(&self, choice: Choice) -> Vec<Choice> {
+        let alone_and_with_merges = |bytes| {
+            let alone = Choice {
+                sort_memory: bytes,
+                ..choice
+            };
+            [
+                alone,
+                Choice {
+                    middle_memory: bytes,
+                    last_memory: bytes,
+                    ..alone
+                },
+            ]
+        };
+        let sizes = self.platform.memory_choices();
+        sizes
+            .flat_map(alone_and_with_merges)
+            .flat_map(with_each_run_size)
+            .collect()
+    }
+
+    fn rank_choice(&self, choice: &Choice) -> f64 {
+        let plan = sizing::plan(self.problem, self.platform, choice);
+        plan.map_or(f64::INFINITY, |plan| self.rank(&plan))
+    }
+
+    /// Lower is better.
+    fn rank(&self, plan: &Plan) -> f64 {
+        let Forecast { seconds, usage } = Forecast::new(self.problem, self.platform, plan);
+        let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
+        match self.problem.prefer {
+            Prefer::Time => seconds * dollars.powf(SECOND_CHOICE_WEIGHT),
+            Prefer::Cost => dollars * seconds.powf(SECOND_CHOICE_WEIGHT),
+        }
+    }
+}
+
+fn with_each_run_size(choice: Choice) -> impl Iterator<Item = Choice> {
+    (0..RUN_RUNGS).map(move |run_rung| Choice { run_rung, ..choice })
+}

@@ -1,0 +1,242 @@
+//! The sizes of runs, blocks and cells. Whatever comes out fits a worker's memory and descriptors.
+
+use super::Problem;
+use super::search::Choice;
+use crate::budget::Budget;
+use crate::formats::index::Index;
+use crate::input::MAX_TASK_WEIGHT;
+use crate::plan::{Blocks, MergePass, Plan};
+use crate::platform::Platform;
+
+/// With fewer cells than this in a worker's share of a merge, its uploads and downloads would
+/// hardly overlap.
+const FEWEST_CELLS_PER_SHARE: u64 = 4;
+/// With more than this, they would overlap no better.
+const MOST_CELLS_PER_SHARE: u64 = 48;
+/// What one more cell costs the whole job, as a share of one read and in bytes of one worker's
+/// link, for each cell's worth of time that a worker loses in a pass. Both are fitted to
+/// simulations (journal/cell-and-run-sizes.md).
+const READS_PER_CELL: f64 = 0.295;
+const LINK_BYTES_PER_CELL: f64 = 40.0;
+
+/// The plan in which one worker sorts everything, if there is one.
+pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64) -> Option<Plan> {
+    let is_one_file = problem
+        .file_bytes
+        .is_none_or(|bytes| bytes >= problem.bytes);
+    let is_one_task =
+        problem.bytes <= split_bytes(problem, memory_bytes, 1) && problem.weight <= MAX_TASK_WEIGHT;
+    let fits = memory_bytes <= platform.memory_bytes && is_one_file && is_one_task;
+    (fits || problem.bytes == 0).then_some(Plan {
+        workers: 1,
+        memory_bytes,
+        runs: 1,
+        run_bytes: None,
+        merges: Vec::new(),
+    })
+}
+
+/// The plan of two or more passes that follows from `choice`, if it fits.
+pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<Plan> {
+    let runs_each = runs_each(problem, platform, choice)?;
+    let runs = u32::try_from(runs_each * u64::from(Platform::busy_workers(choice.workers))).ok()?;
+    let fan_ins = fan_ins(runs, runs_each as u32, choice, platform.streams)?;
+    let largest_run = Budget::new(problem.layout, choice.sort_memory).run_bytes(1);
+    Some(Plan {
+        workers: choice.workers,
+        memory_bytes: choice.sort_memory,
+        runs,
+        run_bytes: Some(problem.layout.floor(largest_run)),
+        merges: merges(problem, platform, choice, runs, &fan_ins)?,
+    })
+}
+
+/// Below this, a cell's requests take longer than its bytes.
+pub(super) fn smallest_cell_bytes(platform: &Platform) -> u64 {
+    ((platform.link_bytes_per_s * platform.latency_s.max(0.002)) as u64).max(64 << 10)
+}
+
+/// The size of cell that divides a pass over `bytes` evenly among `workers`.
+///
+/// Each worker loses about a cell's time in a pass, before its first upload and at a fault. All of
+/// them wait for the reads and the listing that each cell takes. The best size makes the two equal.
+pub(crate) fn cell_bytes(platform: &Platform, bytes: u64, workers: u32) -> u64 {
+    let share = bytes.div_ceil(Platform::busy_workers(workers.max(1)).into());
+    let read_s = READS_PER_CELL / platform.intermediate_reads_per_s();
+    let fee_bytes = platform.link_bytes_per_s * read_s + LINK_BYTES_PER_CELL;
+    let best =
+        ((bytes as f64 * fee_bytes).sqrt() as u64).max(5 * smallest_cell_bytes(platform) / 2);
+    let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
+    share.div_ceil(cells.min(share / platform.least_cell_bytes).max(1))
+}
+
+/// The largest split of which a worker holds `at_once`. A split can be a record over its share.
+fn split_bytes(problem: &Problem, memory_bytes: u64, at_once: u64) -> u64 {
+    let run_bytes = Budget::new(problem.layout, memory_bytes).run_bytes(at_once);
+    run_bytes.saturating_sub(problem.layout.record_size() as u64)
+}
+
+/// The largest split that can arrive while the run before it, `ratio` times smaller, leaves.
+pub(super) fn overlapping_split_bytes(problem: &Problem, memory_bytes: u64, ratio: f64) -> u64 {
+    let both = 2.0 * split_bytes(problem, memory_bytes, 2) as f64;
+    ((both / (1.0 + 1.0 / ratio)) as u64).min(split_bytes(problem, memory_bytes, 1))
+}
+
+/// How many runs each worker makes. The first rung is as few as fit in memory, and the second as
+/// few as let uploads and downloads overlap. Higher ones start to upload sooner.
+fn runs_each(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<u64> {
+    let busy = u64::from(Platform::busy_workers(choice.workers));
+    let fewest = |split_bytes: u64| {
+        (split_bytes > 0).then(|| problem.weight.div_ceil(split_bytes).div_ceil(busy))
+    };
+    let ratio = problem.ratios.encoding(choice.codec).ratio;
+    let overlapping = fewest(overlapping_split_bytes(problem, choice.sort_memory, ratio))?;
+    let Some(rung) = choice.run_rung.checked_sub(1) else {
+        return fewest(split_bytes(problem, choice.sort_memory, 1));
+    };
+    let most = problem.weight / u64::from(choice.workers) / smallest_cell_bytes(platform);
+    ladder(overlapping, most.max(overlapping)).nth(rung)
+}
+
+/// Numbers from `low` to `high`, both included, each about a fifth more than the last.
+pub(super) fn ladder(low: u64, high: u64) -> impl Iterator<Item = u64> {
+    std::iter::successors(Some(low), move |&rung| {
+        (rung < high).then(|| (rung + rung.div_ceil(5)).min(high))
+    })
+}
+
+/// The fan-ins that bring `runs` down to one. The last merge cannot start before all the others
+/// have ended, so its fan-in is chosen on its own, and the others share what is left evenly.
+fn fan_ins(runs: u32, runs_each: u32, choice: &Choice, streams: u32) -> Option<Vec<u32>> {
+    let merges = u32::from(choice.passes) - 1;
+    let narrowing = 1.2_f64.powi(choice.narrowing.into());
+    let last = ((f64::from(root(runs, merges)) / narrowing) as u32).max(1);
+    let mut sources = runs;
+    let mut fan_ins = Vec::new();
+    for left in (1..merges).rev() {
+        let mut fan_in = root(sources.div_ceil(last), left);
+        // A span stays within a batch, so a batch should hold whole shares.
+        if fan_ins.is_empty() && fan_in > runs_each && fan_in.next_multiple_of(runs_each) <= streams
+        {
+            fan_in = fan_in.next_multiple_of(runs_each);
+        }
+        sources = sources.div_ceil(fan_in);
+        fan_ins.push(fan_in);
+    }
+    fan_ins.push(sources);
+    fan_ins
+        .iter()
+        .all(|&fan_in| fan_in <= streams)
+        .then_some(fan_ins)
+}
+
+/// The least number whose `degree`th power is `value` or more.
+fn root(value: u32, degree: u32) -> u32 {
+    let below = f64::from(value).powf(1.0 / f64::from(degree)) as u32;
+    (below.max(1)..)
+        .find(|&root| u64::from(root).pow(degree) >= value.into())
+        .unwrap_or(value)
+}
+
+/// Sizes the blocks and cells of each merge, if they can be made to fit.
+fn merges(
+    problem: &Problem,
+    platform: &Platform,
+    choice: &Choice,
+    runs: u32,
+    fan_ins: &[u32],
+) -> Option<Vec<MergePass>> {
+    let layout = problem.layout;
+    let usual_cell_bytes = cell_bytes(platform, problem.bytes, choice.workers);
+    let mut source_bytes = (problem.weight / u64::from(runs)).min(problem.bytes);
+    let mut writer_memory = choice.sort_memory;
+    let mut merges = Vec::new();
+    for (number, &fan_in) in fan_ins.iter().enumerate() {
+        let is_last = number + 1 == fan_ins.len();
+        let memory_bytes = if is_last {
+            choice.last_memory
+        } else {
+            choice.middle_memory
+        };
+        let file_bytes = problem
+            .file_bytes
+            .filter(|_| is_last)
+            .map(|bytes| layout.fit(bytes));
+        let cell_bytes = file_bytes.unwrap_or(usual_cell_bytes);
+        let group_bytes = source_bytes
+            .saturating_mul(fan_in.into())
+            .min(problem.bytes);
+        let blocks = BlockNeeds {
+            problem,
+            // Blocks must suit the workers that write them and those that read them.
+            budget: Budget::new(layout, memory_bytes.min(writer_memory)),
+            fan_in,
+            source_bytes,
+            // One worker reads the indexes of all a group's runs, or writes one source's digest.
+            indexed_bytes: if number == 0 {
+                group_bytes
+            } else {
+                source_bytes
+            },
+            cell_bytes,
+        };
+        let block_bytes = blocks.size()?;
+        let room = Budget::new(layout, memory_bytes).merge_cell_bytes(fan_in, block_bytes);
+        if room < (2 * block_bytes).max(file_bytes.unwrap_or(0).min(problem.bytes)) {
+            return None;
+        }
+        merges.push(MergePass {
+            fan_in,
+            blocks: Blocks {
+                bytes: block_bytes,
+                codec: choice.codec,
+            },
+            cell_bytes: cell_bytes.min(room).max(block_bytes),
+            memory_bytes: Some(memory_bytes),
+        });
+        source_bytes = group_bytes;
+        writer_memory = memory_bytes;
+    }
+    Some(merges)
+}
+
+/// What the size of one merge's source blocks depends on.
+struct BlockNeeds<'a> {
+    problem: &'a Problem,
+    budget: Budget,
+    fan_in: u32,
+    source_bytes: u64,
+    /// The size of the records whose index one worker must hold.
+    indexed_bytes: u64,
+    cell_bytes: u64,
+}
+
+impl BlockNeeds<'_> {
+    fn size(&self) -> Option<u64> {
+        let Self {
+            budget,
+            indexed_bytes,
+            ..
+        } = *self;
+        let layout = self.problem.layout;
+        let fan_in = u64::from(self.fan_in);
+        let entry_bytes = layout.key_size() as u64 + 6;
+        let most_entries = budget.index_bytes() / entry_bytes / 10 * 9 + 1;
+        let least = indexed_bytes
+            .div_ceil(most_entries)
+            .max(16 * entry_bytes)
+            .max(1024);
+        let least = least.next_multiple_of(layout.record_size() as u64);
+        // Larger blocks make a merge read more beyond its range, and smaller ones make more index.
+        let best = (entry_bytes * self.source_bytes).isqrt();
+        let most = budget
+            .largest_block_bytes()
+            .min(budget.usable_bytes() / 6 / fan_in);
+        let bytes = layout
+            .fit(best.min(most).min(self.cell_bytes / fan_in))
+            .max(least);
+        let fits = bytes <= budget.largest_block_bytes()
+            && Index::size_hint(&layout, indexed_bytes, bytes) <= budget.index_bytes();
+        fits.then_some(bytes)
+    }
+}

@@ -1,0 +1,384 @@
+//! Stages: the merges of a sort, decided a few at a time from what earlier ones found.
+//!
+//! The job record fixes only the first pass: the input's splits, in *batches* of neighbours. When a
+//! batch has been sorted, one stage says how its runs are merged. Once every batch has its stage,
+//! one more says how those results are merged, and so on until a merge makes the job's result.
+//!
+//! A stage is stored once, before any of its cells is started, so drivers that race or resume agree
+//! on it. The job's [`Plan`] is what the planner expected, and a stage follows it as far as the
+//! facts allow.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::budget::Budget;
+use crate::facts::SplitFacts;
+use crate::formats::frame::Codec;
+use crate::formats::index::{Directory, Index};
+use crate::formats::rows::Rows;
+use crate::group::{Group, Sources, Target};
+use crate::names::{GroupId, Series, StageId};
+use crate::plan::{Blocks, MergePass, Plan};
+use crate::planner::Ratios;
+use crate::records::{Layout, Totals};
+
+/// The bytes of index and cuts that one worker should handle, since the whole fleet may be waiting
+/// for it: a cell's worth, since cells are sized to the link, but within these bounds.
+const LEAST_SHARD_BYTES: u64 = 256 << 10;
+const MOST_SHARD_BYTES: u64 = 8 << 20;
+/// More shards than this would each spend longer opening their sources than reading them.
+const USEFUL_SHARDS: u64 = 64;
+
+/// Some merges of one pass.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    /// Which stage.
+    pub id: StageId,
+    /// The memory that its workers need.
+    pub memory_bytes: u64,
+    /// Its merges, in the order of the input.
+    pub groups: Vec<Group>,
+    /// In the first merge pass, the facts about its batch that it was made from.
+    pub splits: Vec<SplitFacts>,
+}
+
+impl Stage {
+    /// Whether it makes the job's result.
+    pub fn is_last(&self) -> bool {
+        self.groups
+            .iter()
+            .any(|group| group.target.series == Series::Parts)
+    }
+}
+
+/// Decides the stages of one job. Its methods are pure functions of the facts that they are given.
+#[derive(Clone, Copy, Debug)]
+pub struct StagePlanner<'a> {
+    /// How bytes divide into records.
+    pub layout: Layout,
+    /// What was expected, which has at least one merge.
+    pub plan: &'a Plan,
+    /// How many batches the first pass has.
+    pub batches: u32,
+    /// The most streams that a worker may hold open.
+    pub streams: u32,
+}
+
+/// What one merge takes in.
+struct Inflow {
+    sources: Sources,
+    totals: Totals,
+    bytes: u64,
+    source_index_bytes: u64,
+}
+
+impl StagePlanner<'_> {
+    /// The stage that merges the runs of `batch`, whose splits showed these `facts`.
+    pub fn after_batch(&self, batch: u32, facts: &[SplitFacts]) -> Stage {
+        let id = StageId { pass: 1, batch };
+        let block_bytes = self.expected(1).blocks.bytes;
+        let runs: Vec<_> = facts.iter().map(|split| 1 + split.spills).collect();
+        let inflow = |cells: Range<usize>| {
+            let splits = &facts[cells.clone()];
+            let cells = cells.start as u32..cells.end as u32;
+            let spills = cells.clone().zip(splits.iter().map(|split| split.spills));
+            let spills = spills.filter(|&(_, runs)| runs > 0).collect();
+            let largest = splits.iter().map(|split| split.bytes).max().unwrap_or(0);
+            let largest = largest.min(self.plan.run_bytes.unwrap_or(u64::MAX));
+            Inflow {
+                sources: Sources::Runs {
+                    batch,
+                    cells,
+                    spills,
+                },
+                totals: splits.iter().map(|split| split.totals).sum(),
+                bytes: splits.iter().map(|split| split.bytes).sum(),
+                source_index_bytes: Index::size_hint(&self.layout, largest, block_bytes),
+            }
+        };
+        let inflows = divide(&runs, self.widest_fan_in(1)).into_iter().map(inflow);
+        Stage {
+            splits: facts.to_vec(),
+            ..self.stage(id, inflows.collect(), compresses(facts))
+        }
+    }
+
+    /// The stage that merges what the `earlier` stages make, which are all those of one pass.
+    pub fn after_pass(&self, earlier: &[&Stage]) -> Stage {
+        let sources: Vec<_> = earlier.iter().flat_map(|stage| &stage.groups).collect();
+        let id = StageId {
+            pass: sources[0].id.pass + 1,
+            batch: 0,
+        };
+        let inflow = |range: Range<usize>| {
+            let sources = &sources[range];
+            let most_cells = sources.iter().map(|group| group.cells).max().unwrap_or(0);
+            Inflow {
+                sources: Sources::Groups(sources.iter().map(|group| group.id.number).collect()),
+                totals: sources.iter().map(|group| group.totals).sum(),
+                bytes: sources.iter().map(|group| group.bytes).sum(),
+                source_index_bytes: Directory::size_hint(&self.layout, most_cells),
+            }
+        };
+        let fan_in = if self.could_be_last(id.pass) {
+            self.widest_fan_in(id.pass)
+        } else {
+            self.expected(id.pass).fan_in
+        };
+        let inflows = divide(&vec![1; sources.len()], fan_in)
+            .into_iter()
+            .map(inflow);
+        let is_compressed = |group: &&Group| {
+            group
+                .target
+                .blocks
+                .is_some_and(|blocks| blocks.codec != Codec::None)
+        };
+        self.stage(id, inflows.collect(), sources.iter().any(is_compressed))
+    }
+
+    fn stage(&self, id: StageId, inflows: Vec<Inflow>, compresses: bool) -> Stage {
+        let is_alone = inflows.len() == 1 && (id.pass > 1 || self.batches == 1);
+        let is_last = is_alone && self.could_be_last(id.pass);
+        let mut blocks = self.expected(id.pass + 1).blocks;
+        if !compresses {
+            blocks.codec = Codec::None;
+        }
+        // A batch's groups take its own number and then those that no other batch can take.
+        let numbers = (id.batch..).step_by(if id.pass == 1 {
+            self.batches as usize
+        } else {
+            1
+        });
+        let group = |(inflow, number)| {
+            self.group(
+                GroupId {
+                    pass: id.pass,
+                    number,
+                },
+                inflow,
+                (!is_last).then_some(blocks),
+            )
+        };
+        Stage {
+            id,
+            memory_bytes: self.memory_bytes(id.pass),
+            groups: inflows.into_iter().zip(numbers).map(group).collect(),
+            splits: Vec::new(),
+        }
+    }
+
+    /// The merge of `inflow` into `blocks`, or without any, into the job's result.
+    fn group(&self, id: GroupId, inflow: Inflow, blocks: Option<Blocks>) -> Group {
+        let Inflow {
+            sources,
+            totals,
+            bytes,
+            source_index_bytes,
+        } = inflow;
+        let expected = self.expected(id.pass);
+        let budget = self.budget(id.pass);
+        let block_bytes = expected.blocks.bytes;
+        let room = budget.merge_cell_bytes(sources.count(), block_bytes);
+        let cell_bytes = expected.cell_bytes.min(room).max(block_bytes);
+        // Cuts fall between blocks, so cells smaller than a block could come out empty.
+        let cells = bytes.div_ceil(cell_bytes).min(bytes / block_bytes).max(1) as u32;
+
+        let rows_bytes = u64::from(cells) * Rows::new(&self.layout, sources.count()).row_bytes();
+        let divisible_bytes = match sources {
+            // A run has one index, which every shard would have to read whole.
+            Sources::Runs { .. } => rows_bytes,
+            Sources::Groups(_) => rows_bytes + Index::size_hint(&self.layout, bytes, block_bytes),
+        };
+        let shard_bytes = (divisible_bytes / USEFUL_SHARDS)
+            .max(cell_bytes.clamp(LEAST_SHARD_BYTES, MOST_SHARD_BYTES))
+            .min(budget.index_bytes() / 2);
+        let series = if blocks.is_some() {
+            Series::Merged(id)
+        } else {
+            Series::Parts
+        };
+        Group {
+            id,
+            sources,
+            block_bytes,
+            source_index_bytes,
+            totals,
+            bytes,
+            cells,
+            cuts_per_shard: (cells + 1).div_ceil(divisible_bytes.div_ceil(shard_bytes) as u32),
+            target: Target { series, blocks },
+        }
+    }
+
+    /// What the plan says of `pass`. One that it did not foresee is like its last.
+    fn expected(&self, pass: u8) -> MergePass {
+        self.plan.merges[usize::from(pass).min(self.plan.merges.len()) - 1]
+    }
+
+    fn could_be_last(&self, pass: u8) -> bool {
+        usize::from(pass) >= self.plan.merges.len()
+    }
+
+    fn memory_bytes(&self, pass: u8) -> u64 {
+        self.plan
+            .memory_of(usize::from(pass).min(self.plan.merges.len()))
+    }
+
+    fn budget(&self, pass: u8) -> Budget {
+        Budget::new(self.layout, self.memory_bytes(pass))
+    }
+
+    /// The most sources that a merge of `pass` can take. More than planned are better than another
+    /// pass, for as long as they leave room for cells of half the planned size.
+    fn widest_fan_in(&self, pass: u8) -> u32 {
+        let MergePass {
+            fan_in,
+            blocks,
+            cell_bytes,
+            ..
+        } = self.expected(pass);
+        let needed = (cell_bytes / 2).max(2 * blocks.bytes);
+        let fits =
+            |&fan_in: &u32| self.budget(pass).merge_cell_bytes(fan_in, blocks.bytes) >= needed;
+        let wider = (fan_in..=self.streams).take_while(fits);
+        wider.last().unwrap_or(fan_in).max(2)
+    }
+}
+
+/// Whether the runs of these splits came out enough smaller to go on compressing their records.
+fn compresses(facts: &[SplitFacts]) -> bool {
+    let bytes: u64 = facts.iter().map(|split| split.bytes).sum();
+    let stored_bytes: u64 = facts.iter().map(|split| split.stored_bytes).sum();
+    bytes as f64 >= Ratios::WORTHWHILE * stored_bytes as f64
+}
+
+/// Divides items with these `weights` into few ranges of about one weight, none over `most` unless
+/// a single item is.
+fn divide(weights: &[u32], most: u32) -> Vec<Range<usize>> {
+    let total: u32 = weights.iter().sum();
+    let even = total.div_ceil(total.div_ceil(most).max(1));
+    let mut ranges = Vec::new();
+    let mut start = 0;
+    let mut weight = 0;
+    for (end, &next) in weights.iter().enumerate() {
+        if weight > 0 && (weight >= even || weight + next > most) {
+            ranges.push(start..end);
+            start = end;
+            weight = 0;
+        }
+        weight += next;
+    }
+    ranges.push(start..weights.len());
+    ranges
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPLIT_BYTES: u64 = 100_000_000;
+
+    fn plan(fan_ins: &[u32]) -> Plan {
+        let merge = |&fan_in| MergePass {
+            fan_in,
+            blocks: Blocks {
+                bytes: 100_000,
+                codec: Codec::Zstd,
+            },
+            cell_bytes: 20_000_000,
+            memory_bytes: None,
+        };
+        Plan {
+            workers: 10,
+            memory_bytes: 512 << 20,
+            runs: fan_ins.iter().product(),
+            run_bytes: Some(SPLIT_BYTES),
+            merges: fan_ins.iter().map(merge).collect(),
+        }
+    }
+
+    fn planner(plan: &Plan) -> StagePlanner<'_> {
+        StagePlanner {
+            layout: Layout::default(),
+            plan,
+            batches: plan.runs / plan.merges[0].fan_in,
+            streams: 20,
+        }
+    }
+
+    fn split(spills: u32, ratio: u64) -> SplitFacts {
+        let bytes = u64::from(1 + spills) * SPLIT_BYTES;
+        let totals = Totals {
+            records: bytes / 100,
+            ..Totals::default()
+        };
+        SplitFacts {
+            totals,
+            bytes,
+            stored_bytes: bytes / ratio,
+            spills,
+            ..SplitFacts::default()
+        }
+    }
+
+    #[test]
+    fn facts_that_match_the_plan_give_its_passes() {
+        let plan = plan(&[8, 3]);
+        let planner = planner(&plan);
+        let first = [0, 1, 2].map(|batch| planner.after_batch(batch, &[split(0, 3); 8]));
+        assert!(
+            first
+                .iter()
+                .all(|stage| stage.groups.len() == 1 && !stage.is_last())
+        );
+        let last = planner.after_pass(&first.each_ref());
+        assert!(last.is_last());
+        assert_eq!(last.groups[0].sources, Sources::Groups(vec![0, 1, 2]));
+        assert_eq!(last.groups[0].totals.records, 24 * SPLIT_BYTES / 100);
+    }
+
+    #[test]
+    fn a_few_spills_widen_the_merge() {
+        let plan = plan(&[8]);
+        let stage = planner(&plan).after_batch(0, &[split(1, 3); 8]);
+        assert!(stage.is_last());
+        assert_eq!(stage.groups[0].fan_in(), 16);
+    }
+
+    #[test]
+    fn more_runs_than_a_worker_can_open_add_a_pass() {
+        let plan = plan(&[8]);
+        let planner = planner(&plan);
+        let first = planner.after_batch(0, &[split(5, 3); 8]);
+        let fan_ins: Vec<_> = first.groups.iter().map(Group::fan_in).collect();
+        assert_eq!(fan_ins, [18, 18, 12]);
+        assert!(!first.is_last());
+        let last = planner.after_pass(&[&first]);
+        assert!(last.is_last());
+        assert_eq!(last.groups[0].bytes, 48 * SPLIT_BYTES);
+    }
+
+    #[test]
+    fn groups_of_different_batches_never_share_a_number_and_keep_input_order() {
+        let plan = plan(&[8, 2]);
+        let planner = planner(&plan);
+        let first = [0, 1].map(|batch| planner.after_batch(batch, &[split(3, 3); 8]));
+        let last = planner.after_pass(&first.each_ref());
+        assert_eq!(last.groups[0].sources, Sources::Groups(vec![0, 2, 1, 3]));
+    }
+
+    #[test]
+    fn a_batch_that_did_not_shrink_is_not_compressed_again() {
+        let plan = plan(&[8, 3]);
+        let codec = |ratio| {
+            planner(&plan).after_batch(0, &[split(0, ratio); 8]).groups[0]
+                .target
+                .blocks
+                .unwrap()
+                .codec
+        };
+        assert_eq!([codec(1), codec(3)], [Codec::None, Codec::Zstd]);
+    }
+}
