@@ -135,10 +135,7 @@ fn sort(layout: Layout, input: &[u8], chunk_bytes: usize, output: &mut [u8]) {
         .chunks(chunk_bytes)
         .zip(output.chunks_mut(chunk_bytes))
     {
-        let slots = sorted.chunks_exact_mut(layout.record_size());
-        slots
-            .zip(sorter.sort(chunk))
-            .for_each(|(slot, record)| slot.copy_from_slice(record));
+        sorter.sort(chunk).fill(sorted);
     }
 }
 

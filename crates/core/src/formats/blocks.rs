@@ -89,12 +89,14 @@ impl BlockEncoder {
 }
 
 impl Body {
-    /// Completes the object, whose index records `intake`. An object with no records cannot be completed.
-    pub fn finish(mut self, intake: Intake) -> Option<Head> {
-        if self.index.record_bytes() == 0 {
+    /// Completes the object, unless it has no records. A run gives the `intake` that it was made from.
+    pub fn finish(mut self, intake: Option<Intake>) -> Option<Head> {
+        if self.index.records() == 0 {
             return None;
         }
-        self.index.intake = intake;
+        if let Some(intake) = intake {
+            self.index.intake = intake;
+        }
         let mut index_frame = Vec::new();
         self.framer.put(&self.index, &mut index_frame);
         let mut crc = Hasher::new();

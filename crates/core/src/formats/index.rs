@@ -15,7 +15,7 @@ use crate::records::Layout;
 /// The first key and the size of every block of one object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
-    /// In a run, the input that it was made from. Later passes only hand on the sum.
+    /// In a run, the input that it was made from. In a merged cell, only the count of its records.
     pub intake: Intake,
     first_keys: Vec<u8>,
     last_key: Vec<u8>,
@@ -51,6 +51,7 @@ impl Index {
             .records(records)
             .next_back()
             .expect("a block is never empty");
+        self.intake.totals.records += layout.records(records).len() as u64;
         self.first_keys.extend(layout.key(records));
         self.last_key = layout.key(last).to_vec();
         self.blocks.push(BlockSize {
@@ -100,6 +101,11 @@ impl Index {
     /// The key of the last record.
     pub fn last_key(&self) -> &[u8] {
         &self.last_key
+    }
+
+    /// How many records there are.
+    pub fn records(&self) -> u64 {
+        self.intake.totals.records
     }
 
     /// The size of all the records.

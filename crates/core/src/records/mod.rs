@@ -11,5 +11,5 @@ pub use foreign::Suspect;
 pub use generate::{Generator, Keys};
 pub use layout::{Layout, LayoutError};
 pub use merge::{Block, Merger, Place, Point};
-pub use sort::Sorter;
+pub use sort::{Sorted, Sorter};
 pub use summary::{Checksum, Summary, Totals};

@@ -26,7 +26,7 @@ impl Sorter {
     }
 
     /// The records of `chunk`, which must be under 4 GiB, in order.
-    pub fn sort<'a>(&'a mut self, chunk: &'a [u8]) -> impl ExactSizeIterator<Item = &'a [u8]> {
+    pub fn sort<'a>(&'a mut self, chunk: &'a [u8]) -> Sorted<'a> {
         let layout = self.layout;
         let at = move |tag: &u128| &chunk[*tag as u32 as usize..];
         self.tags.clear();
@@ -41,7 +41,45 @@ impl Sorter {
                 alike.sort_by_key(|tag| layout.key(at(tag)));
             }
         }
-        self.tags.iter().map(move |tag| layout.record(at(tag)))
+        Sorted {
+            layout,
+            chunk,
+            tags: self.tags.iter(),
+        }
+    }
+}
+
+/// The records of a chunk, in order.
+#[derive(Debug)]
+pub struct Sorted<'a> {
+    layout: Layout,
+    chunk: &'a [u8],
+    tags: std::slice::Iter<'a, u128>,
+}
+
+impl Sorted<'_> {
+    /// Copies the next records into `out`, and returns how many bytes that was. It leaves room for another record
+    /// only if there is none.
+    pub fn fill(&mut self, out: &mut [u8]) -> usize {
+        let mut filled = 0;
+        for slot in out.chunks_exact_mut(self.layout.record_size()) {
+            let Some(record) = self.next() else {
+                break;
+            };
+            slot.copy_from_slice(record);
+            filled += slot.len();
+        }
+        filled
+    }
+}
+
+impl<'a> Iterator for Sorted<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let offset = *self.tags.next()? as u32 as usize;
+        Some(self.layout.record(&self.chunk[offset..]))
     }
 }
 

@@ -124,13 +124,13 @@ pub fn manifest() -> Manifest {
 pub fn indexes() -> Vec<Index> {
     let index = |object: &[u8]| {
         let mut index = Index::default();
+        object
+            .chunks(200)
+            .for_each(|block| index.push(&Layout::default(), block, block.len()));
         index.intake = Intake {
             totals: summary(object).totals,
             residue: 7,
         };
-        object
-            .chunks(200)
-            .for_each(|block| index.push(&Layout::default(), block, block.len()));
         index
     };
     records().chunks(600).map(index).collect()
@@ -151,7 +151,7 @@ pub fn encode(mut records: &[u8], block_bytes: usize, codec: Codec) -> Vec<u8> {
     let head = BlockEncoder::new(Layout::default(), block_bytes, codec)
         .encode(OBJECT_NAME, fill, |bytes| frames.extend(bytes))
         .unwrap()
-        .finish(intake())
+        .finish(Some(intake()))
         .unwrap();
     let object = [head.index_frame, frames].concat();
     assert_eq!(head.object_crc32, crc32fast::hash(&object));

@@ -1,109 +1,86 @@
-//! Turning a sequence of records into the object of a cell.
+//! Turning a sequence of records into an object, in pages of a pool.
 
 use bytes::Bytes;
+use skysort_core::commit::{Label, Seal};
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::input::Intake;
-use skysort_core::names::JobId;
+use skysort_core::plan::Blocks;
 use skysort_core::records::{Layout, Summary};
-use skysort_core::task::{Stop, Target};
+use skysort_core::task::Stop;
 
-use super::invocation::Invocation;
 use super::outbox::Cell;
 use super::pool::{Pool, Rope};
 use crate::store::Payload;
 
-/// Builds cells on the computing thread. A cell's bytes depend on its name and its records, and on nothing else.
-pub(super) struct CellWriter {
+/// Makes cell `number` of plain records, from those that `fill` gives until it gives none.
+pub(super) fn write_plain(
     layout: Layout,
-    job: JobId,
-    target: Target,
-    pub pool: Pool,
-    /// None if the target holds plain records.
-    encoder: Option<BlockEncoder>,
+    pool: &Pool,
+    number: u32,
+    mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
+) -> Result<Cell, Stop> {
+    let mut chunks = Vec::new();
+    let mut crc = crc32fast::Hasher::new();
+    let mut summary = Summary::default();
+    loop {
+        let mut page = pool.blocking_page();
+        match fill(page.room())? {
+            0 => break,
+            filled => page.advance(filled),
+        }
+        summary.absorb(&layout, page.as_ref());
+        crc.update(page.as_ref());
+        chunks.push(Bytes::from_owner(page));
+    }
+    if chunks.is_empty() {
+        return Err(empty());
+    }
+    let crc32 = crc.finalize();
+    // The driver needs a file's summary even if this worker's report is lost.
+    let label = Label {
+        summary: summary.clone(),
+        seal: Some(Seal {
+            cell: number,
+            crc32,
+        }),
+    };
+    let mut payload = Payload::new(chunks, crc32);
+    payload.label = Some(label.to_string());
+    Ok(Cell {
+        number,
+        object: Some(payload),
+        summary: Some(summary),
+    })
 }
 
-impl CellWriter {
-    /// A writer whose cells, and whatever else is taken from its pool, fit in `pool_bytes` together.
-    pub fn new(invocation: &Invocation, target: Target, pool_bytes: u64) -> Self {
-        let page_bytes = invocation.budget.page_bytes();
-        Self {
-            layout: invocation.layout,
-            job: invocation.task.context.job,
-            target,
-            pool: Pool::new(page_bytes, pool_bytes / page_bytes),
-            encoder: target.blocks.map(|blocks| {
-                let codec = blocks.codec;
-                BlockEncoder::new(invocation.layout, blocks.bytes as usize, codec)
-            }),
-        }
+/// Makes the objects of sorted intermediates.
+pub(super) struct BlockWriter {
+    encoder: BlockEncoder,
+    pool: Pool,
+}
+
+impl BlockWriter {
+    pub fn new(layout: Layout, blocks: Blocks, pool: Pool) -> Self {
+        let encoder = BlockEncoder::new(layout, blocks.bytes as usize, blocks.codec);
+        Self { encoder, pool }
     }
 
-    /// Makes cell `number` from the records that `fill` gives, until it gives none.
+    /// Makes the object called `name`, from the records that `fill` gives until it gives none. If it is a run,
+    /// `intake` is what was read for it.
     pub fn write(
         &mut self,
-        number: u32,
-        intake: Intake,
+        name: &str,
+        intake: Option<Intake>,
         fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-    ) -> Result<Cell, Stop> {
-        let series = self.target.series;
-        let (payload, summary) = match &mut self.encoder {
-            Some(encoder) => (
-                blocks(
-                    encoder,
-                    &self.pool,
-                    &series.name(self.job, number),
-                    intake,
-                    fill,
-                )?,
-                None,
-            ),
-            None => {
-                let (mut payload, summary) = self.plain(fill)?;
-                // The driver needs a file's summary even if this worker's reply is lost.
-                payload.label = Some(summary.clone().into());
-                (payload, Some(summary))
-            }
-        };
-        Ok(Cell {
-            number,
-            object: Some(payload),
-            summary,
-        })
+    ) -> Result<Payload, Stop> {
+        let mut rope = Rope::default();
+        let write = |bytes: &[u8]| rope.append(&self.pool, bytes);
+        let body = self.encoder.encode(name, fill, write)?;
+        let head = body.finish(intake).ok_or_else(empty)?;
+        let mut chunks = vec![head.index_frame.into()];
+        chunks.extend(rope.0.into_iter().map(Bytes::from_owner));
+        Ok(Payload::new(chunks, head.object_crc32))
     }
-
-    fn plain(
-        &self,
-        mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-    ) -> Result<(Payload, Summary), Stop> {
-        let (mut chunks, mut crc, mut summary) =
-            (Vec::new(), crc32fast::Hasher::new(), Summary::default());
-        loop {
-            let mut page = self.pool.blocking_page();
-            match fill(page.room())? {
-                0 if chunks.is_empty() => return Err(empty()),
-                0 => return Ok((Payload::new(chunks, crc.finalize()), summary)),
-                filled => page.advance(filled),
-            }
-            summary.absorb(&self.layout, page.as_ref());
-            crc.update(page.as_ref());
-            chunks.push(Bytes::from_owner(page));
-        }
-    }
-}
-
-fn blocks(
-    encoder: &mut BlockEncoder,
-    pool: &Pool,
-    name: &str,
-    intake: Intake,
-    fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-) -> Result<Payload, Stop> {
-    let mut rope = Rope::default();
-    let body = encoder.encode(name, fill, |bytes| rope.append(pool, bytes))?;
-    let head = body.finish(intake).ok_or_else(empty)?;
-    let mut chunks = vec![head.index_frame.into()];
-    chunks.extend(rope.0.into_iter().map(Bytes::from_owner));
-    Ok(Payload::new(chunks, head.object_crc32))
 }
 
 fn empty() -> Stop {

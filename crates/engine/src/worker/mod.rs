@@ -1,59 +1,27 @@
 //! The worker: one invocation does a span of cells.
 //!
 //! Three things go on at once, so that both directions of the link stay busy. Tasks on the I/O thread download into
-//! pages of a [`pool`]; one thread computes, turning those into finished cells; and the I/O thread uploads the cells.
+//! pages of a [`pool`]; other threads turn those into finished cells; and the I/O thread uploads the cells.
 //! Each waits for the others only when the pool is empty, which is also what bounds the worker's memory.
 
-mod blocks;
 mod cell;
-mod indexes;
+mod cut;
+mod digest;
+mod fetch;
 mod invocation;
 mod lease;
+mod memory;
 mod merge;
 mod outbox;
 mod pieces;
 mod pool;
 mod serve;
 mod sort;
+mod stop;
 mod sweep;
+mod tally;
 
 pub use invocation::Invocation;
 pub use outbox::{Cell, Outbox};
 pub use serve::{produce, serve_lambda, serve_stdio};
-use skysort_core::names::Series;
-use skysort_core::task::Stop;
-
-use crate::store::StoreError;
-
-/// What to do about a failure to read or write something whose loss this worker cannot make good.
-pub fn store_stop(error: StoreError) -> Stop {
-    match error {
-        StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
-        StoreError::Refused(..) => Stop::Halt(error.to_string()),
-        StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..) => {
-            Stop::Retry(error.to_string())
-        }
-    }
-}
-
-/// What to do about a failure to read the input.
-pub fn input_stop(error: StoreError) -> Stop {
-    match error {
-        // It may be put back, and will then be used if it is the same.
-        StoreError::Missing(_) => Stop::Halt(error.to_string()),
-        StoreError::Changed(_) | StoreError::Damaged(..) => Stop::Abort(error.to_string()),
-        StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
-    }
-}
-
-/// What to do about a failure to read an intermediate.
-pub fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> Stop {
-    move |error| match error {
-        StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
-        _ => Stop::Repair {
-            series,
-            cell,
-            error: error.to_string(),
-        },
-    }
-}
+pub use stop::{input_stop, intermediate_stop, store_stop};

@@ -1,23 +1,26 @@
 //! A fixed amount of memory, lent out in pages. Waiting for a page is what slows a stage that is ahead of the next.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Poll, Waker};
 
 use bytes::BytesMut;
-use tokio::sync::Semaphore;
 
-/// An allocation this large is always mapped by itself, so only the pages that get used take memory, and all of it
-/// goes back to the system at the end. The allocator could keep a smaller one, on top of the next invocation's.
-const OWN_MAPPING_BYTES: usize = 33 << 20;
+use super::memory;
 
 #[derive(Clone, Debug)]
-pub(super) struct Pool(Arc<Shared>);
+pub(super) struct Pool(Arc<Mutex<State>>);
 
 #[derive(Debug)]
-struct Shared {
+struct State {
     page_bytes: usize,
-    available: Semaphore,
-    /// Pages that have been used, and are reused first; and the memory that has not.
-    spare: Mutex<(Vec<BytesMut>, BytesMut)>,
+    /// How many pages are not lent out.
+    free: usize,
+    /// Pages that have come back. They are lent first, the latest first, so that a pool touches little memory.
+    used: Vec<BytesMut>,
+    untouched: BytesMut,
+    /// Who waits, and for how many pages to be free.
+    waiters: Vec<(usize, Waker)>,
 }
 
 /// A page, of which the start is in use. It goes back to its pool when dropped.
@@ -25,61 +28,74 @@ struct Shared {
 pub(super) struct Page {
     memory: BytesMut,
     used: usize,
-    pool: Arc<Shared>,
+    pool: Pool,
 }
 
 impl Pool {
     pub fn new(page_bytes: u64, pages: u64) -> Self {
-        let (page_bytes, pages) = (page_bytes as usize, pages as usize);
-        #[cfg_attr(not(target_os = "linux"), expect(unused_mut))]
-        let mut memory = BytesMut::zeroed((page_bytes * pages).max(OWN_MAPPING_BYTES));
-        #[cfg(target_os = "linux")]
-        use_huge_pages(&mut memory[..page_bytes * pages]);
-        Self(Arc::new(Shared {
-            page_bytes,
-            available: Semaphore::new(pages),
-            spare: Mutex::new((Vec::new(), memory)),
-        }))
+        Self(Arc::new(Mutex::new(State {
+            page_bytes: page_bytes as usize,
+            free: pages as usize,
+            used: Vec::new(),
+            untouched: memory::own_mapping((page_bytes * pages) as usize),
+            waiters: Vec::new(),
+        })))
     }
 
     pub async fn page(&self) -> Page {
-        self.0
-            .available
-            .acquire()
-            .await
-            .expect("a pool is never closed")
-            .forget();
-        let (used, fresh) = &mut *self.0.spare.lock().unwrap_or_else(PoisonError::into_inner);
-        let memory = used
-            .pop()
-            .unwrap_or_else(|| fresh.split_to(self.0.page_bytes));
-        Page {
-            memory,
-            used: 0,
-            pool: self.0.clone(),
-        }
+        self.when_free(1, |state| self.lend(state)).await
     }
 
-    /// [`page`](Self::page), for the computing thread.
+    pub fn try_page(&self) -> Option<Page> {
+        let mut state = self.state();
+        (state.free > 0).then(|| self.lend(&mut state))
+    }
+
+    /// [`page`](Self::page), for a computing thread.
     pub fn blocking_page(&self) -> Page {
         futures::executor::block_on(self.page())
     }
+
+    /// Waits until it can take `count` pages and leave `reserve` free. Those who need fewer go first.
+    pub fn blocking_pages(&self, count: usize, reserve: usize) -> Vec<Page> {
+        let lend = |state: &mut State| (0..count).map(|_| self.lend(state)).collect();
+        futures::executor::block_on(self.when_free(count + reserve, lend))
+    }
+
+    async fn when_free<T>(&self, pages: usize, take: impl Fn(&mut State) -> T) -> T {
+        poll_fn(|context| {
+            let mut state = self.state();
+            if state.free >= pages {
+                return Poll::Ready(take(&mut state));
+            }
+            state.waiters.push((pages, context.waker().clone()));
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn lend(&self, state: &mut State) -> Page {
+        state.free -= 1;
+        let memory = (state.used.pop())
+            .or_else(|| memory::reuse(state.page_bytes))
+            .unwrap_or_else(|| state.untouched.split_to(state.page_bytes));
+        Page {
+            memory,
+            used: 0,
+            pool: self.clone(),
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
-/// Asks for `memory` to be mapped in huge pages, which saves a fault for every 4 KiB. The kernel may decline.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "madvise has no safe form")]
-fn use_huge_pages(memory: &mut [u8]) {
-    let unaligned = memory.as_ptr().align_offset(rustix::param::page_size());
-    if let Some(memory) = memory.get_mut(unaligned..) {
-        // SAFETY: the range is ours alone, and this advice changes neither its contents nor its validity.
-        let _ = unsafe {
-            rustix::mm::madvise(
-                memory.as_mut_ptr().cast(),
-                memory.len(),
-                rustix::mm::Advice::LinuxHugepage,
-            )
-        };
+impl Drop for State {
+    fn drop(&mut self) {
+        memory::keep(std::mem::take(&mut self.used));
+        // The last huge page that was touched may reach into it.
+        memory::release(std::mem::take(&mut self.untouched));
     }
 }
 
@@ -112,13 +128,13 @@ impl AsRef<[u8]> for Page {
 
 impl Drop for Page {
     fn drop(&mut self) {
-        self.pool
-            .spare
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .0
-            .push(std::mem::take(&mut self.memory));
-        self.pool.available.add_permits(1);
+        let mut state = self.pool.state();
+        state.used.push(std::mem::take(&mut self.memory));
+        state.free += 1;
+        let free = state.free;
+        for (_, waker) in state.waiters.extract_if(.., |(pages, _)| *pages <= free) {
+            waker.wake();
+        }
     }
 }
 
@@ -137,5 +153,27 @@ impl Rope {
             }
             self.0.push(pool.blocking_page());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn one_who_waits_for_many_pages_holds_up_nobody() {
+        let pool = Pool::new(10, 3);
+        let first = pool.blocking_page();
+        let mut all = Box::pin(pool.when_free(3, |_| ()));
+        assert_eq!((&mut all).now_or_never(), None);
+
+        let others = pool.blocking_pages(2, 0);
+        assert!(pool.try_page().is_none());
+        drop(others);
+        assert_eq!((&mut all).now_or_never(), None);
+        drop(first);
+        assert_eq!(all.now_or_never(), Some(()));
     }
 }

@@ -14,11 +14,11 @@ use tokio::sync::OnceCell;
 
 use super::invocation::Invocation;
 use super::outbox::Outbox;
-use super::{indexes, merge, sort, sweep};
+use super::{cut, digest, memory, merge, sort, sweep, tally};
 use crate::aws::{self, SdkConfig};
 use crate::error::{Error, Result, describe};
 use crate::http::Tuning;
-use crate::store::{Location, Stores};
+use crate::store::{Location, READS_AT_ONCE, Stores};
 
 /// Serves Lambda's invocations until the process is ended.
 pub fn serve_lambda() -> Result<()> {
@@ -51,13 +51,11 @@ pub fn serve_stdio() -> Result<()> {
     });
     let settings =
         serde_json::from_str(&lines.recv().unwrap_or_default()).map_err(io::Error::from)?;
-    let (worker, runtime) = (
-        Worker {
-            settings,
-            config: OnceCell::new(),
-        },
-        runtime()?,
-    );
+    let worker = Worker {
+        settings,
+        config: OnceCell::new(),
+    };
+    let runtime = runtime()?;
     for task in lines {
         let report = runtime.block_on(worker.handle(&task, Duration::MAX));
         writeln!(
@@ -109,44 +107,59 @@ impl Worker {
         }
         let task: Task = serde_json::from_str(payload).map_err(unreadable)?;
         let output: Location = task.context.output.parse()?;
-        let mut client = None;
-        if output.is_s3() {
-            let config = self
-                .config
-                .get_or_try_init(|| aws::load(&self.settings))
-                .await
-                .map_err(|e| describe(&e))?;
-            let buffer_bytes = Some(Budget::socket_bytes(task.context.memory_bytes) as usize);
-            let tuning = Tuning {
-                receive_buffer_bytes: buffer_bytes,
-                read_buffer_bytes: buffer_bytes,
-            };
-            client = Some(aws::s3_client(config, tuning));
-        }
-        let stores = Stores::new(
-            client,
-            Duration::from_secs_f64(task.context.patience_s),
-            Box::new(drop),
-        );
+        let patience = Duration::from_secs_f64(task.context.patience_s);
+        let stores = if output.is_s3() {
+            let config = self.config.get_or_try_init(|| aws::load(&self.settings));
+            let config = config.await.map_err(|error| describe(&error))?;
+            Stores::connect(config, tuning(&task), patience, Box::new(drop))
+        } else {
+            Stores::local(patience, Box::new(drop))
+        };
         Ok(Invocation::new(task, stores, &output))
     }
 }
 
 /// Makes the cells of `invocation`'s task.
 pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop> {
+    memory::keep_at_most(pool_bytes(invocation));
     match &invocation.task.work {
         Work::Sort {
-            stretches, target, ..
-        } => sort::run(invocation, stretches, *target, outbox).await,
-        Work::Cut(group) => indexes::cut(invocation, group, outbox).await,
+            stretches,
+            target,
+            run_bytes,
+            expected,
+        } => sort::run(invocation, stretches, *target, *run_bytes, expected, outbox).await,
+        Work::Cut(group) => cut::run(invocation, group, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
-        Work::Digest(group) => indexes::digest(invocation, group, outbox).await,
-        Work::Tally { parts, last } => {
-            indexes::tally(invocation, *parts, last.as_ref(), outbox).await
-        }
+        Work::Digest(group) => digest::run(invocation, group, outbox).await,
+        Work::Tally { parts, last } => tally::run(invocation, *parts, last.as_ref(), outbox).await,
         Work::Generate { generator, files } => {
             sweep::generate(invocation, *generator, *files, outbox).await
         }
         Work::Scan(stretches) => sweep::scan(invocation, stretches, outbox).await,
+    }
+}
+
+/// The memory that `invocation` has for pages. It needs the rest for other things.
+fn pool_bytes(invocation: &Invocation) -> u64 {
+    let budget = invocation.budget;
+    match &invocation.task.work {
+        Work::Sort { .. } | Work::Generate { .. } | Work::Scan(_) => budget.sort_pool_bytes(),
+        Work::Merge(group) => budget.merge(group).pool_bytes,
+        _ => 0,
+    }
+}
+
+/// The sizes of the buffers of `task`'s connections.
+fn tuning(task: &Task) -> Tuning {
+    let budget = Budget::new(task.context.layout, task.context.memory_bytes);
+    let connections = match &task.work {
+        Work::Merge(group) => group.fan_in(),
+        _ => READS_AT_ONCE as u32,
+    };
+    let buffer_bytes = Some(budget.socket_bytes(connections) as usize);
+    Tuning {
+        receive_buffer_bytes: buffer_bytes,
+        read_buffer_bytes: buffer_bytes,
     }
 }

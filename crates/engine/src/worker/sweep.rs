@@ -1,15 +1,14 @@
 //! Work that goes over data once and keeps its order: making test data, and reading records to summarize them.
 
 use skysort_core::cuts::rank;
-use skysort_core::input::Intake;
-use skysort_core::names::Series;
 use skysort_core::records::{Generator, Summary};
-use skysort_core::task::{Stop, Stretches, Target};
+use skysort_core::task::{Stop, Stretches};
 
-use super::cell::CellWriter;
+use super::cell::write_plain;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
 use super::pieces;
+use super::pool::Pool;
 
 pub(super) async fn generate(
     invocation: &Invocation,
@@ -17,18 +16,14 @@ pub(super) async fn generate(
     files: u32,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    let (layout, cells) = (invocation.layout, invocation.task.cells.clone());
-    let target = Target {
-        series: Series::Generated,
-        blocks: None,
-    };
-    let mut writer = CellWriter::new(invocation, target, invocation.budget.sort_pool_bytes());
+    let layout = invocation.layout;
+    let cells = invocation.task.cells.clone();
+    let page_bytes = invocation.budget.page_bytes();
+    let pool = Pool::new(page_bytes, invocation.budget.sort_pool_bytes() / page_bytes);
     compute(move || {
         for number in cells {
-            let (mut next, end) = (
-                rank(generator.records, files, number),
-                rank(generator.records, files, number + 1),
-            );
+            let mut next = rank(generator.records, files, number);
+            let end = rank(generator.records, files, number + 1);
             let fill = |out: &mut [u8]| {
                 let records = layout.count(out.len() as u64).min(end - next);
                 let bytes = records as usize * layout.record_size();
@@ -36,7 +31,7 @@ pub(super) async fn generate(
                 next += records;
                 Ok(bytes)
             };
-            outbox.send(writer.write(number, Intake::default(), fill)?)?;
+            outbox.send(write_plain(layout, &pool, number, fill)?)?;
         }
         Ok(())
     })
@@ -49,7 +44,8 @@ pub(super) async fn scan(
     outbox: Outbox,
 ) -> Result<(), Stop> {
     let (_download, mut chunks) = pieces::download(invocation, stretches)?;
-    let (layout, cells) = (invocation.layout, invocation.task.cells.clone());
+    let layout = invocation.layout;
+    let cells = invocation.task.cells.clone();
     compute(move || {
         for number in cells {
             let mut summary = Summary::default();

@@ -1,0 +1,212 @@
+//! The division of one worker's memory. The planner keeps to it, the worker sizes its buffers by it, and the simulator
+//! models it.
+//!
+//! | work | what takes memory |
+//! | --- | --- |
+//! | all | the program; a block that is being written, and its compressed form |
+//! | sort | chunks that are downloading; a pool of pages, for sorted chunks and for runs |
+//! | merge | two blocks and a connection for each source; a pool of pages, for cells and for [sips](SIP_PERIOD) |
+
+mod streams;
+
+pub use streams::{OPEN_AHEAD, OPENED_AHEAD, SIP_PERIOD, should_open_next};
+
+use crate::group::Group;
+use crate::records::Layout;
+
+/// The division of one worker's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    layout: Layout,
+    memory_bytes: u64,
+}
+
+/// How one merge uses its pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MergeMemory {
+    /// The memory for cells and sips.
+    pub pool_bytes: u64,
+    /// How much a stream must read for the store to see it move: all that the buffers on this side can hold.
+    pub sip_bytes: u64,
+    /// The most that sips may hold until every source is open. That leaves room for one cell.
+    pub spare_bytes_while_opening: u64,
+    /// The most that they may hold after that. That leaves room for one cell to upload while the next is made.
+    pub spare_bytes: u64,
+}
+
+/// A chunk is at least this many pages, unless a page is one record.
+const PAGES_PER_CHUNK: u64 = 32;
+/// Pages that are partly filled: at the end of an object, or for a moment beside it.
+const ODD_PAGES: u64 = 4;
+/// TLS's and HTTP's own state for one connection.
+const PROTOCOL_BYTES: u64 = 48 << 10;
+
+impl Budget {
+    /// The program, its threads, its clients and its codecs' tables.
+    const PROGRAM_BYTES: u64 = 24 << 20;
+    /// The least memory that a worker can do anything with.
+    pub const MIN_MEMORY_BYTES: u64 = 32 << 20;
+    /// The largest cell: one PUT holds 5 GB, and a place in an object has 32 bits.
+    const MAX_CELL_BYTES: u64 = 3 << 30;
+
+    /// The budget of a worker with `memory_bytes` in all.
+    pub fn new(layout: Layout, memory_bytes: u64) -> Self {
+        Self {
+            layout,
+            memory_bytes,
+        }
+    }
+
+    /// The memory for records, indexes and connections. A twentieth is left for what grows with those: page tables,
+    /// the kernel's buffers for uploads, and the allocator's waste.
+    pub fn usable_bytes(&self) -> u64 {
+        (self.memory_bytes / 20 * 19).saturating_sub(Self::PROGRAM_BYTES)
+    }
+
+    /// The size of the receive buffer in the kernel, and of the read buffer in the worker, of each of `connections`.
+    ///
+    /// Linux doubles the figure, and starts to drop packets when all of TCP's buffers take a sixteenth of the memory.
+    pub fn socket_bytes(&self, connections: u32) -> u64 {
+        let kernel_limit = self.memory_bytes / 20 / 2 / u64::from(connections.max(1));
+        (self.memory_bytes / 8192)
+            .min(kernel_limit)
+            .clamp(16 << 10, 128 << 10)
+    }
+
+    /// The unit in which a worker holds sorted records and cells.
+    pub fn page_bytes(&self) -> u64 {
+        let most_records = 32_768 * self.layout.record_size() as u64;
+        let chunk_bytes = (self.usable_bytes() / 64).min(2 << 20).min(most_records);
+        self.layout.fit(chunk_bytes / PAGES_PER_CHUNK)
+    }
+
+    /// How much the first pass sorts at a time: whole pages, and little enough to stay in the cache with its tags.
+    pub fn chunk_bytes(&self) -> u64 {
+        let most_bytes = (self.usable_bytes() / 64).min(2 << 20);
+        (most_bytes / self.page_bytes()).clamp(1, PAGES_PER_CHUNK) * self.page_bytes()
+    }
+
+    /// How many chunks the first pass downloads ahead.
+    pub fn chunks_ahead(&self) -> u64 {
+        (self.usable_bytes() / 24 / self.chunk_bytes()).max(2)
+    }
+
+    /// The memory that the first pass has for runs. It also has a chunk that is being sorted, and that chunk's tags.
+    pub fn sort_pool_bytes(&self) -> u64 {
+        let tag_bytes = 2 * 16 * self.layout.count(self.chunk_bytes());
+        let chunks = (self.chunks_ahead() + 1) * self.chunk_bytes();
+        self.usable_bytes()
+            .saturating_sub(chunks + tag_bytes + self.writer_bytes())
+    }
+
+    /// The largest run if a worker holds `at_once` of them: two, for one to upload while the next downloads.
+    /// The ninth that is left covers the [reserve](Self::reserve_pages), and what arrives while a run is merged.
+    pub fn run_bytes(&self, at_once: u64) -> u64 {
+        let odd_bytes = ODD_PAGES * self.page_bytes();
+        let pages = self.sort_pool_bytes().saturating_sub(odd_bytes);
+        (pages / at_once * 8 / 9).min(Self::MAX_CELL_BYTES)
+    }
+
+    /// How many pages must stay free for a run of `run_bytes` to be merged: one for each of its chunks, which is a
+    /// thirty-second of them, and up to a hundredth more for the headers of frames.
+    pub fn reserve_pages(&self, run_bytes: u64) -> u64 {
+        run_bytes.min(self.run_bytes(1)) / self.page_bytes() / 20 + ODD_PAGES
+    }
+
+    /// The memory that a merge has for cells and sips.
+    pub fn merge_pool_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
+        let connections = u64::from(fan_in + fan_in.min(OPENED_AHEAD));
+        let connection_bytes = 3 * self.socket_bytes(fan_in) + PROTOCOL_BYTES;
+        // One more block holds a payload while it is expanded.
+        let blocks = (2 * u64::from(fan_in) + 1) * block_bytes;
+        self.usable_bytes()
+            .saturating_sub(connections * connection_bytes + blocks + self.writer_bytes())
+    }
+
+    /// The largest size that a merge's cells may be cut to, so that two usual ones fit, and the largest possible.
+    pub fn merge_cell_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
+        let pool_bytes = self.merge_pool_bytes(fan_in, block_bytes);
+        let record_bytes = pool_bytes.saturating_sub(ODD_PAGES * self.page_bytes()) / 16 * 15;
+        let excess = excess_bytes(fan_in, block_bytes);
+        (record_bytes * 4 / 9)
+            .min(record_bytes.saturating_sub(excess))
+            .min(Self::MAX_CELL_BYTES.saturating_sub(excess))
+    }
+
+    /// How the merge of `group` uses its pool.
+    pub fn merge(&self, group: &Group) -> MergeMemory {
+        let pool_bytes = self.merge_pool_bytes(group.fan_in(), group.block_bytes);
+        let usual = group.bytes.div_ceil(group.cells.into());
+        let largest = usual + excess_bytes(group.fan_in(), group.block_bytes);
+        let spare_beside = |record_bytes: u64| {
+            pool_bytes.saturating_sub(record_bytes / 15 * 16 + ODD_PAGES * self.page_bytes())
+        };
+        MergeMemory {
+            pool_bytes,
+            sip_bytes: 3 * self.socket_bytes(group.fan_in()),
+            spare_bytes_while_opening: spare_beside(largest),
+            spare_bytes: spare_beside(largest.max(2 * usual)),
+        }
+    }
+
+    /// The largest block.
+    pub fn largest_block_bytes(&self) -> u64 {
+        self.layout.fit((self.usable_bytes() / 128).min(4 << 20))
+    }
+
+    /// The most index that one worker takes in. It is held as stored bytes, and again parsed.
+    pub fn index_bytes(&self) -> u64 {
+        self.usable_bytes() / 4
+    }
+
+    /// A block that is being written, and room to compress it, which in the worst case is a tenth more.
+    fn writer_bytes(&self) -> u64 {
+        self.largest_block_bytes() * 22 / 10
+    }
+}
+
+/// By how much a cell can exceed its share: see [`cuts`](crate::cuts).
+fn excess_bytes(fan_in: u32, block_bytes: u64) -> u64 {
+    (u64::from(fan_in) + 1) * block_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn the_largest_run_leaves_its_reserve_free() {
+        for record_size in [1, 7, 100, 5000, 70_000, 1 << 20] {
+            for memory_bytes in [32 * MIB, 128 * MIB, 384 * MIB, 2048 * MIB, 10_240 * MIB] {
+                let budget = Budget::new(Layout::new(record_size, 0, 1).unwrap(), memory_bytes);
+                let run_bytes = budget.run_bytes(1);
+                let pages =
+                    run_bytes.div_ceil(budget.page_bytes()) + budget.reserve_pages(run_bytes);
+                assert!(
+                    run_bytes < record_size as u64
+                        || pages <= budget.sort_pool_bytes() / budget.page_bytes(),
+                    "{budget:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn socket_buffers_stay_below_the_kernels_threshold() {
+        for memory_bytes in [384 * MIB, 768 * MIB, 2048 * MIB] {
+            for fan_in in [2, 100, 250, 500] {
+                let budget = Budget::new(Layout::default(), memory_bytes);
+                let kernel_bytes = 2 * budget.socket_bytes(fan_in) * u64::from(fan_in);
+                assert!(kernel_bytes < memory_bytes / 16, "{budget:?}, {fan_in}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_smallest_deployed_worker_merges_250_sources_into_large_cells() {
+        let budget = Budget::new(Layout::default(), 384 * MIB);
+        assert!(budget.merge_cell_bytes(250, 100_000) > 95_000_000);
+    }
+}

@@ -1,0 +1,166 @@
+//! The step before a merge: placing its cuts, from its sources' indexes. It runs on workers because the indexes of a
+//! large job would take a minute over a laptop's link.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use skysort_core::cuts::{self, Window};
+use skysort_core::facts::SplitFacts;
+use skysort_core::formats::frame::Framer;
+use skysort_core::formats::index::{Directory, Index};
+use skysort_core::formats::rows::Rows;
+use skysort_core::input::Intake;
+use skysort_core::names::Series;
+use skysort_core::records::Totals;
+use skysort_core::task::{Group, Stop};
+
+use super::fetch::{self, Intermediate};
+use super::invocation::Invocation;
+use super::outbox::{Cell, Outbox};
+
+/// Places the cuts of some shards of `group`, once it has proved that the sources hold the group's records.
+pub(super) async fn run(
+    invocation: &Invocation,
+    group: &Group,
+    outbox: Outbox,
+) -> Result<(), Stop> {
+    let rank = |number| cuts::rank(group.bytes, group.cells, number);
+    for shard in invocation.task.cells.clone() {
+        let numbers = group.cuts_in(shard);
+        let (windows, intake) = if group.source_group(0).is_none() {
+            runs(invocation, group).await?
+        } else {
+            let first = rank(numbers.start);
+            digests(invocation, group, first, rank(numbers.end - 1)).await?
+        };
+        prove(group, intake)?;
+        let cuts = cuts::place(&windows, numbers.map(rank));
+        let framer = Framer::new(&invocation.name(Series::Cuts(group.id), shard));
+        let rows = Rows::new(&invocation.layout, group.fan_in());
+        outbox.send(Cell {
+            number: shard,
+            object: Some(rows.encode(framer, &cuts, intake).into()),
+            summary: None,
+        })?;
+    }
+    Ok(())
+}
+
+fn prove(group: &Group, intake: Intake) -> Result<(), Stop> {
+    if intake.totals.records != group.totals.records {
+        return Err(Stop::Abort(format!(
+            "the proof failed: a merge of {} was given {}",
+            group.totals, intake.totals
+        )));
+    }
+    if group.target.series == Series::Parts && intake.residue != 0 {
+        return Err(Stop::Abort(
+            "the proof failed: the input as it was read does not match the store's checksums of it"
+                .to_owned(),
+        ));
+    }
+    Ok(())
+}
+
+/// The indexes of `group`'s runs, and what they add up to.
+async fn runs(invocation: &Invocation, group: &Group) -> Result<(Vec<Window>, Intake), Stop> {
+    let job = invocation.task.context.job;
+    let runs: Vec<_> = (0..group.fan_in())
+        .map(|source| Intermediate::of_source(job, group, source, 0))
+        .collect();
+    let indexes = fetch::indexes(invocation, runs.clone(), group.source_index_bytes).await?;
+    let intake: Intake = indexes.iter().map(|index| index.intake).sum();
+    if intake.totals != group.totals {
+        check_spills(invocation, &runs, &indexes).await?;
+    }
+    let window = |index| Window {
+        indexes: vec![index],
+        ..Window::default()
+    };
+    Ok((indexes.into_iter().map(window).collect(), intake))
+}
+
+/// A worker may spill a run and only then find that it misread the input. That run stays in the store, beside the runs
+/// of the worker that finished the split. This asks for the repair of a split whose runs do not add up to its label.
+async fn check_spills(
+    invocation: &Invocation,
+    runs: &[Intermediate],
+    indexes: &[Index],
+) -> Result<(), Stop> {
+    let runs: Vec<_> = runs.iter().zip(indexes).collect();
+    for split in runs.chunk_by(|a, b| a.0.cell == b.0.cell) {
+        let [_, .., (own, _)] = split else {
+            continue;
+        };
+        let head = invocation.output.head(&own.name).await;
+        let label = head
+            .map_err(|error| own.stop(error))?
+            .and_then(|head| head.label);
+        let facts = label.and_then(|label| SplitFacts::from_label(&label).ok());
+        let stored: Totals = split.iter().map(|(_, index)| index.intake.totals).sum();
+        if facts.is_none_or(|facts| facts.totals != stored) {
+            return Err(Stop::Repair {
+                series: own.series,
+                cell: own.cell,
+                error: format!(
+                    "{} and its spills come from different readings of the input",
+                    invocation.output.url(&own.name)
+                ),
+            });
+        }
+    }
+    Ok(())
+}
+
+/// The parts of the sources' digests that it takes to place cuts from rank `first` to rank `last`, and what the
+/// sources add up to.
+async fn digests(
+    invocation: &Invocation,
+    group: &Group,
+    first: u64,
+    last: u64,
+) -> Result<(Vec<Window>, Intake), Stop> {
+    let digests: Vec<_> = (0..group.fan_in())
+        .filter_map(|source| group.source_group(source))
+        .map(|source| Intermediate::of_cell(invocation, Series::Digest(source), 0))
+        .collect();
+    let parse = |framer: Framer, mut bytes: &[u8]| framer.take(&mut bytes);
+    let reads = digests
+        .iter()
+        .map(|digest| digest.first_frame(invocation, group.source_index_bytes, parse));
+    let directories: Vec<Directory> = try_join_all(reads).await?;
+    let reads = cuts::objects_needed(&directories, first, last)
+        .into_iter()
+        .enumerate()
+        .map(|(source, cells)| window(invocation, &digests[source], &directories[source], cells));
+    let windows = try_join_all(reads).await?;
+    let intake = directories.iter().map(|directory| directory.intake).sum();
+    Ok((windows, intake))
+}
+
+/// Reads the indexes of `cells` from a digest.
+async fn window(
+    invocation: &Invocation,
+    digest: &Intermediate,
+    directory: &Directory,
+    cells: Range<usize>,
+) -> Result<Window, Stop> {
+    let parse = |framer, mut bytes: &[u8]| {
+        cells
+            .clone()
+            .map(|_| Index::take(framer, &invocation.layout, &mut bytes))
+            .collect()
+    };
+    let extent = directory.extent(cells.clone());
+    let indexes = if extent.is_empty() {
+        Vec::new()
+    } else {
+        digest.fetch(invocation, extent, parse).await?
+    };
+    let before = &directory.cells[..cells.start];
+    Ok(Window {
+        first_object: cells.start as u32,
+        bytes_before: before.iter().map(|cell| u64::from(cell.record_bytes)).sum(),
+        indexes,
+    })
+}

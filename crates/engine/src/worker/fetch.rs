@@ -1,0 +1,137 @@
+//! Reading the small, checksummed parts of intermediates: indexes, directories and cuts.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::cuts::Cut;
+use skysort_core::formats::Damage;
+use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
+use skysort_core::formats::index::Index;
+use skysort_core::formats::rows::Rows;
+use skysort_core::input::Intake;
+use skysort_core::names::{JobId, Series};
+use skysort_core::task::{Group, Stop};
+
+use super::invocation::Invocation;
+use super::stop::intermediate_stop;
+use crate::store::{END, READS_AT_ONCE, StoreError};
+
+/// A stored intermediate, and the cell that must be made again if it is damaged.
+#[derive(Clone, Debug)]
+pub(super) struct Intermediate {
+    pub name: String,
+    pub series: Series,
+    pub cell: u32,
+}
+
+impl Intermediate {
+    /// The object of `cell`.
+    pub fn of_cell(invocation: &Invocation, series: Series, cell: u32) -> Self {
+        let name = invocation.name(series, cell);
+        Self { name, series, cell }
+    }
+
+    /// An `object` of one of `group`'s sources.
+    pub fn of_source(job: JobId, group: &Group, source: u32, object: u32) -> Self {
+        let name = group.source_name(job, source, object);
+        let (series, cell) = group.source_object(source, object);
+        Self { name, series, cell }
+    }
+
+    /// What to do about a failure to read it.
+    pub fn stop(&self, error: StoreError) -> Stop {
+        intermediate_stop(self.series, self.cell)(error)
+    }
+
+    /// Reads and parses `range`.
+    pub async fn fetch<T>(
+        &self,
+        invocation: &Invocation,
+        range: Range<u64>,
+        parse: impl Fn(Framer, &[u8]) -> Result<T, Damage>,
+    ) -> Result<T, Stop> {
+        let parse = |bytes: &[u8]| parse(Framer::new(&self.name), bytes);
+        let fetched = invocation.output.fetch(&self.name, range, parse).await;
+        fetched.map_err(|error| self.stop(error))
+    }
+
+    /// Parses its first frame, which is seldom longer than `hint`.
+    pub async fn first_frame<T>(
+        &self,
+        invocation: &Invocation,
+        hint: u64,
+        parse: impl Fn(Framer, &[u8]) -> Result<T, Damage>,
+    ) -> Result<T, Stop> {
+        let value_or_length = |framer, bytes: &[u8]| {
+            let length = (HEADER_BYTES + Header::parse(bytes)?.payload_bytes) as u64;
+            if length > hint {
+                return Ok(Err(length));
+            }
+            parse(framer, bytes).map(Ok)
+        };
+        match self.fetch(invocation, 0..hint, value_or_length).await? {
+            Ok(value) => Ok(value),
+            // The length has not been checked yet, so it is not trusted with much memory.
+            Err(length) => {
+                let range = 0..length.min(16 * hint);
+                self.fetch(invocation, range, parse).await
+            }
+        }
+    }
+}
+
+/// The indexes of `objects`, in their order. Each is seldom longer than `hint`.
+pub(super) async fn indexes(
+    invocation: &Invocation,
+    objects: Vec<Intermediate>,
+    hint: u64,
+) -> Result<Vec<Index>, Stop> {
+    let parse = |framer, mut bytes: &[u8]| Index::take(framer, &invocation.layout, &mut bytes);
+    let read = |(number, object): (usize, Intermediate)| async move {
+        Ok((number, object.first_frame(invocation, hint, parse).await?))
+    };
+    // Unordered, so that one slow read does not hold up those behind it.
+    let mut indexes: Vec<_> = stream::iter(objects.into_iter().enumerate())
+        .map(read)
+        .buffer_unordered(READS_AT_ONCE)
+        .try_collect()
+        .await?;
+    indexes.sort_unstable_by_key(|(number, _)| *number);
+    Ok(indexes.into_iter().map(|(_, index)| index).collect())
+}
+
+/// The cuts of `group` that have these `numbers`.
+pub(super) async fn cuts(
+    invocation: &Invocation,
+    group: &Group,
+    numbers: Range<u32>,
+) -> Result<Vec<Cut>, Stop> {
+    let rows = Rows::new(&invocation.layout, group.fan_in());
+    let read = async |shard| {
+        let held = group.cuts_in(shard);
+        let start = u64::from(numbers.start.max(held.start) - held.start);
+        let end = u64::from(numbers.end.min(held.end) - held.start);
+        let parse = |framer, mut bytes: &[u8]| -> Result<Vec<Cut>, Damage> {
+            (start..end)
+                .map(|_| rows.take(framer, &mut bytes))
+                .collect()
+        };
+        let range = start * rows.row_bytes()..end * rows.row_bytes();
+        Intermediate::of_cell(invocation, Series::Cuts(group.id), shard)
+            .fetch(invocation, range, parse)
+            .await
+    };
+    let shards = numbers.start / group.cuts_per_shard..numbers.end.div_ceil(group.cuts_per_shard);
+    Ok(try_join_all(shards.map(read)).await?.concat())
+}
+
+/// What the input behind `group` adds up to.
+pub(super) async fn intake(invocation: &Invocation, group: &Group) -> Result<Intake, Stop> {
+    let rows = Rows::new(&invocation.layout, group.fan_in());
+    let start = group.cuts_in(0).len() as u64 * rows.row_bytes();
+    let parse = |framer: Framer, mut bytes: &[u8]| framer.take(&mut bytes);
+    Intermediate::of_cell(invocation, Series::Cuts(group.id), 0)
+        .fetch(invocation, start..END, parse)
+        .await
+}

@@ -1,0 +1,131 @@
+//! Large pieces of memory, and keeping them from one invocation to the next.
+//!
+//! The kernel fills every page that a process touches for the first time with zeros, and in a virtual machine the host
+//! may have to find the page too. So what a pool has touched stays with the process, for the next pool to use.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use bytes::BytesMut;
+
+/// An allocation this large is always mapped by itself, so only the pages that get used take memory, and all of it
+/// goes back to the system at the end. The allocator could keep a smaller one, on top of the next invocation's.
+const OWN_MAPPING_BYTES: usize = 33 << 20;
+
+static KEPT: Mutex<Kept> = Mutex::new(Kept(Vec::new()));
+
+/// Stretches of memory that have been touched, and that nothing uses.
+struct Kept(Vec<BytesMut>);
+
+/// New memory, which takes up room only once it is touched.
+pub(super) fn own_mapping(bytes: usize) -> BytesMut {
+    let mut memory = BytesMut::zeroed(bytes.max(OWN_MAPPING_BYTES));
+    memory.truncate(bytes);
+    advise(&mut memory, Advice::HugePages);
+    memory
+}
+
+/// Memory that has been touched before, if any is kept.
+pub(super) fn reuse(bytes: usize) -> Option<BytesMut> {
+    kept().take(bytes)
+}
+
+/// Keeps `pieces` for [`reuse`].
+pub(super) fn keep(pieces: Vec<BytesMut>) {
+    kept().add(pieces);
+}
+
+/// Gives back to the system whatever is kept beyond `bytes`.
+pub(super) fn keep_at_most(bytes: u64) {
+    kept().trim(bytes as usize);
+}
+
+/// Gives `memory` back to the system, even if other parts of its allocation are still in use.
+pub(super) fn release(mut memory: BytesMut) {
+    advise(&mut memory, Advice::Release);
+}
+
+fn kept() -> MutexGuard<'static, Kept> {
+    KEPT.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Kept {
+    fn take(&mut self, bytes: usize) -> Option<BytesMut> {
+        while let Some(stretch) = self.0.last_mut() {
+            if stretch.len() >= bytes {
+                return Some(stretch.split_to(bytes));
+            }
+            self.0.pop().map(release);
+        }
+        None
+    }
+
+    /// Joins neighbours, so that the next pool can have pages of another size.
+    fn add(&mut self, mut pieces: Vec<BytesMut>) {
+        pieces.append(&mut self.0);
+        pieces.sort_unstable_by_key(|piece| piece.as_ptr());
+        for piece in pieces {
+            match self.0.last_mut() {
+                Some(last) if last.as_ptr_range().end == piece.as_ptr() => last.unsplit(piece),
+                _ => self.0.push(piece),
+            }
+        }
+    }
+
+    fn trim(&mut self, mut bytes: usize) {
+        for stretch in &mut self.0 {
+            release(stretch.split_off(bytes.min(stretch.len())));
+            bytes -= stretch.len();
+        }
+        self.0.retain(|stretch| !stretch.is_empty());
+    }
+}
+
+enum Advice {
+    /// Saves a fault for every 4 KiB.
+    HugePages,
+    /// The contents are no longer needed.
+    Release,
+}
+
+/// Tells the kernel how the whole pages within `memory` will be used. It may decline.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "madvise has no safe form")]
+fn advise(memory: &mut [u8], advice: Advice) {
+    let advice = match advice {
+        Advice::HugePages => rustix::mm::Advice::LinuxHugepage,
+        Advice::Release => rustix::mm::Advice::LinuxDontNeed,
+    };
+    let page_bytes = rustix::param::page_size();
+    let unaligned = memory.as_ptr().align_offset(page_bytes);
+    if let Some(aligned) = memory.get_mut(unaligned..) {
+        let bytes = aligned.len() / page_bytes * page_bytes;
+        // SAFETY: these pages lie within a slice that is ours alone. At most, the advice fills them with zeros.
+        let _ = unsafe { rustix::mm::madvise(aligned.as_mut_ptr().cast(), bytes, advice) };
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn advise(_: &mut [u8], _: Advice) {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_are_joined_and_divided_anew_up_to_the_limit() {
+        let mut memory = own_mapping(30_000);
+        memory.fill(7);
+        let start = memory.as_ptr();
+        let first = memory.split_to(10_000);
+        let second = memory.split_to(10_000);
+        let mut kept = Kept(Vec::new());
+        kept.add(vec![memory, first]);
+        kept.add(vec![second]);
+        kept.trim(26_000);
+
+        let large = kept.take(25_000).unwrap();
+        assert_eq!(large.as_ptr(), start);
+        assert_eq!(kept.take(1001), None);
+        assert_eq!(large, vec![7; 25_000], "releasing its neighbours spares it");
+    }
+}

@@ -1,0 +1,248 @@
+//! Downloading a range of one source of a merge, as checked blocks.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use skysort_core::budget::{OPENED_AHEAD, should_open_next};
+use skysort_core::formats::blocks::{BlockDecoder, Decoded};
+use skysort_core::formats::compression::Expander;
+use skysort_core::names::JobId;
+use skysort_core::records::{Block, Layout, Place};
+use skysort_core::task::{Group, Stop};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::stream::{Spare, Stream};
+use crate::store::{END, READS_OF_DAMAGE, Reader, Store, StoreError};
+use crate::worker::fetch::Intermediate;
+use crate::worker::invocation::Invocation;
+use crate::worker::outbox::Outbox;
+use crate::worker::pool::{Page, Pool};
+
+/// A block, or nothing at the end of the range.
+type Message = Result<Option<Block<Page>>, Stop>;
+
+/// The computing thread's end of a download.
+pub(super) struct Blocks(mpsc::Receiver<Message>);
+
+impl Iterator for Blocks {
+    type Item = Result<Block<Page>, Stop>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        // A download that was dropped must not look like one that is complete.
+        self.0
+            .blocking_recv()
+            .unwrap_or(Err(Stop::Yield))
+            .transpose()
+    }
+}
+
+/// What the downloads of one merge share.
+pub(super) struct Sources {
+    store: Store,
+    job: JobId,
+    group: Group,
+    layout: Layout,
+    blocks: Pool,
+    spare: Arc<Spare>,
+    expander: Mutex<Expander>,
+    /// A permit for each object that may be opened before its stream reaches it.
+    ahead: Arc<Semaphore>,
+    /// How many sources have yet to answer.
+    unopened: AtomicU32,
+    outbox: Outbox,
+}
+
+/// The download of one source.
+struct Download {
+    sources: Arc<Sources>,
+    source: u32,
+    /// What is left of the range.
+    range: Range<Place>,
+    sender: mpsc::Sender<Message>,
+    /// The stream at the start of `range`, if it is open.
+    stream: Option<Stream>,
+    /// The opening of the object after that.
+    next: Option<(
+        AbortOnDropHandle<Result<Reader, StoreError>>,
+        OwnedSemaphorePermit,
+    )>,
+    /// When the first stream was opened.
+    opened: Option<Instant>,
+    read_bytes: u64,
+}
+
+impl Sources {
+    pub fn new(invocation: &Invocation, group: &Group, spare: Arc<Spare>, outbox: Outbox) -> Self {
+        Self {
+            store: invocation.output.clone(),
+            job: invocation.task.context.job,
+            group: group.clone(),
+            layout: invocation.layout,
+            // For each source, a block that is being merged and one that is arriving.
+            blocks: Pool::new(group.block_bytes, 2 * u64::from(group.fan_in())),
+            spare,
+            expander: Mutex::default(),
+            ahead: Arc::new(Semaphore::new(OPENED_AHEAD as usize)),
+            unopened: AtomicU32::new(group.fan_in()),
+            outbox,
+        }
+    }
+
+    /// The download of `range` of `source`, which stays one block ahead of its reader.
+    pub fn download(
+        self: Arc<Self>,
+        source: u32,
+        range: Range<Place>,
+    ) -> (impl Future<Output = ()>, Blocks) {
+        if range.is_empty() {
+            self.count_opened();
+        }
+        let (sender, receiver) = mpsc::channel(1);
+        let download = Download {
+            sources: self,
+            source,
+            range,
+            sender,
+            stream: None,
+            next: None,
+            opened: None,
+            read_bytes: 0,
+        };
+        (download.run(), Blocks(receiver))
+    }
+
+    fn count_opened(&self) {
+        if self.unopened.fetch_sub(1, Relaxed) == 1 {
+            self.outbox.advance(0);
+        }
+    }
+
+    /// The records of the next block of the object called `name`, or nothing at its end.
+    async fn block(&self, name: &str, stream: &mut Stream) -> Result<Option<Page>, StoreError> {
+        let mut page = self.blocks.page().await;
+        let buffer = page.room();
+        let mut decoder =
+            BlockDecoder::new(self.layout, name, stream.position() as u32, buffer.len());
+        loop {
+            stream.read_exact(&mut buffer[..decoder.wanted()]).await?;
+            let mut expander = self.expander.lock().unwrap_or_else(PoisonError::into_inner);
+            match decoder.decode(buffer, &mut expander) {
+                Ok(Decoded::More) => {}
+                Ok(Decoded::Block { record_bytes }) => {
+                    page.advance(record_bytes);
+                    return Ok(Some(page));
+                }
+                Ok(Decoded::End) => return Ok(None),
+                Err(damage) => {
+                    return Err(StoreError::Damaged(
+                        self.store.url(name),
+                        damage.to_string(),
+                    ));
+                }
+            }
+        }
+    }
+}
+
+impl Download {
+    async fn run(mut self) {
+        let end = self.send_blocks().await;
+        // The connection is not needed while the merge comes to the last block.
+        self.stream = None;
+        let _ = self.sender.send(end.map(|()| None)).await;
+    }
+
+    async fn send_blocks(&mut self) -> Result<(), Stop> {
+        let mut failed_reads = 0;
+        while !self.range.is_empty() && !self.sender.is_closed() {
+            let object = self.object(self.range.start.object);
+            match self.advance(&object.name).await {
+                Ok(()) => failed_reads = 0,
+                // The damage may have been done on the way.
+                Err(StoreError::Damaged(..)) if failed_reads + 1 < READS_OF_DAMAGE => {
+                    failed_reads += 1
+                }
+                Err(error) => return Err(object.stop(error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the next block of the object called `name`, or moves on to the next object. After an error, the stream is
+    /// closed and the range is as it was.
+    async fn advance(&mut self, name: &str) -> Result<(), StoreError> {
+        let mut stream = match self.stream.take() {
+            Some(stream) => stream,
+            None => self.open().await?,
+        };
+        let Ok(slot) = stream.keep_open_until(self.sender.reserve()).await? else {
+            return Ok(());
+        };
+        let place = self.range.start;
+        let Some(records) = self.sources.block(name, &mut stream).await? else {
+            self.range.start = start_of(place.object + 1);
+            drop(slot);
+            if let Some((opening, _permit)) = self.next.take() {
+                // If that failed, the next step tries again, and so blames the right object.
+                let reader = opening.await.ok().and_then(Result::ok);
+                self.stream = reader.map(|reader| Stream::new(reader, self.sources.spare.clone()));
+            }
+            return Ok(());
+        };
+        slot.send(Ok(Some(Block { place, records })));
+        self.read_bytes += stream.position() - u64::from(place.offset);
+        self.range.start.offset = stream.position() as u32;
+        self.open_ahead(stream.remaining());
+        self.stream = Some(stream);
+        Ok(())
+    }
+
+    async fn open(&mut self) -> Result<Stream, StoreError> {
+        let reader = self.opening(self.range.start).await?;
+        if self.opened.is_none() {
+            self.opened = Some(Instant::now());
+            self.sources.count_opened();
+        }
+        Ok(Stream::new(reader, self.sources.spare.clone()))
+    }
+
+    /// Starts to open the next object, if the `remaining` bytes of this one will soon have been read.
+    fn open_ahead(&mut self, remaining: u64) {
+        let next = start_of(self.range.start.object + 1);
+        let age = self
+            .opened
+            .map(|opened| opened.elapsed())
+            .unwrap_or_default();
+        if self.next.is_none()
+            && next < self.range.end
+            && should_open_next(remaining, self.read_bytes, age)
+            && let Ok(permit) = self.sources.ahead.clone().try_acquire_owned()
+        {
+            let opening = AbortOnDropHandle::new(tokio::spawn(self.opening(next)));
+            self.next = Some((opening, permit));
+        }
+    }
+
+    /// Opens the part of the range that lies in the object of `place`, from there on.
+    fn opening(&self, place: Place) -> impl Future<Output = Result<Reader, StoreError>> + use<> {
+        let store = self.sources.store.clone();
+        let name = self.object(place.object).name;
+        let end = if place.object == self.range.end.object {
+            self.range.end.offset.into()
+        } else {
+            END
+        };
+        async move { store.open(&name, place.offset.into()..end, None).await }
+    }
+
+    fn object(&self, number: u32) -> Intermediate {
+        Intermediate::of_source(self.sources.job, &self.sources.group, self.source, number)
+    }
+}
+
+fn start_of(object: u32) -> Place {
+    Place { object, offset: 0 }
+}

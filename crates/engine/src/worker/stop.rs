@@ -1,0 +1,39 @@
+//! What a failed request means for the job, which depends on what was asked for.
+
+use skysort_core::names::Series;
+use skysort_core::task::Stop;
+
+use crate::store::StoreError;
+
+/// What to do about a failure to read or write something whose loss this worker cannot make good.
+pub fn store_stop(error: StoreError) -> Stop {
+    match error {
+        StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
+        StoreError::Refused(..) => Stop::Halt(error.to_string()),
+        StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..) => {
+            Stop::Retry(error.to_string())
+        }
+    }
+}
+
+/// What to do about a failure to read the input.
+pub fn input_stop(error: StoreError) -> Stop {
+    match error {
+        // It may be put back, and will then be used if it is the same.
+        StoreError::Missing(_) => Stop::Halt(error.to_string()),
+        StoreError::Changed(_) | StoreError::Damaged(..) => Stop::Abort(error.to_string()),
+        StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
+    }
+}
+
+/// What to do about a failure to read an intermediate.
+pub fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> Stop {
+    move |error| match error {
+        StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
+        _ => Stop::Repair {
+            series,
+            cell,
+            error: error.to_string(),
+        },
+    }
+}
