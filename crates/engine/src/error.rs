@@ -88,6 +88,8 @@ pub enum Remedy {
     RecordSize(usize),
     /// Declare the input to be fixed-width records, whatever it looks like.
     FixedFormat,
+    /// Reach the store over TLS, or accept input that nothing protects on its way.
+    AllowUnchecked,
 }
 
 impl ErrorKind {

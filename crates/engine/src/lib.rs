@@ -4,6 +4,7 @@
 //! workers, and commits. [`worker`] is the other end of an invocation. They meet only in the store.
 
 pub mod aws;
+mod commit;
 mod driver;
 mod error;
 pub mod http;
@@ -12,8 +13,8 @@ pub mod store;
 pub mod worker;
 
 pub use driver::{
-    Client, Environment, Event, Fleet, GenerateRequest, Generated, Preview, Progress, Settings,
-    SortRequest, Sorted, Status, Verified,
+    Check, Client, Environment, Event, Fleet, GenerateRequest, Generated, JobHandle, Preview,
+    Progress, Settings, SortRequest, Sorted, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
 pub use store::Location;

@@ -1,7 +1,6 @@
 //! Files that change under a job. Intermediates are made again; anything else ends the job with no manifest.
 
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
-use skysort_core::records::Layout;
 use skysort_engine::{Client, Event, Settings, SortRequest};
 
 use crate::world::{PROGRAM, SMALL_CELLS, World};
@@ -206,29 +205,13 @@ async fn a_local_file_that_is_rewritten_mid_job_fails_by_name() {
         }
     };
     let settings = Settings {
-        aws: Default::default(),
-        patience: std::time::Duration::from_secs(60),
-        function: None,
-        local: false,
         workers: Some(2),
-        memory_bytes: None,
-        link_bytes_per_s: None,
-        reads_per_s: None,
-        writes_per_s: None,
         program: PROGRAM.into(),
+        ..Settings::default()
     };
     let [input, output] =
         ["in", "out"].map(|name| world.path(name).to_str().unwrap().parse().unwrap());
-    let (layout, passes, file_bytes, max_dollars) = (Layout::default(), None, None, None);
-    let request = SortRequest {
-        input,
-        output,
-        layout,
-        passes,
-        file_bytes,
-        max_dollars,
-        restart: false,
-    };
+    let request = SortRequest::new(input, output);
     let error = Client::new(settings, rewrite, Default::default())
         .sort(&request)
         .await

@@ -106,6 +106,12 @@ impl World {
         });
     }
 
+    /// A client of the cloud's store, and the runtime to use it on.
+    pub fn s3(&self) -> (&aws_sdk_s3::Client, &Runtime) {
+        let cloud = self.cloud.as_ref().unwrap();
+        (&cloud.s3, &cloud.runtime)
+    }
+
     pub fn both() -> [Self; 2] {
         [Self::local(), Self::cloud("")]
     }
@@ -317,7 +323,16 @@ impl World {
 
     /// The store's requests so far.
     pub fn requests(&self) -> Vec<Value> {
-        let log = fs::read_to_string(self.path("requests")).unwrap();
+        self.log("requests")
+    }
+
+    /// The invocations that have ended so far, in a cloud with `--invocation-log invocations`.
+    pub fn invocations(&self) -> Vec<Value> {
+        self.log("invocations")
+    }
+
+    fn log(&self, name: &str) -> Vec<Value> {
+        let log = fs::read_to_string(self.path(name)).unwrap();
         let lines = log
             .split_inclusive('\n')
             .filter(|line| line.ends_with('\n'));

@@ -1,12 +1,18 @@
-//! What one driver spent and saw. Sessions feed `--max-cost`, `status` and `report`; the result never depends on them.
+//! What one driver spent and saw. Sessions feed the bill, the cost limit, `status` and `report`;
+//! the result never depends on them.
+//!
+//! A driver rewrites its [`Session`] every few seconds. To keep that write small, it moves
+//! finished attempts into [`AttemptPage`]s, which are written once.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::cost::Usage;
+use crate::cost::{InputReads, Prices, Requests, Usage};
+use crate::names::{JobId, Scratch};
 use crate::step::Kind;
 
-/// One run of the driver, which rewrites its own record as it goes.
+/// One run of the driver. Version 0.1 wrote only its first five fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Session {
     /// When it began, in Unix seconds.
     pub started_at: f64,
@@ -16,33 +22,158 @@ pub struct Session {
     pub ended: bool,
     /// What it and its workers have used.
     pub usage: Usage,
-    /// Its invocations. They are stored only at the end.
+    /// Its invocations. As stored, those that are in no page.
     pub attempts: Vec<Attempt>,
+    /// How many running invocations are left out of `attempts`, because there are many.
+    pub unlisted: u32,
+    /// How much of `usage` is the driver's own requests.
+    pub driver_usage: Option<Usage>,
+    /// Its workers' reads of the input.
+    pub input: InputReads,
+    /// The prices that it pays.
+    pub prices: Option<Prices>,
+    /// Where the job's files are, so that they can be found even if the job's record is damaged.
+    pub files: Option<JobFiles>,
+    /// What it took the platform to allow.
+    pub limits: Option<Limits>,
+    /// When it could not start the workers that it wanted.
+    pub held_back: Vec<Hold>,
+    /// The bytes that are done and the bytes in all, for each pass.
+    pub progress: Vec<(u64, u64)>,
 }
 
-/// One invocation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Attempt {
+/// All that is needed to find the files that a job has made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobFiles {
+    /// Every name has this in it.
+    pub job: JobId,
+    /// The buckets that hold its intermediates, if they are not in its output folder.
+    pub scratch: Scratch,
+}
+
+/// The limits that a session ran within, from which each pass's least time follows.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limits {
+    /// The most workers at once.
+    pub workers: u32,
+    /// The speed of each one's link.
+    pub link_bytes_per_s: f64,
+    /// The reads that the store serves.
+    pub reads_per_s: f64,
+    /// The writes that the store serves.
+    pub writes_per_s: f64,
+    /// Whether the workers were functions, and not local processes.
+    pub on_lambda: bool,
+}
+
+/// A stretch of time in which a driver started fewer workers than it had work for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Why.
+    pub limit: Limit,
+    /// Seconds from the start of the session.
+    pub start_s: f32,
+    /// Likewise.
+    pub end_s: f32,
+}
+
+/// Attempts of one session. An attempt that appears again replaces an estimated one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AttemptPage {
+    /// The attempts.
+    pub page: Vec<Attempt>,
+}
+
+/// What the driver knows of an invocation when it starts it. The worker repeats this in its
+/// record, so that the record can be billed even if the driver dies before it saves its session.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    /// Its number in the session.
+    pub ticket: u64,
     /// The kind of work.
     pub kind: Kind,
     /// The pass, from 0.
     pub pass: u8,
-    /// Seconds from the start of the session to the invocation.
-    pub start_s: f32,
-    /// Seconds from the start of the session to the reply, or to the end of the session.
-    pub end_s: f32,
+    /// The step.
+    pub step: u32,
+    /// The first of its cells.
+    pub first_cell: u32,
     /// How many cells it was given.
     pub cells: u32,
+    /// Why it was started.
+    pub reason: Reason,
+    /// The memory that it is billed for.
+    pub memory_bytes: u64,
+    /// Seconds from the start of the session to the invocation.
+    pub start_s: f32,
+    /// How often it rewrites its record.
+    pub lease_s: f32,
+}
+
+/// One invocation. The fields that it shares with [`Launch`] have the same meaning.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Its number in the session.
+    #[serde(default)]
+    pub ticket: u64,
+    /// 0, unless the function service ran the same invocation again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub copy: u8,
+    /// The kind of work.
+    pub kind: Kind,
+    /// The pass, from 0.
+    pub pass: u8,
+    /// The step.
+    #[serde(default)]
+    pub step: u32,
+    /// The first of its cells.
+    #[serde(default)]
+    pub first_cell: u32,
+    /// How many cells it was given.
+    pub cells: u32,
+    /// Why it was started.
+    #[serde(alias = "repeat", deserialize_with = "reason_or_repeat")]
+    pub reason: Reason,
+    /// The memory that it is billed for.
+    #[serde(default)]
+    pub memory_bytes: u64,
+    /// Seconds from the start of the session to the invocation.
+    pub start_s: f32,
+    /// Seconds from the start of the session to its end, or to the last that is known of it.
+    pub end_s: f32,
+    /// How long the worker ran, which leaves out the way there and back.
+    #[serde(default)]
+    pub billed_s: f32,
     /// How many cells it reported as stored.
     pub done: u32,
-    /// Whether another invocation had been given the first of them before.
-    pub repeat: bool,
     /// How it ended.
     pub fate: Fate,
-    /// The store requests that it reported.
-    pub requests: u32,
-    /// The 503 answers that it reported.
+    /// Whether its figures are partly an estimate, because its last report is not known.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub estimated: bool,
+    /// Its store requests.
+    #[serde(deserialize_with = "requests_or_count")]
+    pub requests: Requests,
+    /// The 503 answers that it got.
     pub throttled: u32,
+    /// The size of the records that it took in.
+    #[serde(default)]
+    pub record_bytes: u64,
+    /// The bytes that it downloaded.
+    #[serde(default)]
+    pub read_bytes: u64,
+    /// The bytes that it uploaded.
+    #[serde(default)]
+    pub written_bytes: u64,
+    /// How long it took to open its sources.
+    #[serde(default)]
+    pub opened_s: f32,
+    /// Its processor time.
+    #[serde(default)]
+    pub cpu_s: f32,
+    /// What went wrong.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub error: Option<String>,
 }
 
 /// How an invocation ended.
@@ -55,39 +186,10 @@ pub enum Fate {
     Yielded,
     /// It reported an error.
     Failed,
-    /// It died, or its reply was lost.
+    /// It died.
     Lost,
-    /// It was still running when the session ended.
+    /// It was still running when it was last heard of.
     Outlived,
-}
-
-/// What the driver knows of an invocation when it starts it. The worker repeats this in its
-/// record, so that the record can be billed even if the driver dies before it saves its session.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Launch {
-    /// Its number in the session.
-    #[serde(default)]
-    pub ticket: u64,
-    /// The kind of work.
-    pub kind: Kind,
-    /// The pass, from 0.
-    pub pass: u8,
-    /// The step.
-    #[serde(default)]
-    pub step: usize,
-    /// The first of its cells.
-    #[serde(default)]
-    pub first_cell: u32,
-    /// How many cells it was given.
-    pub cells: u32,
-    /// Why it was started.
-    #[serde(default)]
-    pub reason: Reason,
-    /// The memory that it is billed for.
-    #[serde(default)]
-    pub memory_bytes: u64,
-    /// Seconds from the start of the session to the invocation.
-    pub start_s: f32,
 }
 
 /// Why an invocation was started.
@@ -115,4 +217,90 @@ pub enum Limit {
     Store,
     /// The function service refuses invocations.
     Quota,
+}
+
+impl From<Launch> for Attempt {
+    /// An invocation of which nothing has been heard.
+    fn from(launch: Launch) -> Self {
+        Self {
+            ticket: launch.ticket,
+            copy: 0,
+            kind: launch.kind,
+            pass: launch.pass,
+            step: launch.step,
+            first_cell: launch.first_cell,
+            cells: launch.cells,
+            reason: launch.reason,
+            memory_bytes: launch.memory_bytes,
+            start_s: launch.start_s,
+            end_s: launch.start_s,
+            billed_s: 0.0,
+            done: 0,
+            fate: Fate::Outlived,
+            estimated: true,
+            requests: Requests::default(),
+            throttled: 0,
+            record_bytes: 0,
+            read_bytes: 0,
+            written_bytes: 0,
+            opened_s: 0.0,
+            cpu_s: 0.0,
+            error: None,
+        }
+    }
+}
+
+impl Attempt {
+    /// What it used.
+    pub fn usage(&self) -> Usage {
+        let mut usage = Usage {
+            requests: self.requests,
+            throttled: self.throttled.into(),
+            invocations: 1,
+            gb_seconds: 0.0,
+        };
+        usage.add_time(self.memory_bytes, self.billed_s.into());
+        usage
+    }
+
+    /// What it read of the input.
+    pub fn input(&self) -> InputReads {
+        match self.kind {
+            Kind::Sort | Kind::Scan => InputReads {
+                bytes: self.read_bytes.max(self.record_bytes),
+                requests: self.requests.get,
+            },
+            _ => InputReads::default(),
+        }
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// A field that version 0.1 stored in another form.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Form<Now, Old> {
+    Now(Now),
+    Old(Old),
+}
+
+fn reason_or_repeat<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Reason, D::Error> {
+    Ok(match Form::deserialize(deserializer)? {
+        Form::Now(reason) => reason,
+        Form::Old(true) => Reason::Retry,
+        Form::Old(false) => Reason::First,
+    })
+}
+
+fn requests_or_count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Requests, D::Error> {
+    Ok(match Form::deserialize(deserializer)? {
+        Form::Now(requests) => requests,
+        Form::Old(get) => Requests {
+            get,
+            ..Requests::default()
+        },
+    })
 }

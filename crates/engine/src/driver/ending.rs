@@ -1,204 +1,122 @@
-//! Ending a job: proof, outcome, manifest, clean-up, in that order.
+//! Acting on a job's outcome, which anyone may do: the manifest, then the clean-up.
 //!
-//! Commit, cancel and failure race for one outcome record, and nothing is published or deleted until it is there. So
-//! `clean` cannot delete parts that a sleeping driver then commits, and anyone can finish what the record says.
+//! Commit, cancel and failure race for one outcome record, and nothing is published or deleted
+//! until it is there. So `clean` cannot delete parts that a sleeping driver then commits.
 
-use std::collections::BTreeMap;
-
-use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::conduct::READS_AT_ONCE;
+use skysort_core::commit::Finding;
 use skysort_core::formats::Damage;
-use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::formats::manifest::Manifest;
-use skysort_core::names::{Generation, JobId, MANIFEST, Series};
-use skysort_core::records::{Summary, Totals};
+use skysort_core::formats::job::Outcome;
+use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::input::InputFile;
+use skysort_core::names::{JobId, MANIFEST, Series};
 
-use super::output::Output;
-use crate::error::{ErrorKind, Result};
-use crate::store::{Condition, END, optional};
-
-/// A job that has an outcome, with its manifest stored if it committed.
-pub(super) enum Ending {
-    Committed(Manifest),
-    Cancelled,
-    Failed(String),
-}
+use super::input::Listing;
+use super::ledger::History;
+use super::output::{Output, StoredJob};
+use crate::commit::Parts;
+use crate::error::{Error, ErrorKind, Result};
+use crate::store::{END, optional};
 
 impl Output {
-    /// Proves that the `parts` hold what the workers `read`, and offers that outcome, or failure if they do not.
-    pub async fn commit(
-        &self,
-        generation: Generation,
-        job: &Job,
-        parts: u32,
-        known: BTreeMap<u32, Summary>,
-        read: Option<Totals>,
-    ) -> Result<Ending> {
-        let manifest = match self.prove(job, parts, known, read).await {
-            Ok(Ok(manifest)) => manifest,
-            Ok(Err(damage)) => {
-                return self
-                    .end(
-                        generation,
-                        job,
-                        Outcome::Failed {
-                            error: format!("the proof failed: {damage}"),
-                        },
-                    )
-                    .await;
-            }
-            // Parts vanish when someone else ends the job.
-            Err(error) => {
-                return self
-                    .finish(job, self.outcome(generation).await?.ok_or(error)?)
-                    .await;
-            }
-        };
-        self.store.flush().await?;
-        let bytes = manifest.encode();
-        let offer = Outcome::Committed {
-            manifest_crc32: crc32fast::hash(&bytes),
-        };
-        match self.decide(generation, job, offer.clone()).await? {
-            outcome if outcome == offer => self
-                .publish(bytes)
-                .await
-                .map(|()| Ending::Committed(manifest)),
-            outcome => self.finish(job, outcome).await,
-        }
-    }
-
-    /// Offers `outcome`, and finishes the one that stands.
-    pub async fn end(&self, generation: Generation, job: &Job, outcome: Outcome) -> Result<Ending> {
-        self.finish(job, self.decide(generation, job, outcome).await?)
-            .await
-    }
-
-    /// Stores the manifest that `outcome` promises, if whoever committed did not get that far.
-    pub async fn finish(&self, job: &Job, outcome: Outcome) -> Result<Ending> {
-        let manifest_crc32 = match outcome {
-            Outcome::Committed { manifest_crc32 } => manifest_crc32,
-            Outcome::Cancelled => return Ok(Ending::Cancelled),
-            Outcome::Failed { error } => return Ok(Ending::Failed(error)),
-        };
-        let prefix = Series::Parts.prefix(job.id);
-        let own = |manifest: Manifest| {
-            let is_own = manifest.bytes == job.bytes()
-                && manifest
-                    .files
-                    .iter()
-                    .all(|file| file.path.starts_with(&prefix));
-            if is_own {
-                Ok(Ending::Committed(manifest))
-            } else {
-                Err(self.removed())
-            }
-        };
-        if let Some(manifest) = self.published(manifest_crc32).await? {
-            return own(manifest);
-        }
-        let parts = self.store.list(&prefix).await?.len() as u32;
-        let rebuilt = self.prove(job, parts, BTreeMap::new(), None).await;
-        if let Ok(Ok(manifest)) = &rebuilt
-            && crc32fast::hash(&manifest.encode()) == manifest_crc32
+    /// Finishes what `outcome` says, without workers, and returns how many objects it deleted.
+    /// The bill of the job's workers is kept in a record with `writer` in its name.
+    pub async fn finish(&self, stored: &StoredJob, outcome: &Outcome, writer: u32) -> Result<u64> {
+        if let Outcome::Committed { manifest_crc32 } = outcome
+            && self.store.head(MANIFEST).await?.is_none()
         {
-            return self
-                .publish(manifest.encode())
-                .await
-                .map(|()| Ending::Committed(manifest.clone()));
+            self.publish(stored, *manifest_crc32).await?;
         }
-        // Someone else may have published it meanwhile, and tidied away what it was made from.
-        match (self.published(manifest_crc32).await?, rebuilt) {
-            (Some(manifest), _) => own(manifest),
-            (None, Err(error)) if error.is_resumable() => Err(error),
-            (None, _) => Err(ErrorKind::Damaged.error(format!(
-                "the job at {} committed, but its manifest or its files have been removed since",
-                self.url()
-            ))),
-        }
+        let Some(job) = stored.id() else {
+            return Ok(0);
+        };
+        History::new(&self.store, stored.generation, job)
+            .archive(writer)
+            .await?;
+        self.clean(job, outcome).await
     }
 
-    /// Deletes what an ended job no longer needs, and returns how many objects that was. It deletes only names with
-    /// the job's id in them.
-    pub async fn clean(&self, job: &Job, ending: &Ending) -> Result<u64> {
-        let parts = Series::Parts.prefix(job.id);
-        let mut deleted = self.store.delete_all(&job.id.work_folder()).await?;
-        match ending {
-            Ending::Committed(_) => self.store.tidy(&parts).await?,
-            Ending::Cancelled | Ending::Failed(_) => {
-                deleted += self.store.delete_all(&parts).await?
-            }
+    /// Deletes what an ended job no longer needs, and returns how many objects that was. It
+    /// deletes only names with the job's id in them.
+    pub async fn clean(&self, job: JobId, outcome: &Outcome) -> Result<u64> {
+        let parts = Series::Parts.prefix(job);
+        // The workers' records go first, which stops the workers.
+        let mut deleted = self.store.delete_all(&job.attempts_folder()).await?;
+        deleted += self.store.delete_all(&job.work_folder()).await?;
+        match outcome {
+            Outcome::Committed { .. } => self.store.tidy(&parts).await?,
+            _ => deleted += self.store.delete_all(&parts).await?,
         }
+        tracing::info!(%job, deleted, "cleaned up");
         Ok(deleted)
     }
 
-    /// The summaries of the first `count` files of `series`. Those that are not `known`, because a worker's reply was
-    /// lost, are read from the files' labels.
-    pub async fn summaries(
-        &self,
-        job: JobId,
-        series: Series,
-        count: u32,
-        mut known: BTreeMap<u32, Summary>,
-    ) -> Result<Vec<Summary>> {
-        let unknown: Vec<_> = (0..count)
-            .filter(|cell| !known.contains_key(cell))
-            .collect();
-        let fetch = async |cell| {
-            self.store
-                .summary(&series.name(job, cell))
-                .await
-                .map(|summary| (cell, summary))
+    /// Whether nothing is left of the job's intermediates.
+    pub async fn is_clean(&self, job: JobId) -> Result<bool> {
+        Ok(self.store.objects(&job.work_folder()).await?.is_empty())
+    }
+
+    /// The manifest of a job that has committed, whose files all exist and have their sizes.
+    pub async fn result(&self, stored: &StoredJob, crc32: u32) -> Result<Manifest> {
+        let Some(manifest) = self.published(stored.job()?.id, crc32).await? else {
+            return self.publish(stored, crc32).await;
         };
-        known.extend(
-            stream::iter(unknown)
-                .map(fetch)
-                .buffer_unordered(READS_AT_ONCE)
-                .try_collect::<Vec<_>>()
-                .await?,
-        );
-        Ok(known.into_values().collect())
+        self.check_files(&manifest).await?;
+        Ok(manifest)
     }
 
-    async fn prove(
-        &self,
-        job: &Job,
-        parts: u32,
-        known: BTreeMap<u32, Summary>,
-        read: Option<Totals>,
-    ) -> Result<Result<Manifest, Damage>> {
-        let summaries = self.summaries(job.id, Series::Parts, parts, known).await?;
-        // With nothing to compare with, the comparison has been made already: by the one worker of a job of one pass,
-        // or by the driver that committed.
-        let read = read.unwrap_or_else(|| summaries.iter().map(|summary| summary.totals).sum());
-        Ok(Manifest::prove(job, read, summaries))
+    /// The files that `manifest` lists, if they all exist and have their sizes.
+    pub async fn check_files(&self, manifest: &Manifest) -> Result<Vec<InputFile>> {
+        self.files(manifest, self.store.list("").await?)
     }
 
-    async fn publish(&self, manifest: Vec<u8>) -> Result<()> {
-        let crc32 = crc32fast::hash(&manifest);
-        if self
-            .store
-            .put(MANIFEST, &manifest.into(), &Condition::Absent)
-            .await?
-            || self.published(crc32).await?.is_some()
-        {
-            return Ok(());
+    /// Likewise, out of `all` that a listing of this folder gave.
+    pub fn files(&self, manifest: &Manifest, all: Vec<InputFile>) -> Result<Vec<InputFile>> {
+        let listing = Listing::result(self.store.clone(), manifest, all, &manifest.layout);
+        Ok(listing
+            .map_err(|error| ErrorKind::Damaged.error(error))?
+            .files)
+    }
+
+    /// Stores the manifest of a job whose driver committed but did not get that far.
+    async fn publish(&self, stored: &StoredJob, crc32: u32) -> Result<Manifest> {
+        let job = stored.job()?;
+        let listed = self.store.list(&Series::Parts.prefix(job.id)).await?;
+        let cells = listed
+            .iter()
+            .filter_map(|it| Series::Parts.cell(job.id, &it.path));
+        let count = cells.max().map_or(0, |last| last + 1);
+        let mut parts = Parts::new(&self.store, Expected::new(job, count, None));
+        parts.load_receipts().await?;
+        match (parts.publish(crc32).await?, parts.manifest) {
+            (Finding::Sound { .. }, Some(manifest)) => Ok(manifest),
+            (finding, _) => Err(self.incomplete(&finding)),
         }
-        Err(ErrorKind::Outage.error(format!(
-            "{} was removed as it was being stored",
-            self.store.url(MANIFEST)
-        )))
     }
 
-    /// The stored manifest, which must have `crc32`.
-    async fn published(&self, crc32: u32) -> Result<Option<Manifest>> {
+    /// The stored manifest, which must be the one with `crc32` that `job` committed.
+    pub async fn published(&self, job: JobId, crc32: u32) -> Result<Option<Manifest>> {
         let parse = |bytes: &[u8]| {
-            Damage::unless(
-                crc32fast::hash(bytes) == crc32,
-                "it is not the manifest that the job committed",
-            )?;
+            let is_same = crc32fast::hash(bytes) == crc32;
+            Damage::unless(is_same, "it is not the manifest that the job committed")?;
             Manifest::decode(bytes)
         };
-        Ok(optional(self.store.fetch(MANIFEST, 0..END, parse).await)?)
+        let manifest = optional(self.store.fetch(MANIFEST, 0..END, parse).await)?;
+        let prefix = Series::Parts.prefix(job);
+        let mut files = manifest.iter().flat_map(|manifest| &manifest.files);
+        if files.all(|file| file.path.starts_with(&prefix)) {
+            Ok(manifest)
+        } else {
+            Err(self.removed())
+        }
+    }
+
+    /// The error of a job that has committed to parts that are not all there.
+    pub fn incomplete(&self, finding: &Finding) -> Error {
+        let cause = match finding {
+            Finding::Damaged { error, .. } | Finding::Disproved(error) => error,
+            Finding::Sound { .. } => "its manifest could not be made",
+        };
+        let url = self.url();
+        ErrorKind::Damaged.error(format!("the job at {url} has committed, but {cause}"))
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use tokio::sync::OnceCell;
 
@@ -48,6 +49,8 @@ pub struct Fleet {
     pub invoker: Arc<dyn Invoker>,
     /// Their limits and speeds.
     pub platform: Platform,
+    /// The buckets that they have for intermediates.
+    pub scratch: Scratch,
 }
 
 /// This machine, and the AWS account that its settings lead to.
@@ -79,12 +82,10 @@ impl Environment for Host {
         patience: Duration,
         notify: Notify,
     ) -> Result<Stores> {
-        let client = if location.is_s3() {
-            Some(aws::s3_client(self.config().await?, Tuning::default()))
-        } else {
-            None
-        };
-        Ok(Stores::new(client, patience, notify))
+        Ok(match location.is_s3() {
+            true => Stores::connect(self.config().await?, Tuning::default(), patience, notify),
+            false => Stores::local(patience, notify),
+        })
     }
 
     async fn fleet(&self, location: &Location) -> Result<Fleet> {
@@ -93,7 +94,11 @@ impl Environment for Host {
             let function = function.unwrap_or(DEFAULT_FUNCTION);
             let (lambda, platform) = Lambda::connect(self.config().await?, function).await?;
             let invoker = Arc::new(lambda);
-            return Ok(Fleet { invoker, platform });
+            return Ok(Fleet {
+                invoker,
+                platform,
+                scratch: Scratch::default(),
+            });
         }
         if !location.is_s3() && function.is_some() {
             return Err(ErrorKind::Usage
@@ -101,7 +106,11 @@ impl Environment for Host {
         }
         let (processes, platform) = Processes::new(&self.settings, location.is_s3())?;
         let invoker = Arc::new(processes);
-        Ok(Fleet { invoker, platform })
+        Ok(Fleet {
+            invoker,
+            platform,
+            scratch: Scratch::default(),
+        })
     }
 
     fn now(&self) -> SystemTime {

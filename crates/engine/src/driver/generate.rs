@@ -1,23 +1,25 @@
 //! `gen`: make test data on the workers.
 
+use futures::future::try_join_all;
 use skysort_core::budget::Budget;
-use skysort_core::cost::Usage;
+use skysort_core::commit::Label;
+use skysort_core::cost::Bill;
 use skysort_core::input::Waivers;
 use skysort_core::names::{JobId, Series};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
-use skysort_core::records::{Generator, Keys, Layout, Totals};
+use skysort_core::records::{Generator, Keys, Layout, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::Work;
 use tokio::time::Instant;
 
 use super::ledger::Ledger;
-use super::output::{Output, is_harmless, not_empty};
+use super::output::{is_harmless, not_empty};
 use super::run::Run;
 
 use super::{Client, check_disk};
 use crate::error::{ErrorKind, Remedy, Result};
-use crate::store::Location;
+use crate::store::{Location, Store};
 
 /// Names have eight digits.
 const MOST_FILES: u32 = 100_000_000;
@@ -51,7 +53,7 @@ pub struct Generated {
     /// How long it took.
     pub seconds: f64,
     /// What it used.
-    pub usage: Usage,
+    pub bill: Bill,
 }
 
 impl Client {
@@ -87,9 +89,7 @@ impl Client {
         };
         let job = name_of(&(generator, layout, files));
 
-        let output = Output {
-            store: access.stores.open(&request.output),
-        };
+        let output = access.output();
         let prefix = Series::Generated.prefix(job);
         let is_foreign = |file: &_| {
             !is_harmless(file) && !file.path.trim_start_matches('.').starts_with(&prefix)
@@ -113,25 +113,37 @@ impl Client {
             workers,
             steps: &[step],
             stored: Vec::new(),
+            damaged: Vec::new(),
+            scratch: Default::default(),
             workflow: &mut |_: &Span| Work::Generate { generator, files },
         };
-        let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
+        let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         let known = self.run_once(&fleet, run, &mut ledger).await?.summaries;
-        let totals = output
-            .summaries(job, Series::Generated, files, known)
-            .await?
-            .iter()
-            .map(|summary| summary.totals)
-            .sum();
+        // A summary that is not known, because a worker's reply was lost, is in the file's label.
+        let summary = async |cell| match known.get(&cell) {
+            Some(summary) => Ok(summary.clone()),
+            None => labelled(&output.store, &Series::Generated.name(job, cell)).await,
+        };
+        let summaries = try_join_all((0..files).map(summary)).await?;
+        let totals = summaries.iter().map(|summary| summary.totals).sum();
         output.store.tidy(&prefix).await?;
         Ok(Generated {
             files,
             bytes,
             totals,
             seconds: ledger.seconds(),
-            usage: ledger.usage(),
+            bill: ledger.bill(),
         })
     }
+}
+
+async fn labelled(store: &Store, name: &str) -> Result<Summary> {
+    let label = store
+        .head(name)
+        .await?
+        .and_then(|head| head.label?.parse::<Label>().ok());
+    let lost = || ErrorKind::Damaged.error(format!("{} is not as it was written", store.url(name)));
+    label.map(|label| label.summary).ok_or_else(lost)
 }
 
 fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {

@@ -1,124 +1,218 @@
 //! `status`, `cancel` and `clean`: what any laptop can do with a job, knowing only its OUTPUT.
 
-use skysort_core::cost::Usage;
+use std::time::Duration;
+
+use serde::Serialize;
+use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Session;
+use skysort_core::input::Input;
 use skysort_core::names::Generation;
 use skysort_core::scheduler::{self, PassProgress};
+use skysort_core::shape::Shape;
 
 use super::Client;
-use super::output::{Claim, Output};
-use super::stages::Stages;
+use super::ledger::{Account, History};
+use super::output::{Output, StoredJob};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
+
+/// Listing this many cells takes under a second at 20 Mbit/s. For a job with more, `status` gives
+/// the progress that its last driver saved.
+const MOST_LISTED_CELLS: u64 = 5000;
+
+/// The job in one output folder, whoever started it.
+pub struct JobHandle<'a> {
+    client: &'a Client,
+    location: Location,
+}
+
+/// Where a job stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// A driver is at work on it.
+    Running,
+    /// No driver is. The same sort resumes it.
+    Abandoned,
+    /// It is decided that it commits, but its manifest is not stored, and no driver is at work.
+    Publishing,
+    /// Its manifest is stored.
+    Committed,
+    /// Someone cancelled it.
+    Cancelled,
+    /// It can never succeed.
+    Failed,
+}
 
 /// A job, as the store has it.
 #[derive(Clone, Debug)]
 pub struct Status {
     /// What it is.
     pub job: Job,
+    /// Where it stands.
+    pub state: State,
+    /// How long ago a driver that has not stopped was last heard from, by the store's clock.
+    pub silence: Option<Duration>,
     /// How it ended, if it has.
     pub outcome: Option<Outcome>,
     /// Its result, if that is stored.
     pub manifest: Option<Manifest>,
-    /// How much of each pass is stored.
+    /// How much of each pass is done.
     pub passes: Vec<PassProgress>,
     /// The runs of its drivers, oldest first.
     pub sessions: Vec<Session>,
-    /// What they have used together.
-    pub usage: Usage,
+    /// What they have cost together.
+    pub bill: Bill,
 }
 
 impl Client {
-    /// Looks at the latest job at `output`, and changes nothing.
+    /// The latest job at `output`. Nothing is read until the handle is used.
+    pub fn job(&self, output: &Location) -> JobHandle<'_> {
+        JobHandle {
+            client: self,
+            location: output.clone(),
+        }
+    }
+
+    /// See [`JobHandle::status`].
     pub async fn status(&self, output: &Location) -> Result<Status> {
-        self.managing(output, async |output| {
-            let Claim {
-                generation,
-                job,
-                outcome,
-            } = output.existing().await?;
-            let mut stages = Stages::new(&output.store, generation, &job, 0);
-            let (passes, manifest) = match outcome {
-                Some(Outcome::Committed { .. }) => (stages.all_done(), output.manifest().await?),
-                _ => {
-                    stages.load().await?;
-                    let shape = stages.shape();
-                    let stored = output.stored(&job, shape.steps()).await?;
-                    (
-                        scheduler::progress(shape.steps().to_vec(), stored, &shape.outlook()),
-                        None,
-                    )
+        self.job(output).status().await
+    }
+
+    /// See [`JobHandle::cancel`].
+    pub async fn cancel(&self, output: &Location) -> Result<Outcome> {
+        self.job(output).cancel().await
+    }
+
+    /// See [`JobHandle::clean`].
+    pub async fn clean(&self, output: &Location) -> Result<u64> {
+        self.job(output).clean().await
+    }
+}
+
+impl JobHandle<'_> {
+    /// Looks at the job, and changes nothing.
+    pub async fn status(&self) -> Result<Status> {
+        self.with_latest(async |output, stored| {
+            let job = stored.job()?;
+            let mut history = History::new(&output.store, stored.generation, job.id);
+            let accounts = async { Ok(history.look().await?) };
+            let manifest = async {
+                match stored.is_committed() {
+                    true => output.manifest().await,
+                    false => Ok(None),
                 }
             };
-            let sessions = output.sessions(generation).await?;
-            let mut usage = Usage::default();
-            sessions.iter().for_each(|session| usage += session.usage);
+            let (accounts, manifest) = tokio::try_join!(accounts, manifest)?;
+            let state = match stored.outcome {
+                Some(Outcome::Cancelled) => State::Cancelled,
+                Some(Outcome::Failed { .. }) => State::Failed,
+                _ if manifest.is_some() => State::Committed,
+                _ if accounts.iter().any(Account::is_live) => State::Running,
+                Some(Outcome::Committed { .. }) => State::Publishing,
+                None => State::Abandoned,
+            };
+            let silence = accounts.iter().filter_map(Account::silence).min();
+            let bill = accounts.iter().map(Account::bill).sum();
+            let mut sessions: Vec<_> = accounts.into_iter().map(Account::into_session).collect();
+            sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
             Ok(Status {
-                job,
-                outcome,
+                passes: progress(output, stored, &sessions).await?,
+                job: job.clone(),
+                state,
+                silence,
+                outcome: stored.outcome.clone(),
                 manifest,
-                passes,
                 sessions,
-                usage,
+                bill,
             })
         })
         .await
     }
 
-    /// Ends the job at `output` for good, unless it has ended, and cleans up. Returns the outcome that stands.
-    pub async fn cancel(&self, output: &Location) -> Result<Outcome> {
-        self.managing(output, async |output| {
-            let Claim {
-                generation, job, ..
-            } = output.existing().await?;
-            let outcome = output.decide(generation, &job, Outcome::Cancelled).await?;
+    /// Ends the job for good, unless it has ended, and cleans up. Returns the outcome that stands.
+    pub async fn cancel(&self) -> Result<Outcome> {
+        self.with_latest(async |output, stored| {
+            let outcome = output.end(stored, Outcome::Cancelled).await?;
             output
-                .clean(&job, &output.finish(&job, outcome.clone()).await?)
+                .finish(stored, &outcome, self.client.new_session_id())
                 .await?;
             Ok(outcome)
         })
         .await
     }
 
-    /// Deletes what the ended jobs at `output` have left, and returns how many objects that was.
-    pub async fn clean(&self, output: &Location) -> Result<u64> {
-        self.managing(output, async |output| {
+    /// Deletes what the ended jobs in the folder have left, and returns how many objects that was.
+    pub async fn clean(&self) -> Result<u64> {
+        self.with_latest(async |output, latest| {
+            let writer = self.client.new_session_id();
             let mut deleted = 0;
-            for generation in 1..=output.existing().await?.generation.0 {
-                let Claim { job, outcome, .. } = output.claim_of(Generation(generation)).await?;
-                let unfinished = || {
-                    let url = output.url();
-                    ErrorKind::Output
-                        .error(format!(
-                            "the job at {url} has not ended and needs its files"
-                        ))
-                        .with_remedy(Remedy::FinishOrCancel(url))
+            for generation in (1..=latest.generation.0).map(Generation) {
+                let stored = match generation == latest.generation {
+                    true => latest.clone(),
+                    false => output.generation(generation).await?,
                 };
-                deleted += output
-                    .clean(
-                        &job,
-                        &output.finish(&job, outcome.ok_or_else(unfinished)?).await?,
-                    )
-                    .await?;
+                let outcome = match &stored.outcome {
+                    Some(outcome) => outcome,
+                    // A job is started only once the one before has ended.
+                    None if generation < latest.generation => &Outcome::Cancelled,
+                    None => {
+                        let url = output.url();
+                        return Err(ErrorKind::Output
+                            .error(format!(
+                                "the job at {url} has not ended and needs its files"
+                            ))
+                            .with_remedy(Remedy::FinishOrCancel(url)));
+                    }
+                };
+                deleted += output.of(&stored).finish(&stored, outcome, writer).await?;
             }
             Ok(deleted)
         })
         .await
     }
 
-    async fn managing<T>(
+    async fn with_latest<T>(
         &self,
-        output: &Location,
-        work: impl AsyncFnOnce(Output) -> Result<T>,
+        work: impl AsyncFnOnce(&Output, &StoredJob) -> Result<T>,
     ) -> Result<T> {
-        self.interruptible(async {
-            work(Output {
-                store: self.access(output, None).await?.stores.open(output),
-            })
-            .await
-        })
-        .await
+        let work = async {
+            let output = self.client.access(&self.location, None).await?.output();
+            let stored = output.existing().await?;
+            work(&output.of(&stored), &stored).await
+        };
+        self.client.interruptible(work).await
     }
+}
+
+async fn progress(
+    output: &Output,
+    stored: &StoredJob,
+    sessions: &[Session],
+) -> Result<Vec<PassProgress>> {
+    let job = stored.job()?;
+    let steps = Shape::new(job.layout, Input::new(&job.files), &job.plan)
+        .steps()
+        .to_vec();
+    let cells: u64 = steps.iter().map(|step| u64::from(step.cells)).sum();
+    let saved = sessions.iter().rev().find(|it| !it.progress.is_empty());
+    let saved = saved.filter(|_| cells > MOST_LISTED_CELLS);
+    let cells = match stored.outcome.is_some() || saved.is_some() {
+        true => Vec::new(),
+        false => output.stored(job, &steps).await?,
+    };
+    let mut passes = scheduler::progress(steps, cells, &[]);
+    if stored.is_committed() {
+        passes
+            .iter_mut()
+            .for_each(|pass| pass.done_bytes = pass.total_bytes);
+    } else if let Some(saved) = saved.filter(|_| stored.outcome.is_none()) {
+        for (pass, &(done_bytes, total_bytes)) in passes.iter_mut().zip(&saved.progress) {
+            pass.done_bytes = done_bytes;
+            pass.total_bytes = total_bytes;
+        }
+    }
+    Ok(passes)
 }

@@ -1,10 +1,13 @@
 //! The driver. It keeps nothing of its own: all that a job is lies in the store, so any laptop can take it up.
 //!
 //! - [`input`] finds and checks what is to be sorted, and [`opening`] finds or starts its job.
+//! - [`committing`] sees that job to its end, through [`stages`] that [`run`] gives to workers.
 //! - [`output`] holds the records that decide what a job is and how it ended, and [`ending`] acts on them.
-//! - [`run`] joins the scheduler to real workers, and [`ledger`] counts what they cost.
-//! - [`sort`], [`generate`], [`verify`] and [`manage`] are the commands.
+//! - [`ledger`] keeps the bill.
+//! - [`sort`], [`generate`], [`verify`], [`cat`] and [`manage`] are the commands.
 
+mod cat;
+mod committing;
 mod ending;
 mod environment;
 mod generate;
@@ -26,8 +29,10 @@ use std::time::{Duration, SystemTime};
 use environment::Host;
 pub use environment::{Environment, Fleet};
 pub use generate::{GenerateRequest, Generated};
-pub use manage::Status;
-use skysort_core::cost::Usage;
+pub use manage::{JobHandle, State, Status};
+use output::Output;
+use skysort_core::cost::Bill;
+use skysort_core::formats::session::Limit;
 use skysort_core::names::JobId;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
@@ -44,6 +49,9 @@ use crate::store::{Location, Stores};
 
 /// Long enough for a laptop to change networks, or for a brief outage to pass.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(300);
+
+/// The driver's reads are few and everything waits for them, so throttling does not hold them below this.
+const LEAST_READS_IN_FLIGHT: usize = 32;
 
 /// How to reach the store, and which workers to use.
 #[derive(Clone, Debug)]
@@ -98,13 +106,19 @@ pub enum Event {
         plan: Plan,
         /// What the whole of it is expected to take.
         forecast: Forecast,
+        /// What that is expected to cost.
+        bill: Bill,
     },
+    /// Another driver is at work on the same job. The two share the work.
+    OtherDriver,
+    /// The job has ended, but this kept its intermediates from being deleted.
+    Leftovers(Error),
     /// Sent a few times a second while workers run.
     Progress(Progress),
 }
 
 /// How far the work has come.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Progress {
     /// Each pass.
     pub passes: Vec<PassProgress>,
@@ -113,7 +127,20 @@ pub struct Progress {
     /// Since the command began.
     pub seconds: f64,
     /// Of the whole job, across resumes.
-    pub usage: Usage,
+    pub bill: Bill,
+    /// What keeps more workers from being started, if anything does.
+    pub limit: Option<Limit>,
+    /// What is being read, if the command is `verify`.
+    pub phase: Option<Check>,
+}
+
+/// What `verify` reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Check {
+    /// The files of the result.
+    Result,
+    /// The input, to compare with.
+    Input,
 }
 
 /// Runs commands.
@@ -127,7 +154,16 @@ pub struct Client {
 /// The way to the store of one command.
 struct Access {
     stores: Stores,
-    output: Location,
+    /// The command's OUTPUT.
+    location: Location,
+}
+
+impl Access {
+    fn output(&self) -> Output {
+        Output {
+            store: self.stores.open(&self.location),
+        }
+    }
 }
 
 impl Client {
@@ -162,6 +198,10 @@ impl Client {
         since_epoch.unwrap_or_default().as_secs_f64()
     }
 
+    fn new_session_id(&self) -> u32 {
+        self.environment.random() as u32
+    }
+
     fn new_job_id(&self) -> JobId {
         let [id @ .., _, _] = self.environment.random().to_le_bytes();
         JobId(id)
@@ -186,19 +226,19 @@ impl Client {
         let observer = self.observer.clone();
         let notify = Box::new(move |text| observer(Event::Notice(text)));
         let patience = self.settings.patience;
+        let stores = self.environment.stores(output, patience, notify).await?;
+        stores.keep_reads_in_flight(LEAST_READS_IN_FLIGHT);
         Ok(Access {
-            stores: self.environment.stores(output, patience, notify).await?,
-            output: output.clone(),
+            stores,
+            location: output.clone(),
         })
     }
 
     /// The environment's workers, with the settings' limits and guesses in place of their own.
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
-        let Fleet {
-            invoker,
-            mut platform,
-        } = self.environment.fleet(&access.output).await?;
+        let mut fleet = self.environment.fleet(&access.location).await?;
+        let platform = &mut fleet.platform;
         if let Some(memory_bytes) = settings.memory_bytes {
             if memory_bytes > platform.memory_bytes {
                 let has = units::memory(platform.memory_bytes);
@@ -214,7 +254,7 @@ impl Client {
             .unwrap_or(platform.link_bytes_per_s);
         platform.reads_per_s = settings.reads_per_s.unwrap_or(platform.reads_per_s);
         platform.writes_per_s = settings.writes_per_s.unwrap_or(platform.writes_per_s);
-        Ok(Fleet { invoker, platform })
+        Ok(fleet)
     }
 
     /// The most workers to run at once, where nothing else limits them.

@@ -1,37 +1,46 @@
 //! Finding the job that a `sort` command means: the one that is there, or a new one.
 
 use skysort_core::ENGINE_VERSION;
+use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::Input;
 use skysort_core::names::Generation;
 use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
-use skysort_core::records::Layout;
+use tokio::time::Instant;
 
-use super::ending::Ending;
 use super::input::Listing;
-use super::output::{Claim, Output, is_harmless, not_empty};
-use super::{Access, Client, Fleet, SortRequest, check_disk};
+use super::ledger::{FORECAST_MARGIN, Ledger};
+use super::output::{Output, StoredJob, is_harmless, not_empty};
+use super::{Client, Fleet, SortRequest, check_disk};
 use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
 const AMPLE_QUOTA: u32 = 2000;
 
-/// All that is found out before anything is written.
-pub(super) struct Situation {
-    pub access: Access,
+/// The job that a command has found or designed, and the means to work on it.
+pub(super) struct OpenJob {
     pub fleet: Fleet,
     pub output: Output,
+    /// The job that this command takes up, or if there is none, the one that it would start.
+    pub stored: StoredJob,
+    /// Whether it is this command's own design.
+    pub is_new: bool,
+    /// The job that a new one follows.
+    previous: Option<StoredJob>,
     listing: Listing,
-    /// The job that this command would take up, or if there is none, the one that it would start.
-    pub claim: Claim,
-    pub fresh: bool,
-    /// The job that a fresh one would follow.
-    before: Option<Claim>,
+}
+
+/// What a job is expected to take.
+pub(super) struct Estimate {
+    pub forecast: Forecast,
+    pub bill: Bill,
 }
 
 impl Client {
-    pub(super) async fn look(&self, request: &SortRequest) -> Result<Situation> {
+    /// Looks at the input, the output and the workers, all at once, and writes nothing.
+    pub(super) async fn open(&self, request: &SortRequest) -> Result<(OpenJob, Ledger)> {
+        let started = Instant::now();
         let SortRequest { input, layout, .. } = request;
         if input.contains(&request.output) {
             return Err(ErrorKind::Usage.error(format!(
@@ -40,77 +49,97 @@ impl Client {
             )));
         }
         let access = self.access(&request.output, Some(input)).await?;
-        let output = Output {
-            store: access.stores.open(&request.output),
-        };
-        let latest = async {
-            // In this order, the files of a job that another driver starts meanwhile are not taken for a stranger's.
-            let stray = output.store.find(|file| !is_harmless(file)).await?;
-            match (stray, output.latest().await?) {
-                (Some(file), None) => Err(not_empty(&output, &file)),
-                (_, latest) => Ok(latest),
-            }
-        };
+        let output = access.output();
         let (listing, latest, fleet) = tokio::join!(
             Listing::read(&access.stores, input, layout),
-            latest,
+            occupant(&output),
             self.fleet(&access)
         );
-        let (listing, latest, fleet) = (listing?, latest?, fleet?);
+        let listing = listing?;
+        let latest = latest?;
+        let fleet = fleet?;
+        let ledger = Ledger::new(self, started, &access, &fleet.platform);
         for path in &listing.skipped {
             self.notice(format!(
                 "not sorted, because a name in its path starts with _ or .: {}",
                 listing.store.url(path)
             ));
         }
-        let committed = |claim: &Claim| matches!(claim.outcome, Some(Outcome::Committed { .. }));
-        match latest {
-            Some(claim) if !request.restart || committed(&claim) => {
-                check_same(&output, &claim, layout, &listing)?;
-                Ok(Situation {
-                    access,
-                    fleet,
-                    output,
-                    listing,
-                    claim,
-                    fresh: false,
-                    before: None,
-                })
+        let (stored, is_new, previous) = match latest {
+            Some(latest) if !request.restart || latest.is_committed() => (latest, false, None),
+            previous => {
+                let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
+                let job = self.design(request, &listing, &fleet, ledger.prices())?;
+                (StoredJob::new(Generation(number), job), true, previous)
             }
-            before => {
-                let generation =
-                    Generation(before.as_ref().map_or(1, |before| before.generation.0 + 1));
-                let claim = Claim {
-                    generation,
-                    job: self.design(request, &listing, &fleet.platform)?,
-                    outcome: None,
-                };
-                Ok(Situation {
-                    access,
-                    fleet,
-                    output,
-                    listing,
-                    claim,
-                    fresh: true,
-                    before,
-                })
-            }
-        }
+        };
+        let open = OpenJob {
+            fleet,
+            output: output.of(&stored),
+            stored,
+            is_new,
+            previous,
+            listing,
+        };
+        open.check_same(request)?;
+        Ok((open, ledger))
     }
 
-    fn design(&self, request: &SortRequest, listing: &Listing, platform: &Platform) -> Result<Job> {
-        let SortRequest {
-            layout,
-            passes,
-            file_bytes,
-            ..
-        } = *request;
+    /// Stores the record of a new job, after ending the one before. Another driver may get there first.
+    pub(super) async fn begin(&self, open: &mut OpenJob, request: &SortRequest) -> Result<()> {
+        if !open.is_new {
+            return Ok(());
+        }
+        let job = open.stored.job()?.clone();
+        let offered = job.id;
+        open.stored = match self.end_previous(open).await? {
+            Some(committed) => committed,
+            None => {
+                // What one pass reads is deleted only once the next has written it all.
+                check_disk(
+                    &request.output,
+                    job.bytes() * job.plan.passes().min(2) as u64,
+                )?;
+                open.output.claim(open.stored.generation, job).await?
+            }
+        };
+        open.is_new = open.stored.id() == Some(offered);
+        open.output = open.output.of(&open.stored);
+        tracing::info!(job = %offered, won = open.is_new, "offered a new job");
+        open.check_same(request)
+    }
+
+    /// Cancels the job that a new one follows, and returns it if it has committed after all.
+    async fn end_previous(&self, open: &mut OpenJob) -> Result<Option<StoredJob>> {
+        let Some(mut previous) = open.previous.take() else {
+            return Ok(None);
+        };
+        let output = open.output.of(&previous);
+        let outcome = output.end(&previous, Outcome::Cancelled).await?;
+        previous.outcome = Some(outcome.clone());
+        if previous.is_committed() {
+            return Ok(Some(previous));
+        }
+        output
+            .finish(&previous, &outcome, self.new_session_id())
+            .await?;
+        Ok(None)
+    }
+
+    fn design(
+        &self,
+        request: &SortRequest,
+        listing: &Listing,
+        fleet: &Fleet,
+        prices: Prices,
+    ) -> Result<Job> {
+        let platform = &fleet.platform;
         let workers = self.settings.workers;
         let problem = Problem {
             workers,
-            passes,
-            file_bytes,
-            ..Problem::new(layout, &Input::new(&listing.files))
+            passes: request.passes,
+            file_bytes: request.file_bytes,
+            ..Problem::new(request.layout, &Input::new(&listing.files))
         };
         let plan = planner::plan(&problem, platform)?;
         let quota = platform.concurrency;
@@ -123,99 +152,77 @@ impl Client {
             ));
         }
         let job = Job {
-            scratch: Default::default(),
             id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
             started_at: self.unix_time(),
             input: listing.store.url(""),
             files: listing.files.clone(),
             skipped: listing.skipped.clone(),
-            layout,
+            layout: request.layout,
+            scratch: fleet.scratch.clone(),
             plan,
         };
-        let dollars = forecast(&job, platform).usage.dollars();
-        match request
-            .max_dollars
-            .filter(|max_dollars| request.output.is_s3() && dollars > *max_dollars)
-        {
-            Some(max) => Err(ErrorKind::CostLimit.error(format!(
-                "the job would cost about ${dollars:.4}, and its limit is ${max}, so nothing was started"
-            )).with_remedy(Remedy::CostLimit(dollars * 1.25))),
-            None => Ok(job),
+        let dollars = Estimate::new(&job, platform, prices).bill.dollars();
+        match request.max_dollars {
+            Some(limit) if dollars > limit => Err(ErrorKind::CostLimit
+                .error(format!(
+                    "the job would cost about ${dollars:.4}, and its limit is ${limit}, so nothing was started"
+                ))
+                .with_remedy(Remedy::CostLimit(dollars * FORECAST_MARGIN))),
+            _ => Ok(job),
         }
-    }
-
-    /// Stores the record of a fresh job, after ending the one before. Another driver may get there first.
-    pub(super) async fn begin(
-        &self,
-        mut situation: Situation,
-        request: &SortRequest,
-    ) -> Result<Situation> {
-        let Situation {
-            output,
-            listing,
-            claim,
-            fresh,
-            before,
-            ..
-        } = &mut situation;
-        if !*fresh {
-            return Ok(situation);
-        }
-        let mut committed = None;
-        if let Some(before) = before {
-            match output
-                .end(before.generation, &before.job, Outcome::Cancelled)
-                .await?
-            {
-                Ending::Committed(_) => committed = Some(output.claim_of(before.generation).await?),
-                ending => drop(output.clean(&before.job, &ending).await?),
-            }
-        }
-        let offered = claim.job.id;
-        match committed {
-            Some(committed) => *claim = committed,
-            None => {
-                // What one pass reads is deleted only once the next has written it all.
-                check_disk(
-                    &request.output,
-                    claim.job.bytes() * claim.job.plan.passes().min(2) as u64,
-                )?;
-                claim.job = output.claim(claim.generation, claim.job.clone()).await?;
-            }
-        }
-        *fresh = claim.job.id == offered;
-        if !*fresh {
-            claim.outcome = output.outcome(claim.generation).await?;
-        }
-        check_same(output, claim, &request.layout, listing)?;
-        Ok(situation)
     }
 }
 
-pub(super) fn forecast(job: &Job, platform: &Platform) -> Forecast {
-    Forecast::new(
-        &Problem::new(job.layout, &Input::new(&job.files)),
-        platform,
-        &job.plan,
-    )
+impl OpenJob {
+    /// Fails unless the job is the sort that was requested.
+    fn check_same(&self, request: &SortRequest) -> Result<()> {
+        let job = self.stored.job()?;
+        let input = self.listing.store.url("");
+        let Some(difference) = job.difference(&request.layout, &input, &self.listing.files) else {
+            return Ok(());
+        };
+        let facts = format!("{} holds a different job: {difference}", self.output.url());
+        Err(match self.stored.is_committed() {
+            true => ErrorKind::Output
+                .error(format!("{facts}; it has committed and is never replaced"))
+                .with_remedy(Remedy::OtherOutput),
+            false => ErrorKind::Output
+                .error(facts)
+                .with_remedy(Remedy::OtherOutput)
+                .with_remedy(Remedy::Restart),
+        })
+    }
 }
 
-fn check_same(output: &Output, claim: &Claim, layout: &Layout, listing: &Listing) -> Result<()> {
-    let Some(difference) = claim
-        .job
-        .difference(layout, &listing.store.url(""), &listing.files)
-    else {
-        return Ok(());
+impl Estimate {
+    pub fn new(job: &Job, platform: &Platform, prices: Prices) -> Self {
+        let problem = Problem::new(job.layout, &Input::new(&job.files));
+        let forecast = Forecast::new(&problem, platform, &job.plan);
+        let input = InputReads {
+            bytes: job.bytes(),
+            // Each file is opened, and again wherever a run ends inside it.
+            requests: job.files.len() as u64 + u64::from(job.plan.runs),
+        };
+        let bill = with_retrieval(prices, job).bill(forecast.usage, input);
+        Self { forecast, bill }
+    }
+}
+
+/// `prices`, with the fees for reading the input of `job`.
+pub(super) fn with_retrieval(prices: Prices, job: &Job) -> Prices {
+    prices.with_input(job.files.iter().map(|file| (file.class, file.bytes)))
+}
+
+/// The latest job in `output`. If there is none, it must be empty.
+async fn occupant(output: &Output) -> Result<Option<StoredJob>> {
+    // In this order, the files of a job that another driver starts meanwhile are not taken for a stranger's.
+    let Some(file) = output.store.find(|file| !is_harmless(file)).await? else {
+        return Ok(None);
     };
-    let facts = format!("{} holds a different job: {difference}", output.url());
-    Err(match claim.outcome {
-        Some(Outcome::Committed { .. }) => ErrorKind::Output
-            .error(format!("{facts}; it has committed and is never replaced"))
-            .with_remedy(Remedy::OtherOutput),
-        _ => ErrorKind::Output
-            .error(facts)
-            .with_remedy(Remedy::OtherOutput)
-            .with_remedy(Remedy::Restart),
-    })
+    output
+        .latest()
+        .await?
+        .map(Some)
+        .ok_or_else(|| not_empty(output, &file))
 }

@@ -1,4 +1,5 @@
-//! The records under a job's OUTPUT. All but sessions are created once, so those who race for one agree on the winner.
+//! The records under a job's OUTPUT that say what it is and how it ended. Each is created once, so
+//! those who race for one agree on the winner.
 
 use futures::future::try_join_all;
 use serde::Serialize;
@@ -6,9 +7,9 @@ use serde::de::DeserializeOwned;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::formats::session::Session;
-use skysort_core::input::InputFile;
-use skysort_core::names::{Generation, MANIFEST, RECORDS};
+use skysort_core::formats::session::{JobFiles, Session};
+use skysort_core::input::{InputFile, is_list};
+use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Scratch, Series};
 use skysort_core::step::{Step, StepId};
 
 use crate::error::{Error, ErrorKind, Remedy, Result};
@@ -22,10 +23,43 @@ pub(super) struct Output {
 
 /// One generation, as the store has it.
 #[derive(Clone, Debug)]
-pub(super) struct Claim {
+pub(super) struct StoredJob {
     pub generation: Generation,
-    pub job: Job,
+    /// Its record, or why that cannot be read. A job can be ended and cleaned up without it.
+    pub record: Result<Job>,
+    /// Nothing if neither the record nor anything else says.
+    pub files: Option<JobFiles>,
     pub outcome: Option<Outcome>,
+}
+
+impl StoredJob {
+    pub fn new(generation: Generation, job: Job) -> Self {
+        Self {
+            generation,
+            files: Some(files_of(&job)),
+            record: Ok(job),
+            outcome: None,
+        }
+    }
+
+    pub fn id(&self) -> Option<JobId> {
+        self.files.as_ref().map(|files| files.job)
+    }
+
+    pub fn is_committed(&self) -> bool {
+        matches!(self.outcome, Some(Outcome::Committed { .. }))
+    }
+
+    /// Its record, for a command that cannot do without.
+    pub fn job(&self) -> Result<&Job> {
+        let remedy = match self.is_committed() {
+            true => Remedy::OtherOutput,
+            false => Remedy::Restart,
+        };
+        self.record
+            .as_ref()
+            .map_err(|error| error.clone().with_remedy(remedy))
+    }
 }
 
 impl Output {
@@ -33,103 +67,121 @@ impl Output {
         self.store.url("")
     }
 
-    /// Every generation, oldest first.
-    pub async fn generations(&self) -> Result<Vec<Generation>> {
-        Ok(self
-            .store
-            .list(RECORDS)
-            .await?
-            .iter()
-            .filter_map(|file| Generation::of_job(&file.path))
-            .collect())
+    /// This folder, with the intermediates of `stored` wherever that job keeps them.
+    pub fn of(&self, stored: &StoredJob) -> Self {
+        let store = match &stored.files {
+            Some(files) => self.store.with_scratch(files.job, &files.scratch),
+            None => self.store.clone(),
+        };
+        Self { store }
     }
 
-    pub async fn latest(&self) -> Result<Option<Claim>> {
-        let Some(&generation) = self.generations().await?.last() else {
-            return Ok(None);
-        };
-        self.claim_of(generation).await.map(Some)
+    pub async fn latest(&self) -> Result<Option<StoredJob>> {
+        let records = self.store.list(RECORDS).await?;
+        match records
+            .iter()
+            .filter_map(|it| Generation::of_job(&it.path))
+            .max()
+        {
+            Some(generation) => self.generation(generation).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// The latest generation, where there must be one.
-    pub async fn existing(&self) -> Result<Claim> {
-        self.latest()
-            .await?
-            .ok_or_else(|| ErrorKind::Output.error(format!("there is no job at {}", self.url())))
+    pub async fn existing(&self) -> Result<StoredJob> {
+        let missing = || ErrorKind::Output.error(format!("there is no job at {}", self.url()));
+        self.latest().await?.ok_or_else(missing)
     }
 
-    pub async fn claim_of(&self, generation: Generation) -> Result<Claim> {
-        let job = async { Ok(self.read(&generation.job()).await?) };
-        let (job, outcome) = tokio::try_join!(job, self.outcome(generation))?;
-        Ok(Claim {
-            generation,
-            job,
-            outcome,
-        })
+    pub async fn generation(&self, generation: Generation) -> Result<StoredJob> {
+        let name = generation.job();
+        let (record, recorded) = tokio::join!(self.read(&name), self.recorded_outcome(generation));
+        let mut stored = match record {
+            Ok(job) => StoredJob::new(generation, job),
+            Err(error @ (StoreError::Damaged(..) | StoreError::Missing(_))) => StoredJob {
+                generation,
+                record: Err(error.into()),
+                files: self.recover_files(generation).await?,
+                outcome: None,
+            },
+            Err(error) => return Err(error.into()),
+        };
+        stored.outcome = self.judge(recorded?, stored.id()).await?;
+        Ok(stored)
     }
 
     /// Offers `job` as `generation`, and returns the job that has it.
-    pub async fn claim(&self, generation: Generation, job: Job) -> Result<Job> {
-        self.create(&generation.job(), Some(job.id.to_string()), job)
-            .await
-    }
-
-    pub async fn outcome(&self, generation: Generation) -> Result<Option<Outcome>> {
-        Ok(optional(self.read(&generation.outcome()).await)?)
-    }
-
-    /// Offers `outcome` for `job`, and returns the one that stands.
-    pub async fn decide(
-        &self,
-        generation: Generation,
-        job: &Job,
-        outcome: Outcome,
-    ) -> Result<Outcome> {
-        // Someone may have emptied OUTPUT while this driver slept, and started another job with the same number.
-        // The label saves reading a large record, but in a folder it may be that of a driver that lost the claim.
-        let Some(record) = self.store.head(&generation.job()).await? else {
-            return Err(self.removed());
-        };
-        if record.label != Some(job.id.to_string())
-            && self.read::<Job>(&generation.job()).await?.id != job.id
+    pub async fn claim(&self, generation: Generation, job: Job) -> Result<StoredJob> {
+        if self
+            .create(&generation.job(), Some(job.id.to_string()), &job)
+            .await?
         {
-            return Err(self.removed());
+            return Ok(StoredJob::new(generation, job));
         }
-        self.create(&generation.outcome(), None, outcome).await
+        self.generation(generation).await
+    }
+
+    /// How the job has ended, if it has.
+    pub async fn outcome(&self, stored: &StoredJob) -> Result<Option<Outcome>> {
+        let recorded = self.recorded_outcome(stored.generation).await?;
+        self.judge(recorded, stored.id()).await
+    }
+
+    /// Offers an `outcome` other than a commit, and returns the one that stands.
+    pub async fn end(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
+        match tokio::try_join!(self.confirm(stored), self.outcome(stored))? {
+            ((), Some(standing)) => Ok(standing),
+            ((), None) => self.decide(stored, outcome).await,
+        }
+    }
+
+    /// Offers `outcome` for a job that has just been [confirmed](Self::confirm), and returns the
+    /// one that stands.
+    pub async fn decide(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
+        let is_first = self
+            .create(&stored.generation.outcome(), None, &outcome)
+            .await?;
+        tracing::info!(?outcome, is_first, "offered the job's outcome");
+        if is_first {
+            return Ok(outcome);
+        }
+        self.outcome(stored).await?.ok_or_else(|| self.removed())
+    }
+
+    /// Fails if someone has emptied OUTPUT while this driver slept. They may have started another
+    /// job with the same number.
+    pub async fn confirm(&self, stored: &StoredJob) -> Result<()> {
+        let Ok(job) = &stored.record else {
+            return Ok(());
+        };
+        let name = stored.generation.job();
+        let head = self
+            .store
+            .head(&name)
+            .await?
+            .ok_or_else(|| self.removed())?;
+        // The label saves reading a large record. But in a folder it may be that of a driver
+        // that lost the claim.
+        if head.label == Some(job.id.to_string()) {
+            return Ok(());
+        }
+        match self.read::<Job>(&name).await {
+            Ok(found) if found.id != job.id => Err(self.removed()),
+            Ok(_) | Err(StoreError::Damaged(..)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub fn removed(&self) -> Error {
-        ErrorKind::Output.error(format!(
-            "the records of the job at {} have been removed",
-            self.url()
-        ))
+        let url = self.url();
+        ErrorKind::Output.error(format!("the records of the job at {url} have been removed"))
     }
 
     pub async fn manifest(&self) -> Result<Option<Manifest>> {
         Ok(optional(
             self.store.fetch(MANIFEST, 0..END, Manifest::decode).await,
         )?)
-    }
-
-    /// The sessions of `generation`, oldest first. Nothing depends on them, so a damaged one is left out.
-    pub async fn sessions(&self, generation: Generation) -> Result<Vec<Session>> {
-        let read = async |name: String| match self.read::<Session>(&name).await {
-            Err(StoreError::Damaged(..)) => Ok(None),
-            other => optional(other),
-        };
-        let names = self
-            .store
-            .list(&generation.sessions())
-            .await?
-            .into_iter()
-            .map(|file| file.path);
-        let mut sessions: Vec<_> = try_join_all(names.map(read))
-            .await?
-            .into_iter()
-            .flatten()
-            .collect();
-        sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
-        Ok(sessions)
     }
 
     /// The cells of `steps` that are in the store.
@@ -146,43 +198,113 @@ impl Output {
             .concat())
     }
 
+    /// The outcome's record, or the damage that keeps it from being read.
+    async fn recorded_outcome(&self, generation: Generation) -> Result<Option<Result<Outcome>>> {
+        match self.read(&generation.outcome()).await {
+            Err(error @ StoreError::Damaged(..)) => Ok(Some(Err(error.into()))),
+            other => Ok(optional(other)?.map(Ok)),
+        }
+    }
+
+    /// A job with a manifest has committed, whatever has become of the record of its outcome.
+    async fn judge(
+        &self,
+        recorded: Option<Result<Outcome>>,
+        job: Option<JobId>,
+    ) -> Result<Option<Outcome>> {
+        if let Some(Ok(outcome @ Outcome::Committed { .. })) = recorded {
+            return Ok(Some(outcome));
+        }
+        let prefix = job.map_or(PART.to_owned(), |job| Series::Parts.prefix(job));
+        let may_be_any = !matches!(recorded, Some(Ok(_)));
+        if let Some(bytes) = self.manifest_bytes().await? {
+            // One that is damaged still shows whose parts it lists, or else could be anybody's.
+            let text = String::from_utf8_lossy(&bytes);
+            if text.contains(&prefix) || (may_be_any && !text.contains(PART)) {
+                let manifest_crc32 = crc32fast::hash(&bytes);
+                return Ok(Some(Outcome::Committed { manifest_crc32 }));
+            }
+        }
+        Ok(recorded.map(|recorded| {
+            recorded.unwrap_or_else(|damage| Outcome::Failed {
+                error: damage.to_string(),
+            })
+        }))
+    }
+
+    /// The manifest as it is stored, even if that is damaged.
+    async fn manifest_bytes(&self) -> Result<Option<Vec<u8>>> {
+        let sound = |bytes: &[u8]| Manifest::decode(bytes).map(|_| bytes.to_vec());
+        let bytes = match self.store.fetch(MANIFEST, 0..END, sound).await {
+            Err(StoreError::Damaged(..)) => {
+                self.store
+                    .fetch(MANIFEST, 0..END, |it| Ok(it.to_vec()))
+                    .await
+            }
+            other => other,
+        };
+        Ok(optional(bytes)?)
+    }
+
+    /// Where the files are of a job whose record is damaged: as a session says, or the record's label.
+    async fn recover_files(&self, generation: Generation) -> Result<Option<JobFiles>> {
+        for file in self.store.list(&generation.sessions()).await? {
+            match self.read::<Session>(&file.path).await {
+                Ok(Session {
+                    files: files @ Some(_),
+                    ..
+                }) => return Ok(files),
+                Ok(_) | Err(StoreError::Damaged(..) | StoreError::Missing(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let label = self
+            .store
+            .head(&generation.job())
+            .await?
+            .and_then(|head| head.label);
+        let job = label.and_then(|label| serde_json::from_value(label.into()).ok());
+        let scratch = Scratch::default();
+        Ok(job.map(|job| JobFiles { job, scratch }))
+    }
+
     async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T, StoreError> {
         self.store.fetch(name, 0..END, unseal).await
     }
 
-    async fn create<T: Serialize + DeserializeOwned>(
+    /// Whether this write made the record. If not, an earlier try of it may have.
+    async fn create(
         &self,
         name: &str,
         label: Option<String>,
-        record: T,
-    ) -> Result<T> {
-        let created = self
-            .store
-            .put(
-                name,
-                &Payload {
-                    label,
-                    ..seal(&record).into()
-                },
-                &Condition::Absent,
-            )
-            .await?;
-        Ok(if created {
-            record
-        } else {
-            self.read(name).await?
-        })
+        record: &impl Serialize,
+    ) -> Result<bool> {
+        let payload = Payload {
+            label,
+            ..seal(record).into()
+        };
+        Ok(self.store.put(name, &payload, &Condition::Absent).await?)
     }
 }
 
-/// Folder markers, and what file managers and killed writers leave.
+pub(super) fn files_of(job: &Job) -> JobFiles {
+    JobFiles {
+        job: job.id,
+        scratch: job.scratch.clone(),
+    }
+}
+
+/// Folder markers, what file managers and killed writers leave, and the list of an input whose
+/// job was never started.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_marker = file.bytes == 0 && (file.path.is_empty() || file.path.ends_with('/'));
-    is_marker || file.path == ".DS_Store" || file.path.starts_with(&format!("{RECORDS}."))
+    let is_temporary = file.path.starts_with(&format!("{RECORDS}."));
+    is_marker || is_temporary || file.path == ".DS_Store" || is_list(&file.path)
 }
 
 pub(super) fn not_empty(output: &Output, file: &InputFile) -> Error {
-    let (folder, example) = (output.url(), output.store.url(&file.path));
+    let folder = output.url();
+    let example = output.store.url(&file.path);
     ErrorKind::Output
         .error(format!(
             "OUTPUT {folder} already holds other files, such as {example}"

@@ -1,28 +1,22 @@
 //! `sort`: see a job to its end.
 
 use skysort_core::ENGINE_VERSION;
-use skysort_core::cost::Usage;
+use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::input::Input;
-use skysort_core::input::Waivers;
-use skysort_core::names::{MANIFEST, Series};
+use skysort_core::input::{Input, Waivers};
+use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
 use skysort_core::records::Layout;
 use skysort_core::shape::Shape;
-use skysort_core::task::Stop;
 use skysort_units as units;
-use tokio::time::Instant;
 
-use super::ending::Ending;
-use super::input::Listing;
-use super::ledger::Ledger;
-use super::opening::{Situation, forecast};
-use super::output::Claim;
-use super::run::Run;
-use super::stages::Stages;
+use super::committing::{Committer, Ending};
+use super::ledger::{Account, CostLimit, History, Ledger};
+use super::opening::{Estimate, OpenJob, with_retrieval};
+use super::output::files_of;
 use super::{Client, Event};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
@@ -44,6 +38,8 @@ pub struct SortRequest {
     pub max_dollars: Option<f64>,
     /// Whether to abandon a job that has not committed, and start afresh.
     pub restart: bool,
+    /// The checks of the input that are not to be made.
+    pub waivers: Waivers,
 }
 
 impl SortRequest {
@@ -57,6 +53,7 @@ impl SortRequest {
             file_bytes: None,
             max_dollars: None,
             restart: false,
+            waivers: Waivers::default(),
         }
     }
 }
@@ -68,6 +65,10 @@ pub struct Preview {
     pub plan: Plan,
     /// What that would take.
     pub forecast: Forecast,
+    /// What that would cost.
+    pub bill: Bill,
+    /// Files beside the input that hold bytes but would not be sorted.
+    pub skipped: Vec<String>,
     /// The input's size.
     pub bytes: u64,
     /// The input's number of files.
@@ -88,7 +89,7 @@ pub struct Sorted {
     /// From the start of this command to the manifest.
     pub seconds: f64,
     /// Of the whole job, across resumes.
-    pub usage: Usage,
+    pub bill: Bill,
     /// Whether it had committed before this command.
     pub already: bool,
 }
@@ -96,188 +97,177 @@ pub struct Sorted {
 impl Client {
     /// Plans a sort, and writes nothing.
     pub async fn preview(&self, request: &SortRequest) -> Result<Preview> {
-        let Situation {
-            fleet,
-            claim: Claim { job, outcome, .. },
-            output,
-            fresh,
-            ..
-        } = self.interruptible(self.look(request)).await?;
-        if !fresh {
-            let state = if outcome.is_some() {
-                "has ended"
-            } else {
-                "would be resumed"
+        let (open, ledger) = self.interruptible(self.open(request)).await?;
+        let job = open.stored.job()?;
+        if !open.is_new {
+            let state = match open.stored.outcome {
+                Some(_) => "has ended",
+                None => "would be resumed",
             };
+            let url = open.output.url();
             self.notice(format!(
-                "the job at {} {state}; this is the plan that it began with",
-                output.url()
+                "the job at {url} {state}; this is the plan that it began with"
             ));
         }
-        let parts = Shape::new(job.layout, Input::new(&job.files), &job.plan).parts();
-        let forecast = forecast(&job, &fleet.platform);
+        let Estimate { forecast, bill } = Estimate::new(job, &open.fleet.platform, ledger.prices());
         Ok(Preview {
+            plan: job.plan.clone(),
             forecast,
+            bill,
+            skipped: job.skipped.clone(),
             bytes: job.bytes(),
             files: job.files.len() as u64,
-            parts,
-            plan: job.plan,
+            parts: Shape::new(job.layout, Input::new(&job.files), &job.plan).parts(),
         })
     }
 
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, request: &SortRequest) -> Result<Sorted> {
-        let started = Instant::now();
-        let situation = self
-            .interruptible(async { self.begin(self.look(request).await?, request).await })
-            .await?;
-        let Situation {
-            access,
-            fleet,
-            output,
-            claim,
-            ..
-        } = &situation;
-        let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
-        ledger.max_dollars = request.max_dollars.filter(|_| request.output.is_s3());
-
-        let ending = self.interruptible(self.work(&situation, &mut ledger)).await;
-        let seconds = ledger.seconds();
-        if let Ok(ending) = &ending
-            && let Err(error) = self.interruptible(output.clean(&claim.job, ending)).await
-        {
-            self.notice(format!(
-                "intermediates are left ({error}); remove them with `skysort clean {}`",
-                output.url()
-            ));
-        }
+        let (mut open, mut ledger) = self.interruptible(self.open(request)).await?;
+        self.interruptible(self.begin(&mut open, request)).await?;
+        let sorted = self.conclude(&open, request, &mut ledger).await;
         ledger.close().await;
-        let url = output.url();
-        // Whatever stops a job short of its outcome and its manifest leaves it to be taken up again.
-        let ending = ending.map_err(|error| match ledger.has_joined() {
-            true => error.resumable(),
-            false => error,
-        });
-        match ending? {
-            Ending::Committed(manifest) => Ok(Sorted {
-                manifest_path: output.store.url(MANIFEST),
-                manifest,
-                passes: claim.job.plan.passes(),
-                seconds,
-                usage: ledger.usage(),
-                already: claim.outcome.is_some(),
-            }),
-            Ending::Cancelled => Err(ErrorKind::Cancelled
-                .error(format!("the job at {url} was cancelled"))
-                .with_remedy(Remedy::Restart)),
-            Ending::Failed(error) => Err(ErrorKind::Input
-                .error(format!("the job at {url} failed: {error}"))
-                .with_remedy(Remedy::Restart)),
-        }
+        sorted.map(|sorted| Sorted {
+            bill: ledger.bill(),
+            ..sorted
+        })
     }
 
-    async fn work(&self, situation: &Situation, ledger: &mut Ledger) -> Result<Ending> {
-        let Situation {
-            fleet,
-            output,
-            claim:
-                Claim {
-                    generation,
-                    job,
-                    outcome,
-                },
-            fresh,
-            ..
-        } = situation;
-        let generation = *generation;
-        if !fresh {
-            output
-                .sessions(generation)
-                .await?
-                .iter()
-                .for_each(|session| ledger.earlier += session.usage);
-        }
-        if let Some(outcome) = outcome {
-            let ending = output.finish(job, outcome.clone()).await?;
-            if let Ending::Committed(manifest) = &ending {
-                Listing::result(
-                    output.store.clone(),
-                    manifest,
-                    output.store.list(&Series::Parts.prefix(job.id)).await?,
-                    &job.layout,
-                )?;
+    /// Brings the job to its end, and cleans up after it.
+    async fn conclude(
+        &self,
+        open: &OpenJob,
+        request: &SortRequest,
+        ledger: &mut Ledger,
+    ) -> Result<Sorted> {
+        let output = &open.output;
+        let job = open.stored.job()?;
+        let ending = self.interruptible(self.work(open, request, ledger)).await;
+        // Whatever stops a job short of its outcome and its manifest leaves it to be taken up again.
+        let Ending { outcome, manifest } = ending.map_err(|error| match ledger.session() {
+            Some(_) => error.resumable(),
+            None => error,
+        })?;
+        let seconds = ledger.seconds();
+        let manifest = async {
+            match (manifest, &outcome) {
+                (None, Outcome::Committed { manifest_crc32 }) => {
+                    output.published(job.id, *manifest_crc32).await
+                }
+                (manifest, _) => Ok(manifest),
             }
-            return Ok(ending);
-        }
-        check_resumable(job, &fleet.platform)?;
-        let mut stages = Stages::new(&output.store, generation, job, fleet.platform.streams);
-        let mut stored = Vec::new();
-        if !fresh {
-            self.notice(format!(
-                "resuming the job at {}, by the plan that it began with",
-                output.url()
-            ));
-            stages.load().await?;
-            stored = output.stored(job, stages.shape().steps()).await?;
-        }
-        (self.observer)(Event::Planned {
-            plan: job.plan.clone(),
-            forecast: forecast(job, &fleet.platform),
-        });
-        ledger.join(&output.store, generation);
-        let steps = stages.shape().steps().to_vec();
-        let run = Run {
-            waivers: Waivers::default(),
-            output: &output.store,
-            job: job.id,
-            generation: Some(generation),
-            layout: job.layout,
-            memory_bytes: job.plan.most_memory_bytes(),
-            // Beyond the planned number, workers still serve to take over from stragglers.
-            workers: self
-                .most_workers(&fleet.platform)
-                .min(job.plan.most_workers()),
-            steps: &steps,
-            stored,
-            workflow: &mut stages,
         };
-        match self.run(fleet, run, ledger).await {
-            Ok(harvest) => {
-                output
-                    .commit(
-                        generation,
-                        job,
-                        stages.shape().parts(),
-                        harvest.summaries,
-                        harvest.read,
-                    )
-                    .await
+        let clean = async {
+            if ledger.session().is_none() {
+                return output
+                    .finish(&open.stored, &outcome, self.new_session_id())
+                    .await;
             }
-            Err(Stop::Abort(error)) => output.end(generation, job, Outcome::Failed { error }).await,
-            Err(Stop::Ended) => match output.outcome(generation).await? {
-                Some(outcome) => output.finish(job, outcome).await,
-                None => Err(output.removed()),
-            },
-            Err(stop) => Err(stop.into()),
+            ledger.archive().await?;
+            output.clean(job.id, &outcome).await
+        };
+        let (manifest, cleaned) =
+            tokio::join!(self.interruptible(manifest), self.interruptible(clean));
+        if let Err(error) = cleaned {
+            (self.observer)(Event::Leftovers(
+                error.with_remedy(Remedy::Clean(output.url())),
+            ));
         }
+        let url = output.url();
+        let error = match outcome {
+            Outcome::Committed { .. } => {
+                return Ok(Sorted {
+                    manifest_path: output.store.url(MANIFEST),
+                    manifest: manifest?.ok_or_else(|| output.removed())?,
+                    passes: job.plan.passes(),
+                    seconds,
+                    bill: ledger.bill(),
+                    already: open.stored.outcome.is_some(),
+                });
+            }
+            Outcome::Cancelled => {
+                ErrorKind::Cancelled.error(format!("the job at {url} was cancelled"))
+            }
+            Outcome::Failed { error } => {
+                ErrorKind::Input.error(format!("the job at {url} failed: {error}"))
+            }
+        };
+        Err(error.with_remedy(Remedy::Restart))
+    }
+
+    async fn work(
+        &self,
+        open: &OpenJob,
+        request: &SortRequest,
+        ledger: &mut Ledger,
+    ) -> Result<Ending> {
+        let OpenJob { output, stored, .. } = open;
+        let job = stored.job()?;
+        let platform = &open.fleet.platform;
+        let mut history = History::new(&output.store, stored.generation, job.id);
+        let others = match open.is_new {
+            true => Vec::new(),
+            false => history.look().await?,
+        };
+        let is_shared = others.iter().any(Account::is_live);
+        ledger.set_others(others);
+        let resumable = check_resumable(job, platform);
+        if let Some(outcome) = stored.outcome.clone() {
+            let Outcome::Committed { manifest_crc32 } = outcome else {
+                let manifest = None;
+                return Ok(Ending { outcome, manifest });
+            };
+            // Only a commit that has not been seen through can call for workers.
+            if resumable.is_err() || output.is_clean(job.id).await? {
+                let manifest = Some(output.result(stored, manifest_crc32).await?);
+                return Ok(Ending { outcome, manifest });
+            }
+        }
+        resumable?;
+        let Estimate { forecast, bill } = Estimate::new(job, platform, ledger.prices());
+        if stored.outcome.is_none() {
+            if is_shared {
+                (self.observer)(Event::OtherDriver);
+            } else if !open.is_new {
+                let url = output.url();
+                self.notice(format!(
+                    "resuming the job at {url}, by the plan that it began with"
+                ));
+            }
+            let plan = job.plan.clone();
+            (self.observer)(Event::Planned {
+                plan,
+                forecast,
+                bill,
+            });
+        }
+        ledger.set_prices(with_retrieval(ledger.prices(), job));
+        ledger.limit = request.max_dollars.map(|dollars| CostLimit {
+            dollars,
+            forecast_dollars: bill.dollars(),
+        });
+        ledger.join(&output.store, stored.generation, files_of(job), history);
+        Committer::new(self, open, request.waivers, ledger)?
+            .run()
+            .await
     }
 }
 
 fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
-    let obstacle = if job.engine != ENGINE_VERSION {
-        format!(
-            "was started by skysort {}, and this is {ENGINE_VERSION}; resume it with that version",
+    let error = if job.engine != ENGINE_VERSION {
+        ErrorKind::Output.error(format!(
+            "the job was started by skysort {}, and only that version can resume it; this is {ENGINE_VERSION}",
             job.engine
-        )
-    } else if job.plan.most_memory_bytes() > platform.memory_bytes {
-        format!(
-            "was planned for workers with {} of memory; give them that much",
-            units::memory(job.plan.most_memory_bytes())
-        )
+        ))
+    } else if job.plan.memory_bytes > platform.memory_bytes {
+        let memory = units::memory(job.plan.memory_bytes);
+        ErrorKind::Limit
+            .error(format!(
+                "the job was planned for workers with {memory} of memory"
+            ))
+            .with_remedy(Remedy::MemoryAtLeast(job.plan.memory_bytes))
     } else {
         return Ok(());
     };
-    Err(ErrorKind::Output
-        .error(format!("the job {obstacle}"))
-        .with_remedy(Remedy::Restart))
+    Err(error.with_remedy(Remedy::Restart))
 }

@@ -1,7 +1,7 @@
-//! `verify` and `cat`: reading a committed result back.
+//! `verify`: reading a committed result back, on the workers.
 
 use skysort_core::budget::Budget;
-use skysort_core::cost::{Usage, download_dollars};
+use skysort_core::cost::Bill;
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece};
@@ -10,21 +10,15 @@ use skysort_core::platform::Platform;
 use skysort_core::records::{Layout, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stretches, Work};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
 use super::input::Listing;
 use super::ledger::Ledger;
 use super::output::Output;
 use super::run::Run;
-use super::{Access, Client, Fleet};
+use super::{Check, Client, Fleet};
 use crate::error::{ErrorKind, Result};
-use crate::store::{END, Location, Store};
-
-/// A download that costs at least this much is announced.
-const NOTABLE_DOLLARS: f64 = 0.05;
-/// How much `cat` reads at a time.
-const CAT_BYTES: u64 = 1 << 20;
+use crate::store::{Location, Store};
 
 /// A result that has been read and found sound.
 #[derive(Clone, Debug)]
@@ -34,7 +28,7 @@ pub struct Verified {
     /// How long the check took.
     pub seconds: f64,
     /// What the check used.
-    pub usage: Usage,
+    pub bill: Bill,
 }
 
 impl Client {
@@ -43,30 +37,40 @@ impl Client {
         self.interruptible(async {
             let started = Instant::now();
             let access = self.access(output, input).await?;
-            let (result, fleet) = tokio::join!(committed(&access, output), self.fleet(&access));
-            let ((manifest, result), fleet) = (result?, fleet?);
+            let output = access.output();
+            let (result, fleet) = tokio::join!(committed(&output), self.fleet(&access));
+            let (manifest, parts) = result?;
+            let fleet = fleet?;
             let layout = manifest.layout;
             let input = match input {
                 Some(input) => Some(Listing::read(&access.stores, input, &layout).await?),
                 None => None,
             };
-            let mut ledger = Ledger::new(self, started, &access.stores, &fleet.platform);
+            let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
+            ledger.check = Some(Check::Result);
 
             let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
             let (cells, weight) = (
-                result.files.iter().map(whole).collect(),
-                Input::new(&result.files).weight(),
+                parts.iter().map(whole).collect(),
+                Input::new(&parts).weight(),
             );
             let found = self
-                .scan(&fleet, &result.store, layout, cells, weight, &mut ledger)
+                .scan(&fleet, &output.store, layout, cells, weight, &mut ledger)
                 .await?;
             manifest
                 .files
                 .iter()
                 .zip(&found)
-                .try_for_each(|(file, found)| compare(&result.store, file, found))?;
+                .try_for_each(|(file, found)| compare(&output.store, file, found))?;
 
             if let Some(Listing { store, files, .. }) = input {
+                ledger.check = Some(Check::Input);
+                ledger.reset_progress();
+                ledger.set_prices(
+                    ledger
+                        .prices()
+                        .with_input(files.iter().map(|it| (it.class, it.bytes))),
+                );
                 let input = Input::new(&files);
                 let platform = Platform {
                     concurrency: self.most_workers(&fleet.platform),
@@ -92,35 +96,8 @@ impl Client {
             Ok(Verified {
                 manifest,
                 seconds: ledger.seconds(),
-                usage: ledger.usage(),
+                bill: ledger.bill(),
             })
-        })
-        .await
-    }
-
-    /// Writes the records of a result to `out`, in order. A file that differs from the manifest is an error, which can
-    /// show only once it has been written.
-    pub async fn cat(&self, output: &Location, mut out: impl AsyncWrite + Unpin) -> Result<()> {
-        self.interruptible(async {
-            let (manifest, Listing { store, .. }) = committed(&self.access(output, None).await?, output).await?;
-            let dollars = download_dollars(manifest.bytes);
-            if output.is_s3() && dollars >= NOTABLE_DOLLARS {
-                let gigabytes = manifest.bytes as f64 / 1e9;
-                self.notice(format!(
-                    "downloading all {gigabytes:.1} GB from AWS to the internet costs about ${dollars:.2}"
-                ));
-            }
-            let mut buffer = vec![0; manifest.layout.fit(CAT_BYTES) as usize];
-            for file in &manifest.files {
-                let (mut reader, mut found) = (store.open(&file.path, 0..END, None).await?, Summary::default());
-                while let bytes @ 1.. = reader.remaining().min(buffer.len() as u64) as usize {
-                    reader.read_exact(&mut buffer[..bytes]).await?;
-                    found.absorb(&manifest.layout, &buffer[..bytes]);
-                    out.write_all(&buffer[..bytes]).await?;
-                }
-                compare(&store, file, &found)?;
-            }
-            Ok(out.flush().await?)
         })
         .await
     }
@@ -168,6 +145,8 @@ impl Client {
             workers,
             steps,
             stored,
+            damaged: Vec::new(),
+            scratch: Default::default(),
             workflow: &mut &work,
         };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
@@ -180,24 +159,25 @@ impl Client {
     }
 }
 
-/// The manifest at `output` and its files, all of which exist and have their sizes.
-async fn committed(access: &Access, output: &Location) -> Result<(Manifest, Listing)> {
-    let store = access.stores.open(output);
-    let manifest = Output {
-        store: store.clone(),
-    }
-    .manifest()
-    .await?;
-    let manifest = manifest.ok_or_else(|| {
-        ErrorKind::Output.error(format!(
-            "{output} has no manifest, so no job has committed there"
-        ))
-    })?;
-    let all = store.list("").await?;
-    Listing::result(store, &manifest, all, &manifest.layout).map(|listing| (manifest, listing))
+/// The manifest in `output` and its files, all of which exist and have their sizes.
+pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFile>)> {
+    let (manifest, all) = tokio::join!(output.manifest(), output.store.list(""));
+    let Some(manifest) = manifest? else {
+        let url = output.url();
+        return Err(ErrorKind::Output.error(format!(
+            "{url} has no manifest, so no job has committed there"
+        )));
+    };
+    // A job may have committed since the listing began.
+    let files = match output.files(&manifest, all?) {
+        Ok(files) => files,
+        Err(_) => output.check_files(&manifest).await?,
+    };
+    Ok((manifest, files))
 }
 
-fn compare(store: &Store, file: &File, found: &Summary) -> Result<()> {
+/// Fails unless what was `found` in a file is what the manifest says.
+pub(super) fn compare(store: &Store, file: &File, found: &Summary) -> Result<()> {
     let listed = file.summary();
     let fault = match found.disorder {
         Some(record) => format!("record {record} is out of order"),

@@ -1,0 +1,259 @@
+//! Checking a result's parts against what their writers said of them, and storing its manifest.
+//!
+//! This needs only the store. The driver runs it for a small result, and has a worker run it for
+//! one whose listing and manifest would take seconds over the driver's link.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::commit::{CommitTask, Finding, Label, Receipt};
+use skysort_core::formats::Damage;
+use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::input::CrcKind;
+use skysort_core::names::{MANIFEST, Series};
+use skysort_core::records::Summary;
+use skysort_core::report::Report;
+use skysort_core::task::Stop;
+
+use crate::store::{Condition, END, Object, Payload, READS_AT_ONCE, Store, StoreError, optional};
+use crate::worker::{Cell, Invocation, Outbox, store_stop};
+
+type Result<T> = std::result::Result<T, StoreError>;
+
+/// How much of a local part is read at a time.
+const READ_BYTES: u64 = 1 << 20;
+
+/// The parts of one job, and what is known of them.
+pub(crate) struct Parts {
+    store: Store,
+    pub expected: Expected,
+    pub receipts: BTreeMap<u32, Receipt>,
+    /// As of the last [`tally`](Self::tally), if that found them sound.
+    pub manifest: Option<Manifest>,
+}
+
+impl Parts {
+    pub fn new(store: &Store, expected: Expected) -> Self {
+        Self {
+            store: store.clone(),
+            expected,
+            receipts: BTreeMap::new(),
+            manifest: None,
+        }
+    }
+
+    /// Checks that every part is in the store as it was written, and proves that they are the result.
+    pub async fn tally(&mut self) -> Result<Finding> {
+        self.manifest = None;
+        let Expected { job, parts, .. } = self.expected;
+        let listed = self.store.cells(job, Series::Parts, 0..parts).await?;
+        let listed = BTreeMap::from_iter(listed);
+        let checks: Vec<_> = (0..parts)
+            .map(|cell| self.check(cell, listed.get(&cell)))
+            .collect();
+        let checks: Vec<_> = stream::iter(checks)
+            .buffered(READS_AT_ONCE)
+            .try_collect()
+            .await?;
+        let mut damaged = BTreeMap::new();
+        for (check, cell) in checks.into_iter().zip(0..) {
+            match check {
+                Ok(receipt) => drop(self.receipts.insert(cell, receipt)),
+                Err(damage) => drop(damaged.insert(cell, damage)),
+            }
+        }
+        if let Some((&cell, damage)) = damaged.first_key_value() {
+            return Ok(Finding::Damaged {
+                error: format!("{} {damage}", self.store.url(&self.name(cell))),
+                cells: damaged.into_keys().collect(),
+            });
+        }
+        let summaries = (0..parts).map(|cell| self.receipts[&cell].summary.clone());
+        Ok(match self.expected.prove(summaries.collect()) {
+            Ok(manifest) => Finding::Sound {
+                manifest_crc32: crc32fast::hash(&self.manifest.insert(manifest).encode()),
+            },
+            Err(damage) => Finding::Disproved(damage.to_string()),
+        })
+    }
+
+    /// Stores the manifest that has `crc32`, and reads it back. The parts are checked before,
+    /// unless a tally has just left their manifest, and again after: the write may have been
+    /// held up for any length of time.
+    pub async fn publish(&mut self, crc32: u32) -> Result<Finding> {
+        if self.manifest.is_none() {
+            let finding = self.tally().await?;
+            if self.manifest.is_none() {
+                return Ok(finding);
+            }
+        }
+        let bytes = self
+            .manifest
+            .as_ref()
+            .map(Manifest::encode)
+            .unwrap_or_default();
+        if crc32fast::hash(&bytes) != crc32 {
+            let error = "its files are not those that it committed to";
+            return Ok(Finding::Disproved(error.to_owned()));
+        }
+        let store = self.store.clone();
+        let (_, finding) = {
+            let payload = bytes.into();
+            let is_own = store.put(MANIFEST, &payload, &Condition::Absent).await?;
+            tokio::try_join!(read_back(&store, &payload, is_own), self.tally())?
+        };
+        Ok(finding)
+    }
+
+    /// Takes the receipts that a worker left when it tallied these parts, if it did.
+    pub async fn load_receipts(&mut self) -> Result<bool> {
+        let stored: Option<BTreeMap<_, _>> = read(&self.store, &self.receipts_name()).await?;
+        let is_stored = stored.is_some();
+        self.receipts.extend(stored.unwrap_or_default());
+        Ok(is_stored)
+    }
+
+    fn name(&self, cell: u32) -> String {
+        Series::Parts.name(self.expected.job, cell)
+    }
+
+    fn receipts_name(&self) -> String {
+        format!("{}receipts", self.expected.job.work_folder())
+    }
+
+    /// The receipt of a part that is as it was written.
+    async fn check(
+        &self,
+        cell: u32,
+        object: Option<&Object>,
+    ) -> Result<std::result::Result<Receipt, Damage>> {
+        let Some(object) = object else {
+            return Ok(Err(Damage::new("does not exist")));
+        };
+        let known = self.receipts.get(&cell);
+        let summary = match known {
+            Some(receipt) if receipt.etag == object.etag => Some(receipt.summary.clone()),
+            _ => optional(self.inspect(cell, object).await)?.flatten(),
+        };
+        let record_bytes = self.expected.layout.record_size() as u64;
+        let summary = summary
+            .filter(|summary| known.is_none_or(|receipt| receipt.summary == *summary))
+            .filter(|summary| summary.totals.records.saturating_mul(record_bytes) == object.bytes);
+        let etag = object.etag.clone();
+        Ok(summary
+            .map(|summary| Receipt { summary, etag })
+            .ok_or_else(|| Damage::new("is not as it was written")))
+    }
+
+    /// The summary of a part that no receipt vouches for, unless the part contradicts its label.
+    async fn inspect(&self, cell: u32, object: &Object) -> Result<Option<Summary>> {
+        let Some(head) = self.store.head(&object.path).await? else {
+            return Ok(None);
+        };
+        let label = head.label.and_then(|label| label.parse::<Label>().ok());
+        // A local file can be changed in place, and its label lies beside it until the clean-up.
+        if !self.store.url("").starts_with("s3://") {
+            let summary = self.summarize(object).await?;
+            return Ok(Some(summary).filter(|it| label.is_none_or(|label| label.summary == *it)));
+        }
+        let stored_crc32 = head.crc.filter(|crc| crc.kind == CrcKind::Crc32);
+        let fits = |label: &Label| {
+            label.seal.is_none_or(|seal| {
+                seal.cell == cell
+                    && stored_crc32.is_none_or(|crc| crc.value == u64::from(seal.crc32))
+            })
+        };
+        Ok(label.filter(fits).map(|label| label.summary))
+    }
+
+    async fn summarize(&self, object: &Object) -> Result<Summary> {
+        let layout = &self.expected.layout;
+        let mut reader = self.store.open(&object.path, 0..END, None).await?;
+        let mut buffer = vec![0; layout.fit(READ_BYTES) as usize];
+        let mut summary = Summary::default();
+        while let bytes @ 1.. = layout.floor(reader.remaining()).min(buffer.len() as u64) as usize {
+            reader.read_exact(&mut buffer[..bytes]).await?;
+            summary.absorb(layout, &buffer[..bytes]);
+        }
+        Ok(summary)
+    }
+}
+
+/// The receipts in a worker's report, by cell.
+pub(crate) fn receipts(report: &Report) -> impl Iterator<Item = (u32, Receipt)> {
+    let written = report.done.iter().zip(&report.summaries).zip(&report.etags);
+    // A worker whose write came second cannot speak for what is stored.
+    written
+        .filter(|(_, etag)| !etag.is_empty())
+        .map(|((&cell, summary), etag)| {
+            let summary = summary.clone();
+            let etag = etag.clone();
+            (cell, Receipt { summary, etag })
+        })
+}
+
+/// Does `task` as the work of an invocation.
+pub async fn serve(
+    invocation: &Invocation,
+    task: &CommitTask,
+    outbox: Outbox,
+) -> std::result::Result<(), Stop> {
+    let finding = perform(&invocation.output, task)
+        .await
+        .map_err(store_stop)?;
+    invocation.report().commit = Some(finding);
+    outbox.send(Cell {
+        number: 0,
+        object: None,
+        summary: None,
+    })
+}
+
+async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
+    let mut parts = Parts::new(store, task.expected.clone());
+    if task.publish.is_none() || !parts.load_receipts().await? {
+        let folder = task.expected.job.attempts_folder();
+        let record = async |name| read::<Report>(store, &format!("{folder}{name}")).await;
+        for report in try_join_all(task.records.iter().map(record)).await? {
+            parts.receipts.extend(report.iter().flat_map(receipts));
+        }
+    }
+    if let Some(crc32) = task.publish {
+        return parts.publish(crc32).await;
+    }
+    let finding = parts.tally().await?;
+    if parts.manifest.is_some() {
+        let payload = seal(&parts.receipts).into();
+        store
+            .put(&parts.receipts_name(), &payload, &Condition::Any)
+            .await?;
+    }
+    Ok(finding)
+}
+
+/// Fails unless the stored manifest is `payload`. One that the store has lost, or has damaged in
+/// a write that `is_own`, is written once more.
+async fn read_back(store: &Store, payload: &Payload, is_own: bool) -> Result<()> {
+    let compare = |bytes: &[u8]| {
+        let is_same = crc32fast::hash(bytes) == payload.crc32;
+        Damage::unless(is_same, "it is not the manifest that the job committed")
+    };
+    let condition = match store.fetch(MANIFEST, 0..END, compare).await {
+        Err(StoreError::Missing(_)) => Condition::Absent,
+        Err(StoreError::Damaged(..)) if is_own => Condition::Any,
+        result => return result,
+    };
+    tracing::warn!("the manifest did not read back as it was written");
+    store.put(MANIFEST, payload, &condition).await?;
+    store.fetch(MANIFEST, 0..END, compare).await
+}
+
+/// A record that only saves work, so that one that is damaged counts as missing.
+async fn read<T: serde::de::DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>> {
+    match store.fetch(name, 0..END, unseal).await {
+        Err(StoreError::Damaged(..)) => Ok(None),
+        other => optional(other),
+    }
+}

@@ -1,0 +1,527 @@
+//! The bill: what this command has spent, and what the job's other drivers have.
+//!
+//! An attempt is settled from its worker's reply, or failing that from the record that the worker
+//! keeps in the store. Only the last moments of a worker that is killed are an [`estimate`].
+//!
+//! - [`Ledger`] keeps the session of this command, and [`writer`] saves it.
+//! - [`history`] reads all the job's sessions, and [`account`] settles each from its records.
+
+mod account;
+mod estimate;
+mod history;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(super) use account::Account;
+use account::{AttemptId, Purpose};
+use estimate::{Course, Peers, reported, shorten};
+use futures::FutureExt;
+pub(super) use history::History;
+use skysort_core::conduct::{SESSION_PERIOD_S, transfer_s};
+use skysort_core::cost::{Bill, Prices};
+use skysort_core::formats::session::{
+    Attempt, Fate, Hold, JobFiles, Launch, Limit, Limits, Reason, Session,
+};
+use skysort_core::names::Generation;
+use skysort_core::platform::Platform;
+use skysort_core::report::{Phase, Report};
+use skysort_core::scheduler::{PassProgress, Reply, Ticket};
+use skysort_core::step::{Span, Step};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+use writer::{ATTEMPTS_PER_PAGE, SessionWriter};
+
+use super::{Access, Check, Client, Progress};
+use crate::error::{ErrorKind, Remedy, Result};
+use crate::store::{Store, Stores};
+
+/// A look at the other sessions waits this many times as long as the last one took, so that it
+/// takes a twentieth of the driver's link at most.
+const LOOK_PAUSE_FACTOR: u32 = 20;
+/// How far a forecast may be under the true cost, with some to spare.
+pub(super) const FORECAST_MARGIN: f64 = 1.5;
+
+/// The most that a job may cost.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CostLimit {
+    pub dollars: f64,
+    /// What all of the job is expected to cost, if it is done once.
+    pub forecast_dollars: f64,
+}
+
+pub(super) struct Ledger {
+    /// Tells this session from the others of its job.
+    id: u32,
+    started: Instant,
+    stores: Stores,
+    platform: Platform,
+    /// The parts of the session's record that do not follow from the attempts.
+    session: Session,
+    pub limit: Option<CostLimit>,
+    /// What `verify` is reading.
+    pub check: Option<Check>,
+    next_ticket: u64,
+    running: BTreeMap<Ticket, Running>,
+    settled: BTreeMap<AttemptId, Attempt>,
+    /// The sum over `settled`.
+    settled_bill: Bill,
+    peers: Peers,
+    /// The job's other sessions.
+    others: Vec<Account>,
+    /// Only a sort keeps records.
+    job: Option<JobBooks>,
+}
+
+struct Running {
+    /// As its last record left it.
+    known: Attempt,
+    lease_s: f64,
+    /// What the plan expects of it, for as long as it has no peers.
+    planned: Course,
+    /// Whether the request to start it failed, so that only a record shows that it ever ran.
+    is_doubtful: bool,
+}
+
+struct JobBooks {
+    writer: SessionWriter,
+    history: History,
+    looking: Option<AbortOnDropHandle<Option<Look>>>,
+    next_look: Instant,
+}
+
+/// What a look in the background brings back.
+struct Look {
+    history: History,
+    accounts: Vec<Account>,
+    took: Duration,
+}
+
+impl Ledger {
+    /// The ledger of a command that began at `started`.
+    pub fn new(client: &Client, started: Instant, access: &Access, platform: &Platform) -> Self {
+        let on_lambda = platform.billed_memory_bytes > 0;
+        let prices = match access.location.is_s3() {
+            true if on_lambda => Prices::lambda(platform.architecture),
+            true => Prices::s3(),
+            false => Prices::default(),
+        };
+        let limits = Limits {
+            workers: client.most_workers(platform),
+            link_bytes_per_s: platform.link_bytes_per_s,
+            reads_per_s: platform.reads_per_s,
+            writes_per_s: platform.writes_per_s,
+            on_lambda,
+        };
+        Self {
+            id: client.new_session_id(),
+            started,
+            stores: access.stores.clone(),
+            platform: *platform,
+            session: Session {
+                started_at: client.unix_time() - started.elapsed().as_secs_f64(),
+                prices: Some(prices),
+                limits: Some(limits),
+                ..Session::default()
+            },
+            limit: None,
+            check: None,
+            next_ticket: 0,
+            running: BTreeMap::new(),
+            settled: BTreeMap::new(),
+            settled_bill: Bill::default(),
+            peers: Peers::default(),
+            others: Vec::new(),
+            job: None,
+        }
+    }
+
+    /// Makes this a session of a job.
+    pub fn join(
+        &mut self,
+        output: &Store,
+        generation: Generation,
+        files: JobFiles,
+        history: History,
+    ) {
+        self.session.files = Some(files);
+        self.job = Some(JobBooks {
+            writer: SessionWriter::new(output, generation, self.id),
+            history,
+            looking: None,
+            next_look: Instant::now() + Duration::from_secs_f64(SESSION_PERIOD_S),
+        });
+    }
+
+    /// Takes in the job's other sessions.
+    pub fn set_others(&mut self, others: Vec<Account>) {
+        self.others = others;
+    }
+
+    pub fn prices(&self) -> Prices {
+        self.session.prices.unwrap_or_default()
+    }
+
+    /// For all that follows. Nothing may have read the input yet.
+    pub fn set_prices(&mut self, prices: Prices) {
+        self.session.prices = Some(prices);
+    }
+
+    /// The number of this session, if the command keeps records.
+    pub fn session(&self) -> Option<u32> {
+        self.job.as_ref().map(|_| self.id)
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.started.elapsed().as_secs_f64()
+    }
+
+    /// The first ticket that this session has not used.
+    pub fn next_ticket(&self) -> u64 {
+        self.next_ticket
+    }
+
+    /// How many workers of other drivers are still running.
+    pub fn orphans(&self) -> u32 {
+        self.others.iter().map(|other| other.running).sum()
+    }
+
+    /// Books an invocation, unless the job would then cost more than it may.
+    pub fn start(
+        &mut self,
+        ticket: Ticket,
+        step: &Step,
+        span: &Span,
+        reason: Reason,
+        memory_bytes: u64,
+        lease_period: Duration,
+    ) -> Result<Launch> {
+        let cells = span.cells.len() as u32;
+        let launch = Launch {
+            ticket: ticket.0,
+            kind: step.kind,
+            pass: step.pass,
+            step: span.step as u32,
+            first_cell: span.cells.start,
+            cells,
+            reason,
+            memory_bytes: self.platform.billed_bytes(memory_bytes),
+            start_s: self.seconds() as f32,
+            lease_s: lease_period.as_secs_f32(),
+        };
+        let running = Running {
+            known: launch.into(),
+            lease_s: lease_period.as_secs_f64(),
+            planned: Course {
+                seconds: transfer_s(step, span, &self.platform),
+                gets: step.opens.into(),
+                puts: step.series.map_or(0.0, |_| cells.into()),
+                read_bytes: f64::from(cells) * step.cell_bytes as f64,
+            },
+            is_doubtful: false,
+        };
+        self.check_limit(&running)?;
+        self.next_ticket = self.next_ticket.max(ticket.0 + 1);
+        self.running.insert(ticket, running);
+        Ok(launch)
+    }
+
+    /// Takes in a worker's record.
+    pub fn record(&mut self, ticket: Ticket, report: &Report) {
+        if report.phase == Phase::Ended {
+            return self.settle_exactly(ticket, report, None);
+        }
+        if let Some(running) = self.running.get_mut(&ticket) {
+            running.known = reported(&running.known, report);
+            running.is_doubtful = false;
+        }
+    }
+
+    /// Takes in the answer to an invocation.
+    pub fn reply(&mut self, ticket: Ticket, reply: &Reply) {
+        match reply {
+            Reply::Reported(report) => self.settle_exactly(ticket, report, Some(self.seconds())),
+            Reply::Refused => drop(self.running.remove(&ticket)),
+            Reply::Died(error) => {
+                if let Some(running) = self.running.remove(&ticket) {
+                    self.settle(Attempt {
+                        fate: Fate::Lost,
+                        error: Some(shorten(error)),
+                        ..self.so_far(&running)
+                    });
+                }
+            }
+            Reply::Lost(error) => {
+                if let Some(running) = self.running.get_mut(&ticket) {
+                    running.is_doubtful = running.known.billed_s == 0.0;
+                    running.known.error = Some(shorten(error));
+                }
+            }
+        }
+    }
+
+    /// Takes in that a worker has stopped renewing its record, and is taken to be dead.
+    pub fn expire(&mut self, ticket: Ticket) {
+        let Some(running) = self.running.remove(&ticket) else {
+            return;
+        };
+        if !running.is_doubtful {
+            let seconds = f64::from(running.known.billed_s) + running.lease_s / 2.0;
+            let course = self.course(&running);
+            self.settle(Attempt {
+                fate: Fate::Lost,
+                ..course.extend(&running.known, seconds.min(course.seconds))
+            });
+        }
+    }
+
+    /// Notes how far the work has come and what holds it back, and gives that with the bill.
+    pub fn progress(&mut self, mut passes: Vec<PassProgress>, limit: Option<Limit>) -> Progress {
+        // Running workers' progress is an estimate, and a correction must not take back what was shown.
+        for (pass, (shown, _)) in passes.iter_mut().zip(&self.session.progress) {
+            pass.done_bytes = pass.done_bytes.max(*shown).min(pass.total_bytes);
+        }
+        self.session.progress = passes
+            .iter()
+            .map(|it| (it.done_bytes, it.total_bytes))
+            .collect();
+        let last_s = self.session.seconds as f32;
+        self.session.seconds = self.seconds();
+        let end_s = self.session.seconds as f32;
+        match (limit, self.session.held_back.last_mut()) {
+            (None, _) => {}
+            (Some(limit), Some(hold)) if hold.limit == limit && hold.end_s == last_s => {
+                hold.end_s = end_s;
+            }
+            (Some(limit), _) => self.session.held_back.push(Hold {
+                limit,
+                start_s: last_s,
+                end_s,
+            }),
+        }
+        let bill = self.bill();
+        Progress {
+            passes,
+            running: self.running.len() as u32,
+            seconds: self.session.seconds,
+            bill,
+            limit,
+            phase: self.check,
+        }
+    }
+
+    /// Forgets the progress of one run, before another with other passes.
+    pub fn reset_progress(&mut self) {
+        self.session.progress.clear();
+    }
+
+    /// What the whole job has cost so far.
+    pub fn bill(&self) -> Bill {
+        let mut bill = self.own_bill();
+        bill += self.others.iter().map(Account::bill).sum();
+        bill
+    }
+
+    /// Saves the session and looks at the others, both in the background.
+    pub fn checkpoint(&mut self) {
+        let Some(mut job) = self.job.take() else {
+            return;
+        };
+        if job.writer.is_idle() {
+            job.writer.start(self.snapshot(false, ATTEMPTS_PER_PAGE));
+        }
+        let look = take_finished(&mut job.looking).flatten();
+        if job.looking.is_none() && look.is_none() && Instant::now() >= job.next_look {
+            let mut history = job.history.clone();
+            let own = self.account(0);
+            job.looking = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                let started = Instant::now();
+                let accounts = history.read(Some(own), Purpose::Look).await.ok()?;
+                let took = started.elapsed();
+                Some(Look {
+                    history,
+                    accounts,
+                    took,
+                })
+            })));
+        }
+        self.job = Some(job);
+        self.take_look(look);
+    }
+
+    /// Settles all the job's sessions from the workers' records, so that those can be deleted.
+    pub async fn archive(&mut self) -> Result<()> {
+        let own = self.account(usize::MAX);
+        let Some(job) = &mut self.job else {
+            return Ok(());
+        };
+        job.looking = None;
+        let accounts = job.history.read(Some(own), Purpose::Archive).await?;
+        self.adopt(accounts, Purpose::Archive);
+        let session = self.snapshot(false, usize::MAX);
+        let job = self.job.as_mut().expect("it was there above");
+        let amend = job.history.save_amendments(&self.others, self.id);
+        tokio::join!(amend, job.writer.save(session)).0?;
+        Ok(())
+    }
+
+    /// Saves the session for the last time.
+    pub async fn close(&mut self) {
+        let session = self.snapshot(true, usize::MAX);
+        if let Some(job) = &mut self.job {
+            job.looking = None;
+            job.writer.save(session).await;
+        }
+    }
+
+    /// The names of the records of the job's attempts that are `wanted`, within their folder.
+    pub fn record_names(&self, wanted: impl Fn(&Attempt) -> bool) -> Vec<String> {
+        let own = [self.account(usize::MAX)];
+        let accounts = own.iter().chain(&self.others);
+        accounts.flat_map(|it| it.record_names(&wanted)).collect()
+    }
+
+    fn take_look(&mut self, look: Option<Look>) {
+        let Some((look, job)) = look.zip(self.job.as_mut()) else {
+            return;
+        };
+        job.history = look.history;
+        job.next_look = Instant::now() + look.took * LOOK_PAUSE_FACTOR;
+        self.adopt(look.accounts, Purpose::Look);
+    }
+
+    /// Takes in what the store says of this session's attempts, and of the other sessions.
+    fn adopt(&mut self, accounts: Vec<Account>, purpose: Purpose) {
+        let (own, others): (Vec<_>, _) = accounts.into_iter().partition(|it| it.id == self.id);
+        for attempt in own.into_iter().flat_map(|own| own.amended) {
+            let ticket = Ticket(attempt.ticket);
+            if attempt.copy == 0 && self.running.contains_key(&ticket) {
+                if purpose == Purpose::Look {
+                    continue;
+                }
+                self.running.remove(&ticket);
+            }
+            self.settle(attempt);
+        }
+        self.others = others;
+    }
+
+    /// The worker's last word also replaces an estimate, if it was wrongly taken for dead.
+    fn settle_exactly(&mut self, ticket: Ticket, report: &Report, end_s: Option<f64>) {
+        let running = self.running.remove(&ticket).map(|running| running.known);
+        let Some(known) = running.or_else(|| self.settled.get(&(ticket.0, 0)).cloned()) else {
+            return;
+        };
+        let known = Attempt {
+            fate: Fate::Outlived,
+            end_s: end_s.map_or(known.end_s, |end_s| end_s as f32),
+            ..known
+        };
+        self.settle(reported(&known, report));
+    }
+
+    fn settle(&mut self, attempt: Attempt) {
+        let id = (attempt.ticket, attempt.copy);
+        if self.settled.get(&id).is_some_and(|known| !known.estimated) {
+            return;
+        }
+        self.peers.add(&attempt);
+        self.settled_bill += self.price(&attempt);
+        if self.settled.insert(id, attempt.clone()).is_some() {
+            self.settled_bill = self.settled.values().map(|it| self.price(it)).sum();
+        }
+        if let Some(job) = &mut self.job {
+            job.writer.push(attempt);
+        }
+    }
+
+    /// Running workers cannot be called back, so they count in full.
+    fn check_limit(&self, next: &Running) -> Result<()> {
+        let Some(limit) = self.limit else {
+            return Ok(());
+        };
+        let rest = |running: &Running| {
+            let so_far = self.so_far(running);
+            let whole = self.course(running).complete(&so_far);
+            self.price(&whole).dollars() - self.price(&so_far).dollars()
+        };
+        let committed = self.bill().dollars()
+            + self.running.values().map(rest).sum::<f64>()
+            + self.others.iter().map(|it| it.pending_dollars).sum::<f64>();
+        let next = self.price(&self.course(next).complete(&next.known));
+        if committed + next.dollars() <= limit.dollars {
+            return Ok(());
+        }
+        tracing::warn!(
+            committed,
+            limit = limit.dollars,
+            "stopping at the cost limit"
+        );
+        let enough = committed.max(limit.dollars) + limit.forecast_dollars * FORECAST_MARGIN;
+        Err(ErrorKind::CostLimit
+            .error(format!(
+                "the job was stopped at a cost of ${committed:.4}, because more work would pass its limit of ${}",
+                limit.dollars
+            ))
+            .with_remedy(Remedy::CostLimit(enough)))
+    }
+
+    fn course(&self, running: &Running) -> Course {
+        self.peers.course(&running.known).unwrap_or(running.planned)
+    }
+
+    fn so_far(&self, running: &Running) -> Attempt {
+        let age_s = self.seconds() - f64::from(running.known.start_s);
+        let seconds = age_s.min(self.platform.timeout_s);
+        self.course(running).extend(&running.known, seconds)
+    }
+
+    fn price(&self, attempt: &Attempt) -> Bill {
+        self.prices().bill(attempt.usage(), attempt.input())
+    }
+
+    fn unsettled(&self) -> impl Iterator<Item = Attempt> {
+        let running = self.running.values().filter(|it| !it.is_doubtful);
+        running.map(|running| self.so_far(running))
+    }
+
+    fn own_bill(&self) -> Bill {
+        let mut bill = self.prices().bill(self.stores.usage(), Default::default());
+        bill += self.settled_bill;
+        bill += self.unsettled().map(|it| self.price(&it)).sum();
+        bill
+    }
+
+    /// The session without its settled attempts. It lists the running ones if they are `most` or fewer.
+    fn snapshot(&self, ended: bool, most: usize) -> Session {
+        let bill = self.own_bill();
+        let is_listed = self.running.len() <= most;
+        Session {
+            seconds: self.seconds(),
+            ended,
+            usage: bill.usage,
+            input: bill.input,
+            driver_usage: Some(self.stores.usage()),
+            attempts: self.unsettled().filter(|_| is_listed).collect(),
+            unlisted: if is_listed {
+                0
+            } else {
+                self.running.len() as u32
+            },
+            ..self.session.clone()
+        }
+    }
+
+    fn account(&self, most_running: usize) -> Account {
+        let session = self.snapshot(false, most_running);
+        Account::new(self.id, session, Duration::ZERO, self.settled.values())
+    }
+}
+
+/// The result of a background task that has finished, which is then forgotten.
+fn take_finished<T>(task: &mut Option<AbortOnDropHandle<T>>) -> Option<T> {
+    task.take_if(|task| task.is_finished())?
+        .now_or_never()?
+        .ok()
+}
