@@ -46,6 +46,8 @@ pub struct Report {
     pub splits: Vec<(u32, SplitFacts)>,
     /// From a tally: what the first pass read.
     pub read: Option<Totals>,
+    /// From a listing of the input: what it found.
+    pub finding: Option<crate::input::Finding>,
     /// From a commit: what it found.
     pub commit: Option<Finding>,
     /// Why the worker left cells undone.

@@ -13,6 +13,8 @@ pub type StepId = usize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Kind {
+    /// List the input.
+    List,
     /// Sort stretches of the input.
     Sort,
     /// Place a merge's cuts.
@@ -32,7 +34,7 @@ pub enum Kind {
 impl Kind {
     /// Whether the work moves records. The other kinds are brief, and hold up the work that does.
     pub fn is_bulk(self) -> bool {
-        !matches!(self, Self::Cut | Self::Digest | Self::Tally)
+        !matches!(self, Self::List | Self::Cut | Self::Digest | Self::Tally)
     }
 }
 

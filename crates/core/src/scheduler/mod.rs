@@ -65,8 +65,8 @@ pub struct Config {
     pub patience: Duration,
     /// Whether workers keep attempt records. Without them, they are judged by their age alone.
     pub has_records: bool,
-    /// Tickets are numbered from after this one.
-    pub last_ticket: Ticket,
+    /// Tickets are numbered from this one.
+    pub first_ticket: Ticket,
 }
 
 /// The scheduler of one job.
@@ -122,7 +122,7 @@ impl Scheduler {
             checks: Checks::default(),
             surveys: BTreeMap::new(),
             actions: VecDeque::new(),
-            tickets: config.last_ticket.0,
+            tickets: config.first_ticket.0,
             now: Duration::ZERO,
             next_steal: Duration::ZERO,
             has_faults: false,
@@ -225,7 +225,7 @@ impl Scheduler {
 
     fn ticket(&mut self) -> Ticket {
         self.tickets += 1;
-        Ticket(self.tickets)
+        Ticket(self.tickets - 1)
     }
 }
 

@@ -5,9 +5,11 @@ mod event_loop;
 use std::collections::BTreeMap;
 
 use event_loop::EventLoop;
+use skysort_core::commit::{Finding, Receipt};
 use skysort_core::input::Waivers;
-use skysort_core::names::{Generation, JobId};
+use skysort_core::names::{Generation, JobId, Scratch, Series};
 use skysort_core::records::{Layout, Summary, Totals};
+use skysort_core::report::Report;
 use skysort_core::step::{Step, StepId};
 use skysort_core::task::Stop;
 
@@ -20,6 +22,7 @@ use crate::store::Store;
 /// Steps to run, and what their tasks are made from.
 pub(super) struct Run<'a> {
     pub output: &'a Store,
+    pub scratch: Scratch,
     pub job: JobId,
     pub generation: Option<Generation>,
     pub layout: Layout,
@@ -29,6 +32,8 @@ pub(super) struct Run<'a> {
     pub steps: &'a [Step],
     /// The cells that are done already.
     pub stored: Vec<(StepId, u32)>,
+    /// Those among them that must be made again.
+    pub damaged: Vec<(Series, u32)>,
     pub workflow: &'a mut dyn Workflow,
 }
 
@@ -36,17 +41,30 @@ pub(super) struct Run<'a> {
 #[derive(Debug, Default)]
 pub(super) struct Harvest {
     pub summaries: BTreeMap<u32, Summary>,
+    pub receipts: BTreeMap<u32, Receipt>,
     pub read: Option<Totals>,
+    pub commit: Option<Finding>,
+}
+
+impl Harvest {
+    fn add(&mut self, report: &Report) {
+        let cells = report.done.iter().copied();
+        self.summaries
+            .extend(cells.zip(report.summaries.iter().cloned()));
+        self.receipts.extend(crate::commit::receipts(report));
+        self.read = report.read.or(self.read);
+        self.commit = report.commit.clone().or(self.commit.take());
+    }
 }
 
 impl Client {
-    /// Runs the steps to their end, or until they cannot go on.
+    /// Runs the steps to their end, or until they cannot go on. It fails at the cost limit.
     pub(super) async fn run<'a>(
         &'a self,
         fleet: &'a Fleet,
         run: Run<'a>,
         ledger: &'a mut Ledger,
-    ) -> Result<Harvest, Stop> {
+    ) -> Result<Result<Harvest, Stop>> {
         let result = EventLoop::new(self, fleet, run, ledger).run().await;
         fleet.invoker.stop().await;
         result
@@ -59,6 +77,6 @@ impl Client {
         run: Run<'a>,
         ledger: &'a mut Ledger,
     ) -> Result<Harvest> {
-        Ok(self.run(fleet, run, ledger).await?)
+        Ok(self.run(fleet, run, ledger).await??)
     }
 }

@@ -118,6 +118,7 @@ impl Invocation {
         let report = self.report().clone();
         let traffic = self.stores.traffic();
         Report {
+            launch: self.task.lease.as_ref().and_then(|lease| lease.launch),
             phase: match report.opened_after {
                 _ if has_ended => Phase::Ended,
                 Some(_) => Phase::Working,

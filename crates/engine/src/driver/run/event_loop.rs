@@ -7,13 +7,9 @@ use std::time::Duration;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::conduct::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
 use skysort_core::formats::sealed::unseal;
-use skysort_core::formats::session::Reason;
-use skysort_core::names::Scratch;
-use skysort_core::report::{Phase, Report};
-use skysort_core::scheduler::{
-    Action, Assignment, Config, PassProgress, Reply, Scheduler, TICK, Ticket,
-};
-use skysort_core::step::{PassOutlook, Span, Step, StepId};
+use skysort_core::report::Report;
+use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
+use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
@@ -21,7 +17,8 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 use super::{Harvest, Run};
 use crate::driver::ledger::Ledger;
 use crate::driver::workflow::{Change, Workflow};
-use crate::driver::{Client, Event, Fleet, Progress};
+use crate::driver::{Client, Event, Fleet};
+use crate::error::Result;
 use crate::store::{END, Store, StoreError};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
@@ -33,6 +30,8 @@ pub(super) struct EventLoop<'a> {
     workflow: &'a mut dyn Workflow,
     ledger: &'a mut Ledger,
     context: Context,
+    /// The session that the workers' records are named for, if they keep any.
+    session: Option<u32>,
     scheduler: Scheduler,
     origin: Instant,
     /// The invocations whose workers may be running.
@@ -41,7 +40,8 @@ pub(super) struct EventLoop<'a> {
     /// Deletions, which nothing waits for. What stays is deleted when the job ends.
     chores: JoinSet<()>,
     harvest: Harvest,
-    shown: Vec<PassProgress>,
+    /// Whether its progress is worth showing.
+    moves_records: bool,
 }
 
 struct Invocation {
@@ -61,7 +61,7 @@ impl<'a> EventLoop<'a> {
         let context = Context {
             engine: ENGINE_VERSION.to_owned(),
             output: run.output.url(""),
-            scratch: Scratch::default(),
+            scratch: run.scratch,
             job: run.job,
             generation: run.generation,
             layout: run.layout,
@@ -69,13 +69,26 @@ impl<'a> EventLoop<'a> {
             memory_bytes: run.memory_bytes,
             patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),
         };
+        // The input is listed before there is a job to keep records in.
+        let is_listing = run.steps.iter().any(|step| step.kind == Kind::List);
+        let session = ledger.session().filter(|_| !is_listing);
         let config = Config {
             workers: run.workers,
             patience,
-            has_records: ledger.session().is_some(),
-            last_ticket: Ticket(0),
+            has_records: session.is_some(),
+            first_ticket: Ticket(ledger.next_ticket()),
         };
-        let scheduler = Scheduler::new(run.steps.to_vec(), run.stored, &fleet.platform, config);
+        let mut scheduler = Scheduler::new(run.steps.to_vec(), run.stored, &fleet.platform, config);
+        for (series, cell) in run.damaged {
+            if let Some(step) = run
+                .steps
+                .iter()
+                .position(|step| step.series == Some(series))
+            {
+                scheduler.redo(step, cell, "it is not as it was written".to_owned());
+            }
+        }
+        scheduler.set_orphans(ledger.orphans());
         Self {
             client,
             fleet,
@@ -83,49 +96,70 @@ impl<'a> EventLoop<'a> {
             workflow: run.workflow,
             ledger,
             context,
+            session,
             scheduler,
             origin: Instant::now(),
             invocations: BTreeMap::new(),
             answers: JoinSet::new(),
             chores: JoinSet::new(),
             harvest: Harvest::default(),
-            shown: Vec::new(),
+            moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
     }
 
-    pub async fn run(mut self) -> Result<Harvest, Stop> {
+    pub async fn run(mut self) -> Result<Result<Harvest, Stop>> {
         self.add_steps(Vec::new());
         let mut tick = interval(TICK);
         let mut progress_tick = interval(PROGRESS_PERIOD);
         let mut session_tick = interval(Duration::from_secs_f64(SESSION_PERIOD_S));
-        loop {
-            while let Some(action) = self.scheduler.poll(self.origin.elapsed()) {
-                match action {
-                    Action::Invoke(assignment) => self.invoke(assignment)?,
-                    Action::Check(ticket) => self.check(ticket),
-                    Action::Revoke(ticket) => self.delete(Vec::from_iter(self.record_name(ticket))),
-                    Action::Forget(ticket) => self.forget(ticket),
-                    Action::Survey { ticket, span } => self.survey(ticket, span),
-                    Action::Complete(step) => self.workflow.handle_complete(step),
-                    Action::Release(step) => self.delete(self.workflow.objects(step)),
-                    Action::Finish(verdict) => {
-                        self.show_progress();
-                        return verdict.map(|()| self.harvest);
-                    }
-                }
+        let verdict = loop {
+            if let Some(verdict) = self.act()? {
+                break verdict;
             }
+            let mut handled = Ok(());
             tokio::select! {
                 biased;
-                _ = session_tick.tick() => self.ledger.checkpoint(),
+                _ = session_tick.tick() => self.checkpoint(),
                 _ = progress_tick.tick() => self.show_progress(),
-                change = self.workflow.next_change() => match change? {
-                    Change::Add(steps) => self.add_steps(steps),
-                    Change::Redo { step, cell, error } => self.scheduler.redo(step, cell, error),
-                },
-                Some(answer) = self.answers.join_next() => self.handle_answer(answer)?,
+                change = self.workflow.next_change() => handled = change.map(|change| self.apply(change)),
+                Some(answer) = self.answers.join_next() => handled = self.handle_answer(answer),
                 Some(_) = self.chores.join_next() => {}
                 _ = tick.tick() => {}
             }
+            if handled.is_err() {
+                break handled;
+            }
+        };
+        self.show_progress();
+        Ok(verdict.map(|()| self.harvest))
+    }
+
+    /// Does all that the scheduler asks for now, and returns its verdict if it has one.
+    fn act(&mut self) -> Result<Option<Result<(), Stop>>> {
+        while let Some(action) = self.scheduler.poll(self.origin.elapsed()) {
+            match action {
+                Action::Invoke(assignment) => self.invoke(assignment)?,
+                Action::Check(ticket) => self.check(ticket),
+                Action::Revoke(ticket) => self.delete(Vec::from_iter(self.record_name(ticket))),
+                Action::Forget(ticket) => self.forget(ticket),
+                Action::Survey { ticket, span } => self.survey(ticket, span),
+                Action::Complete(step) => self.workflow.handle_complete(step),
+                Action::Release(step) => self.delete(self.workflow.objects(step)),
+                Action::Finish(verdict) => return Ok(Some(verdict)),
+            }
+        }
+        Ok(None)
+    }
+
+    fn checkpoint(&mut self) {
+        self.ledger.checkpoint();
+        self.scheduler.set_orphans(self.ledger.orphans());
+    }
+
+    fn apply(&mut self, change: Change) {
+        match change {
+            Change::Add(steps) => self.add_steps(steps),
+            Change::Redo { step, cell, error } => self.scheduler.redo(step, cell, error),
         }
     }
 
@@ -137,7 +171,7 @@ impl<'a> EventLoop<'a> {
         self.scheduler.add_steps(steps, outlook);
     }
 
-    fn invoke(&mut self, assignment: Assignment) -> Result<(), Stop> {
+    fn invoke(&mut self, assignment: Assignment) -> Result<()> {
         let Assignment {
             ticket,
             span,
@@ -145,13 +179,14 @@ impl<'a> EventLoop<'a> {
             replace,
             lease_period,
         } = assignment;
-        self.ledger.check_limit()?;
         let step = &self.scheduler.steps()[span.step];
-        self.ledger
-            .handle_start(ticket, step, &span, reason != Reason::First);
+        let memory_bytes = step.memory_bytes.unwrap_or(self.context.memory_bytes);
+        let launch = self
+            .ledger
+            .start(ticket, step, &span, reason, memory_bytes, lease_period)?;
         let task = Task {
             context: Context {
-                memory_bytes: step.memory_bytes.unwrap_or(self.context.memory_bytes),
+                memory_bytes,
                 ..self.context.clone()
             },
             work: self.workflow.work(&span),
@@ -161,6 +196,7 @@ impl<'a> EventLoop<'a> {
                 launch: None,
                 name,
                 period: lease_period,
+                launch: Some(launch),
             }),
         };
         let task = serde_json::to_vec(&task).expect("a task serializes");
@@ -179,7 +215,7 @@ impl<'a> EventLoop<'a> {
     }
 
     fn record_name(&self, ticket: Ticket) -> Option<String> {
-        Some(self.context.job.attempt(self.ledger.session()?, ticket.0))
+        Some(self.context.job.attempt(self.session?, ticket.0))
     }
 
     fn check(&mut self, ticket: Ticket) {
@@ -199,8 +235,7 @@ impl<'a> EventLoop<'a> {
         if let Some(invocation) = self.invocations.remove(&ticket) {
             invocation.reply.abort();
         }
-        self.ledger
-            .handle_reply(ticket, &Reply::Lost(String::new()));
+        self.ledger.expire(ticket);
     }
 
     fn survey(&mut self, ticket: Ticket, span: Span) {
@@ -226,10 +261,8 @@ impl<'a> EventLoop<'a> {
         let now = self.origin.elapsed();
         match answer {
             Ok(Answer::Reply(ticket, reply)) => {
-                if !matches!(reply, Ok(Reply::Lost(_))) {
-                    self.ledger
-                        .handle_reply(ticket, reply.as_ref().unwrap_or(&Reply::Refused));
-                }
+                self.ledger
+                    .reply(ticket, reply.as_ref().unwrap_or(&Reply::Refused));
                 let reply = reply?;
                 if let Reply::Reported(report) = &reply {
                     self.handle_report(ticket, report);
@@ -248,10 +281,7 @@ impl<'a> EventLoop<'a> {
                     Err(error) => return Err(stop(error)),
                 };
                 if let Some(record) = &record {
-                    if record.phase == Phase::Ended {
-                        self.ledger
-                            .handle_reply(ticket, &Reply::Reported(record.clone().into()));
-                    }
+                    self.ledger.record(ticket, record);
                     self.handle_report(ticket, record);
                 }
                 self.scheduler.handle_record(now, ticket, record);
@@ -272,28 +302,16 @@ impl<'a> EventLoop<'a> {
             return;
         };
         self.workflow.handle_report(invocation.step, report);
-        let summaries = report
-            .done
-            .iter()
-            .copied()
-            .zip(report.summaries.iter().cloned());
-        self.harvest.summaries.extend(summaries);
-        self.harvest.read = report.read.or(self.harvest.read);
+        self.harvest.add(report);
     }
 
-    /// Running workers' progress is an estimate, and a correction may not take back what was shown.
     fn show_progress(&mut self) {
-        let mut passes = self.scheduler.progress();
-        for (pass, shown) in passes.iter_mut().zip(&self.shown) {
-            pass.done_bytes = pass.done_bytes.max(shown.done_bytes);
+        if self.moves_records {
+            let progress = self
+                .ledger
+                .progress(self.scheduler.progress(), self.scheduler.limit());
+            (self.client.observer)(Event::Progress(progress));
         }
-        self.shown.clone_from(&passes);
-        (self.client.observer)(Event::Progress(Progress {
-            passes,
-            running: self.ledger.running(),
-            seconds: self.ledger.seconds(),
-            usage: self.ledger.usage(),
-        }));
     }
 }
 

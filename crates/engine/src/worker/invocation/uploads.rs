@@ -65,7 +65,7 @@ impl Invocation {
         let Cell {
             number,
             object,
-            mut summary,
+            summary,
         } = cell;
         let mut beaten_in = None;
         let mut etag = String::new();
@@ -75,11 +75,6 @@ impl Invocation {
                 // Whoever got there first wrote the same bytes, so the cell is done either way.
                 Written::Conflict | Written::Missing => beaten_in = Some(series),
             }
-        }
-        if let Some(series) = beaten_in.filter(|_| summary.is_some()) {
-            // The proof must be of the bytes that are in the store, all the same.
-            let stored = self.output.summary(&self.name(series, number)).await;
-            summary = Some(stored.map_err(store_stop)?);
         }
         {
             let mut report = self.report();
