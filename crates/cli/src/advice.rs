@@ -66,6 +66,9 @@ impl<'a> Adviser<'a> {
             }
             Remedy::Passes(passes) => format!("pass --passes {passes}, or leave --passes out"),
             Remedy::RecordSize(bytes) => format!("pass --record-size {bytes}"),
+            Remedy::AllowUnchecked => {
+                "use an https:// endpoint, or pass --allow-unchecked-input".to_owned()
+            }
             Remedy::FixedFormat => {
                 "pass --format fixed if it does hold fixed-width records".to_owned()
             }

@@ -2,6 +2,7 @@
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{demo, deploy, generate, job, local_cloud, report, simulate, sort, status, verify};
 
@@ -38,7 +39,7 @@ enum Command {
     Cat(job::Job),
     /// Say how far a job has come, and what it has cost
     Status(status::Status),
-    /// Draw a job as one HTML page: its workers, requests, balance and bill
+    /// Draw a job as one HTML page: where its time went, its incidents and its bill
     Report(report::Report),
     /// End an unfinished job for good, and delete what it has written
     #[command(after_help = "Example:\n  skysort cancel s3://lake/sorted/")]
@@ -72,7 +73,7 @@ enum Command {
 
 impl Cli {
     /// Does what the command line says.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, adviser: &Adviser) -> anyhow::Result<()> {
         // Over plain HTTP each invocation holds a socket, and a laptop's soft limit is as low as 256.
         // A function's limit is the platform's to set.
         if !matches!(self.command, Command::Worker { lambda: true }) {
@@ -84,7 +85,7 @@ impl Cli {
         })?;
         match self.command {
             Command::Demo(demo) => block_on(demo.run()),
-            Command::Sort(sort) => block_on(sort.run()),
+            Command::Sort(sort) => block_on(sort.run(adviser)),
             Command::Gen(generate) => block_on(generate.run()),
             Command::Verify(verify) => block_on(verify.run()),
             Command::Cat(job) => block_on(job.cat()),

@@ -4,9 +4,10 @@ use std::fmt;
 
 use indicatif::HumanCount;
 use serde::Serialize;
-use skysort_core::cost::{Requests, Usage};
+use skysort_core::cost::{self, Usage};
 use skysort_core::plan::Plan;
-use skysort_core::records::Totals;
+use skysort_core::records::{Layout, Totals};
+use skysort_core::scheduler::PassProgress;
 
 use crate::human;
 
@@ -25,11 +26,11 @@ pub struct Figures {
 /// What was used, and its price.
 #[derive(Clone, Copy, Serialize)]
 pub struct Bill {
-    requests: Requests,
-    throttled: u64,
-    invocations: u64,
-    gb_seconds: f64,
+    #[serde(flatten)]
+    usage: Usage,
     dollars: f64,
+    #[serde(skip)]
+    items: cost::Bill,
     #[serde(skip)]
     on_s3: bool,
 }
@@ -47,20 +48,12 @@ pub struct Sweep {
 }
 
 impl Bill {
-    /// The bill for `usage`. Work on local files is free.
-    pub fn new(usage: &Usage, on_s3: bool) -> Self {
-        let Usage {
-            requests,
-            throttled,
-            invocations,
-            gb_seconds,
-        } = *usage;
+    /// The figures of a bill. Work on local files is free, and no price is shown for it.
+    pub fn new(items: &cost::Bill, on_s3: bool) -> Self {
         Self {
-            requests,
-            throttled,
-            invocations,
-            gb_seconds,
-            dollars: if on_s3 { usage.dollars() } else { 0.0 },
+            usage: items.usage,
+            dollars: items.dollars(),
+            items: *items,
             on_s3,
         }
     }
@@ -80,16 +73,25 @@ impl fmt::Display for Bill {
         if !self.on_s3 {
             return f.write_str("nothing: the files are local");
         }
-        let [get, put, list] =
-            [self.requests.get, self.requests.put, self.requests.list].map(HumanCount);
-        let (dollars, gb_seconds) = (
-            human::dollars(self.dollars),
-            HumanCount(self.gb_seconds.ceil() as u64),
-        );
-        write!(
-            f,
-            "{dollars} at list prices: {gb_seconds} GB-seconds, {get} GET, {put} PUT, {list} LIST"
-        )
+        write!(f, "{} at list prices: ", human::dollars(self.dollars))?;
+        if self.items.compute_dollars > 0.0 {
+            write!(
+                f,
+                "{} GB-seconds, ",
+                HumanCount(self.usage.gb_seconds.ceil() as u64)
+            )?;
+        }
+        let requests = self.usage.requests;
+        let [get, put, list] = [requests.get, requests.put, requests.list].map(HumanCount);
+        write!(f, "{get} GET, {put} PUT, {list} LIST")?;
+        if self.items.retrieval_dollars > 0.0 {
+            let fee = human::dollars(self.items.retrieval_dollars);
+            write!(
+                f,
+                ", and {fee} to retrieve the input from its storage class"
+            )?;
+        }
+        Ok(())
     }
 }
 
@@ -101,14 +103,21 @@ pub fn print_json(figures: &impl Serialize) {
     );
 }
 
+/// An amount of data: `10,000 records (1 MB)`.
+pub fn data(records: u64, bytes: u64) -> String {
+    format!(
+        "{} ({})",
+        human::count(records, "record"),
+        human::bytes(bytes)
+    )
+}
+
 /// A plan in a few words.
 pub fn plan_headline(plan: &Plan) -> String {
-    let (passes, workers) = (
+    format!(
+        "{} on {} of {}",
         human::count(plan.passes(), "pass"),
         human::count(plan.workers, "worker"),
-    );
-    format!(
-        "{passes} on {workers} of {}",
         human::memory(plan.memory_bytes)
     )
 }
@@ -148,4 +157,32 @@ pub fn pass_name(pass: usize) -> String {
         pass + 1,
         if pass == 0 { "sort" } else { "merge" }
     )
+}
+
+/// How much of a pass is done, from 0 to 1.
+pub fn share_done(pass: &PassProgress) -> f64 {
+    match pass.done_bytes < pass.total_bytes {
+        true => pass.done_bytes as f64 / pass.total_bytes as f64,
+        false => 1.0,
+    }
+}
+
+/// A layout in words.
+pub fn layout(layout: &Layout) -> String {
+    format!(
+        "records of {}, with a key of {} at offset {}",
+        human::count(layout.record_size(), "byte"),
+        human::count(layout.key_size(), "byte"),
+        layout.key_offset()
+    )
+}
+
+/// The first few of the files that are not input, and why.
+pub fn skipped(paths: &[String]) -> String {
+    const NAMED: usize = 5;
+    let mut names = paths[..paths.len().min(NAMED)].join(", ");
+    if paths.len() > NAMED {
+        names += &format!(" and {} more", HumanCount((paths.len() - NAMED) as u64));
+    }
+    names + ", for a name that starts with _ or ."
 }

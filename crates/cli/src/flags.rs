@@ -4,7 +4,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{Args, value_parser};
+use clap::{Args, ValueEnum, value_parser};
+use skysort_core::input::Waivers;
 use skysort_core::planner::MAX_PASSES;
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
@@ -36,6 +37,43 @@ impl LayoutFlags {
                 "{error}; check --record-size, --key-offset and --key-size"
             ))
         })
+    }
+}
+
+/// The flags that ask for `layout`.
+pub fn layout_flags(layout: &Layout) -> String {
+    format!(
+        "--record-size {} --key-offset {} --key-size {}",
+        layout.record_size(),
+        layout.key_offset(),
+        layout.key_size()
+    )
+}
+
+/// Which checks of the input to leave out.
+#[derive(Args, Clone, Copy, Debug)]
+#[command(next_help_heading = "Records")]
+pub struct WaiverFlags {
+    /// What the input is, whatever it looks like [default: judge each file by its content]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on the way
+    #[arg(long, hide_short_help = true)]
+    allow_unchecked_input: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Format {
+    /// Records of --record-size bytes
+    Fixed,
+}
+
+impl From<WaiverFlags> for Waivers {
+    fn from(flags: WaiverFlags) -> Self {
+        Self {
+            fixed_format: flags.format == Some(Format::Fixed),
+            unchecked_input: flags.allow_unchecked_input,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use anstream::println;
 use clap::{Args, ValueHint};
 use skysort_core::records::Keys;
-use skysort_engine::{GenerateRequest, Generated, Location};
+use skysort_engine::{GenerateRequest, Location};
 use skysort_units::parse_size;
 
 use crate::figures::{self, Bill};
@@ -49,53 +49,36 @@ pub struct Generate {
 
 impl Generate {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self {
-            output,
-            size,
-            keys,
-            seed,
-            file_size,
-            ..
-        } = self;
-        let layout = self.layout.layout()?;
         let request = GenerateRequest {
-            output,
-            layout,
-            bytes: size,
-            keys,
-            seed,
-            file_bytes: file_size,
+            output: self.output,
+            layout: self.layout.layout()?,
+            bytes: self.size,
+            keys: self.keys,
+            seed: self.seed,
+            file_bytes: self.file_size,
         };
         let display = Display::new(Work::Generate, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
-        let Generated {
-            files,
-            bytes,
-            totals,
-            seconds,
-            usage,
-        } = display.during(client.generate(&request)).await?;
-        let bill = Bill::new(&usage, request.output.is_s3());
+        let made = display.during(client.generate(&request)).await?;
+        let bill = Bill::new(&made.bill, request.output.is_s3());
         if self.json {
             figures::print_json(&figures::Sweep {
-                files: files as usize,
-                bytes,
-                totals,
-                seconds,
+                files: made.files as usize,
+                bytes: made.bytes,
+                totals: made.totals,
+                seconds: made.seconds,
                 bill,
             });
             return Ok(());
         }
-        let (records, files) = (
-            human::count(totals.records, "record"),
-            human::count(files, "file"),
-        );
-        let (size, time) = (human::bytes(bytes), human::seconds(seconds));
         println!(
-            "Made {records} ({size}) as {files} in {time}{}.",
+            "Made {} as {} in {}{}.",
+            figures::data(made.totals.records, made.bytes),
+            human::count(made.files, "file"),
+            human::seconds(made.seconds),
             bill.price_clause()
         );
-        println!("Checksum: {}", totals.checksum);
+        println!("Checksum: {}", made.totals.checksum);
         Ok(())
     }
 }

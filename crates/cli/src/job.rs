@@ -1,7 +1,6 @@
 //! The arguments that name a job, and the commands that need no others: `cat`, `cancel` and `clean`.
 
 use anstream::println;
-use anyhow::bail;
 use clap::{Args, ValueHint};
 use skysort_core::formats::job::Outcome;
 use skysort_engine::{Client, ErrorKind, Location};
@@ -22,13 +21,9 @@ pub struct Job {
 impl Job {
     /// A client that can reach the job, and where the job is.
     pub fn open(self) -> std::io::Result<(Client, Location)> {
-        Ok((
-            self.access.client(
-                WorkerFlags::default(),
-                Display::new(Work::Sort, &self.output),
-            )?,
-            self.output,
-        ))
+        let display = Display::new(Work::Sort, &self.output);
+        let client = self.access.client(WorkerFlags::default(), display)?;
+        Ok((client, self.output))
     }
 
     pub async fn cat(self) -> anyhow::Result<()> {
@@ -42,7 +37,7 @@ impl Job {
 
     pub async fn cancel(self) -> anyhow::Result<()> {
         let (client, output) = self.open()?;
-        match client.cancel(&output).await? {
+        match client.job(&output).cancel().await? {
             Outcome::Cancelled => {
                 println!(
                     "The job in {output} is cancelled. `skysort sort --restart` starts a new one."
@@ -55,7 +50,10 @@ impl Job {
                 )
             }
             Outcome::Committed { .. } => {
-                bail!("too late to cancel: the job in {output} is committed, and its result stays")
+                let late = format!(
+                    "too late to cancel: the job in {output} is committed, and its result stays"
+                );
+                return Err(ErrorKind::Output.error(late).into());
             }
         }
         Ok(())
@@ -63,7 +61,7 @@ impl Job {
 
     pub async fn clean(self) -> anyhow::Result<()> {
         let (client, output) = self.open()?;
-        match client.clean(&output).await? {
+        match client.job(&output).clean().await? {
             0 => println!("Nothing is left over in {output}."),
             deleted => println!(
                 "Deleted {} from {output}.",

@@ -18,6 +18,7 @@ mod progress;
 mod report;
 mod simulate;
 mod sort;
+mod state;
 mod status;
 mod verify;
 
@@ -39,8 +40,9 @@ fn main() -> ExitCode {
     let parsed = matches.and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
     let (cli, matches) = parsed.unwrap_or_else(|error| exit::refuse(&error));
     let (_, arguments) = matches.subcommand().expect("a subcommand is required");
-    match cli.run() {
+    let adviser = Adviser::new(arguments);
+    match cli.run(&adviser) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => exit::fail(error, &Adviser::new(arguments)),
+        Err(error) => exit::fail(error, &adviser),
     }
 }

@@ -7,13 +7,14 @@ use skysort_core::plan::Plan;
 use skysort_core::records::Checksum;
 use skysort_engine::{Location, Preview, SortRequest, Sorted};
 
+use crate::advice::Adviser;
 use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
-    AccessFlags, LayoutFlags, Passes, WorkerFlags, parse_dollars, parse_positive_size,
+    AccessFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars, parse_positive_size,
 };
 use crate::human;
-use crate::progress::{Display, Work};
+use crate::progress::{self, Display, Work};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -55,13 +56,15 @@ pub struct Sort {
     #[command(flatten)]
     layout: LayoutFlags,
     #[command(flatten)]
+    waivers: WaiverFlags,
+    #[command(flatten)]
     workers: WorkerFlags,
     #[command(flatten)]
     access: AccessFlags,
 }
 
 impl Sort {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let request = SortRequest {
             input: self.input,
             output: self.output,
@@ -70,6 +73,7 @@ impl Sort {
             file_bytes: self.file_size,
             max_dollars: self.max_cost,
             restart: self.restart,
+            waivers: self.waivers.into(),
         };
         let display = Display::new(Work::Sort, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
@@ -77,7 +81,14 @@ impl Sort {
             print_preview(&request, &client.preview(&request).await?, self.json);
             return Ok(());
         }
-        match display.during(client.sort(&request)).await {
+        let result = display.during(client.sort(&request)).await;
+        if let Some(error) = display.leftovers() {
+            progress::note(&format!(
+                "temporary files are left: {}",
+                adviser.explain(&error)
+            ));
+        }
+        match result {
             Ok(sorted) => print_sorted(&request, &sorted, self.json),
             Err(error) if error.is_resumable() && display.saw_plan() => {
                 return Err(Unfinished(error).into());
@@ -93,51 +104,37 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
     struct Json<'a> {
         manifest: &'a str,
         checksum: Checksum,
+        skipped: &'a [String],
         #[serde(flatten)]
         figures: Figures,
     }
-    let Sorted {
-        manifest_path,
-        manifest,
-        passes,
-        seconds,
-        usage,
-        already,
-    } = sorted;
-    let (records, bytes, bill) = (
-        manifest.records,
-        manifest.bytes,
-        Bill::new(usage, request.output.is_s3()),
-    );
+    let manifest = &sorted.manifest;
+    let bill = Bill::new(&sorted.bill, request.output.is_s3());
     if json {
-        let figures = Figures {
-            records,
-            bytes,
-            passes: *passes,
-            seconds: *seconds,
-            bill,
-        };
         return figures::print_json(&Json {
-            manifest: manifest_path,
+            manifest: &sorted.manifest_path,
             checksum: manifest.checksum,
-            figures,
+            skipped: &manifest.skipped,
+            figures: Figures {
+                records: manifest.records,
+                bytes: manifest.bytes,
+                passes: sorted.passes,
+                seconds: sorted.seconds,
+                bill,
+            },
         });
     }
-    let data = format!(
-        "{} ({})",
-        human::count(records, "record"),
-        human::bytes(bytes)
-    );
+    let data = figures::data(manifest.records, manifest.bytes);
     let files = human::count(manifest.files.len(), "file");
-    match already {
+    match sorted.already {
         true => println!("Already sorted: {data} in {files}."),
         false => println!(
             "Sorted {data} into {files} in {}{}.",
-            human::seconds(*seconds),
+            human::seconds(sorted.seconds),
             bill.price_clause()
         ),
     }
-    println!("Manifest: {manifest_path}");
+    println!("Manifest: {}", sorted.manifest_path);
 }
 
 fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
@@ -147,46 +144,37 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         figures: Figures,
         input_files: u64,
         output_files: u32,
+        skipped: &'a [String],
         plan: &'a Plan,
     }
-    let Preview {
-        ref plan,
-        forecast,
-        bytes,
-        files,
-        parts,
-    } = *preview;
-    let (records, bill) = (
-        request.layout.count(bytes),
-        Bill::new(&forecast.usage, request.output.is_s3()),
-    );
+    let plan = &preview.plan;
+    let records = request.layout.count(preview.bytes);
+    let bill = Bill::new(&preview.bill, request.output.is_s3());
     if json {
-        let figures = Figures {
-            records,
-            bytes,
-            passes: plan.passes(),
-            seconds: forecast.seconds,
-            bill,
-        };
         return figures::print_json(&Json {
-            figures,
-            input_files: files,
-            output_files: parts,
+            figures: Figures {
+                records,
+                bytes: preview.bytes,
+                passes: plan.passes(),
+                seconds: preview.forecast.seconds,
+                bill,
+            },
+            input_files: preview.files,
+            output_files: preview.parts,
+            skipped: &preview.skipped,
             plan,
         });
     }
-    let (records, files) = (human::count(records, "record"), human::count(files, "file"));
-    println!("Input   {records} ({}) in {files}", human::bytes(bytes));
+    let data = figures::data(records, preview.bytes);
+    println!("Input   {data} in {}", human::count(preview.files, "file"));
+    println!("Layout  {}", figures::layout(&request.layout));
     println!("Plan    {}", figures::plan_headline(plan));
-    for (pass, number) in figures::plan_passes(plan, bytes).iter().zip(1..) {
+    for (pass, number) in figures::plan_passes(plan, preview.bytes).iter().zip(1..) {
         println!("          {number}. {pass}");
     }
-    println!(
-        "Output  {} in {}",
-        human::count(parts, "file"),
-        request.output
-    );
-    println!("Time    about {}", human::seconds(forecast.seconds));
+    let parts = human::count(preview.parts, "file");
+    println!("Output  {parts} in {}", request.output);
+    println!("Time    about {}", human::seconds(preview.forecast.seconds));
     println!("Cost    {bill}");
     eprintln!("This was a dry run: nothing was started or written.");
 }

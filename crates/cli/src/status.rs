@@ -1,7 +1,6 @@
 //! `skysort status`.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anstream::println;
 use clap::Args;
@@ -10,17 +9,18 @@ use skysort_core::formats::job::Outcome;
 use skysort_core::names::JobId;
 use skysort_core::plan::Plan;
 use skysort_core::records::Checksum;
-use skysort_engine::Location;
+use skysort_engine::{Location, State};
 
 use crate::figures::{self, Bill, Figures};
-use crate::history::{History, Incident, State};
+use crate::history::{History, Incident};
 use crate::human;
 use crate::job::Job;
+use crate::state;
 
 const EXAMPLES: &str = "\
 Examples:
   skysort status s3://lake/sorted/
-  skysort status s3://lake/sorted/ --json | jq -r .state
+  skysort status s3://lake/sorted/ --json | jq '.state, .running'
 
 It reads only the store, so it works from any machine. The exit code is 0 whatever state the job is in.";
 
@@ -37,113 +37,98 @@ pub struct Status {
 impl Status {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, output) = self.job.open()?;
-        let status = client.status(&output).await?;
+        let status = client.job(&output).status().await?;
+        let history = History::new(&status.sessions, status.state == State::Committed);
         match self.json {
-            true => print_json(&output, &status),
-            false => print_text(&output, &status),
+            true => print_json(&output, &status, &history),
+            false => print_text(&output, &status, &history),
         }
         Ok(())
     }
 }
 
-fn print_text(output: &Location, status: &skysort_engine::Status) {
-    let (job, history) = (&status.job, History::of(status));
-    println!("State    {}", explain_state(status));
-    println!(
-        "Started  {}, as job {}",
-        human::moment(job.started_at),
-        job.id
+fn print_text(output: &Location, status: &skysort_engine::Status, history: &History) {
+    let job = &status.job;
+    let row = |name: &str, text: String| println!("{name:8} {}", human::printable(&text));
+    let state = status.state;
+    let why = state::explanation(status).map(|why| format!(": {why}"));
+    row(
+        "State",
+        format!("{}{}", state::label(state), why.unwrap_or_default()),
     );
-    println!(
-        "Input    {} in {} under {}",
-        human::bytes(job.bytes()),
-        human::count(job.files.len(), "file"),
-        job.input
+    row(
+        "Started",
+        format!("{}, as job {}", human::moment(job.started_at), job.id),
     );
-    println!("Layout   {}", job.layout);
-    println!("Plan     {}", figures::plan_headline(&job.plan));
-    for (number, pass) in figures::plan_passes(&job.plan, job.bytes())
+    let files = human::count(job.files.len(), "file");
+    row(
+        "Input",
+        format!(
+            "{} in {files} under {}",
+            human::bytes(job.bytes()),
+            job.input
+        ),
+    );
+    if !job.skipped.is_empty() {
+        row("Skipped", figures::skipped(&job.skipped));
+    }
+    row("Layout", figures::layout(&job.layout));
+    row("Plan", figures::plan_headline(&job.plan));
+    for (index, work) in figures::plan_passes(&job.plan, job.bytes())
         .iter()
         .enumerate()
     {
         let progress = status
             .passes
-            .get(number)
+            .get(index)
             .filter(|_| status.outcome.is_none());
-        let done = progress.map(|pass| {
-            format!(
-                ": {} done",
-                human::percent(pass.done_bytes, pass.total_bytes)
-            )
-        });
-        println!(
-            "           {}. {pass}{}",
-            number + 1,
-            done.unwrap_or_default()
+        let done =
+            progress.map(|it| format!(": {} done", human::percent(it.done_bytes, it.total_bytes)));
+        row(
+            "",
+            format!("  {}. {work}{}", index + 1, done.unwrap_or_default()),
         );
     }
     if let Some(manifest) = &status.manifest {
-        let (records, files) = (
-            human::count(manifest.records, "record"),
-            human::count(manifest.files.len(), "file"),
-        );
-        println!(
-            "Result   {records} in {files}, with checksum {}",
-            manifest.checksum
+        let records = human::count(manifest.records, "record");
+        let files = human::count(manifest.files.len(), "file");
+        row(
+            "Result",
+            format!("{records} in {files}, with checksum {}", manifest.checksum),
         );
     }
     if !history.invocations.is_empty() {
-        let incidents =
-            Incident::ALL.map(|incident| human::count(history.count(incident), incident.noun()));
-        println!(
-            "Workers  {}: {}",
-            human::count(history.invocations.len(), "invocation"),
-            incidents.join(", ")
+        let invocations = human::count(history.invocations.len(), "invocation");
+        let incidents = Incident::ALL.map(|it| human::count(history.count(it), it.noun()));
+        row(
+            "Workers",
+            format!("{invocations}: {}", incidents.join(", ")),
         );
     }
-    println!(
-        "Time     {}, in {} of `skysort sort`",
-        human::seconds(history.seconds),
-        human::count(history.sessions.len(), "run")
+    let runs = human::count(history.runs.len(), "run");
+    row(
+        "Time",
+        format!(
+            "{}, in {runs} of `skysort sort`",
+            human::seconds(history.seconds)
+        ),
     );
-    println!("Cost     {}", Bill::new(&status.usage, output.is_s3()));
+    row("Cost", Bill::new(&status.bill, output.is_s3()).to_string());
+    if let Some((purpose, command)) = state::next_step(status, output) {
+        println!("{purpose}, run `{}`.", human::printable(&command));
+    }
 }
 
-fn explain_state(status: &skysort_engine::Status) -> String {
-    let open_sessions = status.sessions.iter().filter(|session| !session.ended);
-    let last_heard = open_sessions
-        .map(|session| session.started_at + session.seconds)
-        .max_by(f64::total_cmp);
-    let remark = match (&status.outcome, last_heard) {
-        (Some(Outcome::Committed { .. }), _) if status.manifest.is_some() => String::new(),
-        (Some(Outcome::Committed { .. }), _) => {
-            ", but not published: run the sort again to write the manifest".into()
-        }
-        (Some(Outcome::Cancelled), _) => "; `skysort sort --restart` starts a new job".into(),
-        (Some(Outcome::Failed { error }), _) => format!(": {}", human::printable(error)),
-        (None, None) => "; run the sort again to resume it".into(),
-        (None, Some(heard_at)) => {
-            let now = SystemTime::now()
-                .duration_since(UNIX_EPOCH)
-                .unwrap_or_default()
-                .as_secs_f64();
-            let silence = human::seconds((now - heard_at).max(0.0).round());
-            format!(
-                "; its driver was last heard from {silence} ago (if it is gone, run the sort again to resume)"
-            )
-        }
-    };
-    format!("{}{remark}", State::of(status).name())
-}
-
-fn print_json(output: &Location, status: &skysort_engine::Status) {
+fn print_json(output: &Location, status: &skysort_engine::Status, history: &History) {
     #[derive(Serialize)]
     struct Json<'a> {
         state: &'static str,
+        running: bool,
         error: Option<&'a str>,
         job: JobId,
         started_at: f64,
         input: &'a str,
+        skipped: &'a [String],
         checksum: Option<Checksum>,
         #[serde(flatten)]
         figures: Figures,
@@ -152,41 +137,30 @@ fn print_json(output: &Location, status: &skysort_engine::Status) {
         incidents: BTreeMap<String, usize>,
         plan: &'a Plan,
     }
-    let (job, history) = (&status.job, History::of(status));
-    let (bytes, bill) = (job.bytes(), Bill::new(&status.usage, output.is_s3()));
-    let share = |done, total| {
-        if done >= total {
-            1.0
-        } else {
-            done as f64 / total as f64
-        }
-    };
+    let job = &status.job;
+    let state = status.state;
+    let incidents = Incident::ALL.map(|it| (format!("{}s", it.noun()), history.count(it)));
     figures::print_json(&Json {
-        state: State::of(status).name(),
-        error: if let Some(Outcome::Failed { error }) = &status.outcome {
-            Some(error)
-        } else {
-            None
+        state: state::name(state),
+        running: state == State::Running,
+        error: match &status.outcome {
+            Some(Outcome::Failed { error }) => Some(error),
+            _ => None,
         },
         job: job.id,
         started_at: job.started_at,
         input: &job.input,
+        skipped: &job.skipped,
         checksum: status.manifest.as_ref().map(|manifest| manifest.checksum),
         figures: Figures {
-            records: job.layout.count(bytes),
-            bytes,
+            records: job.layout.count(job.bytes()),
+            bytes: job.bytes(),
             passes: job.plan.passes(),
             seconds: history.seconds,
-            bill,
+            bill: Bill::new(&status.bill, output.is_s3()),
         },
-        progress: status
-            .passes
-            .iter()
-            .map(|pass| share(pass.done_bytes, pass.total_bytes))
-            .collect(),
-        incidents: Incident::ALL
-            .map(|incident| (format!("{}s", incident.noun()), history.count(incident)))
-            .into(),
+        progress: status.passes.iter().map(figures::share_done).collect(),
+        incidents: incidents.into(),
         plan: &job.plan,
     });
 }

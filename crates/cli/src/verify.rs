@@ -2,7 +2,7 @@
 
 use anstream::println;
 use clap::{Args, ValueHint};
-use skysort_engine::{Location, Verified};
+use skysort_engine::Location;
 
 use crate::figures::{self, Bill};
 use crate::flags::{AccessFlags, WorkerFlags};
@@ -41,33 +41,22 @@ impl Verify {
         let verified = display
             .during(client.verify(&self.output, self.input.as_ref()))
             .await?;
-        let Verified {
-            manifest,
-            seconds,
-            usage,
-        } = verified;
-        let (files, bytes, bill) = (
-            manifest.files.len(),
-            manifest.bytes,
-            Bill::new(&usage, self.output.is_s3()),
-        );
+        let manifest = &verified.manifest;
+        let bill = Bill::new(&verified.bill, self.output.is_s3());
         if self.json {
             figures::print_json(&figures::Sweep {
-                files,
-                bytes,
+                files: manifest.files.len(),
+                bytes: manifest.bytes,
                 totals: manifest.totals(),
-                seconds,
+                seconds: verified.seconds,
                 bill,
             });
             return Ok(());
         }
-        let (records, size) = (
-            human::count(manifest.records, "record"),
-            human::bytes(bytes),
-        );
         println!(
-            "Verified {records} ({size}) in {}{}.",
-            human::seconds(seconds),
+            "Verified {} in {}{}.",
+            figures::data(manifest.records, manifest.bytes),
+            human::seconds(verified.seconds),
             bill.price_clause()
         );
         let against = if self.input.is_some() {

@@ -138,7 +138,7 @@ fn a_finished_job_can_be_drawn_and_tidied_but_not_cancelled() {
     ok(&dir, "sort raw out");
     ok(&dir, "report out --out page.html");
     let page = std::fs::read_to_string(dir.path().join("page.html")).unwrap();
-    assert!(page.starts_with("<!DOCTYPE html>") && page.contains("Balance of the ranges"));
+    assert!(page.starts_with("<!DOCTYPE html>") && page.contains("Where the time went"));
     assert_eq!(ok(&dir, "report out").trim_end(), page);
 
     let cancel = run(&dir, "cancel out");

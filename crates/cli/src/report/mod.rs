@@ -1,21 +1,25 @@
 //! `skysort report`: one HTML page with no scripts and nothing to fetch.
 //!
-//! [`page`] lays it out. [`timeline`] and [`charts`] draw on the axes of [`plot`]. All text goes through `maud`, which
-//! escapes it, so a file's name is never taken for markup.
+//! [`page`] lays it out from the sections in the other modules, whose pictures stand on the axes of
+//! [`plot`]. All text goes through `maud`, which escapes it, so a file's name is never taken for markup.
 
+mod bill;
 mod charts;
+mod incidents;
 mod page;
 mod plot;
+mod stages;
 #[cfg(test)]
 mod tests;
 mod timeline;
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::Context;
 use clap::{Args, ValueHint};
+use skysort_engine::{Location, Status};
 
 use crate::job::Job;
 
@@ -37,8 +41,7 @@ pub struct Report {
 impl Report {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, output) = self.job.open()?;
-        let status = client.status(&output).await?;
-        let page = page::render(&output, &status).into_string();
+        let status = client.job(&output).status().await?;
         let named = || {
             std::io::stdout()
                 .is_terminal()
@@ -46,12 +49,17 @@ impl Report {
         };
         match self.out.or_else(named) {
             Some(file) => {
-                std::fs::write(&file, page)
-                    .with_context(|| format!("cannot write {}", file.display()))?;
+                write(&output, &status, &file)?;
                 println!("Wrote {}", file.display());
             }
-            None => println!("{page}"),
+            None => println!("{}", page::render(&output, &status).into_string()),
         }
         Ok(())
     }
+}
+
+/// Writes the report of the job in `output` to `file`.
+pub fn write(output: &Location, status: &Status, file: &Path) -> anyhow::Result<()> {
+    std::fs::write(file, page::render(output, status).into_string())
+        .with_context(|| format!("cannot write the report `{}`", file.display()))
 }

@@ -2,45 +2,53 @@
 
 use indicatif::HumanCount;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use skysort_core::cost::{Requests, Usage};
-use skysort_core::formats::job::{Job, Outcome};
-use skysort_engine::{Location, Status};
+use skysort_core::formats::job::Job;
+use skysort_engine::{Location, State, Status};
 
-use super::{charts, timeline};
-use crate::history::{History, State};
+use super::{bill, charts, incidents, stages, timeline};
+use crate::history::{History, Invocation, Pass};
+use crate::state;
 use crate::{figures, human};
 
 /// A list of files stops after this many.
 const MOST_NAMES: usize = 100;
+const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
 
 pub fn render(output: &Location, status: &Status) -> Markup {
-    let (job, state, history) = (&status.job, State::of(status).name(), History::of(status));
-    let files = status
-        .manifest
-        .as_ref()
-        .map_or(&[][..], |manifest| &manifest.files);
+    let job = &status.job;
+    let state = status.state;
+    let history = History::new(&status.sessions, state == State::Committed);
+    let stored = status.passes.iter().map(figures::share_done);
+    let passes = Pass::all(&history, stored.map(|share| share * job.bytes() as f64));
+    let costly = incidents::ranked(&history);
+    let result = status.manifest.as_ref().filter(|it| !it.files.is_empty());
     html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
+                meta http-equiv="Content-Security-Policy" content=(POLICY);
                 title { "skysort: " (output) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
-                h1 { (output) " " span class={ "state " (state) } { (state) } }
-                p.note { "A sort of " (job.input) " by skysort " (job.engine) ", started " (human::moment(job.started_at)) }
-                @if let Some(Outcome::Failed { error }) = &status.outcome { p.alert { (error) } }
-                (headline(output, status, &history))
-                (workers(&history))
-                @if !files.is_empty() {
-                    h2 { "Balance of the ranges" }
-                    (charts::balance(files))
-                    p.note { "Each file of the result holds one range of keys. They run in key order from left to right." }
+                h1 { (output) " " span class={ "state " (state::name(state)) } { (state::label(state)) } }
+                p.note {
+                    "A sort of " (job.input) " by skysort " (job.engine)
+                    ", started " (human::moment(job.started_at))
                 }
-                @if output.is_s3() { (bill(&status.usage)) }
+                @if state != State::Committed { (standing(output, status)) }
+                (headline(output, status, &history))
+                (gaps(&history))
+                @if !passes.is_empty() {
+                    (stages::section(&history, &passes, state == State::Committed, output.is_s3()))
+                    (workers(&history, &costly[..costly.len().min(incidents::SHOWN)]))
+                    @if !costly.is_empty() { (incidents::section(&costly)) }
+                    (charts::requests(&history))
+                }
+                @if let Some(manifest) = result { (charts::balance(&manifest.files)) }
+                @if output.is_s3() { (bill::section(&status.bill)) }
                 (plan(status))
                 (names(job))
             }
@@ -48,138 +56,104 @@ pub fn render(output: &Location, status: &Status) -> Markup {
     }
 }
 
-fn headline(output: &Location, status: &Status, history: &History) -> Markup {
-    let (job, usage) = (&status.job, &status.usage);
-    let pace = match State::of(status) {
-        State::Committed => human::rate(job.bytes(), history.seconds),
-        _ => "so far".to_owned(),
-    };
-    let invocations = human::count(usage.invocations, "invocation");
-    let mut tiles = vec![
-        (
-            human::bytes(job.bytes()),
-            human::count(job.layout.count(job.bytes()), "record"),
-        ),
-        (human::seconds(history.seconds), pace),
-        (human::count(job.plan.workers, "worker"), invocations),
-    ];
-    if output.is_s3() {
-        tiles.push((
-            human::dollars(usage.dollars()),
-            human::count(usage.requests.total(), "request"),
-        ));
+/// Why a job has no result, how far it came, and how to go on.
+fn standing(output: &Location, status: &Status) -> Markup {
+    let state = status.state;
+    html! {
+        div.alert {
+            p.name {
+                b { "There is no result" @if state == State::Running { " yet" } }
+                @if let Some(why) = state::explanation(status) { ": " (why) } "."
+            }
+            @if matches!(state, State::Running | State::Abandoned) {
+                @for (number, pass) in status.passes.iter().enumerate() {
+                    p { label {
+                        (figures::pass_name(number)) ": "
+                        (human::percent(pass.done_bytes, pass.total_bytes)) " stored"
+                        progress value=(figures::share_done(pass)) {}
+                    } }
+                }
+            }
+            @if let Some((purpose, command)) = state::next_step(status, output) {
+                p { (purpose) ":" }
+                pre { (command) }
+            }
+        }
     }
-    html! { div.tiles { @for (figure, remark) in tiles { div { b { (figure) } (remark) } } } }
 }
 
-fn workers(history: &History) -> Markup {
-    let unrecorded = history
-        .sessions
+fn headline(output: &Location, status: &Status, history: &History) -> Markup {
+    let job = &status.job;
+    let usage = &status.bill.usage;
+    let pace = match status.state {
+        State::Committed => human::rate(job.bytes(), history.seconds),
+        _ => "of work so far".to_owned(),
+    };
+    let records = human::count(job.layout.count(job.bytes()), "record");
+    let workers = human::count(history.most_workers(), "worker");
+    let invocations = human::count(usage.invocations, "invocation");
+    let requests = human::count(usage.requests.total(), "request");
+    html! {
+        div.tiles {
+            div { b { (human::bytes(job.bytes())) } (records) }
+            div { b { (human::seconds(history.seconds)) } (pace) }
+            div { b { (workers) } "at most, in " (invocations) }
+            @if output.is_s3() { div { b { (human::dollars(status.bill.dollars())) } (requests) } }
+        }
+    }
+}
+
+/// Says so if the pictures lack invocations that the bill counts.
+fn gaps(history: &History) -> Markup {
+    let billed: u64 = history
+        .runs
         .iter()
-        .filter(|(_, session)| !session.ended)
-        .count();
+        .map(|run| run.session.usage.invocations)
+        .sum();
+    let missing = billed.saturating_sub(history.invocations.len() as u64);
+    html! {
+        @if missing > 0 {
+            p.alert {
+                "The pictures lack " (human::count(missing, "invocation"))
+                ", whose driver has not stored their details."
+            }
+        }
+    }
+}
+
+fn workers(history: &History, numbered: &[&Invocation]) -> Markup {
     html! {
         h2 { "Workers" }
-        @if unrecorded > 0 {
-            p.alert {
-                "The invocations of " (human::count(unrecorded, "run")) " of the sort are not shown. "
-                "A driver stores them when it stops, so it is still running or was killed."
+        (timeline::draw(history, numbered))
+        p.note {
+            "Each bar is one invocation of a worker. A straggler was slow or overtaken. "
+            "A repair took over what another had left."
+            @if !numbered.is_empty() { " The numbers are those of the table below." }
+            @if history.runs.len() > 1 {
+                " A dashed line marks each time that another driver began. "
+                "Time in which none ran is left out."
             }
         }
-        @if !history.invocations.is_empty() {
-            (timeline::draw(history))
-            p.note {
-                "Each bar is an invocation. A straggler was slow or overtaken. "
-                "A repair took over what another had left. Point at one for details."
-                @if history.sessions.len() > 1 { " A dashed line marks each time that the job was resumed." }
-            }
-            h2 { "Store requests" }
-            (charts::requests(history))
-            p.note {
-                "Throttled means answered 503. "
-                "Each worker's requests are spread evenly over its invocation, which flattens bursts."
-            }
-        }
-    }
-}
-
-fn bill(usage: &Usage) -> Markup {
-    let Usage {
-        requests:
-            Requests {
-                get,
-                put,
-                list,
-                delete,
-            },
-        throttled,
-        invocations,
-        gb_seconds,
-    } = *usage;
-    let (free, none) = (Usage::default(), Requests::default());
-    let lines = [
-        (
-            "Lambda GB-seconds",
-            gb_seconds.ceil() as u64,
-            Usage { gb_seconds, ..free },
-        ),
-        (
-            "Lambda invocations",
-            invocations,
-            Usage {
-                invocations,
-                ..free
-            },
-        ),
-        (
-            "S3 GET",
-            get,
-            Usage {
-                requests: Requests { get, ..none },
-                ..free
-            },
-        ),
-        (
-            "S3 PUT",
-            put,
-            Usage {
-                requests: Requests { put, ..none },
-                ..free
-            },
-        ),
-        (
-            "S3 LIST",
-            list,
-            Usage {
-                requests: Requests { list, ..none },
-                ..free
-            },
-        ),
-        ("S3 deletes and 503s", delete + throttled, free),
-    ];
-    html! {
-        h2 { "Bill" }
-        table {
-            @for (item, count, part) in lines {
-                tr { td { (item) } td.number { (HumanCount(count)) } td.number { (human::dollars(part.dollars())) } }
-            }
-            tr.total { td { "Total" } td {} td.number { (human::dollars(usage.dollars())) } }
-        }
-        p.note { "At the list prices of us-east-1, without storage or the free tier." }
     }
 }
 
 fn plan(Status { job, manifest, .. }: &Status) -> Markup {
     html! {
         h2 { "Plan" }
-        p { (figures::plan_headline(&job.plan)) ", with " code { (job.layout) } }
+        p { (figures::plan_headline(&job.plan)) ", for " (figures::layout(&job.layout)) "." }
         ol { @for pass in figures::plan_passes(&job.plan, job.bytes()) { li { (pass) } } }
-        @if let Some(manifest) = manifest { p { "The result's checksum is " code { (manifest.checksum) } "." } }
+        p.note { "A run is a stretch of sorted records, which is stored until the next pass has merged it." }
+        @if let Some(manifest) = manifest {
+            p { "The result's checksum is " code { (manifest.checksum) } "." }
+        }
     }
 }
 
 fn names(job: &Job) -> Markup {
-    let more = |count: usize| html! { @if count > MOST_NAMES { tr { td { "and " (HumanCount((count - MOST_NAMES) as u64)) " more" } } } };
+    let more = |count: usize| {
+        let more = HumanCount(count.saturating_sub(MOST_NAMES) as u64);
+        html! { @if count > MOST_NAMES { tr { td { "and " (more) " more" } } } }
+    };
     html! {
         h2 { "Input" }
         details {
@@ -193,7 +167,10 @@ fn names(job: &Job) -> Markup {
         }
         @if !job.skipped.is_empty() {
             details open {
-                summary { (human::count(job.skipped.len(), "file")) " not sorted, for a name that starts with _ or ." }
+                summary {
+                    (human::count(job.skipped.len(), "file"))
+                    " not sorted, for a name that starts with _ or ."
+                }
                 table {
                     @for path in job.skipped.iter().take(MOST_NAMES) { tr { td.name { (path) } } }
                     (more(job.skipped.len()))

@@ -1,14 +1,17 @@
-//! Axes, and the few SVG shapes that the report's pictures are made of.
+//! Axes, and the few shapes that the report's pictures are made of.
+//!
+//! Only the shapes are SVG, which is stretched to the width of the screen. Labels are HTML placed by
+//! percentages, so that they are as large on a phone as the text around them.
 
 use std::fmt::Write;
 
 use maud::{Markup, html};
+use skysort_units::digits;
 
-const WIDTH: f64 = 1000.0;
-const LEFT: f64 = 62.0;
-const RIGHT: f64 = 22.0;
-const TOP: f64 = 10.0;
-const BOTTOM: f64 = 24.0;
+/// Shapes are drawn in a square with sides of this length.
+const SIDE: f64 = 10_000.0;
+/// As many labels as fit side by side on a phone.
+const MOST_TICKS: f64 = 5.0;
 
 /// A range from zero, and how to write its values.
 #[derive(Clone, Copy)]
@@ -24,7 +27,7 @@ impl Axis {
         Self {
             end,
             grain: 0.01,
-            label: |seconds| format!("{} s", (seconds * 100.0).round() / 100.0),
+            label: |seconds| format!("{} s", digits(seconds, 2)),
         }
     }
 
@@ -44,15 +47,17 @@ impl Axis {
         }
     }
 
-    /// Round values, about `most` at most.
-    fn ticks(self, most: f64) -> impl Iterator<Item = f64> {
-        let least = (self.end / most).max(self.grain);
+    /// Where `value` lies, as a CSS length.
+    pub fn percent(self, value: f64) -> String {
+        format!("{}%", digits(100.0 * self.share(value), 2))
+    }
+
+    /// Round values.
+    fn ticks(self) -> impl Iterator<Item = f64> {
+        let least = (self.end / MOST_TICKS).max(self.grain);
         let power = 10_f64.powf(least.log10().floor());
-        let step = [1.0, 2.0, 5.0]
-            .map(|digit| digit * power)
-            .into_iter()
-            .find(|step| *step >= least);
-        let step = step.unwrap_or(10.0 * power);
+        let mut steps = [1.0, 2.0, 5.0].into_iter().map(|digit| digit * power);
+        let step = steps.find(|step| *step >= least).unwrap_or(10.0 * power);
         (0..=(self.end / step) as u32).map(move |number| f64::from(number) * step)
     }
 
@@ -65,55 +70,68 @@ impl Axis {
 pub struct Plot {
     pub across: Axis,
     pub up: Axis,
-    /// The height between the axes.
+    /// The height between the axes, in CSS pixels.
     pub height: f64,
 }
 
 impl Plot {
     pub fn x(&self, value: f64) -> f64 {
-        tidy(LEFT + self.across.share(value) * (WIDTH - LEFT - RIGHT))
+        (self.across.share(value) * SIDE).round()
     }
 
     pub fn y(&self, value: f64) -> f64 {
-        tidy(TOP + (1.0 - self.up.share(value)) * self.height)
+        ((1.0 - self.up.share(value)) * SIDE).round()
     }
 
     /// The outline of equally wide columns of these heights.
     pub fn columns(&self, heights: &[f64]) -> String {
-        let mut path = format!("M{} {}", self.x(0.0), self.y(0.0));
+        let mut path = format!("M0 {SIDE}");
         for (height, number) in heights.iter().zip(1..) {
             let right = self.across.end * f64::from(number) / heights.len() as f64;
             _ = write!(path, "V{}H{}", self.y(*height), self.x(right));
         }
-        path + &format!("V{}", self.y(0.0))
+        path + &format!("V{SIDE}")
     }
 
-    /// The axes, with `content` on them.
-    pub fn draw(&self, description: &str, content: Markup) -> Markup {
+    /// The style that centres an HTML label on a point.
+    pub fn place(&self, across: f64, up: f64) -> String {
+        format!(
+            "left:{};bottom:{}",
+            self.across.percent(across),
+            self.up.percent(up)
+        )
+    }
+
+    /// The axes, with SVG `shapes` on them and HTML `labels` on those.
+    pub fn draw(&self, description: &str, shapes: Markup, labels: Markup) -> Markup {
         html! {
-            svg viewBox={ "0 0 " (WIDTH) " " (TOP + self.height + BOTTOM) } role="img" aria-label=(description) {
-                @for tick in self.up.ticks(self.height / 28.0) {
-                    path.grid d={ "M" (LEFT) " " (self.y(tick)) "H" (WIDTH - RIGHT) } {}
-                    text x=(LEFT - 8.0) y=(self.y(tick) + 4.0) text-anchor="end" { ((self.up.label)(tick)) }
+            div.plot role="img" aria-label=(description) style={ "height:" (self.height) "px" } {
+                svg viewBox={ "0 0 " (SIDE) " " (SIDE) } preserveAspectRatio="none" {
+                    @for tick in self.up.ticks() {
+                        path.grid d={ "M0 " (self.y(tick)) "H" (SIDE) } {}
+                    }
+                    (shapes)
                 }
-                @for tick in self.across.ticks(12.0) {
-                    path.grid d={ "M" (self.x(tick)) " " (self.y(0.0)) "v5" } {}
-                    text x=(self.x(tick)) y=(self.y(0.0) + 18.0) text-anchor="middle" { ((self.across.label)(tick)) }
+                @for tick in self.up.ticks() {
+                    span.up style=(self.place(0.0, tick)) { ((self.up.label)(tick)) }
                 }
-                (content)
+                @for tick in self.across.ticks() {
+                    span.across style=(self.place(tick, 0.0)) { ((self.across.label)(tick)) }
+                }
+                (labels)
             }
         }
     }
 }
 
-/// Says what each colour stands for.
+/// Says what each class's colour stands for.
 pub fn legend(entries: impl IntoIterator<Item = (String, String)>) -> Markup {
     html! { ul.legend { @for (class, words) in entries { li { i class=(class) {} (words) } } } }
 }
 
-/// Two decimals keep the page small, and 2,000 rows apart.
-pub fn tidy(coordinate: f64) -> f64 {
-    (coordinate * 100.0).round() / 100.0
+/// The class that gives a pass its colour.
+pub fn pass_class(pass: u8) -> String {
+    format!("pass{}", pass % 3)
 }
 
 #[cfg(test)]
@@ -122,11 +140,8 @@ mod tests {
 
     #[test]
     fn ticks_are_round_and_counts_stay_whole() {
-        let ticks = |axis: Axis| axis.ticks(6.0).collect::<Vec<_>>();
-        assert_eq!(
-            ticks(Axis::seconds(283.0)),
-            [0.0, 50.0, 100.0, 150.0, 200.0, 250.0]
-        );
+        let ticks = |axis: Axis| axis.ticks().collect::<Vec<_>>();
+        assert_eq!(ticks(Axis::seconds(283.0)), [0.0, 100.0, 200.0]);
         assert_eq!(ticks(Axis::count(2.0)), [0.0, 1.0, 2.0]);
         assert_eq!(ticks(Axis::count(0.0)), [0.0]);
     }

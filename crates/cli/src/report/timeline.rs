@@ -1,127 +1,77 @@
 //! Every invocation as a bar in time.
 //!
-//! Rows are a fraction of a pixel when there are thousands, so the ordinary bars of a pass merge into one shape.
-//! Incidents are dots and stripes on top, no thinner than the eye can find.
+//! Rows are a fraction of a pixel when there are thousands, so the ordinary bars of a pass merge into
+//! one shape. Incidents are lines and dots on top, whose thickness the style sheet fixes.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
+use std::fmt::Write;
 
 use maud::{Markup, html};
 
-use super::plot::{Axis, Plot, legend, tidy};
-use crate::history::{History, Incident, Invocation};
+use super::plot::{Axis, Plot, legend, pass_class};
+use crate::history::{self, History, Incident, Invocation};
 use crate::{figures, human};
 
-const MOST_HEIGHT: f64 = 360.0;
+/// In CSS pixels, as are the next two.
 const ROW_HEIGHT: f64 = 18.0;
-const THINNEST_STRIPE: f64 = 0.9;
-const NARROWEST_BAR: f64 = 0.6;
+const HEIGHTS: (f64, f64) = (72.0, 340.0);
+/// Bars have a gap between them if a row is at least this high.
+const SEPARATE_ROW_HEIGHT: f64 = 4.0;
 
-pub fn draw(history: &History) -> Markup {
-    let rows = rows(&history.invocations);
-    let row_count = rows.iter().max().map_or(1, |row| row + 1) as f64;
-    let height = (row_count * ROW_HEIGHT).clamp(60.0, MOST_HEIGHT);
+/// The picture, with the `numbered` incidents marked as they are in their table.
+pub fn draw(history: &History, numbered: &[&Invocation]) -> Markup {
+    let rows = history::rows(&history.invocations);
+    let row_count = history.most_workers().max(1) as f64;
     let plot = Plot {
         across: Axis::seconds(history.seconds),
         up: Axis::count(row_count),
-        height,
+        height: (row_count * ROW_HEIGHT).clamp(HEIGHTS.0, HEIGHTS.1),
     };
-    let gap = if height / row_count < 3.0 { 0.0 } else { 1.0 };
-    let bar_thickness = height / row_count - gap;
-    let stripe_thickness = (bar_thickness / 3.0).max(THINNEST_STRIPE);
-    let bar = |invocation: &Invocation, row: usize, thickness: f64| {
-        let (left, top) = (
-            plot.x(invocation.start_s),
-            tidy(plot.y(row as f64 + 0.5) - thickness / 2.0),
-        );
-        let width = (plot.x(invocation.end_s) - left - gap).max(NARROWEST_BAR);
-        format!("M{left} {top}h{}v{}H{left}z", tidy(width), tidy(thickness))
-    };
+    let separate = plot.height / row_count >= SEPARATE_ROW_HEIGHT;
+    let margin = if separate { 0.08 } else { 0.0 };
 
     let mut passes = BTreeMap::<u8, String>::new();
-    let mut incidents = Vec::new();
+    let mut incidents = BTreeMap::<Incident, String>::new();
+    let mut labels = Vec::new();
     for (invocation, &row) in history.invocations.iter().zip(&rows) {
-        passes
-            .entry(invocation.attempt.pass)
-            .or_default()
-            .push_str(&bar(invocation, row, bar_thickness));
-        incidents.extend(
-            invocation
-                .incident
-                .map(|incident| (incident, invocation, row)),
-        );
+        let row = row as f64;
+        let left = plot.x(invocation.start_s);
+        let right = plot.x(invocation.end_s);
+        let [top, middle, bottom] = [1.0 - margin, 0.5, margin].map(|up| plot.y(row + up));
+        let bar = format!("M{left} {top}H{right}V{bottom}H{left}z");
+        if let Some(incident) = invocation.setback.map(|setback| setback.incident) {
+            let shapes = incidents.entry(incident).or_default();
+            _ = match incident {
+                Incident::Repair => write!(shapes, "{bar}"),
+                Incident::Straggler => write!(shapes, "M{left} {middle}H{right}"),
+                // A line of no length, whose round ends make a dot that stretching leaves round.
+                Incident::Failed | Incident::Killed => write!(shapes, "M{right} {middle}h0"),
+            };
+        }
+        *passes.entry(invocation.attempt.pass).or_default() += &bar;
+        if let Some(index) = numbered.iter().position(|it| std::ptr::eq(*it, invocation)) {
+            let style = plot.place(invocation.start_s, row + 0.5);
+            labels.push(html! { b.mark style=(style) { (index + 1) } });
+        }
     }
-    incidents.sort_by_key(|(incident, ..)| *incident);
 
     let pass_keys = passes
         .keys()
         .map(|&pass| (pass_class(pass), figures::pass_name(pass.into())));
     let incident_keys = Incident::ALL.map(|kind| {
-        (
-            kind.noun().into(),
-            human::count(history.count(kind), kind.noun()),
-        )
+        let count = human::count(history.count(kind), kind.noun());
+        (kind.noun().to_owned(), count)
     });
-    let bars = html! {
+    let shapes = html! {
         @for (&pass, bars) in &passes { path class=(pass_class(pass)) d=(bars) {} }
-        @for &(incident, invocation, row) in &incidents {
-            g class=(incident.noun()) {
-                title { (describe(incident, invocation)) }
-                @if incident >= Incident::Failed {
-                    circle cx=(plot.x(invocation.end_s)) cy=(plot.y(row as f64 + 0.5)) r="3" {}
-                } @else {
-                    path d=(bar(invocation, row, stripe_thickness)) {}
-                }
-            }
-        }
-        @for (start_s, session) in history.sessions.iter().skip(1) {
-            path.resume d={ "M" (plot.x(*start_s)) " 0V" (plot.y(0.0)) } {
-                title { "Resumed at " (human::moment(session.started_at)) }
-            }
+        @for (incident, shapes) in &incidents { path class=(incident.noun()) d=(shapes) {} }
+        @for run in history.runs.iter().skip(1) {
+            path.resume d={ "M" (plot.x(run.start_s)) " 0V" (plot.y(0.0)) } {}
         }
     };
-    html! { (legend(pass_keys.chain(incident_keys))) (plot.draw("Each invocation as a bar in time", bars)) }
-}
-
-/// Gives each invocation the lowest row that is free when it starts. So there are as many rows as ever ran at once.
-fn rows(invocations: &[Invocation]) -> Vec<usize> {
-    let microseconds = |seconds| (seconds * 1e6) as u64;
-    let (mut busy, mut free) = (BinaryHeap::new(), BinaryHeap::new());
-    let place = |invocation: &Invocation| {
-        while let Some(&Reverse((end, row))) = busy.peek()
-            && end <= microseconds(invocation.start_s)
-        {
-            busy.pop();
-            free.push(Reverse(row));
-        }
-        let row = free.pop().map_or(busy.len(), |Reverse(row)| row);
-        busy.push(Reverse((microseconds(invocation.end_s), row)));
-        row
-    };
-    invocations.iter().map(place).collect()
-}
-
-fn pass_class(pass: u8) -> String {
-    format!("pass{}", pass % 3)
-}
-
-fn describe(
-    incident: Incident,
-    Invocation {
-        attempt,
-        start_s,
-        end_s,
-        ..
-    }: &Invocation,
-) -> String {
-    let (noun, pass, cells) = (
-        incident.noun(),
-        attempt.pass + 1,
-        human::count(attempt.cells, "cell"),
-    );
-    format!(
-        "{noun} in pass {pass}: {:?} of {cells}, from {start_s:.1} s to {end_s:.1} s",
-        attempt.kind
-    )
-    .to_lowercase()
+    let description = "Each invocation as a bar in time, in as many rows as ran at once";
+    html! {
+        (legend(pass_keys.chain(incident_keys)))
+        (plot.draw(description, shapes, html! { @for label in labels { (label) } }))
+    }
 }

@@ -1,9 +1,12 @@
 //! What a scheduler, and whoever reads its mail, need: failures that can be told apart, and advice
 //! that works when it is followed.
 
-use serde_json::Value;
+use std::collections::BTreeSet;
 
-use crate::world::{Ran, World};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::world::{DATA, Ran, Running, World, until};
 
 /// The `error` object of a command that failed with `code`.
 #[track_caller]
@@ -34,4 +37,183 @@ fn json_tells_an_outage_from_bad_input_a_cost_limit_and_wrong_usage() {
     assert_failure(sort("@in @out --key-offset 99"), 2, "usage", false);
     world.set_faults("--outage");
     assert_failure(sort("@in @out --patience 1s"), 1, "outage", true);
+}
+
+#[test]
+fn an_interrupted_sort_says_so_in_json() {
+    let world = World::cloud("");
+    world.input(1000);
+    let driver = world.start_until_upload("sort @in @out --json", "/part-");
+    driver.signal(Signal::INT);
+    let ran = driver.wait().fails(130, &["To resume"]);
+    assert_eq!(ran.json()["error"]["kind"], "interrupted");
+    assert_eq!(ran.json()["error"]["resumable"], true);
+}
+
+#[test]
+fn skipped_files_are_in_the_json_and_in_status_but_our_own_records_are_not() {
+    let world = World::local();
+    world.input(1000);
+    world.run("sort in weeks/1").ok();
+    world.put("weeks/_late.dat", &DATA.records(10));
+    let sorted = world.run("sort weeks out --json").fails(0, &["_late.dat"]);
+    assert!(
+        !sorted.err.contains("_job") && !sorted.err.contains("_manifest"),
+        "{}",
+        sorted.err
+    );
+    for line in ["sort weeks other --dry-run", "sort weeks out", "status out"] {
+        let figures = world.run(&format!("{line} --json")).ok().json();
+        assert_eq!(figures["skipped"], json!(["_late.dat"]), "{line}");
+    }
+    assert_eq!(sorted.json()["skipped"], json!(["_late.dat"]));
+    assert!(text(world.run("status out")).contains("_late.dat"));
+}
+
+/// The `state` and `running` of the job in `out`.
+fn standing(world: &World) -> Value {
+    let status = world.run("status @out --json").ok().json();
+    json!([status["state"], status["running"]])
+}
+
+fn text(ran: Ran) -> String {
+    String::from_utf8(ran.ok().out).unwrap()
+}
+
+#[test]
+fn status_tells_a_running_job_from_one_whose_driver_was_killed() {
+    let world = World::cloud("");
+    world.input(1000);
+    let driver = world.start_until_upload("sort @in @out", "/part-");
+    assert_eq!(standing(&world), json!(["unfinished", true]));
+    let said = text(world.run("status @out"));
+    assert!(
+        said.contains("running") && !said.contains("To resume"),
+        "{said}"
+    );
+
+    driver.signal(Signal::KILL);
+    until(|| standing(&world) == json!(["unfinished", false]));
+    assert!(text(world.run("status @out")).contains("abandoned"));
+}
+
+#[test]
+fn a_second_sort_on_a_live_job_says_so_and_both_report_the_whole_cost() {
+    let world = World::cloud("");
+    let expected = world.input(1000);
+    let first = world.start_until_upload("sort @in @out --json", "/part-");
+    let uploaders = || {
+        let refused = world
+            .requests()
+            .into_iter()
+            .filter(|it| it["fault"] == "request-timeout");
+        refused
+            .map(|it| it["worker"].to_string())
+            .collect::<BTreeSet<_>>()
+            .len()
+    };
+    let before = uploaders();
+    let second = world.start("sort @in @out --json --log second.log");
+    until(|| {
+        let log = std::fs::read_to_string(world.path("second.log")).unwrap_or_default();
+        log.contains("another driver") && uploaders() > before
+    });
+    world.set_faults("");
+    let ran = [
+        first.wait().ok(),
+        second.wait().fails(0, &["another driver"]),
+    ];
+    world.assert_result("out", &expected);
+
+    let whole = world.run("status @out --json").ok().json();
+    for ran in ran {
+        assert_eq!(ran.json()["invocations"], whole["invocations"]);
+    }
+}
+
+#[test]
+fn a_job_is_committed_only_once_its_manifest_exists() {
+    let world = World::local();
+    let expected = world.input(1000);
+    world.run("sort in out").ok();
+    world.delete("out/_manifest.json");
+    assert_eq!(standing(&world), json!(["unfinished", false]));
+    let page = text(world.run("report out"));
+    assert!(page.contains("manifest is not stored") && !page.contains(">committed<"));
+
+    follow_command(&world, &text(world.run("status out"))).ok();
+    assert_eq!(standing(&world), json!(["committed", false]));
+    world.assert_result("out", &expected);
+}
+
+/// Runs the last command that `advice` gives between backticks, split as a shell would.
+fn follow_command(world: &World, advice: &str) -> Ran {
+    let line = advice.rsplit('`').nth(1).expect("a command is given");
+    let words = shlex::split(line).unwrap();
+    assert_eq!(words[0], "skysort");
+    let mut command = world.command("");
+    command.args(&words[1..]);
+    Running::from(command).wait()
+}
+
+/// The value that a failed command advises for `flag`: the last word that follows it.
+fn advised(ran: Ran, flag: &str) -> String {
+    let err = ran.fails(1, &[flag]).err;
+    let words = err.rsplit(flag).next().unwrap().split([' ', ',', '\n']);
+    let mut values = words.filter(|word| word.starts_with(|c: char| c.is_ascii_digit()));
+    values
+        .next()
+        .unwrap_or_else(|| panic!("no value in {err}"))
+        .to_owned()
+}
+
+#[test]
+fn the_limit_that_a_refusal_names_is_accepted() {
+    let world = World::cloud("");
+    world.run("gen @in --size 100MB").ok();
+    for (flag, refused, rest) in [
+        ("--file-size", "90MB", "--memory 48MiB"),
+        ("--passes", "1", "--memory 48MiB"),
+        ("--memory", "1MiB", ""),
+        ("--memory", "1GiB", ""),
+        ("--max-cost", "0.000001", ""),
+    ] {
+        let sort =
+            |value: &str| world.run(&format!("sort @in @out --dry-run {rest} {flag} {value}"));
+        sort(&advised(sort(refused), flag)).ok();
+    }
+}
+
+#[test]
+fn a_job_that_its_cost_limit_stopped_finishes_under_the_advised_one() {
+    let world = World::cloud("");
+    let expected = world.input(20_000);
+    let forecast = world.run("sort @in @out --dry-run --json").ok().json()["dollars"].as_f64();
+    // Workers that cannot upload are paid all the same.
+    world.set_faults("--request-timeout 100% --fault-keys /part-");
+    let stopped = world.run(&format!(
+        "sort @in @out --max-cost {}",
+        forecast.unwrap() * 1.01
+    ));
+    assert!(stopped.err.contains("To resume") && !stopped.err.contains("same command"));
+    let limit = advised(stopped, "--max-cost");
+    world.set_faults("");
+    world.run(&format!("sort @in @out --max-cost {limit}")).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn the_commands_that_status_gives_resume_and_restart_the_job() {
+    let mut world = World::cloud("");
+    world.put("in/one", &DATA.records(1000));
+    world.put("in/two", &DATA.records(10));
+    for (output, cancel) in [("@a'b", false), ("@c$d", true)] {
+        world.run_until_parts(&format!("sort @in/one {output} --key-size 4"));
+        if cancel {
+            world.run(&format!("cancel {output}")).ok();
+        }
+        follow_command(&world, &text(world.run(&format!("status {output}")))).ok();
+        let manifest = world.manifest(&output[1..]);
+        assert_eq!((manifest.records, manifest.layout.key_size()), (1000, 4));
+    }
 }

@@ -1,0 +1,172 @@
+//! A job's past, pieced together from what its drivers stored. `status` and `report` both tell it.
+//!
+//! This module puts every invocation on one clock. [`incident`] says which of them were out of the
+//! ordinary and what that cost, and [`pass`] says what held each pass back.
+
+mod incident;
+mod pass;
+#[cfg(test)]
+pub mod samples;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use skysort_core::formats::session::{Attempt, Session};
+
+pub use self::incident::{Incident, Setback};
+pub use self::pass::{Bottleneck, Pass};
+
+/// The time in which at least one driver was at work. Drivers that overlap count once, and a night
+/// between two of them takes no room.
+pub struct History<'a> {
+    /// Each run of a driver, in order of its start.
+    pub runs: Vec<Run<'a>>,
+    /// In order of their start.
+    pub invocations: Vec<Invocation<'a>>,
+    /// The end of the clock.
+    pub seconds: f64,
+}
+
+/// One driver's session, on the history's clock.
+pub struct Run<'a> {
+    pub session: &'a Session,
+    pub start_s: f64,
+    pub end_s: f64,
+}
+
+/// An invocation, on the history's clock.
+pub struct Invocation<'a> {
+    pub attempt: &'a Attempt,
+    pub start_s: f64,
+    pub end_s: f64,
+    /// What was out of the ordinary about it, if anything.
+    pub setback: Option<Setback>,
+}
+
+impl<'a> History<'a> {
+    /// The history of a job with these sessions, whose result may be `committed`.
+    pub fn new(sessions: &'a [Session], committed: bool) -> Self {
+        let runs = lay_out(sessions);
+        let seconds = runs.iter().map(|run| run.end_s).fold(0.0, f64::max);
+        let mut invocations = Vec::new();
+        for run in &runs {
+            let reached_commit = committed && run.end_s >= seconds;
+            let attempts = &run.session.attempts;
+            let setbacks = incident::find(attempts, reached_commit);
+            invocations.extend(attempts.iter().zip(setbacks).map(|(attempt, setback)| {
+                Invocation {
+                    attempt,
+                    start_s: run.at(attempt.start_s),
+                    end_s: run.at(attempt.end_s.max(attempt.start_s)),
+                    setback,
+                }
+            }));
+        }
+        invocations.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
+        Self {
+            runs,
+            invocations,
+            seconds,
+        }
+    }
+
+    /// How many invocations had this incident.
+    pub fn count(&self, incident: Incident) -> usize {
+        let setbacks = self.invocations.iter().filter_map(|it| it.setback);
+        setbacks.filter(|it| it.incident == incident).count()
+    }
+
+    /// The most workers that ran at once.
+    pub fn most_workers(&self) -> usize {
+        most_at_once(&self.invocations)
+    }
+}
+
+impl Run<'_> {
+    /// A moment of this session on the history's clock, which stops when the driver does.
+    fn at(&self, seconds: f32) -> f64 {
+        self.end_s.min(self.start_s + f64::from(seconds))
+    }
+}
+
+/// Places sessions by the time of day, and closes the gaps in which none ran.
+fn lay_out(sessions: &[Session]) -> Vec<Run<'_>> {
+    let mut sessions: Vec<_> = sessions.iter().collect();
+    sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
+    let mut busy_until = sessions.first().map_or(0.0, |first| first.started_at);
+    let mut origin = busy_until;
+    let mut runs = Vec::new();
+    for session in sessions {
+        let seconds = length_s(session);
+        origin += (session.started_at - busy_until).max(0.0);
+        busy_until = busy_until.max(session.started_at + seconds);
+        let start_s = session.started_at - origin;
+        runs.push(Run {
+            session,
+            start_s,
+            end_s: start_s + seconds,
+        });
+    }
+    runs
+}
+
+/// A driver that was killed could not say when, but its workers carried the job on until they ended.
+fn length_s(session: &Session) -> f64 {
+    let carried_on = session.attempts.iter().filter(|_| !session.ended);
+    carried_on
+        .map(|attempt| attempt.end_s.into())
+        .fold(session.seconds, f64::max)
+}
+
+/// Gives each invocation, in order of start, the lowest row that is free. So there are as many rows
+/// as ever ran at once.
+pub fn rows<'a>(invocations: impl IntoIterator<Item = &'a Invocation<'a>>) -> Vec<usize> {
+    let microseconds = |seconds: f64| (seconds * 1e6) as u64;
+    let mut busy = BinaryHeap::new();
+    let mut free = BinaryHeap::new();
+    let place = |invocation: &Invocation| {
+        while let Some(&Reverse((end, row))) = busy.peek()
+            && end <= microseconds(invocation.start_s)
+        {
+            busy.pop();
+            free.push(Reverse(row));
+        }
+        let row = free.pop().map_or(busy.len(), |Reverse(row)| row);
+        busy.push(Reverse((microseconds(invocation.end_s), row)));
+        row
+    };
+    invocations.into_iter().map(place).collect()
+}
+
+fn most_at_once<'a>(invocations: impl IntoIterator<Item = &'a Invocation<'a>>) -> usize {
+    rows(invocations).into_iter().max().map_or(0, |row| row + 1)
+}
+
+/// The value that `share` of `values` do not exceed.
+fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let rank = (values.len().checked_sub(1)? as f64 * share).round();
+    Some(values[rank as usize])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::samples::{attempt, session};
+    use super::*;
+
+    #[test]
+    fn drivers_that_overlap_count_once_and_a_pause_not_at_all() {
+        let sessions = [(1000.0, 18.0), (1001.0, 19.0), (1005.0, 2.0), (9000.0, 5.0)].map(
+            |(started_at, seconds)| Session {
+                started_at,
+                ..session(vec![attempt(0, 0.0, seconds)])
+            },
+        );
+        let history = History::new(&sessions, false);
+        let starts: Vec<_> = history.runs.iter().map(|run| run.start_s).collect();
+        assert_eq!(starts, [0.0, 1.0, 5.0, 20.0]);
+        assert_eq!(history.seconds, 25.0);
+        assert_eq!(history.most_workers(), 3);
+    }
+}

@@ -1,0 +1,309 @@
+//! Each pass's time, the least that it could have taken, and what held it back.
+
+use skysort_core::formats::session::Limit;
+use skysort_core::formats::session::{Attempt, Fate, Limits};
+use skysort_core::step::Kind;
+
+use super::incident::seconds;
+use super::{History, Invocation, most_at_once, quantile};
+
+/// A wait is a pass's bottleneck if it takes this share of the time. It then makes the pass half as
+/// long again, and there can be only two others as large.
+const NOTABLE: f64 = 1.0 / 3.0;
+/// A resource that is used to this share of its capacity is taken to be saturated.
+const SATURATED: f64 = 0.8;
+/// An invocation that is shorter than this is mostly start-up and first bytes.
+const BRIEF_S: f64 = 0.5;
+/// The last workers of a pass are those that end after this share of its work is stored.
+const BULK: f64 = 0.9;
+/// The longest that a worker pauses after the store refuses a request.
+const LONGEST_BACK_OFF_S: f64 = 1.0;
+/// Lambda gives a worker one processor for this much memory.
+const CORE_BYTES: f64 = (1769 << 20) as f64;
+
+/// What most held a pass back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bottleneck {
+    /// Lambda refused to start more workers.
+    Quota,
+    /// The store refused requests, or was slow to answer them.
+    Store,
+    /// Most workers had finished, and the pass waited for a few.
+    LastWorkers,
+    /// The workers' share of a processor.
+    Processor,
+    /// Moving the bytes: what is left when it is none of the others.
+    Links,
+    /// There was too little data for any rate to matter.
+    Latency,
+}
+
+/// What one pass took. Passes overlap, since each starts as soon as some of its input is ready.
+#[derive(Clone, Debug)]
+pub struct Pass {
+    /// From 0.
+    pub number: u8,
+    pub start_s: f64,
+    pub end_s: f64,
+    /// The most of its workers that ran at once.
+    pub most_workers: usize,
+    /// The share of its requests that the store answered with 503.
+    pub refused_share: f64,
+    /// Missing if the job's version recorded too little.
+    pub diagnosis: Option<Diagnosis>,
+}
+
+/// Why a pass took as long as it did.
+#[derive(Clone, Debug)]
+pub struct Diagnosis {
+    pub bottleneck: Bottleneck,
+    /// The least time in which the links, the store and the processors could have done the work,
+    /// with every allowed worker busy throughout.
+    pub floor_s: f64,
+    /// What the driver took the platform to allow.
+    pub limits: Limits,
+    /// How fast the median worker moved bytes, in its busier direction.
+    pub link_bytes_per_s: f64,
+    /// The share of its processor time that the median worker used.
+    pub processor_share: f64,
+    /// How long workers were held back by the quota.
+    pub quota_s: f64,
+    /// How long the store held workers back, or kept the average one waiting.
+    pub store_s: f64,
+    /// How long the pass went on after nine tenths of its work was stored.
+    pub tail_s: f64,
+}
+
+impl Pass {
+    /// The passes that have begun, given how many bytes of records each has stored.
+    pub fn all(history: &History, stored_bytes: impl IntoIterator<Item = f64>) -> Vec<Self> {
+        let passes = (0..).zip(stored_bytes);
+        passes
+            .filter_map(|(number, bytes)| Self::new(history, number, bytes))
+            .collect()
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.end_s - self.start_s
+    }
+
+    fn new(history: &History, number: u8, stored_bytes: f64) -> Option<Self> {
+        let own = |it: &&Invocation| it.attempt.pass == number && it.attempt.kind != Kind::Tally;
+        let invocations: Vec<_> = history.invocations.iter().filter(own).collect();
+        // A worker that was overtaken can run on for long after its pass is complete.
+        let mattered = invocations.iter().filter(|it| match it.attempt.fate {
+            Fate::Finished => true,
+            _ => it.setback.is_none(),
+        });
+        let ends = mattered.map(|it| it.end_s).reduce(f64::max);
+        let refused = total(&invocations, |it| it.throttled.into());
+        let served = total(&invocations, |it| it.requests.total() as f64);
+        let mut pass = Self {
+            number,
+            start_s: invocations.first()?.start_s,
+            end_s: ends.unwrap_or(history.seconds),
+            most_workers: most_at_once(invocations.iter().copied()),
+            refused_share: refused / (refused + served).max(1.0),
+            diagnosis: None,
+        };
+        pass.diagnosis = pass.diagnose(history, &invocations, stored_bytes);
+        Some(pass)
+    }
+
+    fn diagnose(
+        &self,
+        history: &History,
+        invocations: &[&Invocation],
+        stored_bytes: f64,
+    ) -> Option<Diagnosis> {
+        let limits = history.runs.iter().filter_map(|run| run.session.limits);
+        let limits = limits.max_by_key(|limits| limits.workers)?;
+        let mut bulk = invocations.to_vec();
+        bulk.retain(|it| it.attempt.kind.is_bulk() && it.attempt.record_bytes > 0);
+        let median = |value: &dyn Fn(&Attempt) -> f64| {
+            quantile(bulk.iter().map(|it| value(it.attempt)), 0.5)
+        };
+        let waiting_s = total(&bulk, |it| store_wait_s(it, &limits));
+        let mut diagnosis = Diagnosis {
+            bottleneck: Bottleneck::Links,
+            floor_s: floor_s(&bulk, stored_bytes, &limits, history.most_workers()),
+            limits,
+            link_bytes_per_s: median(&|it| link_bytes(it) / working_s(it))?,
+            processor_share: median(&|it| processor_s(it, &limits) / working_s(it))?,
+            quota_s: self.held_back_s(history, Limit::Quota),
+            store_s: self
+                .held_back_s(history, Limit::Store)
+                .max(self.seconds() * waiting_s / total(&bulk, seconds).max(1e-3)),
+            tail_s: (self.end_s - bulk_stored_at(&bulk).unwrap_or(self.end_s)).max(0.0),
+        };
+        let waits = [
+            (diagnosis.quota_s, Bottleneck::Quota),
+            (diagnosis.store_s, Bottleneck::Store),
+            (diagnosis.tail_s, Bottleneck::LastWorkers),
+        ];
+        let longest = waits.into_iter().max_by(|a, b| a.0.total_cmp(&b.0));
+        let link_share = diagnosis.link_bytes_per_s / limits.link_bytes_per_s;
+        diagnosis.bottleneck = match longest {
+            Some((wait_s, wait)) if wait_s >= BRIEF_S.max(NOTABLE * self.seconds()) => wait,
+            _ if median(&seconds)? < BRIEF_S => Bottleneck::Latency,
+            _ if diagnosis.processor_share >= SATURATED && link_share < SATURATED => {
+                Bottleneck::Processor
+            }
+            _ => Bottleneck::Links,
+        };
+        Some(diagnosis)
+    }
+
+    /// For how much of the pass `limit` kept the driver from starting workers.
+    fn held_back_s(&self, history: &History, limit: Limit) -> f64 {
+        let overlaps = history.runs.iter().flat_map(|run| {
+            let holds = run.session.held_back.iter().filter(|it| it.limit == limit);
+            holds.map(|it| run.at(it.end_s).min(self.end_s) - run.at(it.start_s).max(self.start_s))
+        });
+        let held_s: f64 = overlaps.filter(|seconds| *seconds > 0.0).sum();
+        held_s.min(self.seconds())
+    }
+}
+
+/// The time that the scarcest resource needs for `stored_bytes`, at the cost for each byte that the
+/// workers reported. So it allows for compression, and leaves out work that was done twice.
+fn floor_s(bulk: &[&Invocation], stored_bytes: f64, limits: &Limits, most_workers: usize) -> f64 {
+    let needed = (stored_bytes / total(bulk, |it| it.record_bytes as f64)).min(1.0);
+    let workers = f64::from(limits.workers).max(most_workers as f64);
+    // The limits are guesses, and one that the workers beat is no limit.
+    let rates = bulk
+        .iter()
+        .map(|it| link_bytes(it.attempt) / working_s(it.attempt));
+    let link = rates.fold(limits.link_bytes_per_s, f64::max);
+    let links_s = total(bulk, link_bytes) / link / workers;
+    let processors_s = total(bulk, |it| processor_s(it, limits)) / workers;
+    let reads = total(bulk, |it| it.requests.get as f64);
+    let writes = total(bulk, |it| it.requests.put as f64);
+    let store_s = (reads / limits.reads_per_s).max(writes / limits.writes_per_s);
+    needed * links_s.max(processors_s).max(store_s)
+}
+
+/// When the pass had stored the [`BULK`] of its cells.
+fn bulk_stored_at(bulk: &[&Invocation]) -> Option<f64> {
+    let finished = bulk.iter().filter(|it| it.attempt.fate == Fate::Finished);
+    let cells = finished.flat_map(|it| std::iter::repeat_n(it.end_s, it.attempt.done as usize));
+    quantile(cells, BULK)
+}
+
+/// The time that an invocation spent opening its sources, and pausing after refusals. The pauses
+/// are not timed, so they are bounded by their number, and by the time that its link was not needed.
+fn store_wait_s(attempt: &Attempt, limits: &Limits) -> f64 {
+    let spare_s = working_s(attempt) - link_bytes(attempt) / limits.link_bytes_per_s;
+    let pauses_s = f64::from(attempt.throttled) * LONGEST_BACK_OFF_S;
+    f64::from(attempt.opened_s) + spare_s.clamp(0.0, pauses_s)
+}
+
+/// How long an invocation's computing took on the processor share that it had.
+fn processor_s(attempt: &Attempt, limits: &Limits) -> f64 {
+    let cpu_s = f64::from(attempt.cpu_s);
+    let share = (attempt.memory_bytes as f64 / CORE_BYTES).min(1.0);
+    let on_share_s = cpu_s / share;
+    // A worker that used far more than its share was not held to it.
+    match limits.on_lambda && on_share_s * SATURATED <= seconds(attempt) {
+        true => on_share_s.min(working_s(attempt)),
+        false => cpu_s.min(working_s(attempt)),
+    }
+}
+
+fn link_bytes(attempt: &Attempt) -> f64 {
+    attempt.read_bytes.max(attempt.written_bytes) as f64
+}
+
+fn working_s(attempt: &Attempt) -> f64 {
+    (seconds(attempt) - f64::from(attempt.opened_s)).max(1e-3)
+}
+
+fn total(invocations: &[&Invocation], value: impl Fn(&Attempt) -> f64) -> f64 {
+    invocations.iter().map(|it| value(it.attempt)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use skysort_core::formats::session::{Hold, Session};
+
+    use super::super::samples::{CELL_BYTES, attempt, session};
+    use super::*;
+
+    /// Twenty workers whose links need 10 s for their share, and that take `end_s`.
+    fn job(end_s: f32, change: impl Fn(&mut Attempt)) -> Session {
+        let mut attempts = vec![attempt(0, 0.0, end_s); 20];
+        attempts.iter_mut().for_each(change);
+        session(attempts)
+    }
+
+    fn diagnose(session: &Session) -> Diagnosis {
+        let history = History::new(std::slice::from_ref(session), true);
+        let passes = Pass::all(&history, [(20 * 5 * CELL_BYTES) as f64]);
+        passes[0].diagnosis.clone().unwrap()
+    }
+
+    #[test]
+    fn an_undisturbed_pass_is_bound_by_its_links() {
+        let diagnosis = diagnose(&job(12.0, |it| it.throttled = 1));
+        assert_eq!(diagnosis.bottleneck, Bottleneck::Links);
+        assert_eq!(diagnosis.floor_s, 10.0);
+    }
+
+    #[test]
+    fn links_that_are_slower_than_assumed_are_not_blamed_on_a_few_refusals() {
+        let diagnosis = diagnose(&job(100.0, |it| it.throttled = 3));
+        assert_eq!(diagnosis.bottleneck, Bottleneck::Links);
+    }
+
+    #[test]
+    fn refusals_and_slow_openings_are_the_stores() {
+        for session in [
+            job(30.0, |it| it.throttled = 200),
+            job(30.0, |it| it.opened_s = 18.0),
+        ] {
+            assert_eq!(diagnose(&session).bottleneck, Bottleneck::Store);
+        }
+    }
+
+    #[test]
+    fn a_small_worker_can_be_bound_by_its_share_of_a_processor() {
+        let diagnosis = diagnose(&job(30.0, |it| {
+            it.memory_bytes = 1769 << 18;
+            it.cpu_s = 7.0;
+        }));
+        assert_eq!(diagnosis.bottleneck, Bottleneck::Processor);
+        assert_eq!(diagnosis.floor_s, 28.0);
+    }
+
+    #[test]
+    fn a_pass_that_waits_for_free_slots_is_bound_by_the_quota() {
+        let mut session = job(24.0, |_| {});
+        session.held_back.push(Hold {
+            limit: Limit::Quota,
+            start_s: 0.0,
+            end_s: 12.0,
+        });
+        assert_eq!(diagnose(&session).bottleneck, Bottleneck::Quota);
+    }
+
+    #[test]
+    fn one_late_worker_is_a_tail_unless_it_was_overtaken() {
+        let with = |fate| {
+            let mut attempts = vec![attempt(0, 0.0, 12.0); 19];
+            attempts.push(Attempt {
+                fate,
+                ..attempt(0, 0.0, 60.0)
+            });
+            diagnose(&session(attempts)).bottleneck
+        };
+        assert_eq!(with(Fate::Finished), Bottleneck::LastWorkers);
+        assert_eq!(with(Fate::Yielded), Bottleneck::Links);
+    }
+
+    #[test]
+    fn work_that_was_done_twice_does_not_raise_the_floor() {
+        let twice = [attempt(0, 0.0, 12.0), attempt(0, 12.0, 24.0)];
+        let session = session(twice.iter().cycle().take(40).cloned().collect());
+        assert_eq!(diagnose(&session).floor_s, 10.0);
+    }
+}

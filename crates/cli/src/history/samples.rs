@@ -1,0 +1,60 @@
+//! Made-up sessions, for tests.
+
+use skysort_core::cost::Requests;
+use skysort_core::formats::session::Reason;
+use skysort_core::formats::session::{Attempt, Fate, Limits, Session};
+use skysort_core::step::Kind;
+
+/// A link moves one cell in 2 s.
+pub const CELL_BYTES: u64 = 2_000_000;
+
+/// An invocation that stored its five cells, which takes 12 s if nothing is in its way.
+pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> Attempt {
+    Attempt {
+        ticket: 0,
+        copy: 0,
+        billed_s: end_s - start_s,
+        estimated: false,
+        kind: if pass == 0 { Kind::Sort } else { Kind::Merge },
+        pass,
+        step: pass.into(),
+        start_s,
+        end_s,
+        first_cell: 0,
+        cells: 5,
+        done: 5,
+        reason: Reason::First,
+        fate: Fate::Finished,
+        requests: Requests {
+            get: 95,
+            put: 5,
+            ..Requests::default()
+        },
+        throttled: 0,
+        memory_bytes: 2 << 30,
+        record_bytes: 5 * CELL_BYTES,
+        read_bytes: 5 * CELL_BYTES,
+        written_bytes: 5 * CELL_BYTES,
+        opened_s: 0.0,
+        cpu_s: 1.0,
+        error: None,
+    }
+}
+
+/// A session of up to twenty workers, which ended with the last of its `attempts`.
+pub fn session(attempts: Vec<Attempt>) -> Session {
+    let ends = attempts.iter().map(|attempt| attempt.end_s.into());
+    Session {
+        seconds: ends.fold(0.0, f64::max),
+        ended: true,
+        limits: Some(Limits {
+            workers: 20,
+            link_bytes_per_s: 1e6,
+            reads_per_s: 5500.0,
+            writes_per_s: 3500.0,
+            on_lambda: true,
+        }),
+        attempts,
+        ..Session::default()
+    }
+}

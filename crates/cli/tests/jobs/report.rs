@@ -1,0 +1,188 @@
+//! The report's figures, against the stand-in's logs of what really happened.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::world::{World, until};
+
+/// Sixteen workers with about three seconds of downloading in each pass.
+const CLOUD: &str = "--concurrency 64 --memory 64MiB --link 512KiB";
+const SORT: &str = "sort @in @out --workers 16 --worker-link 512KiB --passes 2";
+const RECORDS: usize = 250_000;
+
+struct Page(String);
+
+impl Page {
+    fn of(world: &World) -> Self {
+        Self(String::from_utf8(world.run("report @out").ok().out).unwrap())
+    }
+
+    /// The first number on the page that `unit` follows.
+    #[track_caller]
+    fn figure(&self, unit: &str) -> f64 {
+        let (_, body) = self.0.split_once("<body>").unwrap();
+        let mut numbers = body.match_indices(unit).filter_map(|(at, _)| {
+            let number = body[..at].rsplit([' ', '>']).next()?;
+            number.replace(',', "").parse().ok()
+        });
+        numbers
+            .next()
+            .unwrap_or_else(|| panic!("no figure in{unit}"))
+    }
+
+    /// The floor and the time of each pass.
+    fn passes(&self) -> Vec<(f64, f64)> {
+        let seconds = |text: &str| text.trim_end_matches(" s").parse().unwrap();
+        let passes = self.0.match_indices(", floor ").map(|(at, separator)| {
+            let time = self.0[..at].rsplit("</b> ").next().unwrap();
+            let floor = self.0[at + separator.len()..].split(',').next().unwrap();
+            (seconds(floor), seconds(time))
+        });
+        passes.collect()
+    }
+}
+
+/// The stand-in's invocations, once `count` of them have ended.
+fn invocations(world: &World, count: f64) -> Vec<Value> {
+    until(|| world.invocations().len() as f64 >= count);
+    world.invocations()
+}
+
+fn number(value: &Value) -> f64 {
+    value.as_f64().unwrap()
+}
+
+fn served_to_workers(world: &World) -> f64 {
+    let served = |it: &&Value| !it["worker"].is_null() && it["status"] != 503 && it["status"] != 0;
+    world.requests().iter().filter(served).count() as f64
+}
+
+#[track_caller]
+fn assert_near(shown: f64, logged: f64, share: f64) {
+    assert!(
+        (shown - logged).abs() <= share * logged,
+        "{shown} is shown, but {logged} logged"
+    );
+}
+
+#[test]
+fn workers_kills_and_requests_are_those_in_the_logs() {
+    let world = World::cloud(&format!("{CLOUD} --kill 15% --slow-down 5%"));
+    world.input(RECORDS);
+    world.run(SORT).ok();
+    let page = Page::of(&world);
+    let log = invocations(&world, page.figure(" invocation"));
+    assert_eq!(page.figure(" invocation"), log.len() as f64);
+    let killed = log.iter().filter(|it| it["fate"] == "killed").count();
+    assert!(killed > 0);
+    assert_eq!(page.figure(" kill"), killed as f64);
+    assert!(page.0.contains("Runtime.ExitError"), "the cause is given");
+
+    let running_at = |moment: f64| {
+        let running = |it: &&Value| (number(&it["start"])..number(&it["end"])).contains(&moment);
+        log.iter().filter(running).count()
+    };
+    let most = log.iter().map(|it| running_at(number(&it["start"]))).max();
+    assert_near(page.figure(" worker"), most.unwrap() as f64, 0.1);
+    assert_near(page.figure(" served"), served_to_workers(&world), 0.1);
+
+    assert_eq!(page.passes().len(), 2);
+    let link_floor_s = (RECORDS * 100) as f64 / 16.0 / f64::from(512 << 10);
+    for (floor_s, seconds) in page.passes() {
+        assert!(
+            0.8 * link_floor_s < floor_s && floor_s <= seconds,
+            "{:?}",
+            page.passes()
+        );
+    }
+}
+
+#[test]
+fn slowed_workers_are_stragglers_not_repairs() {
+    let world = World::cloud(&format!("{CLOUD} --slow 20%"));
+    world.input(RECORDS);
+    world.run(SORT).ok();
+    let page = Page::of(&world);
+    let log = invocations(&world, page.figure(" invocation"));
+    // One that was stopped before a healthy worker would have got far cannot be told from one.
+    let evident = |it: &&Value| number(&it["end"]) - number(&it["start"]) > 3.0;
+    let slowed = log.iter().filter(|it| it["faults"][0]["fault"] == "slow");
+    let evident = slowed.filter(evident).count() as f64;
+    assert!(evident > 0.0);
+    assert!(
+        page.figure(" straggler") >= evident,
+        "{} of {evident}",
+        page.figure(" straggler")
+    );
+}
+
+#[test]
+fn the_workers_tile_shows_what_ran_and_the_quota_is_named() {
+    let mut world = World::cloud(CLOUD);
+    world.input(RECORDS / 2);
+    world.run_until_upload(SORT, "_work/");
+    // The plan stays, but the cloud is back with a quota of 8.
+    world.run(SORT).ok();
+    let status = world.run("status @out --json").ok().json();
+    assert!(number(&status["plan"]["workers"]) > 8.0);
+}
+
+#[test]
+fn an_interrupted_run_shows_its_requests_its_progress_and_how_to_resume() {
+    let world = World::cloud(CLOUD);
+    world.input(RECORDS / 4);
+    let driver = world.start_until_upload(SORT, "/part-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &[]);
+    let page = Page::of(&world);
+    assert!(page.0.contains("unfinished, abandoned") && page.0.contains("sort: 100% stored"));
+    assert!(
+        page.0
+            .contains("skysort sort s3://bucket/in/ s3://bucket/out")
+    );
+    assert!(page.figure(" served") > 0.0);
+}
+
+#[test]
+fn overlapping_drivers_are_not_added_end_to_end() {
+    let world = World::cloud(CLOUD);
+    world.input(RECORDS);
+    let drivers = [SORT; 2].map(|line| world.start(line));
+    drivers
+        .into_iter()
+        .for_each(|driver| drop(driver.wait().ok()));
+    let requests = world.requests();
+    let of_job = requests.iter().filter(|it| {
+        it["key"]
+            .as_str()
+            .is_some_and(|key| key.starts_with("out/"))
+    });
+    let times: Vec<_> = of_job.map(|it| number(&it["at"])).collect();
+    let logged_s = times[times.len() - 1] - times[0];
+    assert_near(Page::of(&world).figure(" s</b>"), logged_s, 0.25);
+}
+
+#[test]
+fn local_workers_are_not_billed_for_lambda() {
+    let world = World::cloud("");
+    world.input(1000);
+    world.run("sort @in @out --local").ok();
+    let page = Page::of(&world);
+    assert!(
+        page.0.contains("S3 GET") && !page.0.contains("Lambda"),
+        "{}",
+        page.0
+    );
+}
+
+#[test]
+fn names_stay_text() {
+    let world = World::local();
+    let name = "<img src=x onerror=\"alert(1)\">";
+    world.put(&format!("in/{name}"), &crate::world::DATA.records(10));
+    world.put(&format!("in/_{name}"), b"skipped");
+    world.run("sort in out").ok();
+    let page = Page::of(&world).0;
+    assert!(!page.contains("<img"), "{page}");
+    assert_eq!(page.matches("&lt;img src=x").count(), 2);
+}
