@@ -8,7 +8,7 @@ use crate::commit::Finding;
 use crate::cost::Usage;
 use crate::facts::SplitFacts;
 use crate::formats::session::Launch;
-use crate::records::{Summary, Totals};
+use crate::records::Summary;
 use crate::task::Stop;
 
 /// The state of one invocation.
@@ -44,8 +44,6 @@ pub struct Report {
     pub etags: Vec<String>,
     /// What it found in each split of the input whose object it stored, by cell.
     pub splits: Vec<(u32, SplitFacts)>,
-    /// From a tally: what the first pass read.
-    pub read: Option<Totals>,
     /// From a listing of the input: what it found.
     pub finding: Option<crate::input::Finding>,
     /// From a commit: what it found.

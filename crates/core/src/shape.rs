@@ -68,9 +68,7 @@ impl Shape {
         shape.steps = (0..shape.batches.len())
             .map(|batch| shape.sort_step(batch))
             .collect();
-        if plan.merges.is_empty() && count > 0 {
-            shape.add_tally(0, None);
-        }
+
         shape
     }
 
@@ -349,7 +347,7 @@ impl Shape {
         let merge = self.push(merge, Work::Merge(group.clone()));
 
         let Some(blocks) = group.target.blocks else {
-            return self.add_tally(merge, Some((cut, group.clone())));
+            return;
         };
         let index_bytes = Index::size_hint(&self.layout, group.bytes, blocks.bytes);
         let shares_sources = is_first && stage.groups.len() > 1;
@@ -361,25 +359,6 @@ impl Shape {
         };
         let digest = self.push(digest, Work::Digest(group.clone()));
         self.merged.insert(group.id, MergedGroup { merge, digest });
-    }
-
-    fn add_tally(&mut self, output: StepId, last: Option<(StepId, Group)>) {
-        let Step {
-            pass,
-            cells: parts,
-            memory_bytes,
-            ..
-        } = self.steps[output];
-        let (cut, last) = last.unzip();
-        let needs = cut.into_iter().chain([output]).collect();
-        let step = Step {
-            pass,
-            needs,
-            memory_bytes,
-            opens: parts.div_ceil(1000),
-            ..Step::new(Kind::Tally, 1, 400 * u64::from(parts))
-        };
-        self.push(step, Work::Tally { parts, last });
     }
 
     fn push(&mut self, step: Step, work: Work) -> StepId {

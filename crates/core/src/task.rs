@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::commit::CommitTask;
 use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
 use crate::input::{Piece, Waivers};
@@ -84,13 +85,8 @@ pub enum Work {
     Merge(Group),
     /// The one cell is the group's digest.
     Digest(Group),
-    /// Check that all the parts exist, and report what the input added up to.
-    Tally {
-        /// How many parts there must be.
-        parts: u32,
-        /// The last merge, unless the job has one pass.
-        last: Option<Group>,
-    },
+    /// Check that the result's files are all stored, and perhaps store the manifest.
+    Commit(CommitTask),
     /// Each cell is a file of test data.
     Generate {
         /// The data set.
@@ -110,7 +106,7 @@ impl Work {
             Self::Cut(group) => Some(Series::Cuts(group.id)),
             Self::Digest(group) => Some(Series::Digest(group.id)),
             Self::Generate { .. } => Some(Series::Generated),
-            Self::Tally { .. } | Self::Scan(_) => None,
+            Self::Commit(_) | Self::Scan(_) => None,
         }
     }
 }

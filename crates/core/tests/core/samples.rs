@@ -10,7 +10,7 @@ use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::{Attempt, Fate, Session};
+use skysort_core::formats::session::{Attempt, Fate, Launch, Session};
 use skysort_core::input::{InputFile, Intake};
 use skysort_core::names::JobId;
 use skysort_core::plan::{Blocks, MergePass, Plan};
@@ -83,17 +83,25 @@ pub fn outcomes() -> Vec<Outcome> {
 }
 
 pub fn session() -> Session {
-    let attempt = Attempt {
+    let launch = Launch {
         kind: skysort_core::step::Kind::Merge,
         pass: 1,
-        start_s: 0.5,
-        end_s: 2.25,
         cells: 4,
+        reason: skysort_core::scheduler::Reason::Retry,
+        start_s: 0.5,
+        ..Launch::default()
+    };
+    let attempt = Attempt {
         done: 3,
-        repeat: true,
+        end_s: 2.25,
         fate: Fate::Yielded,
-        requests: 9,
+        estimated: false,
+        requests: skysort_core::cost::Requests {
+            get: 9,
+            ..Default::default()
+        },
         throttled: 1,
+        ..launch.into()
     };
     Session {
         started_at: 1_800_000_000.5,

@@ -13,7 +13,7 @@ use skysort_core::commit::{CommitTask, Finding, Receipt};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::session::Attempt;
-use skysort_core::input::{Input, Waivers};
+use skysort_core::input::Waivers;
 use skysort_core::names::Series;
 use skysort_core::shape::Shape;
 use skysort_core::step::{Kind, Span, Step};
@@ -57,6 +57,8 @@ pub(super) struct Committer<'a> {
     waivers: Waivers,
     ledger: &'a mut Ledger,
     parts: Parts,
+    /// How many passes the job has, which its stages can make more than its plan says.
+    passes: usize,
     /// Whether nothing of the job can be in the store yet.
     is_untouched: bool,
     /// The parts that the last tally found wanting.
@@ -74,7 +76,6 @@ impl<'a> Committer<'a> {
         ledger: &'a mut Ledger,
     ) -> Result<Self> {
         let job = open.stored.job()?;
-        let count = Shape::new(job.layout, Input::new(&job.files), &job.plan).parts();
         Ok(Self {
             client,
             fleet: &open.fleet,
@@ -83,7 +84,8 @@ impl<'a> Committer<'a> {
             job,
             waivers,
             ledger,
-            parts: Parts::new(&open.output.store, Expected::new(job, count, None)),
+            parts: Parts::new(&open.output.store, Expected::new(job, 0, None)),
+            passes: job.plan.passes(),
             is_untouched: open.is_new,
             damaged: Vec::new(),
             repairs: 0,
@@ -188,6 +190,9 @@ impl<'a> Committer<'a> {
     async fn publish(&mut self, crc32: u32) -> Result<Finding> {
         if !self.damaged.is_empty() {
             self.run_stages(true).await??;
+        } else if !self.has_tallied {
+            let stages = self.stages().await?;
+            self.expect_result_of(stages.shape());
         }
         self.has_tallied = true;
         self.tally(Some(crc32)).await
@@ -218,31 +223,46 @@ impl<'a> Committer<'a> {
     /// they are not told where to look for it.
     async fn run_stages(&mut self, is_committed: bool) -> Result<Result<(), Stop>> {
         let job = self.job;
-        let shape = Shape::new(job.layout, Input::new(&job.files), &job.plan);
+        let mut stages = self.stages().await?;
+        let steps = stages.shape().steps().to_vec();
         let stored = match std::mem::take(&mut self.is_untouched) {
             true => Vec::new(),
-            false => self.output.stored(job, shape.steps()).await?,
+            false => self.output.stored(job, &steps).await?,
         };
         let damaged = self
             .damaged
             .drain(..)
             .map(|cell| (Series::Parts, cell))
             .collect();
-        let mut stages = Stages { job, shape: &shape };
         let run = Run {
             generation: (!is_committed).then_some(self.stored.generation),
             stored,
             damaged,
-            ..self.run_of(shape.steps(), &mut stages)
+            ..self.run_of(&steps, &mut stages)
         };
-        Ok(self
-            .client
-            .run(self.fleet, run, self.ledger)
-            .await?
-            .map(|harvest| {
-                self.parts.expected.read = harvest.read.or(self.parts.expected.read);
-                self.parts.receipts.extend(harvest.receipts);
-            }))
+        let harvest = self.client.run(self.fleet, run, self.ledger).await?;
+        self.expect_result_of(stages.shape());
+        Ok(harvest.map(|harvest| self.parts.receipts.extend(harvest.receipts)))
+    }
+
+    /// The stages that have been decided so far.
+    async fn stages(&self) -> Result<Stages<'a>> {
+        let streams = self.fleet.platform.streams;
+        let mut stages = Stages::new(
+            &self.output.store,
+            self.stored.generation,
+            self.job,
+            streams,
+        );
+        if !self.is_untouched {
+            stages.load().await?;
+        }
+        Ok(stages)
+    }
+
+    fn expect_result_of(&mut self, shape: &Shape) {
+        self.parts.expected = Expected::new(self.job, shape.parts(), shape.totals());
+        self.passes = shape.passes();
     }
 
     /// Tallies the parts, and stores the manifest if there is one to `publish`: here or on a
@@ -276,7 +296,7 @@ impl<'a> Committer<'a> {
 
     async fn delegate(&mut self, publish: Option<u32>) -> Result<Finding> {
         self.parts.manifest = None;
-        let pass = self.job.plan.passes() as u8 - 1;
+        let pass = self.passes as u8 - 1;
         let wrote_parts = |it: &Attempt| it.pass == pass && it.kind.is_bulk();
         let task = CommitTask {
             expected: self.parts.expected.clone(),
@@ -286,6 +306,8 @@ impl<'a> Committer<'a> {
         let bytes = f64::from(task.expected.parts) * LISTED_PART_BYTES;
         let steps = [Step {
             pass,
+            // Workers of this size are warm.
+            memory_bytes: Some(self.job.plan.memory_of(pass.into())),
             opens: task.records.len().max(1) as u32,
             ..Step::new(Kind::Tally, 1, bytes as u64)
         }];
@@ -309,7 +331,7 @@ impl<'a> Committer<'a> {
             generation: None,
             layout: self.job.layout,
             waivers: self.waivers,
-            memory_bytes: self.job.plan.memory_bytes,
+            memory_bytes: self.job.plan.most_memory_bytes(),
             // Beyond the planned number, workers still serve to take over from stragglers.
             workers: most_workers.min(self.job.plan.most_workers()),
             steps,

@@ -7,14 +7,13 @@ use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Session;
-use skysort_core::input::Input;
 use skysort_core::names::Generation;
 use skysort_core::scheduler::{self, PassProgress};
-use skysort_core::shape::Shape;
 
 use super::Client;
 use super::ledger::{Account, History};
 use super::output::{Output, StoredJob};
+use super::stages::Stages;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 
@@ -193,17 +192,20 @@ async fn progress(
     sessions: &[Session],
 ) -> Result<Vec<PassProgress>> {
     let job = stored.job()?;
-    let steps = Shape::new(job.layout, Input::new(&job.files), &job.plan)
-        .steps()
-        .to_vec();
-    let cells: u64 = steps.iter().map(|step| u64::from(step.cells)).sum();
+    // Nothing is decided here, so the workers' limits do not matter.
+    let mut stages = Stages::new(&output.store, stored.generation, job, 0);
+    let outlook = stages.shape().outlook();
+    let cells: u64 = outlook.iter().map(|pass| pass.cells).sum();
     let saved = sessions.iter().rev().find(|it| !it.progress.is_empty());
     let saved = saved.filter(|_| cells > MOST_LISTED_CELLS);
     let cells = match stored.outcome.is_some() || saved.is_some() {
         true => Vec::new(),
-        false => output.stored(job, &steps).await?,
+        false => {
+            stages.load().await?;
+            output.stored(job, stages.shape().steps()).await?
+        }
     };
-    let mut passes = scheduler::progress(steps, cells, &[]);
+    let mut passes = scheduler::progress(stages.shape().steps().to_vec(), cells, &outlook);
     if stored.is_committed() {
         passes
             .iter_mut()

@@ -8,7 +8,7 @@ use event_loop::EventLoop;
 use skysort_core::commit::{Finding, Receipt};
 use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId, Scratch, Series};
-use skysort_core::records::{Layout, Summary, Totals};
+use skysort_core::records::{Layout, Summary};
 use skysort_core::report::Report;
 use skysort_core::step::{Step, StepId};
 use skysort_core::task::Stop;
@@ -42,7 +42,6 @@ pub(super) struct Run<'a> {
 pub(super) struct Harvest {
     pub summaries: BTreeMap<u32, Summary>,
     pub receipts: BTreeMap<u32, Receipt>,
-    pub read: Option<Totals>,
     pub commit: Option<Finding>,
 }
 
@@ -52,7 +51,6 @@ impl Harvest {
         self.summaries
             .extend(cells.zip(report.summaries.iter().cloned()));
         self.receipts.extend(crate::commit::receipts(report));
-        self.read = report.read.or(self.read);
         self.commit = report.commit.clone().or(self.commit.take());
     }
 }

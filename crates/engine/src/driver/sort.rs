@@ -259,13 +259,13 @@ fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
             "the job was started by skysort {}, and only that version can resume it; this is {ENGINE_VERSION}",
             job.engine
         ))
-    } else if job.plan.memory_bytes > platform.memory_bytes {
-        let memory = units::memory(job.plan.memory_bytes);
+    } else if job.plan.most_memory_bytes() > platform.memory_bytes {
+        let memory = units::memory(job.plan.most_memory_bytes());
         ErrorKind::Limit
             .error(format!(
                 "the job was planned for workers with {memory} of memory"
             ))
-            .with_remedy(Remedy::MemoryAtLeast(job.plan.memory_bytes))
+            .with_remedy(Remedy::MemoryAtLeast(job.plan.most_memory_bytes()))
     } else {
         return Ok(());
     };

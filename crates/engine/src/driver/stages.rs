@@ -12,7 +12,6 @@ use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Evidence, Input, Verdict};
 use skysort_core::names::{Generation, StageId};
 use skysort_core::report::Report;
-use skysort_core::scheduler::PassProgress;
 use skysort_core::shape::Shape;
 use skysort_core::stage::Stage;
 use skysort_core::step::{PassOutlook, Span, StepId};
@@ -89,16 +88,6 @@ impl<'a> Stages<'a> {
 
     pub fn shape(&self) -> &Shape {
         &self.shape
-    }
-
-    /// The progress of a job that has committed.
-    pub fn all_done(&self) -> Vec<PassProgress> {
-        let done = |pass: PassOutlook| PassProgress {
-            done_bytes: pass.bytes,
-            total_bytes: pass.bytes,
-            ..PassProgress::default()
-        };
-        self.shape.outlook().into_iter().map(done).collect()
     }
 
     fn name(&self, stage: StageId) -> String {

@@ -19,7 +19,6 @@ mod serve;
 mod sort;
 mod stop;
 mod sweep;
-mod tally;
 
 pub use invocation::Invocation;
 pub use outbox::{Cell, Outbox};

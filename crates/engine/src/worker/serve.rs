@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 
 use super::invocation::Invocation;
 use super::outbox::Outbox;
-use super::{cut, digest, memory, merge, sort, sweep, tally};
+use super::{cut, digest, memory, merge, sort, sweep};
 use crate::aws::{self, SdkConfig};
 use crate::error::{Error, Result, describe};
 use crate::http::Tuning;
@@ -132,7 +132,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Cut(group) => cut::run(invocation, group, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
         Work::Digest(group) => digest::run(invocation, group, outbox).await,
-        Work::Tally { parts, last } => tally::run(invocation, *parts, last.as_ref(), outbox).await,
+        Work::Commit(task) => crate::commit::serve(invocation, task, outbox).await,
         Work::Generate { generator, files } => {
             sweep::generate(invocation, *generator, *files, outbox).await
         }

@@ -242,7 +242,7 @@ impl Ledger {
     pub fn reply(&mut self, ticket: Ticket, reply: &Reply) {
         match reply {
             Reply::Reported(report) => self.settle_exactly(ticket, report, Some(self.seconds())),
-            Reply::Refused => drop(self.running.remove(&ticket)),
+            Reply::Refused | Reply::NotStarted(_) => drop(self.running.remove(&ticket)),
             Reply::Died(error) => {
                 if let Some(running) = self.running.remove(&ticket) {
                     self.settle(Attempt {

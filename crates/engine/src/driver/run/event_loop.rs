@@ -193,17 +193,17 @@ impl<'a> EventLoop<'a> {
             cells: span.cells,
             replace,
             lease: self.record_name(ticket).map(|name| Lease {
-                launch: None,
                 name,
                 period: lease_period,
                 launch: Some(launch),
             }),
         };
         let task = serde_json::to_vec(&task).expect("a task serializes");
+        let size = self.fleet.platform.billed_bytes(memory_bytes);
         let invoker = self.fleet.invoker.clone();
         let reply = self
             .answers
-            .spawn(async move { Answer::Reply(ticket, invoker.invoke(task).await) });
+            .spawn(async move { Answer::Reply(ticket, invoker.invoke_sized(size, task).await) });
         self.invocations.insert(
             ticket,
             Invocation {
