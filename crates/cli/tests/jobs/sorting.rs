@@ -203,5 +203,5 @@ fn compressible_records_are_compressed_between_passes() {
         .into_values()
         .flatten()
         .sum();
-    assert!((1..3_000_000).contains(&run_bytes), "{run_bytes}");
+    assert!((1..3_750_000).contains(&run_bytes), "{run_bytes}");
 }

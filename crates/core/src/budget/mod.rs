@@ -21,6 +21,22 @@ pub struct Budget {
     memory_bytes: u64,
 }
 
+/// The buffers of one connection to the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Buffers {
+    /// The size to ask for its socket's receive buffer.
+    pub socket_bytes: u64,
+    /// The size of the worker's own read buffer.
+    pub read_bytes: u64,
+}
+
+impl Buffers {
+    /// What they can hold together. Linux doubles the size that a socket asks for.
+    pub fn held_bytes(self) -> u64 {
+        2 * self.socket_bytes + self.read_bytes
+    }
+}
+
 /// How one merge uses its pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MergeMemory {
@@ -63,14 +79,15 @@ impl Budget {
         (self.memory_bytes / 20 * 19).saturating_sub(Self::PROGRAM_BYTES)
     }
 
-    /// The size of the receive buffer in the kernel, and of the read buffer in the worker, of each of `connections`.
-    ///
-    /// Linux doubles the figure, and starts to drop packets when all of TCP's buffers take a sixteenth of the memory.
-    pub fn socket_bytes(&self, connections: u32) -> u64 {
-        let kernel_limit = self.memory_bytes / 20 / 2 / u64::from(connections.max(1));
-        (self.memory_bytes / 8192)
-            .min(kernel_limit)
-            .clamp(16 << 10, 128 << 10)
+    /// The buffers of each of `connections`. Linux starts to drop packets when all of TCP's buffers take a sixteenth
+    /// of the memory, so together they get a twentieth.
+    pub fn buffers(&self, connections: u32) -> Buffers {
+        let share = self.memory_bytes / 20 / u64::from(connections.max(1));
+        let socket_bytes = (share / 2).clamp(16 << 10, 1 << 20);
+        Buffers {
+            socket_bytes,
+            read_bytes: socket_bytes.min(64 << 10),
+        }
     }
 
     /// The unit in which a worker holds sorted records and cells.
@@ -116,7 +133,7 @@ impl Budget {
     /// The memory that a merge has for cells and sips.
     pub fn merge_pool_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
         let connections = u64::from(fan_in + fan_in.min(OPENED_AHEAD));
-        let connection_bytes = 3 * self.socket_bytes(fan_in) + PROTOCOL_BYTES;
+        let connection_bytes = self.buffers(fan_in).held_bytes() + PROTOCOL_BYTES;
         // One more block holds a payload while it is expanded.
         let blocks = (2 * u64::from(fan_in) + 1) * block_bytes;
         self.usable_bytes()
@@ -143,7 +160,7 @@ impl Budget {
         };
         MergeMemory {
             pool_bytes,
-            sip_bytes: 3 * self.socket_bytes(group.fan_in()),
+            sip_bytes: self.buffers(group.fan_in()).held_bytes(),
             spare_bytes_while_opening: spare_beside(largest),
             spare_bytes: spare_beside(largest.max(2 * usual)),
         }
@@ -198,7 +215,7 @@ mod tests {
         for memory_bytes in [384 * MIB, 768 * MIB, 2048 * MIB] {
             for fan_in in [2, 100, 250, 500] {
                 let budget = Budget::new(Layout::default(), memory_bytes);
-                let kernel_bytes = 2 * budget.socket_bytes(fan_in) * u64::from(fan_in);
+                let kernel_bytes = 2 * budget.buffers(fan_in).socket_bytes * u64::from(fan_in);
                 assert!(kernel_bytes < memory_bytes / 16, "{budget:?}, {fan_in}");
             }
         }

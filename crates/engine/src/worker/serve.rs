@@ -157,9 +157,9 @@ fn tuning(task: &Task) -> Tuning {
         Work::Merge(group) => group.fan_in(),
         _ => READS_AT_ONCE as u32,
     };
-    let buffer_bytes = Some(budget.socket_bytes(connections) as usize);
+    let buffers = budget.buffers(connections);
     Tuning {
-        receive_buffer_bytes: buffer_bytes,
-        read_buffer_bytes: buffer_bytes,
+        receive_buffer_bytes: Some(buffers.socket_bytes as usize),
+        read_buffer_bytes: Some(buffers.read_bytes as usize),
     }
 }

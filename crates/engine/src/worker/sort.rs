@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use skysort_core::budget::Budget;
 use skysort_core::facts::SplitFacts;
-use skysort_core::input::{Evidence, Intake};
+use skysort_core::input::{Evidence, Intake, Selection};
 use skysort_core::names::JobId;
 use skysort_core::records::{Block, Checksum, Layout, Merger, Place, Sorter, Totals};
 use skysort_core::task::{Stop, Stretches, Target};
@@ -33,7 +33,8 @@ pub(super) async fn run(
     let budget = invocation.budget;
     // A file of the result is one run, whatever its size.
     let run_bytes = layout.fit(target.blocks.map_or(u64::MAX, |_| run_bytes));
-    let (_download, chunks) = pieces::download(invocation, stretches)?;
+    let selection = Selection::new(stretches.folder.clone(), stretches.pieces.clone());
+    let (_download, chunks) = pieces::read(invocation, &outbox, &selection, run_bytes).await?;
     let pool = Pool::new(
         budget.page_bytes(),
         budget.sort_pool_bytes() / budget.page_bytes(),
@@ -113,7 +114,7 @@ impl ChunkSorter {
             };
             let mut run = Run::default();
             let mut spilled = Vec::new();
-            let evidence = split(&mut chunks, self.run_bytes, |offset, chunk| {
+            let evidence = chunks.split(|offset, chunk| {
                 if run.bytes == self.run_bytes {
                     spilled.push(run.totals);
                     hand_over(std::mem::take(&mut run), None)?;
@@ -146,25 +147,6 @@ impl ChunkSorter {
         }
         run.chunks.insert(offset, pages);
     }
-}
-
-/// Gives each chunk of the next split to `take`, with its offset. No chunk reaches across a multiple of `run_bytes`.
-fn split(
-    chunks: &mut Chunks,
-    run_bytes: u64,
-    mut take: impl FnMut(u64, &[u8]) -> Result<(), Stop>,
-) -> Result<Evidence, Stop> {
-    let mut offset = 0;
-    let mut taken = Ok(());
-    let evidence = chunks.stretch(|mut chunk| {
-        while !chunk.is_empty() && taken.is_ok() {
-            let bytes = (run_bytes - offset % run_bytes).min(chunk.len() as u64);
-            taken = take(offset, &chunk[..bytes as usize]);
-            chunk = &chunk[bytes as usize..];
-            offset += bytes;
-        }
-    })?;
-    taken.map(|()| evidence)
 }
 
 /// The work of the second thread.

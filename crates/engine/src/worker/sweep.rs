@@ -1,6 +1,9 @@
 //! Work that goes over data once and keeps its order: making test data, and reading records to summarize them.
 
+use std::collections::BTreeMap;
+
 use skysort_core::cuts::rank;
+use skysort_core::input::Selection;
 use skysort_core::records::{Generator, Summary};
 use skysort_core::task::{Stop, Stretches};
 
@@ -29,6 +32,7 @@ pub(super) async fn generate(
                 let bytes = records as usize * layout.record_size();
                 generator.fill(&layout, next, &mut out[..bytes]);
                 next += records;
+                outbox.advance(bytes as u64);
                 Ok(bytes)
             };
             outbox.send(write_plain(layout, &pool, number, fill)?)?;
@@ -43,14 +47,21 @@ pub(super) async fn scan(
     stretches: &Stretches,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    let (_download, mut chunks) = pieces::download(invocation, stretches)?;
+    let selection = Selection::new(stretches.folder.clone(), stretches.pieces.clone());
+    let (_download, mut chunks) = pieces::read(invocation, &outbox, &selection, u64::MAX).await?;
     let layout = invocation.layout;
     let cells = invocation.task.cells.clone();
     compute(move || {
         for number in cells {
+            let mut summaries = BTreeMap::<u64, Summary>::new();
+            // A misread here can only make a comparison fail, so the evidence is not needed.
+            chunks.split(|offset, chunk| {
+                summaries.entry(offset).or_default().absorb(&layout, chunk);
+                outbox.advance(chunk.len() as u64);
+                Ok(())
+            })?;
             let mut summary = Summary::default();
-            // A misread here can only make a comparison fail, so the residue is not needed.
-            chunks.stretch(|chunk| summary.absorb(&layout, chunk))?;
+            summaries.values().for_each(|next| summary.append(next));
             outbox.send(Cell {
                 number,
                 object: None,
