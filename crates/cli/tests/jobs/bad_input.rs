@@ -2,6 +2,10 @@
 
 use crate::world::{DATA, Running, World};
 
+/// `hello` and a line feed, compressed.
+const GZIP: &[u8] =
+    b"\x1f\x8b\x08\0\0\0\0\0\0\x03\xcb\x48\xcd\xc9\xc9\xe7\x02\0\x20\x30\x3a\x36\x06\0\0\0";
+
 #[track_caller]
 fn assert_refused(world: &World, line: &str, code: i32, words: &[&str]) {
     let before = world.snapshot();
@@ -38,6 +42,20 @@ fn input_that_is_not_whole_records() {
             ),
             ("x.zst", padded(b"\x28\xb5\x2f\xfd"), "Zstandard-compressed"),
             ("x.parquet", padded(b"PAR1"), "Parquet"),
+            ("firehose-1", padded(GZIP), "gzip-compressed"),
+            ("firehose-2", b"{\"id\":17}\n".repeat(100), "JSON text"),
+            ("firehose-3", b"{\"id\":170}".repeat(100), "JSON text"),
+            ("firehose-4", padded(b"PAR1\x15\x04\x15"), "Parquet"),
+            (
+                "firehose-5",
+                [&padded(b"PAR1")[..96], b"PAR1"].concat(),
+                "Parquet",
+            ),
+            (
+                "x.dat",
+                [&[b'x'; 99][..], b"\r\n"].concat().repeat(100),
+                "--record-size 101",
+            ),
             ("x.csv", b"17,anchovy\n".repeat(100), "line 1 has 11 bytes"),
         ] {
             world.input(10);
@@ -52,15 +70,42 @@ fn input_that_is_not_whole_records() {
 }
 
 #[test]
-fn a_foreign_file_among_more_suspects_than_the_driver_looks_into() {
-    let world = World::local();
-    (0..100).for_each(|number| world.put(&format!("in/{number:03}.txt"), b"a,b\n"));
-    world.put("in/last.txt", b"a,b,c,d\n");
-    world
-        .run("sort in out --record-size 4 --key-size 1")
-        .fails(1, &["in/last.txt", "line 1 has 8 bytes"]);
-    world.assert_tidy();
-    assert_eq!(world.names("_manifest"), [""; 0]);
+fn a_foreign_file_that_the_driver_does_not_look_into() {
+    for world in World::both() {
+        (0..100).for_each(|number| world.put(&format!("in/{number:03}"), &DATA.records(10)));
+        world.put("in/047", &b"{\"id\":17}\n".repeat(100));
+        world.run("sort @in/ @out/ --dry-run").ok();
+        world
+            .run("sort @in/ @out/")
+            .fails(1, &["in/047", "JSON text whose line 1 has 10 bytes"]);
+        world.assert_tidy();
+        assert_eq!(world.names("_manifest"), [""; 0]);
+    }
+}
+
+#[test]
+fn archived_objects() {
+    let world = World::cloud("");
+    world.input(10);
+    let (s3, runtime) = world.s3();
+    for (name, class) in [("in/c", "GLACIER"), ("in/d", "DEEP_ARCHIVE")] {
+        let put = s3
+            .put_object()
+            .bucket("bucket")
+            .key(name)
+            .storage_class(class.into());
+        runtime
+            .block_on(put.body(DATA.records(1).into()).send())
+            .unwrap();
+    }
+    for (line, words) in [
+        ("sort @in/ @out/", ["in/c is archived", "1 more"]),
+        ("sort @in/d @out/", ["in/d is archived", "restore"]),
+    ] {
+        assert_eq!(world.run(line).fails(1, &words).out, b"");
+    }
+    assert_eq!(world.names("out/"), [""; 0]);
+    assert_no_worker_ran(&world);
 }
 
 #[test]

@@ -148,7 +148,6 @@ fn a_finished_output_stands_for_the_files_of_its_manifest() {
         world
             .run(&format!("sort @in/ @out/ {SMALL_CELLS} --file-size 100kB"))
             .ok();
-        world.put("out/not-in-the-manifest", &DATA.records(1));
         world
             .run("sort @out/ @again/ --key-offset 50 --key-size 1")
             .ok();
@@ -170,6 +169,111 @@ fn a_finished_output_stands_for_the_files_of_its_manifest() {
         world
             .run("sort @out/ @other/")
             .fails(1, &[part, "does not exist"]);
+    }
+}
+
+#[test]
+fn files_and_results_beside_a_result_are_sorted_with_it() {
+    for world in World::both() {
+        let input = ONE_KEY.records(40);
+        let [copied, first, second, last] =
+            [0, 1, 2, 3].map(|number| &input[number * 1000..][..1000]);
+        world.put("a", first);
+        world.put("b", second);
+        world.run("sort @a @s/").ok();
+        world.run("sort @b @s/wk2/").ok();
+        world.put("s/copied", copied);
+        world.put("s/wk2/zzz", last);
+        world.put("s/wk2/_notes", b"not records");
+
+        let ran = world.run("sort @s/ @all/").fails(0, &["s/wk2/_notes"]);
+        assert!(
+            !ran.err.contains("_job") && !ran.err.contains("s/_manifest"),
+            "{}",
+            ran.err
+        );
+        assert_eq!(world.assert_result("all", &input).skipped, ["wk2/_notes"]);
+        world.run("verify @all/ --input @s/").ok();
+    }
+}
+
+#[test]
+fn a_result_counts_by_its_manifest_at_any_depth() {
+    for world in World::both() {
+        world.put("a", &DATA.records(64));
+        world.run("sort @a @h/wk1/").ok();
+        world.run("sort @a @h/deep/wk2/ --record-size 64").ok();
+        world
+            .run("sort @h/ @out/")
+            .fails(1, &["h/deep/wk2/_manifest.json", "64 bytes, not 100"]);
+        world
+            .names("h/deep/")
+            .iter()
+            .for_each(|name| world.delete(name));
+
+        let part = &world.names("h/wk1/part-")[0];
+        let stray = "h/wk1/part-0123456789ab-00000000.dat";
+        world.put(stray, &DATA.records(1));
+        world
+            .run("sort @h/ @out/")
+            .fails(1, &[stray, "never committed", "skysort clean"]);
+        world.delete(stray);
+        world.edit(part, |bytes| bytes.truncate(100));
+        world
+            .run("sort @h/ @out/")
+            .fails(1, &[part, "the manifest says 6400"]);
+        world.put("h/other", &DATA.records(1));
+        world.delete(part);
+        world
+            .run("sort @h/ @out/")
+            .fails(1, &[part, "does not exist"]);
+        assert_eq!(world.names("out/"), [""; 0]);
+    }
+}
+
+#[test]
+fn another_tools_manifest_is_skipped() {
+    let world = World::local();
+    let expected = world.input(10);
+    world.put("in/_manifest.json", br#"{"entries": []}"#);
+    world.run("sort in out").ok();
+    assert_eq!(
+        world.assert_result("out", &expected).skipped,
+        ["_manifest.json"]
+    );
+}
+
+#[test]
+fn records_that_only_start_like_another_format_are_sorted() {
+    for world in World::both() {
+        let mut input = DATA.records(500);
+        let starts = [
+            &b"\x1f\x8b"[..],
+            b"\x1f\x8b\x08",
+            b"{",
+            b"{\"a\":1}\n",
+            b"PAR1",
+        ];
+        for (number, (file, start)) in input.chunks_mut(10_000).zip(starts).enumerate() {
+            file[..start.len()].copy_from_slice(start);
+            world.put(&format!("in/{number}"), file);
+        }
+        world.run("sort @in/ @out/").ok();
+        world.assert_result("out", &DATA.sorted(&input));
+    }
+}
+
+#[test]
+fn a_declared_format_overrides_what_files_look_like() {
+    for world in World::both() {
+        let input = b"{\"id\":17}\n{\"id\":2}\n{\"id\":345}\n".repeat(100);
+        world.put("in/a", &input);
+        world
+            .run("sort @in/ @out/")
+            .fails(1, &["JSON", "--format fixed"]);
+        world.run("sort @in/ @out/ --format fixed").ok();
+        world.assert_result("out", &DATA.sorted(&input));
+        world.run("verify @out/ --input @in/").ok();
     }
 }
 

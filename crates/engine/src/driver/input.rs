@@ -1,211 +1,244 @@
-//! Finding the input, and refusing it before any worker is paid for.
+//! Finding the input, and refusing it before any worker sorts.
+//!
+//! The driver looks at the first page of a folder. If there is no more, or the folder is local, it does the whole
+//! [survey](crate::worker::list) itself. Otherwise a worker does, so that the driver's traffic does not grow with the
+//! number of files.
 
-use std::collections::BTreeSet;
-
-use futures::future::try_join_all;
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::input::{InputFile, is_hidden};
-use skysort_core::names::{Generation, MANIFEST, PART, RECORDS};
-use skysort_core::records::{Layout, Suspect};
+use skysort_core::input::{
+    Files, Finding, InputFile, Refusal, Survey, SurveyTask, Waivers, listed_parts,
+};
+use skysort_core::records::Layout;
+use skysort_core::report::Report;
+use skysort_core::step::{Kind, Span, Step, StepId};
+use skysort_core::task::Work;
 
-use super::output::Output;
-use crate::error::{Error, Result};
-use crate::store::{END, Location, Store, Stores};
+use super::ledger::Ledger;
+use super::run::Run;
+use super::workflow::Workflow;
+use super::{Client, Fleet};
+use crate::error::{Error, ErrorKind, Remedy, Result};
+use crate::store::{Location, Store, Stores};
+use crate::worker::list::{Capacity, Examined, SurveyError, list_all};
 
-/// How many files with suspect names the driver looks into. Workers look into every one.
-const MOST_SUSPECTS: usize = 32;
+/// How many skipped files are named to the user. The manifest names more.
+const MOST_NOTICES: usize = 20;
 
-/// The files of an input.
+/// What the driver finds out about an input without knowing of any job or worker.
 pub(super) struct Listing {
-    /// Their folder.
+    /// The folder of its files.
     pub store: Store,
-    pub files: Vec<InputFile>,
-    /// Files that hold bytes but are not input.
-    pub skipped: Vec<String>,
+    layout: Layout,
+    waivers: Waivers,
+    /// Nothing if they are many.
+    examined: Option<Examined>,
+}
+
+/// What a survey has to do with the job at an OUTPUT.
+pub(super) struct Pinning<'a> {
+    pub output: &'a Store,
+    /// The files of the job that is there, if the input must be the same.
+    pub pinned: Option<&'a Files>,
+    /// Whether workers are going to sort, and so need a long list to be stored. Otherwise nothing is written.
+    pub keep: bool,
 }
 
 impl Listing {
-    /// Lists `input`, and checks that it divides into records of `layout`.
-    pub async fn read(stores: &Stores, input: &Location, layout: &Layout) -> Result<Self> {
-        let listing = match Self::file(stores, input).await? {
-            Some(listing) => listing,
-            None => Self::folder(stores.open(input), input, layout).await?,
+    /// Looks at `input`, and if its files are few, checks that they are records of `layout`.
+    pub async fn read(
+        stores: &Stores,
+        input: &Location,
+        layout: Layout,
+        waivers: Waivers,
+    ) -> Result<Self> {
+        let listing = |store, examined| Self {
+            store,
+            layout,
+            waivers,
+            examined,
         };
-        listing.check(layout).await.map(|()| listing)
+        if let Some((folder, name)) = input.as_file() {
+            let store = stores.open(&folder);
+            if let Some(head) = store.head(name).await? {
+                let file = InputFile {
+                    class: head.class,
+                    crc: head
+                        .crc
+                        .or(head.composite.map(|parts| parts.crc))
+                        .map(|crc| crc.kind),
+                    ..InputFile::new(name, head.bytes, head.etag)
+                };
+                let examined = Examined::files(&store, vec![file], &layout, waivers).await?;
+                return Ok(listing(store, Some(examined)));
+            }
+        }
+        let mut listing = listing(stores.open(input), None);
+        let capacity = if input.is_s3() {
+            Capacity::FEW
+        } else {
+            Capacity::ANY
+        };
+        listing.examined = listing.examine(capacity).await?;
+        Ok(listing)
     }
 
-    async fn file(stores: &Stores, input: &Location) -> Result<Option<Self>> {
-        let Some((folder, name)) = input.as_file() else {
+    /// All the files to sort, listed by the driver however many they are.
+    pub async fn files_here(self) -> Result<Vec<InputFile>> {
+        Ok(self.examine_here().await?.files)
+    }
+
+    async fn examine_here(self) -> Result<Examined> {
+        if let Some(examined) = self.examined {
+            return Ok(examined);
+        }
+        let examined = self.examine(Capacity::ANY).await?;
+        Ok(examined.expect("there is no limit to exceed"))
+    }
+
+    async fn examine(&self, capacity: Capacity) -> Result<Option<Examined>> {
+        let Some(all) = list_all(&self.store, capacity).await? else {
             return Ok(None);
         };
-        let store = stores.open(&folder);
-        let file = store
-            .head(name)
-            .await?
-            .map(|head| InputFile::new(name, head.bytes, head.etag));
-        Ok(file.map(|file| Self {
-            store,
-            files: vec![file],
-            skipped: Vec::new(),
-        }))
-    }
-
-    async fn folder(store: Store, input: &Location, layout: &Layout) -> Result<Self> {
-        let all = store.list("").await?;
-        let has = |path: &str| {
-            all.binary_search_by(|file| file.path.as_str().cmp(path))
-                .is_ok()
-        };
-        let jobs: BTreeSet<_> = all
-            .iter()
-            .filter_map(|file| job_folder(&file.path))
-            .collect();
-        if let Some(folder) = jobs
-            .iter()
-            .find(|folder| !is_hidden(folder) && !has(&format!("{folder}{MANIFEST}")))
-        {
-            let folder = store.url(folder);
-            return Err(Error::Failed(format!(
-                "{folder} is the OUTPUT of a job that has not finished, so it cannot be input"
-            )));
-        }
-        if has(MANIFEST) {
-            match (Output {
-                store: store.clone(),
-            })
-            .manifest()
-            .await
-            {
-                Ok(Some(manifest)) => return Self::result(store, &manifest, all, layout),
-                // Other tools write manifests too.
-                Err(error) if !error.is_resumable() && !jobs.contains("") => {}
-                other => drop(other?),
-            }
-        }
-        for folder in jobs.into_iter().filter(|folder| !is_hidden(folder)) {
-            check_nested(&store, folder, &all).await?;
-        }
-        let is_input = |path: &str| !path.is_empty() && !path.ends_with('/') && !is_hidden(path);
-        let (files, others): (Vec<_>, Vec<_>) =
-            all.into_iter().partition(|file| is_input(&file.path));
-        match others.first() {
-            None if files.is_empty() => {
-                let hint = if input.to_string().contains('*') {
-                    "; wildcards are not expanded, so name a folder"
-                } else {
-                    ""
-                };
-                return Err(Error::Failed(format!(
-                    "the input {input} does not exist, or holds no files{hint}"
-                )));
-            }
-            Some(other) if files.is_empty() => {
-                let example = store.url(&other.path);
-                return Err(Error::Failed(format!(
-                    "{input} holds no input: folder markers and names that start with _ or . do not count, such as {example}"
-                )));
-            }
-            _ => {}
-        }
-        Ok(Self {
-            store,
-            files,
-            skipped: others
-                .into_iter()
-                .filter(|file| file.bytes > 0)
-                .map(|file| file.path)
-                .collect(),
-        })
-    }
-
-    /// The files of a finished job, out of `all` that its folder holds.
-    pub fn result(
-        store: Store,
-        manifest: &Manifest,
-        all: Vec<InputFile>,
-        layout: &Layout,
-    ) -> Result<Self> {
-        let (size, wanted) = (manifest.layout.record_size(), layout.record_size());
-        if size != wanted {
-            return Err(Error::Failed(format!(
-                "{} says that its records have {size} bytes, not {wanted}",
-                store.url(MANIFEST)
-            )));
-        }
-        let mut files = Vec::new();
-        for listed in &manifest.files {
-            let url = store.url(&listed.path);
-            let found = all
-                .binary_search_by(|file| file.path.cmp(&listed.path))
-                .map(|at| &all[at]);
-            let found = found.map_err(|_| {
-                Error::Failed(format!("{url} is in the manifest, but does not exist"))
-            })?;
-            if found.bytes != listed.bytes {
-                return Err(Error::Failed(format!(
-                    "{url} has {} bytes, but the manifest says {}",
-                    found.bytes, listed.bytes
-                )));
-            }
-            files.push(found.clone());
-        }
-        Ok(Self {
-            store,
-            files,
-            skipped: Vec::new(),
-        })
-    }
-
-    async fn check(&self, layout: &Layout) -> Result<()> {
-        let ragged = self
-            .files
-            .iter()
-            .find(|file| layout.floor(file.bytes) != file.bytes);
-        // That a ragged file is compressed or CSV says more than its size does, so it is looked into first.
-        let suspects = ragged
-            .into_iter()
-            .chain(&self.files)
-            .filter(|file| file.bytes > 0 && Suspect::by_name(&file.path).is_some());
-        let looks = suspects
-            .take(MOST_SUSPECTS)
-            .map(|file| self.store.foreign_format(layout, &file.path, &file.etag));
-        if let Some(complaint) = try_join_all(looks).await?.into_iter().flatten().next() {
-            return Err(Error::Failed(complaint));
-        }
-        let Some(InputFile { path, bytes, .. }) = ragged else {
-            return Ok(());
-        };
-        let (url, size) = (self.store.url(path), layout.record_size());
-        Err(Error::Failed(format!(
-            "{url} has {bytes} bytes, which is not a multiple of the record size, {size}"
-        )))
+        Ok(Some(
+            Examined::folder(&self.store, all, &self.layout, self.waivers).await?,
+        ))
     }
 }
 
-/// The OUTPUT that `path` lies in, if it is the record of a job.
-fn job_folder(path: &str) -> Option<&str> {
-    let (folder, name) = path.split_at(path.rfind(RECORDS)?);
-    Generation::of_job(name)
-        .filter(|_| folder.is_empty() || folder.ends_with('/'))
-        .map(|_| folder)
+impl Client {
+    /// Completes the survey that `listing` began, on a worker if need be.
+    pub(super) async fn survey(
+        &self,
+        listing: Listing,
+        pinning: Pinning<'_>,
+        fleet: &Fleet,
+        ledger: &mut Ledger,
+    ) -> Result<Survey> {
+        // Files that a job has inline would not fit in a task. They are few, or the job is of an earlier version.
+        let pinned = match pinning.pinned {
+            Some(Files::Inline(_)) => None,
+            Some(Files::Stored(list)) => Some(Some(list.clone())),
+            None => Some(None),
+        };
+        if let (None, Some(pinned)) = (&listing.examined, pinned) {
+            let task = SurveyTask {
+                folder: listing.store.url(""),
+                pinned,
+                keep: pinning.keep,
+            };
+            match self.send_surveyor(&listing, task, pinning.output, fleet, ledger).await? {
+                Finding::Sound(survey) => return Ok(survey),
+                Finding::Refused(refusal) => return Err(refusal.into()),
+                Finding::TooMany => self.notice(format!(
+                    "{} has more files than a worker has memory to list, so they are listed from here",
+                    listing.store.url("")
+                )),
+            }
+        }
+        let folder = listing.store.url("");
+        let examined = listing.examine_here().await?;
+        let Pinning {
+            output,
+            pinned,
+            keep,
+        } = pinning;
+        Ok(examined.pin(&folder, output, pinned, keep).await?)
+    }
+
+    /// Tells the user which files in `folder` are not sorted.
+    pub(super) fn announce_skipped(&self, folder: &str, survey: &Survey) {
+        const REASON: &str = "not sorted, because a name in its path starts with _ or .";
+        let named = &survey.skipped.names[..survey.skipped.names.len().min(MOST_NOTICES)];
+        for path in named {
+            self.notice(format!("{REASON}: {folder}{path}"));
+        }
+        if let more @ 1.. = survey.skipped.count - named.len() as u64 {
+            self.notice(format!("{REASON}: {more} more files in {folder}"));
+        }
+    }
+
+    async fn send_surveyor(
+        &self,
+        listing: &Listing,
+        task: SurveyTask,
+        output: &Store,
+        fleet: &Fleet,
+        ledger: &mut Ledger,
+    ) -> Result<Finding> {
+        let mut workflow = Surveying {
+            task,
+            finding: None,
+        };
+        let run = Run {
+            output,
+            job: self.job_id(),
+            generation: None,
+            layout: listing.layout,
+            waivers: listing.waivers,
+            memory_bytes: fleet.platform.memory_bytes,
+            workers: self.most_workers(&fleet.platform),
+            steps: &[Step::new(Kind::List, 1, 1)],
+            stored: Vec::new(),
+            workflow: &mut workflow,
+        };
+        self.run_once(fleet, run, ledger).await?;
+        workflow.finding.ok_or_else(|| {
+            ErrorKind::Worker.error("the worker that listed the input did not report on it")
+        })
+    }
 }
 
-/// A finished job's OUTPUT within the input counts like any folder, so it may hold no part that was not committed.
-async fn check_nested(store: &Store, folder: &str, all: &[InputFile]) -> Result<()> {
-    let manifest = store
-        .fetch(&format!("{folder}{MANIFEST}"), 0..END, Manifest::decode)
-        .await?;
-    let listed: BTreeSet<_> = manifest
-        .files
-        .iter()
-        .map(|file| file.path.as_str())
-        .collect();
-    let mut names = all.iter().filter_map(|file| file.path.strip_prefix(folder));
-    let Some(stray) = names.find(|name| name.starts_with(PART) && !listed.contains(name)) else {
-        return Ok(());
-    };
-    let folder = store.url(folder);
-    Err(Error::Failed(format!(
-        "{folder}{stray} was never committed; remove it with `skysort clean {folder}`"
-    )))
+struct Surveying {
+    task: SurveyTask,
+    finding: Option<Finding>,
+}
+
+impl Workflow for Surveying {
+    fn work(&self, _: &Span) -> Work {
+        Work::List(self.task.clone())
+    }
+
+    fn handle_report(&mut self, _: StepId, report: &Report) {
+        if self.finding.is_none() {
+            self.finding.clone_from(&report.finding);
+        }
+    }
+}
+
+/// The files of the result in `store`, out of `all` that it holds, if they exist and have their sizes.
+pub(super) fn result_files(
+    store: &Store,
+    manifest: &Manifest,
+    all: &[InputFile],
+) -> Result<Vec<InputFile>> {
+    let parts = listed_parts(&store.url(""), "", manifest, all)
+        .map_err(|refusal| ErrorKind::Damaged.error(refusal))?;
+    Ok(parts.into_iter().cloned().collect())
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let error = ErrorKind::Input.error(&refusal);
+        match refusal {
+            Refusal::Unfinished(folder) => error.with_remedy(Remedy::FinishOrCancel(folder)),
+            Refusal::Uncommitted { folder, .. } => error.with_remedy(Remedy::Clean(folder)),
+            Refusal::RecordSize { found, .. } => error.with_remedy(Remedy::RecordSize(found)),
+            Refusal::Foreign { foreign, .. } => match foreign.likely_record_size {
+                Some(size) => error.with_remedy(Remedy::RecordSize(size)),
+                None => error,
+            }
+            .with_remedy(Remedy::FixedFormat),
+            Refusal::Unchecked(_) => error.with_remedy(Remedy::AllowUnchecked),
+            _ => error,
+        }
+    }
+}
+
+impl From<SurveyError> for Error {
+    fn from(error: SurveyError) -> Self {
+        match error {
+            SurveyError::Refused(refusal) => refusal.into(),
+            SurveyError::Store(error) => error.into(),
+        }
+    }
 }

@@ -53,7 +53,6 @@ impl Checksums {
 }
 
 /// Whether the store keeps a checksum of any kind of the file that has `head`.
-#[allow(dead_code)]
 pub(crate) fn has_checksum(head: &Head) -> bool {
     let checksums = Checksums::of_head(head);
     checksums.kind().is_some() || checksums.other

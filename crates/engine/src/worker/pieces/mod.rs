@@ -12,9 +12,7 @@ mod stream;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-#[allow(unused_imports)]
 pub(crate) use check::has_checksum;
-#[allow(unused_imports)]
 pub(crate) use judge::{check_protected, judge, read_range};
 use schedule::{Limits, Schedule};
 use skysort_core::input::{Evidence, Piece, Selection, Waivers};
@@ -319,12 +317,4 @@ async fn collect(
         deliver.send(Ok(arrival)).map_err(|_| Stop::Yield)?;
     }
     Ok(())
-}
-
-/// Goes with `CrcCheck`.
-#[allow(dead_code)]
-fn old_check(crc: crate::store::Crc) -> u64 {
-    let mut check = crate::store::CrcCheck::new(crc);
-    check.update(&[]);
-    check.residue(0, 0)
 }

@@ -1,0 +1,120 @@
+//! Reading a little of the input, to refuse it before any worker sorts, and to learn how well it compresses.
+//!
+//! It reads 260 kB at most, in one round of requests: a tenth of a second on a link of 20 Mbit/s.
+
+use std::collections::BTreeSet;
+
+use futures::future::{join_all, try_join_all};
+use skysort_core::input::{Foreign, HEAD_BYTES, InputFile, Piece, Refusal, Sample, Waivers};
+use skysort_core::records::Layout;
+
+use super::SurveyError;
+use crate::store::{Store, StoreError};
+use crate::worker::pieces::{check_protected, has_checksum, judge, read_range};
+
+/// How many files are judged that are spread over the input, and how many more whose names are suspect.
+const HEADS: usize = 4;
+/// How many blocks are compressed.
+const BLOCKS: u64 = 3;
+
+/// Refuses `files` if their sizes or a few of their heads show that they are not records.
+pub(super) async fn examine(
+    store: &Store,
+    files: &[InputFile],
+    layout: &Layout,
+    waivers: Waivers,
+) -> Result<Sample, SurveyError> {
+    let files: Vec<_> = files.iter().filter(|file| file.bytes > 0).collect();
+    if let Some(file) = files
+        .iter()
+        .find(|file| layout.floor(file.bytes) != file.bytes)
+    {
+        // That it is compressed, or CSV, says more than its size does.
+        check_format(store, file, layout, waivers).await?;
+        return Err(Refusal::Ragged {
+            file: store.url(&file.path),
+            bytes: file.bytes,
+            record_size: layout.record_size(),
+        }
+        .into());
+    }
+    let Some(first) = files.first() else {
+        return Ok(Sample::default());
+    };
+    let spread = (0..HEADS).map(|number| number * (files.len() - 1) / (HEADS - 1));
+    let suspects = (0..files.len()).filter(|&at| Foreign::is_suspect(&files[at].path));
+    let chosen: BTreeSet<_> = spread.chain(suspects.take(HEADS)).collect();
+    let formats = chosen
+        .into_iter()
+        .map(|at| check_format(store, files[at], layout, waivers));
+    let blocks = blocks(&files, layout);
+    let blocks = blocks
+        .iter()
+        .map(|block| read_range(store, block, block.range.clone()));
+    let (formats, guarded, blocks) = futures::join!(
+        join_all(formats),
+        check_guarded(store, first, waivers),
+        try_join_all(blocks)
+    );
+    formats
+        .into_iter()
+        .chain([guarded])
+        .collect::<Result<(), _>>()?;
+    Ok(Sample::new(layout, &blocks?))
+}
+
+async fn check_format(
+    store: &Store,
+    file: &InputFile,
+    layout: &Layout,
+    waivers: Waivers,
+) -> Result<(), SurveyError> {
+    if waivers.fixed_format {
+        return Ok(());
+    }
+    let piece = Piece::new(file, 0..file.bytes.min(HEAD_BYTES as u64));
+    let head = read_range(store, &piece, piece.range.clone()).await?;
+    match judge(store, layout, &piece, &head).await? {
+        Some(refusal) => Err(refusal.into()),
+        None => Ok(()),
+    }
+}
+
+/// Refuses `file` if neither a checksum nor the connection would guard it on its way.
+async fn check_guarded(
+    store: &Store,
+    file: &InputFile,
+    waivers: Waivers,
+) -> Result<(), SurveyError> {
+    let Err(refusal) = check_protected(store, waivers, &file.path) else {
+        return Ok(());
+    };
+    match store.head(&file.path).await? {
+        Some(head) if has_checksum(&head) => Ok(()),
+        Some(_) => Err(refusal.into()),
+        None => Err(StoreError::Missing(store.url(&file.path)).into()),
+    }
+}
+
+/// Blocks at even distances in `files`, which are not empty. The first is at their start.
+fn blocks(files: &[&InputFile], layout: &Layout) -> Vec<Piece> {
+    let bytes: u64 = files.iter().map(|file| file.bytes).sum();
+    let step = bytes
+        .div_ceil(BLOCKS)
+        .max(Sample::BLOCK_BYTES)
+        .max(layout.record_size() as u64);
+    let mut blocks = Vec::new();
+    let mut next = 0;
+    for file in files {
+        while next < file.bytes {
+            let start = layout.floor(next);
+            blocks.push(Piece::new(
+                file,
+                start..file.bytes.min(start + Sample::BLOCK_BYTES),
+            ));
+            next += step;
+        }
+        next -= file.bytes;
+    }
+    blocks
+}
