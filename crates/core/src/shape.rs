@@ -22,7 +22,7 @@ use crate::plan::Plan;
 use crate::records::{Layout, Totals};
 use crate::stage::{Stage, StagePlanner};
 use crate::step::{Kind, PassOutlook, Span, Step, StepId};
-use crate::task::{Stretches, Work};
+use crate::task::Work;
 
 /// The steps of a sort, as far as its stages have been decided.
 #[derive(Clone, Debug)]
@@ -152,15 +152,7 @@ impl Shape {
         let settled = splits.clone().filter_map(|split| self.settled_facts(split));
         Work::Sort {
             expected: settled.map(|facts| facts.totals.checksum).collect(),
-            stretches: Stretches {
-                folder: folder.to_owned(),
-                pieces: splits
-                    .map(|split| {
-                        self.input
-                            .pieces(&(self.splits.bytes(0..split)..self.splits.bytes(0..split + 1)))
-                    })
-                    .collect(),
-            },
+            splits: self.splits.select(folder, splits),
             target: self.sort_target(span.step),
             run_bytes: self.plan.run_bytes.unwrap_or(u64::MAX),
         }

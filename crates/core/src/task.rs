@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::CommitTask;
 use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
-use crate::input::{Piece, Waivers};
+use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
 use crate::records::{Checksum, Generator, Layout};
 
@@ -67,16 +67,18 @@ pub struct Context {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Work {
-    /// Each cell is a stretch of input, sorted.
+    /// The one cell is the survey of an input with many files.
+    List(SurveyTask),
+    /// Each cell is a split of input, sorted.
     Sort {
         /// What to read.
-        stretches: Stretches,
+        splits: Selection,
         /// Where to write.
         target: Target,
-        /// A stretch is cut into runs of this size. All but the last are spilled: they are stored
+        /// A split is cut into runs of this size. All but the last are spilled: they are stored
         /// under their own names, before the cell's object.
         run_bytes: u64,
-        /// The checksum of each stretch, if a stage has been planned from an earlier reading of it.
+        /// The checksum of each split, if a stage has been planned from an earlier reading of it.
         expected: Vec<Checksum>,
     },
     /// Each cell is a shard of the group's cuts.
@@ -94,8 +96,8 @@ pub enum Work {
         /// How many files it is divided into.
         files: u32,
     },
-    /// Each cell is a stretch of records, summarized.
-    Scan(Stretches),
+    /// Each cell is a split of records, summarized.
+    Scan(Selection),
 }
 
 impl Work {
@@ -106,18 +108,9 @@ impl Work {
             Self::Cut(group) => Some(Series::Cuts(group.id)),
             Self::Digest(group) => Some(Series::Digest(group.id)),
             Self::Generate { .. } => Some(Series::Generated),
-            Self::Commit(_) | Self::Scan(_) => None,
+            Self::List(_) | Self::Commit(_) | Self::Scan(_) => None,
         }
     }
-}
-
-/// The input of a task's cells.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stretches {
-    /// The folder that the pieces' paths are relative to.
-    pub folder: String,
-    /// The pieces of each cell.
-    pub pieces: Vec<Vec<Piece>>,
 }
 
 /// Why a worker stops early, named by what the driver should do about it.

@@ -1,18 +1,16 @@
 //! The two records that say what a job is and how it ended. Each is created once and never changed or deleted.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Damage;
 use crate::budget::Budget;
-use crate::input::{Input, InputFile};
+use crate::input::{Files, Input};
 use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
 use crate::records::Layout;
 
-/// Everything that the bytes of a job's cells depend on.
+/// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Job {
@@ -25,8 +23,8 @@ pub struct Job {
     /// The folder that the paths of `files` are relative to.
     pub input: String,
     /// The input, in order.
-    pub files: Vec<InputFile>,
-    /// Files that hold bytes but are not input.
+    pub files: Files,
+    /// The first of the files that hold bytes but are not input.
     pub skipped: Vec<String>,
     /// How the input divides into records.
     pub layout: Layout,
@@ -58,31 +56,15 @@ pub enum Outcome {
 impl Job {
     /// Bytes of input.
     pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.bytes).sum()
+        self.files.bytes()
     }
 
-    /// The first way in which a sort of `files` under `input` would not be this job.
-    pub fn difference(&self, layout: &Layout, input: &str, files: &[InputFile]) -> Option<String> {
+    /// How a sort of the files in `input` by `layout` would not be this job, whatever the files are.
+    pub fn difference(&self, layout: &Layout, input: &str) -> Option<String> {
         if self.layout != *layout {
             return Some(format!("its layout is {}, not {layout}", self.layout));
         }
-        if self.input != input {
-            return Some(format!("its input is in {}, not in {input}", self.input));
-        }
-        let mut pinned: BTreeMap<_, _> = self.files.iter().map(|file| (&file.path, file)).collect();
-        for file in files {
-            match pinned.remove(&file.path) {
-                None => return Some(format!("{input}{} is not part of its input", file.path)),
-                Some(then) if (then.bytes, &then.etag) != (file.bytes, &file.etag) => {
-                    return Some(format!("{input}{} has changed since it began", file.path));
-                }
-                Some(_) => {}
-            }
-        }
-        pinned
-            .keys()
-            .next()
-            .map(|path| format!("its input also has {input}{path}"))
+        (self.input != input).then(|| format!("its input is in {}, not in {input}", self.input))
     }
 
     /// Checks what [`Shape`](crate::shape::Shape) relies on, since a checksum shows only that the bytes are as written.
@@ -93,12 +75,8 @@ impl Job {
             plan,
             ..
         } = self;
-        let bytes: u128 = files.iter().map(|file| u128::from(file.bytes)).sum();
-        let whole = files
-            .iter()
-            .all(|file| layout.floor(file.bytes) == file.bytes);
         Damage::unless(
-            whole && bytes < 1 << 60,
+            files.is_sound(layout),
             "its input cannot be divided into records",
         )?;
         let sized = |merge: &MergePass| {
@@ -112,7 +90,7 @@ impl Job {
         let sound = plan.workers > 0
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()
-            && u64::from(plan.runs) <= Input::new(files).weight().max(1)
+            && u64::from(plan.runs) <= Input::from(files).weight().max(1)
             && plan.merges.iter().all(sized)
             && plan
                 .merges

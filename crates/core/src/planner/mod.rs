@@ -22,6 +22,8 @@ use crate::records::Layout;
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
+/// With this many, 2,000 workers wait for their links and no longer for the store.
+pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 8;
 
 /// A sort to plan, and what the user has fixed.
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +108,24 @@ impl Problem {
 /// The best plan for `problem`.
 pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
     search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))
+}
+
+/// What `problem` would take with [`SUGGESTED_SCRATCH_BUCKETS`], if the function has none, and that
+/// is at least a tenth less time than it takes `without`.
+pub fn with_scratch_buckets(
+    problem: &Problem,
+    platform: &Platform,
+    without: &Forecast,
+) -> Option<Forecast> {
+    if platform.scratch_buckets > 0 || platform.billed_memory_bytes == 0 {
+        return None;
+    }
+    let platform = Platform {
+        scratch_buckets: SUGGESTED_SCRATCH_BUCKETS,
+        ..*platform
+    };
+    let with = Forecast::new(problem, &platform, &search::best(problem, &platform)?);
+    (with.seconds < 0.9 * without.seconds).then_some(with)
 }
 
 /// Which of the user's choices leaves no plan, and what would do in its place.

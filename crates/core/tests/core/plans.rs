@@ -7,7 +7,7 @@ use skysort_core::budget::Budget;
 use skysort_core::facts::SplitFacts;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::input::{Input, InputFile};
+use skysort_core::input::{Files, Input, InputFile};
 use skysort_core::names::Series;
 use skysort_core::planner::{self, Problem};
 use skysort_core::platform::{MemorySizes, Platform};
@@ -96,7 +96,7 @@ proptest! {
             prop_assert!(group.block_bytes == layout.fit(group.block_bytes), "{group:?}");
             prop_assert!(group.block_bytes <= budget.largest_block_bytes(), "{group:?}");
         }
-        let job = Job { files, layout, plan, ..samples::job() };
+        let job = Job { files: Files::Inline(files), layout, plan, ..samples::job() };
         prop_assert!(unseal(&seal(&job)) == Ok(job));
     }
 }

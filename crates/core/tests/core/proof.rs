@@ -26,7 +26,7 @@ fn a_whole_result_is_proved() {
     // Python's `sum(zlib.crc32(record) for record in records)`.
     assert_eq!(manifest.checksum.to_string(), "61d4e71ba");
     let empty = Job {
-        files: Vec::new(),
+        files: skysort_core::input::Files::Inline(Vec::new()),
         ..samples::job()
     };
     assert_eq!(

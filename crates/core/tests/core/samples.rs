@@ -59,7 +59,11 @@ pub fn job() -> Job {
         engine: "0.1.0".into(),
         started_at: 1_800_000_000.5,
         input: "s3://bucket/in/".into(),
-        files: vec![file("a é.dat", 500), file("b/c.dat", 700), file("empty", 0)],
+        files: skysort_core::input::Files::Inline(vec![
+            file("a é.dat", 500),
+            file("b/c.dat", 700),
+            file("empty", 0),
+        ]),
         skipped: vec!["_notes".into()],
         layout: Layout::default(),
         plan: Plan {
@@ -89,7 +93,11 @@ pub fn session() -> Session {
         cells: 4,
         reason: skysort_core::scheduler::Reason::Retry,
         start_s: 0.5,
-        ..Launch::default()
+        ticket: 0,
+        step: 0,
+        first_cell: 0,
+        memory_bytes: 0,
+        lease_s: 0.0,
     };
     let attempt = Attempt {
         done: 3,

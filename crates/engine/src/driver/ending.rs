@@ -10,7 +10,7 @@ use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::input::InputFile;
 use skysort_core::names::{JobId, MANIFEST, Series};
 
-use super::input::Listing;
+use super::input::result_files;
 use super::ledger::History;
 use super::output::{Output, StoredJob};
 use crate::commit::Parts;
@@ -71,10 +71,7 @@ impl Output {
 
     /// Likewise, out of `all` that a listing of this folder gave.
     pub fn files(&self, manifest: &Manifest, all: Vec<InputFile>) -> Result<Vec<InputFile>> {
-        let listing = Listing::result(self.store.clone(), manifest, all, &manifest.layout);
-        Ok(listing
-            .map_err(|error| ErrorKind::Damaged.error(error))?
-            .files)
+        result_files(&self.store, manifest, &all)
     }
 
     /// Stores the manifest of a job whose driver committed but did not get that far.

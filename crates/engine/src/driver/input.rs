@@ -171,7 +171,9 @@ impl Client {
         };
         let run = Run {
             output,
-            job: self.job_id(),
+            job: self.new_job_id(),
+            scratch: Default::default(),
+            damaged: Vec::new(),
             generation: None,
             layout: listing.layout,
             waivers: listing.waivers,

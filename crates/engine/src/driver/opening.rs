@@ -3,13 +3,13 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::input::Input;
-use skysort_core::names::Generation;
-use skysort_core::planner::{self, Forecast, Problem};
+use skysort_core::input::{self, Files, Input, Survey};
+use skysort_core::names::{Generation, JobId};
+use skysort_core::planner::{self, Forecast, Problem, Ratios};
 use skysort_core::platform::Platform;
 use tokio::time::Instant;
 
-use super::input::Listing;
+use super::input::{Listing, Pinning};
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
 use super::{Client, Fleet, SortRequest, check_disk};
@@ -28,7 +28,26 @@ pub(super) struct OpenJob {
     pub is_new: bool,
     /// The job that a new one follows.
     previous: Option<StoredJob>,
-    listing: Listing,
+    pub input: FoundInput,
+}
+
+/// What a command has found out about its input.
+pub(super) struct FoundInput {
+    /// The folder of its files.
+    folder: String,
+    pub survey: Survey,
+    /// The job whose files the survey says how it differs from.
+    was_compared_with: Option<JobId>,
+    pub problem: Problem,
+}
+
+/// What a job is opened for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Intent {
+    /// Nothing may be written.
+    Preview,
+    /// The list of an input with many files is stored, for the workers.
+    Sort,
 }
 
 /// What a job is expected to take.
@@ -38,8 +57,12 @@ pub(super) struct Estimate {
 }
 
 impl Client {
-    /// Looks at the input, the output and the workers, all at once, and writes nothing.
-    pub(super) async fn open(&self, request: &SortRequest) -> Result<(OpenJob, Ledger)> {
+    /// Looks at the input, the output and the workers, all at once.
+    pub(super) async fn open(
+        &self,
+        request: &SortRequest,
+        intent: Intent,
+    ) -> Result<(OpenJob, Ledger)> {
         let started = Instant::now();
         let SortRequest { input, layout, .. } = request;
         if input.contains(&request.output) {
@@ -51,25 +74,50 @@ impl Client {
         let access = self.access(&request.output, Some(input)).await?;
         let output = access.output();
         let (listing, latest, fleet) = tokio::join!(
-            Listing::read(&access.stores, input, layout),
+            Listing::read(&access.stores, input, *layout, request.waivers),
             occupant(&output),
             self.fleet(&access)
         );
         let listing = listing?;
         let latest = latest?;
         let fleet = fleet?;
-        let ledger = Ledger::new(self, started, &access, &fleet.platform);
-        for path in &listing.skipped {
-            self.notice(format!(
-                "not sorted, because a name in its path starts with _ or .: {}",
-                listing.store.url(path)
-            ));
-        }
+        let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
+        let folder = listing.store.url("");
+        let resumed = latest
+            .as_ref()
+            .filter(|latest| !request.restart || latest.is_committed());
+        let resumed_job = resumed.map(StoredJob::job).transpose()?;
+        let same_job = resumed_job.filter(|job| job.difference(layout, &folder).is_none());
+        let pinning = Pinning {
+            output: &output.store,
+            pinned: same_job.map(|job| &job.files),
+            keep: intent == Intent::Sort
+                && resumed.is_none_or(|it| same_job.is_some() && it.outcome.is_none()),
+        };
+        let survey = self.survey(listing, pinning, &fleet, &mut ledger).await?;
+        self.announce_skipped(&folder, &survey);
+        let problem = Problem {
+            ratios: Ratios {
+                lz4: survey.sample.lz4_ratio,
+                zstd: survey.sample.zstd_ratio,
+            },
+            prefer: request.prefer,
+            workers: self.settings.workers,
+            passes: request.passes,
+            file_bytes: request.file_bytes,
+            ..Problem::new(request.layout, &Input::from(&survey.files))
+        };
+        let input = FoundInput {
+            folder,
+            survey,
+            was_compared_with: same_job.map(|job| job.id),
+            problem,
+        };
         let (stored, is_new, previous) = match latest {
             Some(latest) if !request.restart || latest.is_committed() => (latest, false, None),
             previous => {
                 let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
-                let job = self.design(request, &listing, &fleet, ledger.prices())?;
+                let job = self.design(request, &input, &fleet, ledger.prices())?;
                 (StoredJob::new(Generation(number), job), true, previous)
             }
         };
@@ -79,7 +127,7 @@ impl Client {
             stored,
             is_new,
             previous,
-            listing,
+            input,
         };
         open.check_same(request)?;
         Ok((open, ledger))
@@ -129,19 +177,13 @@ impl Client {
     fn design(
         &self,
         request: &SortRequest,
-        listing: &Listing,
+        input: &FoundInput,
         fleet: &Fleet,
         prices: Prices,
     ) -> Result<Job> {
         let platform = &fleet.platform;
         let workers = self.settings.workers;
-        let problem = Problem {
-            workers,
-            passes: request.passes,
-            file_bytes: request.file_bytes,
-            ..Problem::new(request.layout, &Input::new(&listing.files))
-        };
-        let plan = planner::plan(&problem, platform)?;
+        let plan = planner::plan(&input.problem, platform)?;
         let quota = platform.concurrency;
         if platform.billed_memory_bytes > 0
             && plan.workers == quota
@@ -155,14 +197,16 @@ impl Client {
             id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
             started_at: self.unix_time(),
-            input: listing.store.url(""),
-            files: listing.files.clone(),
-            skipped: listing.skipped.clone(),
+            input: input.folder.clone(),
+            files: input.survey.files.clone(),
+            skipped: input.survey.skipped.names.clone(),
             layout: request.layout,
             scratch: fleet.scratch.clone(),
             plan,
         };
-        let dollars = Estimate::new(&job, platform, prices).bill.dollars();
+        let dollars = Estimate::new(&job, &input.problem, platform, prices)
+            .bill
+            .dollars();
         match request.max_dollars {
             Some(limit) if dollars > limit => Err(ErrorKind::CostLimit
                 .error(format!(
@@ -178,8 +222,23 @@ impl OpenJob {
     /// Fails unless the job is the sort that was requested.
     fn check_same(&self, request: &SortRequest) -> Result<()> {
         let job = self.stored.job()?;
-        let input = self.listing.store.url("");
-        let Some(difference) = job.difference(&request.layout, &input, &self.listing.files) else {
+        let FoundInput { folder, survey, .. } = &self.input;
+        // The survey was compared with no job if another driver claimed OUTPUT after it.
+        let other_files = || {
+            let named = input::difference(folder, job.files.inline(), survey.files.inline());
+            let is_other = [&job.files, &survey.files]
+                .iter()
+                .any(|files| matches!(files, Files::Stored(_)));
+            named.or_else(|| is_other.then(|| "its input has other files".to_owned()))
+        };
+        let difference = job.difference(&request.layout, folder).or_else(|| {
+            match self.input.was_compared_with {
+                Some(id) if id == job.id => survey.difference.clone(),
+                _ if job.files == survey.files => None,
+                _ => other_files(),
+            }
+        });
+        let Some(difference) = difference else {
             return Ok(());
         };
         let facts = format!("{} holds a different job: {difference}", self.output.url());
@@ -196,13 +255,12 @@ impl OpenJob {
 }
 
 impl Estimate {
-    pub fn new(job: &Job, platform: &Platform, prices: Prices) -> Self {
-        let problem = Problem::new(job.layout, &Input::new(&job.files));
-        let forecast = Forecast::new(&problem, platform, &job.plan);
+    pub fn new(job: &Job, problem: &Problem, platform: &Platform, prices: Prices) -> Self {
+        let forecast = Forecast::new(problem, platform, &job.plan);
         let input = InputReads {
             bytes: job.bytes(),
             // Each file is opened, and again wherever a run ends inside it.
-            requests: job.files.len() as u64 + u64::from(job.plan.runs),
+            requests: job.files.count() + u64::from(job.plan.runs),
         };
         let bill = with_retrieval(prices, job).bill(forecast.usage, input);
         Self { forecast, bill }
@@ -211,7 +269,7 @@ impl Estimate {
 
 /// `prices`, with the fees for reading the input of `job`.
 pub(super) fn with_retrieval(prices: Prices, job: &Job) -> Prices {
-    prices.with_input(job.files.iter().map(|file| (file.class, file.bytes)))
+    prices.with_input(job.files.class_bytes())
 }
 
 /// The latest job in `output`. If there is none, it must be empty.

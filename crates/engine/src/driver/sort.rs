@@ -7,7 +7,7 @@ use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{Input, Waivers};
 use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
-use skysort_core::planner::Forecast;
+use skysort_core::planner::{self, Forecast, Prefer};
 use skysort_core::platform::Platform;
 use skysort_core::records::Layout;
 use skysort_core::shape::Shape;
@@ -15,7 +15,7 @@ use skysort_units as units;
 
 use super::committing::{Committer, Ending};
 use super::ledger::{Account, CostLimit, History, Ledger};
-use super::opening::{Estimate, OpenJob, with_retrieval};
+use super::opening::{Estimate, Intent, OpenJob, with_retrieval};
 use super::output::files_of;
 use super::{Client, Event};
 use crate::error::{ErrorKind, Remedy, Result};
@@ -38,6 +38,8 @@ pub struct SortRequest {
     pub max_dollars: Option<f64>,
     /// Whether to abandon a job that has not committed, and start afresh.
     pub restart: bool,
+    /// Which of time and money the plan should spare.
+    pub prefer: Prefer,
     /// The checks of the input that are not to be made.
     pub waivers: Waivers,
 }
@@ -53,6 +55,7 @@ impl SortRequest {
             file_bytes: None,
             max_dollars: None,
             restart: false,
+            prefer: Prefer::default(),
             waivers: Waivers::default(),
         }
     }
@@ -75,6 +78,10 @@ pub struct Preview {
     pub files: u64,
     /// The result's number of files.
     pub parts: u32,
+    /// The keys of a few of its records, by which to tell whether the layout is right.
+    pub keys: Vec<Vec<u8>>,
+    /// What the sort would take with scratch buckets, if it has none and they would help.
+    pub with_scratch_buckets: Option<Forecast>,
 }
 
 /// A committed sort.
@@ -97,7 +104,9 @@ pub struct Sorted {
 impl Client {
     /// Plans a sort, and writes nothing.
     pub async fn preview(&self, request: &SortRequest) -> Result<Preview> {
-        let (open, ledger) = self.interruptible(self.open(request)).await?;
+        let (open, ledger) = self
+            .interruptible(self.open(request, Intent::Preview))
+            .await?;
         let job = open.stored.job()?;
         if !open.is_new {
             let state = match open.stored.outcome {
@@ -109,21 +118,32 @@ impl Client {
                 "the job at {url} {state}; this is the plan that it began with"
             ));
         }
-        let Estimate { forecast, bill } = Estimate::new(job, &open.fleet.platform, ledger.prices());
+        let Estimate { forecast, bill } = Estimate::new(
+            job,
+            &open.input.problem,
+            &open.fleet.platform,
+            ledger.prices(),
+        );
         Ok(Preview {
+            keys: open.input.survey.sample.keys.clone(),
+            with_scratch_buckets: planner::with_scratch_buckets(
+                &open.input.problem,
+                &open.fleet.platform,
+                &forecast,
+            ),
             plan: job.plan.clone(),
             forecast,
             bill,
             skipped: job.skipped.clone(),
             bytes: job.bytes(),
-            files: job.files.len() as u64,
-            parts: Shape::new(job.layout, Input::new(&job.files), &job.plan).parts(),
+            files: job.files.count(),
+            parts: Shape::new(job.layout, Input::from(&job.files), &job.plan).parts(),
         })
     }
 
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, request: &SortRequest) -> Result<Sorted> {
-        let (mut open, mut ledger) = self.interruptible(self.open(request)).await?;
+        let (mut open, mut ledger) = self.interruptible(self.open(request, Intent::Sort)).await?;
         self.interruptible(self.begin(&mut open, request)).await?;
         let sorted = self.conclude(&open, request, &mut ledger).await;
         ledger.close().await;
@@ -224,7 +244,8 @@ impl Client {
             }
         }
         resumable?;
-        let Estimate { forecast, bill } = Estimate::new(job, platform, ledger.prices());
+        let Estimate { forecast, bill } =
+            Estimate::new(job, &open.input.problem, platform, ledger.prices());
         if stored.outcome.is_none() {
             if is_shared {
                 (self.observer)(Event::OtherDriver);

@@ -57,7 +57,7 @@ impl<'a> Stages<'a> {
             generation,
             job,
             streams,
-            shape: Shape::new(job.layout, Input::new(&job.files), &job.plan),
+            shape: Shape::new(job.layout, Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
             sorted: BTreeSet::new(),

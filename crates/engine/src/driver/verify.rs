@@ -4,12 +4,12 @@ use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::Waivers;
-use skysort_core::input::{Input, InputFile, Piece};
+use skysort_core::input::{Input, InputFile, Piece, Selection};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Layout, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
-use skysort_core::task::{Stretches, Work};
+use skysort_core::task::Work;
 use tokio::time::Instant;
 
 use super::input::Listing;
@@ -43,7 +43,15 @@ impl Client {
             let fleet = fleet?;
             let layout = manifest.layout;
             let input = match input {
-                Some(input) => Some(Listing::read(&access.stores, input, &layout).await?),
+                Some(input) => {
+                    // What is read is only compared, so nothing wrong in it can go unnoticed.
+                    let waivers = Waivers {
+                        fixed_format: true,
+                        unchecked_input: true,
+                    };
+                    let listing = Listing::read(&access.stores, input, layout, waivers).await?;
+                    Some((listing.store.clone(), listing.files_here().await?))
+                }
                 None => None,
             };
             let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
@@ -63,7 +71,7 @@ impl Client {
                 .zip(&found)
                 .try_for_each(|(file, found)| compare(&output.store, file, found))?;
 
-            if let Some(Listing { store, files, .. }) = input {
+            if let Some((store, files)) = input {
                 ledger.check = Some(Check::Input);
                 ledger.reset_progress();
                 ledger.set_prices(
@@ -128,10 +136,7 @@ impl Client {
         .naming_input();
         let work = |span: &Span| {
             let pieces = cells[span.cells.start as usize..span.cells.end as usize].to_vec();
-            Work::Scan(Stretches {
-                folder: store.url(""),
-                pieces,
-            })
+            Work::Scan(Selection::new(store.url(""), pieces))
         };
         let workers = self.most_workers(&fleet.platform);
         let (job, steps, stored) = (self.new_job_id(), &[step], Vec::new());

@@ -4,7 +4,6 @@
 //! workers use.
 
 mod backend;
-mod crc;
 mod deletion;
 mod files;
 mod folder;
@@ -18,7 +17,6 @@ mod stores;
 mod stripes;
 
 pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
-pub(crate) use crc::CrcCheck;
 pub use folder::Store;
 pub use location::Location;
 pub use object::{

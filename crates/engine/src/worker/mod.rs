@@ -10,6 +10,7 @@ mod digest;
 mod fetch;
 mod invocation;
 mod lease;
+pub mod list;
 mod memory;
 mod merge;
 mod outbox;
@@ -22,5 +23,6 @@ mod sweep;
 
 pub use invocation::Invocation;
 pub use outbox::{Cell, Outbox};
+pub use pieces::resolve;
 pub use serve::{produce, serve_lambda, serve_stdio};
 pub use stop::{input_stop, intermediate_stop, store_stop};

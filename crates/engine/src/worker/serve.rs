@@ -124,11 +124,12 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
     memory::keep_at_most(pool_bytes(invocation));
     match &invocation.task.work {
         Work::Sort {
-            stretches,
+            splits,
             target,
             run_bytes,
             expected,
-        } => sort::run(invocation, stretches, *target, *run_bytes, expected, outbox).await,
+        } => sort::run(invocation, splits, *target, *run_bytes, expected, outbox).await,
+        Work::List(task) => super::list::run(invocation, task, outbox).await,
         Work::Cut(group) => cut::run(invocation, group, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
         Work::Digest(group) => digest::run(invocation, group, outbox).await,
@@ -136,7 +137,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Generate { generator, files } => {
             sweep::generate(invocation, *generator, *files, outbox).await
         }
-        Work::Scan(stretches) => sweep::scan(invocation, stretches, outbox).await,
+        Work::Scan(splits) => sweep::scan(invocation, splits, outbox).await,
     }
 }
 

@@ -12,7 +12,7 @@ use skysort_core::facts::SplitFacts;
 use skysort_core::input::{Evidence, Intake, Selection};
 use skysort_core::names::JobId;
 use skysort_core::records::{Block, Checksum, Layout, Merger, Place, Sorter, Totals};
-use skysort_core::task::{Stop, Stretches, Target};
+use skysort_core::task::{Stop, Target};
 
 use super::cell::{BlockWriter, write_plain};
 use super::invocation::{Invocation, compute};
@@ -23,7 +23,7 @@ use super::pool::{Page, Pool};
 /// Sorts the task's splits. Each is cut into runs of `run_bytes`, and must have its `expected` checksum, if any.
 pub(super) async fn run(
     invocation: &Invocation,
-    stretches: &Stretches,
+    selection: &Selection,
     target: Target,
     run_bytes: u64,
     expected: &[Checksum],
@@ -33,8 +33,7 @@ pub(super) async fn run(
     let budget = invocation.budget;
     // A file of the result is one run, whatever its size.
     let run_bytes = layout.fit(target.blocks.map_or(u64::MAX, |_| run_bytes));
-    let selection = Selection::new(stretches.folder.clone(), stretches.pieces.clone());
-    let (_download, chunks) = pieces::read(invocation, &outbox, &selection, run_bytes).await?;
+    let (_download, chunks) = pieces::read(invocation, &outbox, selection, run_bytes).await?;
     let pool = Pool::new(
         budget.page_bytes(),
         budget.sort_pool_bytes() / budget.page_bytes(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use skysort_core::cuts::rank;
 use skysort_core::input::Selection;
 use skysort_core::records::{Generator, Summary};
-use skysort_core::task::{Stop, Stretches};
+use skysort_core::task::Stop;
 
 use super::cell::write_plain;
 use super::invocation::{Invocation, compute};
@@ -44,11 +44,10 @@ pub(super) async fn generate(
 
 pub(super) async fn scan(
     invocation: &Invocation,
-    stretches: &Stretches,
+    selection: &Selection,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    let selection = Selection::new(stretches.folder.clone(), stretches.pieces.clone());
-    let (_download, mut chunks) = pieces::read(invocation, &outbox, &selection, u64::MAX).await?;
+    let (_download, mut chunks) = pieces::read(invocation, &outbox, selection, u64::MAX).await?;
     let layout = invocation.layout;
     let cells = invocation.task.cells.clone();
     compute(move || {

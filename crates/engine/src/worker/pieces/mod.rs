@@ -16,7 +16,7 @@ pub(crate) use check::has_checksum;
 pub(crate) use judge::{check_protected, judge, read_range};
 use schedule::{Limits, Schedule};
 use skysort_core::input::{Evidence, Piece, Selection, Waivers};
-use skysort_core::task::{Stop, Stretches, Work};
+use skysort_core::task::{Stop, Work};
 use stream::{Filled, Slot, Source};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -82,15 +82,6 @@ impl Chunks {
             }
         }
     }
-
-    /// The old form of [`split`](Self::split).
-    #[allow(dead_code)]
-    pub fn stretch(&mut self, mut take: impl FnMut(&[u8])) -> Result<Evidence, Stop> {
-        self.split(|_, chunk| {
-            take(chunk);
-            Ok(())
-        })
-    }
 }
 
 /// The pieces of each split of `selection`.
@@ -115,7 +106,6 @@ pub async fn resolve(
 ///
 /// Each split is divided into windows of `window_bytes`, which must be whole records. All the chunks of one window come
 /// before any of the next.
-#[allow(dead_code)]
 pub(super) async fn read(
     invocation: &Invocation,
     outbox: &Outbox,
@@ -137,22 +127,6 @@ pub(super) async fn read(
         () = source.ended.cancelled() => {}
     }
     Ok((task, chunks))
-}
-
-/// The old form of [`read`].
-#[allow(dead_code)]
-pub(super) fn download(
-    invocation: &Invocation,
-    stretches: &Stretches,
-) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
-    let source = source(invocation, &stretches.folder)?;
-    Ok(start(
-        invocation,
-        source,
-        stretches.pieces.clone(),
-        u64::MAX,
-        1,
-    ))
 }
 
 fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
