@@ -1,13 +1,11 @@
 //! Records and the computations on them. Only [`Layout`] knows how bytes become records and keys.
 
-mod foreign;
 mod generate;
 mod layout;
 mod merge;
 mod sort;
 mod summary;
 
-pub use foreign::Suspect;
 pub use generate::{Generator, Keys};
 pub use layout::{Layout, LayoutError};
 pub use merge::{Block, Merger, Place, Point};

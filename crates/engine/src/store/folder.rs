@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use skysort_core::formats::Damage;
 use skysort_core::names::{JobId, Scratch};
-use skysort_core::records::{Layout, Summary, Suspect};
+use skysort_core::records::Summary;
 
 use super::policy::{Op, Policy, Upload};
 use super::stripes::{Stripe, Stripes};
@@ -90,30 +90,6 @@ impl Store {
                 Err(damage) => tracing::debug!(name, %damage, "reading an object again"),
             }
         }
-    }
-
-    /// What a file plainly is, if that is not records.
-    pub async fn foreign_format(
-        &self,
-        layout: &Layout,
-        name: &str,
-        etag: &str,
-    ) -> Result<Option<String>> {
-        let Some(suspect) = Suspect::by_name(name) else {
-            return Ok(None);
-        };
-        let start = self
-            .open(name, 0..Suspect::evidence_bytes(layout), Some(etag))
-            .await?
-            .read_to_end()
-            .await?;
-        let complaint = |what| {
-            format!(
-                "{} is {what}; skysort sorts only plain fixed-width records",
-                self.url(name)
-            )
-        };
-        Ok(suspect.confirm(layout, &start).map(complaint))
     }
 
     /// Describes an object, if it exists.

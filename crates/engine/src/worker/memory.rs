@@ -54,7 +54,7 @@ impl Kept {
             if stretch.len() >= bytes {
                 return Some(stretch.split_to(bytes));
             }
-            self.0.pop().map(release);
+            if let Some(memory) = self.0.pop() { release(memory); }
         }
         None
     }
