@@ -142,11 +142,14 @@ impl Environment for Laptop {
         let function = &self.machine.world().conditions().functions;
         Ok(Fleet {
             invoker: Arc::new(self.clone()),
-            platform: Platform::lambda(
-                function.concurrency,
-                function.memory_bytes,
-                function.timeout.as_secs_f64(),
-            ),
+            platform: Platform {
+                architecture: function.arch.unwrap_or_default(),
+                ..Platform::lambda(
+                    function.concurrency,
+                    function.memory_bytes,
+                    function.timeout.as_secs_f64(),
+                )
+            },
         })
     }
 

@@ -9,6 +9,7 @@
 //!   [`Conditions`](skysort_local_cloud::Conditions) as the stand-in.
 //! - `laptop` joins the driver to that cloud, and `worker` models the computing part of a worker.
 //! - [`simulate`] times one [`Scenario`].
+//! - [`sweep`] draws jobs and clouds from a seed, and checks that none is slow.
 //! - [`history`] draws faults from a seed, and checks the promises against all that happens.
 
 mod figures;
@@ -16,10 +17,12 @@ mod functions;
 pub mod history;
 mod keys;
 mod laptop;
+mod link;
 mod machine;
 mod records;
 mod scenario;
 mod store;
+pub mod sweep;
 mod tenant;
 mod time;
 mod worker;

@@ -8,9 +8,9 @@ use skysort_engine::Location;
 use skysort_engine::store::{Backend, Notify, Stores};
 use tokio_util::sync::CancellationToken;
 
+use crate::link::Link;
 use crate::store::Folder;
 use crate::tenant::Tenant;
-use crate::time::Link;
 use crate::world::World;
 
 /// A client of the cloud, with its link.
@@ -27,7 +27,7 @@ impl Machine {
     /// A worker whose link runs at `speed` times the usual.
     pub fn worker(tenant: &Arc<Tenant>, speed: f64, kill_switch: CancellationToken) -> Arc<Self> {
         let conditions = tenant.world.conditions();
-        let link = || Arc::new(Link::new(conditions.link * speed, conditions.stream_rate));
+        let link = || Arc::new(Link::new(conditions.link * speed));
         let down = link();
         Arc::new(Self {
             tenant: tenant.clone(),
@@ -46,8 +46,8 @@ impl Machine {
         let conditions = tenant.world.conditions();
         Arc::new(Self {
             tenant: tenant.clone(),
-            down: Arc::new(Link::new(conditions.client_link, f64::INFINITY)),
-            up: Arc::new(Link::new(conditions.client_link, f64::INFINITY)),
+            down: Arc::new(Link::new(conditions.client_link)),
+            up: Arc::new(Link::new(conditions.client_link)),
             round_trip: conditions.client_round_trip,
             kill_switch: None,
         })

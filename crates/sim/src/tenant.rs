@@ -115,6 +115,7 @@ impl Tenant {
                     first_record,
                 },
                 is_corrupt: false,
+                written_at: self.world.elapsed(),
             };
             let key = format!("{}data-0123456789ab-{file:08}.dat", self.input());
             objects.insert(key, object);

@@ -1,15 +1,11 @@
-//! Virtual time, and the links and processors that take it.
+//! Virtual time.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::time::Instant;
-
-/// A message of up to this size passes ahead of bulk data, as a single packet does. As on the
-/// stand-in.
-const PACKET_BYTES: u64 = 2 << 10;
-/// How long one transfer holds a link before others get a turn.
-const TURN: Duration = Duration::from_secs(1);
 
 /// Runs `main`, and the tasks that it spawns, on a clock that advances only when all of them wait.
 pub fn run<T>(main: impl Future<Output = T>) -> T {
@@ -38,114 +34,43 @@ pub async fn within<T>(time: Duration, work: impl Future<Output = T>) -> Option<
     tokio::time::timeout(time, work).await.ok()
 }
 
-/// Something that serves one request after another: a processor, or one direction of a link.
-pub struct Queue {
-    clear_at: Mutex<Instant>,
-}
-
-impl Queue {
-    pub fn new() -> Self {
-        Self {
-            clear_at: Mutex::new(Instant::now()),
-        }
-    }
-
-    /// Queues `work`, and returns the time until it is done.
-    pub fn book(&self, work: Duration) -> Duration {
-        let now = Instant::now();
-        let mut clear_at = self.clear_at.lock();
-        *clear_at = now.max(*clear_at) + work;
-        *clear_at - now
-    }
-}
-
-/// One direction of a network link.
-pub struct Link {
-    bytes_per_s: f64,
-    /// The most that one connection carries.
-    stream_bytes_per_s: f64,
-    all: Queue,
-    packets: Queue,
-}
-
-impl Link {
-    pub fn new(bytes_per_s: f64, stream_bytes_per_s: f64) -> Self {
-        Self {
-            bytes_per_s,
-            stream_bytes_per_s,
-            all: Queue::new(),
-            packets: Queue::new(),
-        }
-    }
-
-    /// How long `bytes` take when nothing else passes.
-    pub fn time_for(&self, bytes: u64) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)
-    }
-
-    /// How many bytes pass in `time`, or a packet if that is more.
-    pub fn bytes_in(&self, time: Duration) -> u64 {
-        ((self.bytes_per_s * time.as_secs_f64()) as u64).max(PACKET_BYTES)
-    }
-
-    /// Queues `bytes`, and returns the time until they have passed.
-    pub fn book(&self, bytes: u64) -> Duration {
-        if bytes <= PACKET_BYTES {
-            self.book_ahead(bytes)
-        } else {
-            self.book_streams(bytes, 1)
-        }
-    }
-
-    /// Likewise, for bulk data that is spread over this many `streams`.
-    pub fn book_streams(&self, bytes: u64, streams: usize) -> Duration {
-        let alone_s = bytes as f64 / (self.stream_bytes_per_s * streams.max(1) as f64);
-        (self.all.book(self.time_for(bytes))).max(Duration::from_secs_f64(alone_s))
-    }
-
-    /// Likewise, but ahead of bulk data.
-    pub fn book_ahead(&self, bytes: u64) -> Duration {
-        let work = self.time_for(bytes);
-        self.all.book(work);
-        self.packets.book(work)
-    }
-
-    /// Waits until `bytes` have passed on a connection that takes its share of the link at once.
-    pub async fn pass_ahead(&self, bytes: u64) {
-        sleep(self.book_ahead(bytes)).await;
-    }
-
-    /// Waits until `bytes` have passed, taking turns with other transfers.
-    pub async fn pass(&self, mut bytes: u64) {
-        let turn_bytes = self.bytes_in(TURN);
-        while bytes > 0 {
-            // The last turn takes the remainder, which could otherwise pass for a packet.
-            let now = if bytes / 2 < turn_bytes {
-                bytes
-            } else {
-                turn_bytes
-            };
-            sleep(self.book(now)).await;
-            bytes -= now;
-        }
-    }
+/// Waits for `time`, over which `total` is done at an even pace, and tells `done` of the progress.
+///
+/// It does so whenever it is polled, which is whenever anything else in its task could look. So the
+/// progress is exact, and costs no timers.
+pub async fn progress(time: Duration, total: u64, done: impl Fn(u64)) {
+    let started = Instant::now();
+    let mut timer = pin!(sleep(time));
+    let mut told = 0;
+    poll_fn(|context| {
+        let poll = timer.as_mut().poll(context);
+        let so_far = match poll {
+            Poll::Ready(()) => total,
+            Poll::Pending => (total as f64 * started.elapsed().div_duration_f64(time)) as u64,
+        };
+        done(so_far.min(total) - std::mem::replace(&mut told, so_far.min(total)));
+        poll
+    })
+    .await;
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     #[test]
-    fn transfers_share_a_link_and_a_packet_passes_ahead() {
-        let seconds = run(async {
-            let link = Link::new(1e6, f64::INFINITY);
-            let origin = Instant::now();
-            let pass = async |bytes| {
-                link.pass(bytes).await;
-                origin.elapsed().as_secs()
-            };
-            tokio::join!(biased; pass(10_000_000), pass(2_000_000), pass(1000))
+    fn progress_is_exact_whenever_its_task_looks() {
+        let done = Cell::new(0);
+        let work = progress(Duration::from_secs(10), 1000, |more| {
+            done.update(|done| done + more)
         });
-        assert_eq!(seconds, (12, 4, 0));
+        let look = async {
+            sleep(Duration::from_secs(3)).await;
+            done.get()
+        };
+        assert_eq!(run(futures::future::join(work, look)).1, 300);
+        assert_eq!(done.get(), 1000);
     }
 }

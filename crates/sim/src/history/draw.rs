@@ -203,6 +203,7 @@ impl Dice {
             (&mut store.lost_reply, 0.3),
             (&mut store.conflict, 0.2),
             (&mut store.request_timeout, 0.2),
+            (&mut store.hang_upload, 0.05),
             (&mut store.short_page, 0.5),
             (&mut store.failed_delete, 0.5),
             (&mut store.lose_object, 0.03),

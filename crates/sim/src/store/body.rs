@@ -10,7 +10,8 @@ use skysort_engine::store::Body;
 use tokio::time::{Instant, sleep_until};
 
 use super::request::Request;
-use crate::time::Link;
+use crate::link::Link;
+use crate::time::sleep;
 
 /// A body arrives in pieces that take about this long, so that a slow link does not look like a
 /// stall.
@@ -69,7 +70,7 @@ impl Body for Delivery {
             .filter(|&at| at > self.sent)
             .fold(self.bytes.len().min(self.sent + most), usize::min);
         let length = end - self.sent;
-        self.link.pass_ahead(length as u64).await;
+        sleep(self.link.book_ahead(length as u64)).await;
         buffer[..length].copy_from_slice(&self.bytes[self.sent..end]);
         self.sent = end;
         Ok(length)

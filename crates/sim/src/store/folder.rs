@@ -2,6 +2,7 @@
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use skysort_core::input::CrcKind;
 use skysort_core::records::Generator;
 use skysort_engine::Location;
 use skysort_engine::store::{
-    self, Backend, Condition, Download, Fault, Head, Page, Payload, Query,
+    self, Backend, Condition, Download, Fault, Head, Page, Payload, Progress, Query,
 };
 
 use super::body::Delivery;
@@ -19,7 +20,7 @@ use super::request::{Op, Request};
 use crate::machine::Machine;
 use crate::records::{Marker, PROBE};
 use crate::tenant::Event;
-use crate::time::sleep;
+use crate::time::{progress, sleep};
 
 /// The most keys in a page of a listing.
 const PAGE_KEYS: u32 = 1000;
@@ -110,6 +111,7 @@ impl Folder {
             (objects.range((start, Bound::Unbounded)))
                 .take_while(|(key, _)| key.starts_with(&prefix))
         };
+        let now = self.machine.world().elapsed();
         let mut page = Page::default();
         let mut passed = token.or(query.after.as_deref()).unwrap_or("").to_owned();
         let mut rest = after(&passed);
@@ -135,6 +137,7 @@ impl Folder {
                         bytes: object.bytes,
                         etag: object.etag(),
                         crc: Some(CrcKind::Crc64Nvme),
+                        age: Some(Duration::from_secs((now - object.written_at).as_secs())),
                         ..Default::default()
                     });
                 }
@@ -142,6 +145,26 @@ impl Folder {
         }
         page.next = rest.next().map(|_| passed);
         page
+    }
+
+    /// Sends the body of `object`, unless the connection hangs on the way.
+    async fn upload(&self, request: &Request, object: &Object, sent: &Progress) {
+        let hang_at = request.strikes_at(|faults| faults.hang_upload, object.bytes as usize);
+        let bytes = hang_at.map_or(object.bytes, |at| at as u64);
+        let link = &self.machine.up;
+        let note = |bytes| sent.add(bytes);
+        match object.content {
+            _ if !self.machine.is_worker() => link.pass_with(bytes, note).await,
+            // A worker's own record does not wait behind its cells.
+            Content::Bytes(_) => progress(link.book_ahead(bytes), bytes, note).await,
+            _ => {
+                let stream_rate = self.machine.world().conditions().stream_rate;
+                progress(link.book(bytes, stream_rate), bytes, note).await;
+            }
+        }
+        if hang_at.is_some() {
+            std::future::pending().await
+        }
     }
 
     /// Kills a worker, if the fault with this `share` strikes.
@@ -201,15 +224,7 @@ impl Backend for Folder {
         request.admit(Op::Put).await?;
         self.die_by(request.faults.functions.kill_mid_upload).await;
         let object = object_of(payload);
-        let upload = async {
-            match object.content {
-                // A worker's own record does not wait behind its cells.
-                Content::Bytes(_) if self.machine.is_worker() => {
-                    self.machine.up.pass_ahead(object.bytes).await
-                }
-                _ => self.machine.up.pass(object.bytes).await,
-            }
-        };
+        let upload = self.upload(&request, &object, &payload.progress);
         if payload.abandon.run_until_cancelled(upload).await.is_none() {
             return Err(Fault::Refused("the upload was abandoned".to_owned()));
         }
@@ -221,6 +236,10 @@ impl Backend for Folder {
         }
         self.die_by(request.faults.functions.kill_after_put).await;
         request.acknowledge().await.map(|()| etag)
+    }
+
+    fn shows_progress(&self) -> bool {
+        true
     }
 
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
@@ -274,6 +293,7 @@ fn object_of(payload: &Payload) -> Object {
         label: payload.label.clone(),
         content,
         is_corrupt: false,
+        written_at: Duration::ZERO,
     }
 }
 
@@ -294,6 +314,7 @@ async fn write(
         }
         _ => {}
     }
+    object.written_at = tenant.world.elapsed();
     let may_damage = key.contains(&request.faults.store.damage_keys);
     let is_lost = may_damage && request.strikes(|faults| faults.lose_object);
     object.is_corrupt = may_damage && request.strikes(|faults| faults.corrupt_object);

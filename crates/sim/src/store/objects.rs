@@ -1,6 +1,7 @@
 //! What lies in the store.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -19,6 +20,8 @@ pub struct Object {
     pub content: Content,
     /// Whether a bit of it changed in the store.
     pub is_corrupt: bool,
+    /// Since the simulation began.
+    pub written_at: Duration,
 }
 
 /// What an object holds.

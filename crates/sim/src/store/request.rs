@@ -119,7 +119,9 @@ impl Request {
         }
         self.reply(0).await;
         if self.strikes(|faults| faults.lost_reply) {
-            return Err(transient("the connection closed with no reply"));
+            return Err(Fault::Unanswered(
+                "the connection closed with no reply".to_owned(),
+            ));
         }
         Ok(())
     }
@@ -172,6 +174,6 @@ impl Request {
 }
 
 /// A failure that is likely to pass.
-pub fn transient(cause: &str) -> Fault {
+fn transient(cause: &str) -> Fault {
     Fault::Transient(cause.to_owned())
 }

@@ -124,9 +124,8 @@ impl<'a> Merge<'a> {
             .collect();
         let first_blocks = needed.len() as u64 * self.group.block_bytes;
         // The blocks arrive while later streams are still being opened.
-        let down = &self.worker.machine.down;
         let stored_bytes = (first_blocks as f64 * self.cost.download_share) as u64;
-        let arrival = sleep(down.book_streams(stored_bytes, needed.len()));
+        let arrival = sleep(self.worker.book_download(stored_bytes, needed.len()));
         let opening = async {
             self.open(needed).await?;
             self.worker.outbox.advance(0);
@@ -242,11 +241,19 @@ impl<'a> Merge<'a> {
     async fn open(&mut self, needed: Vec<(usize, u32)>) -> Result<(), Stop> {
         let worker = self.worker;
         let group = self.group;
+        // A body that stalls or is cut holds the merge up at a random moment. It takes memory to
+        // keep a read until then, so that is done only if one can.
+        let faults = worker.machine.world().faults();
+        let bodies_can_fail = faults.store.stall > 0.0 || faults.store.cut_body > 0.0;
         let open = async |(source, object): (usize, u32)| {
             let opened = worker
                 .open(worker.source(group, source as u32, object))
                 .await?;
-            Ok((source, object, opened, Instant::now()))
+            if bodies_can_fail {
+                return Ok((source, object, Some(opened), Instant::now()));
+            }
+            worker.finish_read(opened).await?;
+            Ok((source, object, None, Instant::now()))
         };
         let cells_left = self.cell..worker.invocation.task.cells.end;
         for (source, object, opened, at) in
@@ -255,12 +262,14 @@ impl<'a> Merge<'a> {
             let stream = &mut self.streams[source];
             stream.object = stream.object.max(Some(object));
             stream.read_at = at;
-            let cell = worker
-                .machine
-                .world()
-                .dice()
-                .random_range(cells_left.clone());
-            self.unfinished.entry(cell).or_default().push(opened);
+            if let Some(opened) = opened {
+                let cell = worker
+                    .machine
+                    .world()
+                    .dice()
+                    .random_range(cells_left.clone());
+                self.unfinished.entry(cell).or_default().push(opened);
+            }
         }
         Ok(())
     }

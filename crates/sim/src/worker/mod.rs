@@ -17,28 +17,27 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use skysort_core::budget::Budget;
 use skysort_core::formats::index::Index;
 use skysort_core::group::Target;
 use skysort_core::records::{Summary, Totals};
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
 use skysort_engine::worker::{Cell, Invocation, Outbox};
+use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 
 use self::costs::Cost;
 use self::memory::Held;
+use crate::link::Queue;
 use crate::machine::Machine;
 use crate::records::{self, Flaws};
 use crate::scenario::Scenario;
 use crate::tenant::SeriesShape;
-use crate::time::{Queue, sleep};
+use crate::time::progress;
 
 /// What each right record adds to a checksum: the mean of a CRC-32.
 const RECORD_CHECKSUM: u128 = 1 << 31;
-
-/// Records are taken in by steps: this many for a cell, but none shorter than [`SHORTEST_STEP`].
-const STEPS_PER_CELL: u64 = 8;
-const SHORTEST_STEP: Duration = Duration::from_millis(200);
 
 /// The machine that an invocation runs on.
 pub struct Host {
@@ -54,10 +53,10 @@ struct Worker<'a> {
     invocation: &'a Invocation,
     outbox: Outbox,
     machine: &'a Machine,
-    cpu: Queue,
+    cpu: Mutex<Queue>,
     vcpus: f64,
-    /// The most records that it takes in between two reports of its progress.
-    step_bytes: u64,
+    /// The most that one of its downloads carries in a second.
+    stream_bytes_per_s: f64,
     /// The flaws of all that it has read.
     flaws: Mutex<Flaws>,
 }
@@ -74,17 +73,14 @@ pub async fn run(host: &Host, task: Task) -> Report {
     } else {
         costs::vcpus(host.memory_bytes)
     };
-    // Real progress is continuous. Finer steps than these would only slow the simulation.
-    let cell_bytes = record_bytes(&task) / task.cells.len().max(1) as u64;
-    let step_bytes = (cell_bytes / STEPS_PER_CELL).max(machine.down.bytes_in(SHORTEST_STEP));
     let produce = async move |invocation: &Invocation, outbox| {
         let worker = Worker {
             invocation,
             outbox,
             machine,
-            cpu: Queue::new(),
+            cpu: Mutex::new(Queue::new()),
             vcpus: vcpus * host.speed,
-            step_bytes,
+            stream_bytes_per_s: stream_bytes_per_s(invocation, &scenario.conditions),
             flaws: Mutex::default(),
         };
         worker.produce().await
@@ -92,6 +88,12 @@ pub async fn run(host: &Host, task: Task) -> Report {
     Invocation::new(task, stores, &output)
         .run(scenario.conditions.functions.timeout, produce)
         .await
+}
+
+/// A connection carries one receive window in each round trip, if its own rate allows.
+fn stream_bytes_per_s(invocation: &Invocation, conditions: &Conditions) -> f64 {
+    let window_bytes = Budget::socket_bytes(invocation.task.context.memory_bytes);
+    (window_bytes as f64 / conditions.round_trip.as_secs_f64()).min(conditions.stream_rate)
 }
 
 /// About how many bytes of records `task` moves.
@@ -147,6 +149,19 @@ impl Worker<'_> {
         *self.flaws.lock()
     }
 
+    /// Queues `bytes` on this many `streams`, and returns the time until they have arrived.
+    fn book_download(&self, bytes: u64, streams: usize) -> Duration {
+        let bytes_per_s = self.stream_bytes_per_s * streams.max(1) as f64;
+        self.machine.down.book(bytes, bytes_per_s)
+    }
+
+    /// Queues the work on `bytes` of records, and returns the time until it is done.
+    fn book_cpu(&self, bytes: u64, cost: Cost) -> Duration {
+        self.cpu
+            .lock()
+            .book(Instant::now(), cost.cpu_time(bytes, self.vcpus))
+    }
+
     /// Takes `bytes` of records into `memory` over this many `streams`, as fast as the link, the
     /// processor and the pool allow. Returns the longest time for which it had to stand still.
     async fn take_in(&self, bytes: u64, streams: usize, cost: Cost, memory: &mut Held) -> Duration {
@@ -155,14 +170,16 @@ impl Worker<'_> {
         let mut left = bytes;
         while left > 0 {
             let asked_at = Instant::now();
-            let granted = memory.grow(room(left.min(self.step_bytes))).await;
+            let granted = memory.grow(room(left)).await;
             longest_wait = longest_wait.max(asked_at.elapsed());
             let taken = left.min((granted as f64 / cost.memory_share).ceil() as u64);
             let stored_bytes = (taken as f64 * cost.download_share) as u64;
-            let transfer = self.machine.down.book_streams(stored_bytes, streams);
-            let compute = self.cpu.book(cost.cpu_time(taken, self.vcpus));
-            sleep(transfer.max(compute)).await;
-            self.outbox.advance(taken);
+            let transfer = self.book_download(stored_bytes, streams);
+            let compute = self.book_cpu(taken, cost);
+            progress(transfer.max(compute), taken, |bytes| {
+                self.outbox.advance(bytes)
+            })
+            .await;
             left -= taken;
         }
         longest_wait

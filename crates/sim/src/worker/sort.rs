@@ -104,8 +104,7 @@ impl Worker<'_> {
                     "the input was not read as it was before".to_owned(),
                 ));
             }
-            let ready_at =
-                Instant::now() + self.cpu.book(finishing.cpu_time(split.bytes, self.vcpus));
+            let ready_at = Instant::now() + self.book_cpu(split.bytes, finishing);
             let mut cell = self.cell(number, target, split.bytes, split.flaws, memory);
             if let Some(run) = cell.object.as_mut().filter(|_| target.blocks.is_some()) {
                 let facts = SplitFacts {
