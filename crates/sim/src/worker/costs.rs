@@ -49,7 +49,7 @@ struct Compression {
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
     /// The bytes downloaded for each byte of records.
-    pub download_share: f64,
+    download_share: f64,
     /// The bytes of memory that each is then held in.
     pub memory_share: f64,
     cpu_s_per_gb: f64,
@@ -92,6 +92,11 @@ impl Cost {
             memory_share: 1.0 / output.ratio,
             cpu_s_per_gb: reading + MERGE + writing,
         }
+    }
+
+    /// How much is downloaded for `bytes` of records.
+    pub fn downloaded(self, bytes: u64) -> u64 {
+        (bytes as f64 * self.download_share) as u64
     }
 
     /// The time that `vcpus` need for `bytes` of records.

@@ -36,10 +36,17 @@ impl Held {
         self.bytes += taken;
         taken
     }
+
+    /// Gives back all but `bytes`.
+    pub fn shrink_to(&mut self, bytes: u64) {
+        let freed = self.bytes.saturating_sub(bytes);
+        self.bytes -= freed;
+        self.pool.add_permits(freed as usize);
+    }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.pool.add_permits(self.bytes as usize);
+        self.shrink_to(0);
     }
 }

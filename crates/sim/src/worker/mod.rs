@@ -34,7 +34,7 @@ use crate::machine::Machine;
 use crate::records::{self, Flaws};
 use crate::scenario::Scenario;
 use crate::tenant::SeriesShape;
-use crate::time::progress;
+use crate::time::{progress, sleep};
 
 /// What each right record adds to a checksum: the mean of a CRC-32.
 const RECORD_CHECKSUM: u128 = 1 << 31;
@@ -162,27 +162,27 @@ impl Worker<'_> {
             .book(Instant::now(), cost.cpu_time(bytes, self.vcpus))
     }
 
+    /// Waits for `bytes` on this many `streams`.
+    async fn download(&self, bytes: u64, streams: usize) {
+        sleep(self.book_download(bytes, streams)).await;
+    }
+
+    /// How long `bytes` of records take if the link or the processor is all that holds them up.
+    fn usual_time(&self, bytes: u64, cost: Cost) -> Duration {
+        (self.machine.down.time_for(cost.downloaded(bytes))).max(cost.cpu_time(bytes, self.vcpus))
+    }
+
     /// Takes `bytes` of records into `memory` over this many `streams`, as fast as the link, the
-    /// processor and the pool allow. Returns the longest time for which it had to stand still.
-    async fn take_in(&self, bytes: u64, streams: usize, cost: Cost, memory: &mut Held) -> Duration {
-        let room = |bytes: u64| (bytes as f64 * cost.memory_share).ceil() as u64;
-        let mut longest_wait = Duration::ZERO;
-        let mut left = bytes;
-        while left > 0 {
-            let asked_at = Instant::now();
-            let granted = memory.grow(room(left)).await;
-            longest_wait = longest_wait.max(asked_at.elapsed());
-            let taken = left.min((granted as f64 / cost.memory_share).ceil() as u64);
-            let stored_bytes = (taken as f64 * cost.download_share) as u64;
-            let transfer = self.book_download(stored_bytes, streams);
-            let compute = self.book_cpu(taken, cost);
-            progress(transfer.max(compute), taken, |bytes| {
-                self.outbox.advance(bytes)
-            })
-            .await;
-            left -= taken;
+    /// processor and the pool allow.
+    async fn take_in(&self, mut bytes: u64, streams: usize, cost: Cost, memory: &mut Held) {
+        while bytes > 0 {
+            let granted = memory.grow((bytes as f64 * cost.memory_share).ceil() as u64).await;
+            let taken = bytes.min((granted as f64 / cost.memory_share).ceil() as u64);
+            let transfer = self.book_download(cost.downloaded(taken), streams);
+            let time = transfer.max(self.book_cpu(taken, cost));
+            progress(time, taken, |bytes| self.outbox.advance(bytes)).await;
+            bytes -= taken;
         }
-        longest_wait
     }
 
     /// Cell `number` of `target`, which has `bytes` of records in `memory`.

@@ -1,15 +1,14 @@
 //! Reading an intermediate.
 
-use skysort_core::conduct::READS_OF_DAMAGE;
 use skysort_core::formats::Damage;
 use skysort_core::group::Group;
 use skysort_core::names::Series;
 use skysort_core::task::Stop;
-use skysort_engine::store::Reader;
+use skysort_engine::store::{READS_OF_DAMAGE, Reader};
 use skysort_engine::worker::intermediate_stop;
 
 use super::Worker;
-use crate::records::{Marker, PROBE};
+use crate::records::{Flaws, Marker, PROBE};
 
 /// An intermediate, and the cell that must be made again if it is lost.
 #[derive(Clone)]
@@ -47,14 +46,14 @@ impl Worker<'_> {
     }
 
     /// Reads the body. One that fails its checksum is read again before it is reported.
-    pub async fn finish_read(&self, mut opened: Opened) -> Result<(), Stop> {
+    pub async fn finish_read(&self, mut opened: Opened) -> Result<Flaws, Stop> {
         let ObjectId { series, cell, .. } = opened.object;
         for reads in 1.. {
             let body = opened.reader.read_to_end().await;
             match Marker::decode(&body.map_err(intermediate_stop(series, cell))?) {
                 Some(marker) => {
                     self.inherit(marker.flaws);
-                    return Ok(());
+                    return Ok(marker.flaws);
                 }
                 None if reads == READS_OF_DAMAGE => break,
                 None => opened = self.open(opened.object).await?,
@@ -67,10 +66,12 @@ impl Worker<'_> {
         })
     }
 
-    /// Reads some of each of `objects`, side by side.
-    pub async fn read_all(&self, objects: Vec<ObjectId>) -> Result<(), Stop> {
-        let read = async |object| self.finish_read(self.open(object).await?).await;
-        super::side_by_side(objects.into_iter().map(read).collect()).await?;
-        Ok(())
+    /// Reads some of each of `objects`, side by side, and returns the cell and the flaws of each.
+    pub async fn read_all(&self, objects: Vec<ObjectId>) -> Result<Vec<(u32, Flaws)>, Stop> {
+        let read = async |object: ObjectId| {
+            let cell = object.cell;
+            Ok((cell, self.finish_read(self.open(object).await?).await?))
+        };
+        super::side_by_side(objects.into_iter().map(read).collect()).await
     }
 }

@@ -1,0 +1,299 @@
+//! The later passes: one range of every source, merged into a span of cells.
+//!
+//! A merge reads a block of each stream in turn, millions of times a job. That is modelled as a
+//! flow, in slices of about a second. A slice may begin with requests: for a stream that runs into
+//! its source's next object, or that the store has closed as idle.
+
+mod streams;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join;
+use rand::Rng;
+use skysort_core::budget::{MergeMemory, OPEN_AHEAD};
+use skysort_core::cuts::rank;
+use skysort_core::formats::rows::Rows;
+use skysort_core::group::Group;
+use skysort_core::names::Series;
+use skysort_core::task::Stop;
+
+use self::streams::{Streams, Terms};
+use super::costs::Cost;
+use super::memory::{Held, Pool};
+use super::source::Opened;
+use super::{Worker, side_by_side};
+use crate::keys::Position;
+use crate::records::Flaws;
+use crate::time::sleep;
+
+/// Well below the period of sips, so that a stream that is drawn on in each slice needs none.
+const LONGEST_SLICE: Duration = Duration::from_millis(1500);
+
+/// One invocation's merge.
+struct Merge<'a> {
+    worker: &'a Worker<'a>,
+    group: &'a Group,
+    cost: Cost,
+    memory: MergeMemory,
+    sources: Vec<Source>,
+    streams: Streams,
+    /// The cell that is being made.
+    cell: u32,
+    /// Open reads, by the cell in which they meet whatever is wrong with their bodies.
+    unfinished: BTreeMap<u32, Vec<Opened>>,
+}
+
+struct Source {
+    objects: u32,
+    /// The last of them that has been opened.
+    object: Option<u32>,
+}
+
+/// A stretch of the merge that needs no request once it has begun.
+struct Slice {
+    bytes: Range<u64>,
+    /// The sources that it can draw on.
+    sources: Range<usize>,
+}
+
+/// What a slice needs.
+#[derive(Default)]
+struct Needs {
+    /// How many streams it draws on.
+    streams: usize,
+    /// The sources to open, each with its object.
+    openings: Vec<(usize, u32)>,
+    /// Whether a stream was found closed. Only the end of an object can be seen coming.
+    is_surprised: bool,
+}
+
+impl Worker<'_> {
+    pub(super) async fn merge(&self, group: &Group) -> Result<(), Stop> {
+        let cells = self.invocation.task.cells.clone();
+        let shards = cells.start / group.cuts_per_shard..=cells.end / group.cuts_per_shard;
+        let shards = shards.map(|shard| self.object(Series::Cuts(group.id), shard));
+        self.read_all(shards.collect()).await?;
+        let row_bytes = Rows::new(&self.invocation.layout, group.fan_in()).row_bytes();
+        self.download(row_bytes * (cells.len() as u64 + 1), 1).await;
+
+        self.note_shape(group.target, group.cells);
+        let mut merge = Merge::new(self, group);
+        let pool = Pool::new(merge.memory.pool_bytes);
+        merge.open_all().await?;
+        for number in cells {
+            let mut memory = pool.hold();
+            let bytes = merge.make(number, &mut memory).await?;
+            let world = self.machine.world();
+            let flaws = self.flaws() | Flaws::GARBLED.when(world.chance(world.faults().garble));
+            (self.outbox).send(self.cell(number, group.target, bytes, flaws, memory))?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Merge<'a> {
+    fn new(worker: &'a Worker<'a>, group: &'a Group) -> Self {
+        let shapes = worker.machine.tenant.shapes.lock();
+        let shape = |source| shapes[&group.source_object(source, 0).0];
+        let source = |source| Source {
+            objects: shape(source).objects,
+            object: None,
+        };
+        let scenario = worker.scenario();
+        let cost = Cost::of_merge(scenario.keys, shape(0).blocks, group.target.blocks);
+        let memory = worker.invocation.budget.merge(group);
+        let terms = Terms {
+            idle_timeout: scenario.conditions.idle_timeout,
+            sip_bytes: memory.sip_bytes,
+            block_bytes: cost.downloaded(group.block_bytes),
+        };
+        let fan_in = group.fan_in() as usize;
+        let now = worker.machine.world().elapsed();
+        Self {
+            worker,
+            group,
+            cost,
+            memory,
+            sources: (0..group.fan_in()).map(source).collect(),
+            streams: Streams::new(terms, fan_in, memory.spare_bytes_while_opening, now),
+            cell: worker.invocation.task.cells.start,
+            unfinished: BTreeMap::new(),
+        }
+    }
+
+    /// Nothing can be merged before every stream that the span draws on has its first block.
+    async fn open_all(&mut self) -> Result<(), Stop> {
+        let worker = self.worker;
+        let cells = &worker.invocation.task.cells;
+        let from = self.position(self.boundary(cells.start));
+        let to = self.position(self.boundary(cells.end));
+        let fan_in = self.sources.len();
+        let first_object = |(number, source): (usize, &Source)| {
+            let start = from.within(number, fan_in);
+            let is_drawn_on = start < to.within(number, fan_in) || start > 0.0 && start < 1.0;
+            is_drawn_on.then(|| (number, source.object_at(start)))
+        };
+        let openings: Vec<_> = self.sources.iter().enumerate().filter_map(first_object).collect();
+        // The first blocks arrive while later streams are still being opened.
+        let first_bytes = self.cost.downloaded(openings.len() as u64 * self.group.block_bytes);
+        let arrival = sleep(worker.book_download(first_bytes, openings.len()));
+        let opening = async {
+            self.open(openings).await?;
+            worker.outbox.advance(0);
+            Ok(())
+        };
+        join(opening, arrival).await.0?;
+        self.streams.pass_time(worker.machine.world().elapsed());
+        self.streams.spare_bytes = self.memory.spare_bytes;
+        Ok(())
+    }
+
+    /// Takes the records of cell `number` into `memory`, and returns their size.
+    async fn make(&mut self, number: u32, memory: &mut Held) -> Result<u64, Stop> {
+        self.cell = number;
+        let bytes = self.boundary(number)..self.boundary(number + 1);
+        let mut done = bytes.start;
+        while done < bytes.end {
+            let slice = self.slice(done..bytes.end);
+            done = slice.bytes.end;
+            self.flow(slice, memory).await?;
+        }
+        for opened in self.unfinished.remove(&number).unwrap_or_default() {
+            self.worker.finish_read(opened).await?;
+        }
+        Ok(bytes.end - bytes.start)
+    }
+
+    /// The first slice of `bytes`. Where a source's turn outlasts its two blocks, a slice ends with
+    /// the turn, since the merge then waits for each stream's request separately.
+    fn slice(&self, bytes: Range<u64>) -> Slice {
+        let fan_in = self.sources.len();
+        let block_bytes = self.group.block_bytes;
+        let length = bytes.end - bytes.start;
+        let slices = (self.worker.usual_time(length, self.cost)).div_duration_f64(LONGEST_SLICE);
+        let end = bytes.start + length.div_ceil((slices.ceil() as u64).max(1));
+        let byte_at = |share: f64| (share * self.group.bytes as f64) as u64;
+        // Half a block on, rounding cannot mistake the turn that has just ended for this one.
+        let inside = bytes.start + block_bytes.div_ceil(2);
+        match self.position(inside).turn(fan_in) {
+            Some((source, turn)) if byte_at(turn.end - turn.start) > 2 * block_bytes => Slice {
+                bytes: bytes.start..byte_at(turn.end).max(inside).min(end),
+                sources: source..source + 1,
+            },
+            _ => Slice {
+                bytes: bytes.start..end,
+                sources: 0..fan_in,
+            },
+        }
+    }
+
+    async fn flow(&mut self, slice: Slice, memory: &mut Held) -> Result<(), Stop> {
+        let worker = self.worker;
+        let cost = self.cost;
+        let needs = self.draw(&slice);
+        let mut bytes = slice.bytes.end - slice.bytes.start;
+        if !needs.openings.is_empty() {
+            // The merge goes on with what it has in hand, and then waits for the slowest request.
+            let mut in_hand = needs.streams as u64 * self.group.block_bytes;
+            if !needs.is_surprised {
+                let share = OPEN_AHEAD.div_duration_f64(worker.usual_time(bytes, cost));
+                in_hand += (bytes as f64 * share.min(1.0)) as u64;
+            }
+            let in_hand = in_hand.min(bytes);
+            let merging = worker.take_in(in_hand, needs.streams, cost, memory);
+            join(self.open(needs.openings), merging).await.0?;
+            bytes -= in_hand;
+        }
+        worker.take_in(bytes, needs.streams, cost, memory).await;
+        Ok(())
+    }
+
+    /// Takes `slice` from its streams, and returns the requests that this calls for.
+    fn draw(&mut self, slice: &Slice) -> Needs {
+        let fan_in = self.sources.len();
+        let from = self.position(slice.bytes.start);
+        let to = self.position(slice.bytes.end);
+        let source_bytes = self.cost.downloaded(self.group.bytes) as f64 / fan_in as f64;
+        let now = self.worker.machine.world().elapsed();
+        self.streams.pass_time(now);
+        let mut needs = Needs::default();
+        for number in slice.sources.clone() {
+            let share = from.within(number, fan_in)..to.within(number, fan_in);
+            if share.is_empty() {
+                continue;
+            }
+            needs.streams += 1;
+            let bytes = (source_bytes * (share.end - share.start)) as u64;
+            let is_open = self.streams.draw(number, bytes, now);
+            needs.is_surprised |= !is_open;
+            let source = &self.sources[number];
+            let last = source.object_at(share.end - 1e-12);
+            let objects = match source.object {
+                Some(open) if is_open => open + 1..last + 1,
+                Some(open) => open..open.max(last) + 1,
+                None => source.object_at(share.start)..last + 1,
+            };
+            needs.openings.extend(objects.map(|object| (number, object)));
+        }
+        needs
+    }
+
+    /// Opens these objects of these sources, side by side.
+    async fn open(&mut self, openings: Vec<(usize, u32)>) -> Result<(), Stop> {
+        let worker = self.worker;
+        let world = worker.machine.world();
+        let group = self.group;
+        // A body that stalls or is cut holds the merge up at a random moment. It takes memory to
+        // keep a read until then, so that is done only if one can.
+        let faults = world.faults();
+        let bodies_can_fail = faults.store.stall > 0.0 || faults.store.cut_body > 0.0;
+        let open = async |(source, object): (usize, u32)| {
+            let opened = worker.open(worker.source(group, source as u32, object)).await?;
+            let unfinished = if bodies_can_fail {
+                Some(opened)
+            } else {
+                worker.finish_read(opened).await.map(|_| None)?
+            };
+            Ok((source, object, unfinished, world.elapsed()))
+        };
+        let cells_left = self.cell..worker.invocation.task.cells.end;
+        for (number, object, unfinished, at) in side_by_side(openings.into_iter().map(open).collect()).await? {
+            self.streams.pass_time(at);
+            self.streams.opened(number, at);
+            let source = &mut self.sources[number];
+            source.object = source.object.max(Some(object));
+            if let Some(opened) = unfinished {
+                let cell = world.dice().random_range(cells_left.clone());
+                self.unfinished.entry(cell).or_default().push(opened);
+            }
+        }
+        Ok(())
+    }
+
+    fn position(&self, byte: u64) -> Position {
+        let keys = self.worker.scenario().keys;
+        Position::new(keys, byte as f64 / self.group.bytes as f64)
+    }
+
+    /// The bytes of the merge before `cell`. A cut counts whole blocks, of which about half lie
+    /// beyond it.
+    fn boundary(&self, cell: u32) -> u64 {
+        let group = self.group;
+        if cell == group.cells {
+            return group.bytes;
+        }
+        let straddling = u64::from(group.fan_in()) * group.block_bytes;
+        let early = straddling.min(group.bytes / u64::from(group.cells)) / 2;
+        let byte = rank(group.bytes, group.cells, cell).saturating_sub(early);
+        self.worker.invocation.layout.floor(byte)
+    }
+}
+
+impl Source {
+    /// The object that holds the byte at this `share` of the source.
+    fn object_at(&self, share: f64) -> u32 {
+        ((share * f64::from(self.objects)) as u32).min(self.objects - 1)
+    }
+}

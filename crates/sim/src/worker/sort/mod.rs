@@ -1,0 +1,210 @@
+//! The first pass: splits of the input become sorted runs.
+
+mod reads;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::try_join;
+use rand::Rng;
+use skysort_core::facts::SplitFacts;
+use skysort_core::group::Target;
+use skysort_core::input::{Evidence, Piece, Selection};
+use skysort_core::records::Checksum;
+use skysort_core::task::Stop;
+use skysort_engine::worker::{input_stop, resolve};
+use tokio::time::{Instant, sleep_until};
+
+use self::reads::{Batch, LANES, Limits, Reads};
+use super::Worker;
+use super::costs::{self, Cost};
+use super::memory::{Held, Pool};
+use crate::records::Flaws;
+use crate::store::etag_version;
+
+/// What a task of the first pass asks for.
+#[derive(Clone, Copy)]
+pub struct Sort<'a> {
+    pub selection: &'a Selection,
+    pub target: Target,
+    pub run_bytes: u64,
+    pub expected: &'a [Checksum],
+}
+
+/// A run whose last byte has arrived.
+struct Run {
+    cell: u32,
+    bytes: u64,
+    flaws: Flaws,
+    memory: Held,
+    /// When its chunks will have been merged and compressed.
+    ready_at: Instant,
+    /// Only the last run of a split has this.
+    evidence: Option<Evidence>,
+}
+
+/// The side of a sort that reads.
+struct Intake<'a> {
+    worker: &'a Worker<'a>,
+    sort: Sort<'a>,
+    limits: Limits,
+    reads: Reads,
+    pool: Pool,
+    runs: mpsc::UnboundedSender<Run>,
+}
+
+impl Worker<'_> {
+    pub(super) async fn sort(&self, sort: Sort<'_>) -> Result<(), Stop> {
+        self.note_shape(sort.target, 1);
+        let splits = resolve(self.invocation, sort.selection).await?;
+        let budget = &self.invocation.budget;
+        // A file of the result is one run, whatever its size.
+        let run_bytes = sort.target.blocks.map_or(u64::MAX, |_| sort.run_bytes);
+        let limits = Limits {
+            chunk_bytes: budget.chunk_bytes(),
+            ahead_bytes: (budget.chunks_ahead() + 1) * budget.chunk_bytes(),
+            run_bytes: self.invocation.layout.fit(run_bytes),
+        };
+        let reserve_bytes = budget.reserve_pages(run_bytes) * budget.page_bytes();
+        let folder = sort.selection.folder.parse().map_err(Stop::Abort)?;
+        let (runs, arrived) = mpsc::unbounded();
+        let intake = Intake {
+            worker: self,
+            sort,
+            limits,
+            reads: Reads::new(self.invocation.stores.open(&folder), limits.ahead_bytes),
+            pool: Pool::new(budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes),
+            runs,
+        };
+        try_join(intake.read_all(splits), self.write_runs(sort.target, arrived)).await?;
+        Ok(())
+    }
+
+    /// Hands each run on once it is ready. The next one's chunks arrive meanwhile.
+    async fn write_runs(&self, target: Target, mut runs: mpsc::UnboundedReceiver<Run>) -> Result<(), Stop> {
+        let mut facts = SplitFacts::default();
+        while let Some(mut run) = runs.next().await {
+            sleep_until(run.ready_at).await;
+            let held_bytes = costs::stored_bytes(self.scenario().keys, target.blocks, run.bytes);
+            run.memory.shrink_to(held_bytes);
+            let cell = self.cell(run.cell, target, run.bytes, run.flaws, run.memory);
+            if target.blocks.is_none() {
+                self.outbox.send(cell)?;
+                continue;
+            }
+            let mut object = cell.object.expect("a run is stored");
+            facts.totals = [facts.totals, self.totals(run.bytes, run.flaws)].into_iter().sum();
+            facts.bytes += run.bytes;
+            facts.stored_bytes += object.bytes();
+            if let Some(evidence) = run.evidence {
+                facts.evidence = evidence;
+                object.label = Some(facts.label());
+                (self.outbox).send_split(run.cell, object, std::mem::take(&mut facts))?;
+            } else {
+                self.outbox.send_spill(run.cell, facts.spills, object)?;
+                facts.spills += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Intake<'_> {
+    async fn read_all(mut self, splits: Vec<Vec<Piece>>) -> Result<(), Stop> {
+        let mut schedule = Vec::new();
+        for pieces in &splits {
+            let batches = reads::batches(pieces, self.limits);
+            batches.iter().for_each(|batch| self.reads.push(batch, pieces));
+            schedule.push(batches);
+        }
+        for (number, (pieces, batches)) in splits.iter().zip(schedule).enumerate() {
+            self.read_split(number, pieces, &batches).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the task's split with this `number`.
+    async fn read_split(&mut self, number: usize, pieces: &[Piece], batches: &[Batch]) -> Result<(), Stop> {
+        let worker = self.worker;
+        let mut residues = vec![0; pieces.len()];
+        let mut is_misread = false;
+        let mut runs = batches.split_inclusive(|batch| batch.ends_run).peekable();
+        while let Some(run) = runs.next() {
+            let mut memory = self.pool.hold();
+            let mut flaws = Flaws::NONE;
+            for batch in run {
+                flaws = flaws | self.open(batch, pieces, &mut residues).await?;
+                self.take_in(batch.bytes, &mut memory).await;
+            }
+            is_misread |= flaws.has(Flaws::MISREAD);
+            if is_misread && runs.peek().is_none() && number < self.sort.expected.len() {
+                return Err(Stop::Retry("a split was not read as it was before".to_owned()));
+            }
+            let bytes = run.iter().map(|batch| batch.bytes).sum();
+            let run = Run {
+                cell: worker.invocation.task.cells.start + number as u32,
+                bytes,
+                flaws,
+                memory,
+                ready_at: self.book_finish(bytes),
+                evidence: runs.peek().is_none().then(|| evidence(pieces, &residues)).transpose()?,
+            };
+            self.runs.unbounded_send(run).map_err(|_| Stop::Yield)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the streams of `batch`, and returns the flaws of what they give.
+    async fn open(&mut self, batch: &Batch, pieces: &[Piece], residues: &mut [u64]) -> Result<Flaws, Stop> {
+        let markers = self.reads.next().await.map_err(input_stop)?;
+        self.worker.outbox.advance(0);
+        let mut flaws = Flaws::NONE;
+        for (&piece, marker) in batch.streams.iter().zip(markers) {
+            let pinned = etag_version(&pieces[piece].etag);
+            flaws = flaws
+                | match marker {
+                    Some(marker) => Flaws::FOREIGN.when(pinned != Some(marker.version.into())),
+                    None => {
+                        residues[piece] ^= self.worker.machine.world().dice().random::<u64>();
+                        Flaws::MISREAD
+                    }
+                };
+        }
+        Ok(flaws)
+    }
+
+    /// Takes in a batch of `bytes`, and opens the next ones as memory comes free for them.
+    async fn take_in(&mut self, bytes: u64, memory: &mut Held) {
+        let cost = self.costs().0;
+        let tail_bytes = bytes.min(self.limits.ahead_bytes);
+        (self.worker).take_in(bytes - tail_bytes, LANES as usize, cost, memory).await;
+        self.reads.open_ahead(tail_bytes);
+        (self.worker).take_in(tail_bytes, LANES as usize, cost, memory).await;
+    }
+
+    /// Queues the finishing of a run of `bytes`, and returns when it will be done. One thread does
+    /// it, with what the next run's download leaves of the processor, but at least half.
+    fn book_finish(&self, bytes: u64) -> Instant {
+        let worker = self.worker;
+        let (streaming, finishing) = self.costs();
+        let load = (streaming.cpu_time(bytes, worker.vcpus)).div_duration_f64(worker.usual_time(bytes, streaming));
+        let vcpus = (worker.vcpus * (1.0 - load).max(0.5)).min(1.0);
+        Instant::now() + (worker.book_cpu(bytes, finishing)).max(finishing.cpu_time(bytes, vcpus))
+    }
+
+    fn costs(&self) -> (Cost, Cost) {
+        Cost::of_sort(self.worker.scenario().keys, self.sort.target.blocks)
+    }
+}
+
+/// What the `residues` of a split's `pieces` show. That of a whole file must be zero.
+fn evidence(pieces: &[Piece], residues: &[u64]) -> Result<Evidence, Stop> {
+    let mut evidence = Evidence::default();
+    for (piece, &residue) in pieces.iter().zip(residues) {
+        if piece.is_whole() && residue != 0 {
+            let path = &piece.path;
+            return Err(Stop::Retry(format!("{path} does not match the store's checksum of it")));
+        }
+        evidence.add(piece, residue);
+    }
+    Ok(evidence)
+}

@@ -1,0 +1,168 @@
+//! The requests that read the input, and when each is made.
+//!
+//! The engine opens a stream once it has memory to read into. Small files overlap by themselves.
+//! A run of large files is read in a few lanes side by side, since one connection may be slow.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use skysort_core::input::Piece;
+use skysort_engine::store::{READS_OF_DAMAGE, Store, StoreError};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::records::{Marker, PROBE};
+
+/// As in the engine: the lanes of a run, and the fewest chunks that make one worth its request.
+pub const LANES: u64 = 3;
+const FEWEST_CHUNKS_IN_LANE: u64 = 8;
+/// However tiny the files. The engine's `Store` lets far fewer requests out at once.
+const MOST_BATCHES_AHEAD: usize = 256;
+
+/// The sizes that decide how a split is read.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub chunk_bytes: u64,
+    /// The memory that downloads have ahead of the sort.
+    pub ahead_bytes: u64,
+    pub run_bytes: u64,
+}
+
+/// Streams that are opened together and read side by side.
+#[derive(Debug, Default)]
+pub struct Batch {
+    pub bytes: u64,
+    /// For each stream, the number of its piece in the split.
+    pub streams: Vec<usize>,
+    pub ends_run: bool,
+}
+
+/// What each stream of a batch gave: nothing if it was misread.
+type Markers = Result<Vec<Option<Marker>>, StoreError>;
+
+/// Opens batches ahead of their turns.
+pub struct Reads {
+    input: Store,
+    ahead_bytes: u64,
+    waiting: VecDeque<(u64, Vec<Piece>)>,
+    opened: VecDeque<(u64, AbortOnDropHandle<Markers>)>,
+    opened_bytes: u64,
+}
+
+/// The batches that read a split of these `pieces`, in order.
+pub fn batches(pieces: &[Piece], limits: Limits) -> Vec<Batch> {
+    let mut starts = vec![0];
+    for piece in pieces {
+        starts.push(starts[starts.len() - 1] + piece.bytes());
+    }
+    let bytes = starts[pieces.len()];
+    let within = |range: &Range<u64>| {
+        let first = starts.partition_point(|&start| start <= range.start) - 1;
+        first..starts.partition_point(|&start| start < range.end)
+    };
+    let are_small = bytes / pieces.len().max(1) as u64 * LANES <= limits.ahead_bytes;
+    let mut batches = Vec::new();
+    for run in cut(0..bytes, limits.run_bytes) {
+        if are_small {
+            batches.extend(within(&run).map(|piece| Batch {
+                bytes: starts[piece + 1].min(run.end) - starts[piece].max(run.start),
+                streams: vec![piece],
+                ends_run: starts[piece + 1] >= run.end,
+            }));
+            continue;
+        }
+        let bytes = run.end - run.start;
+        let lanes = (bytes.div_ceil(limits.chunk_bytes) / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES);
+        batches.push(Batch {
+            bytes,
+            streams: cut(run, bytes.div_ceil(lanes)).flat_map(|lane| within(&lane)).collect(),
+            ends_run: true,
+        });
+    }
+    batches
+}
+
+/// `range`, in parts of `bytes`.
+fn cut(range: Range<u64>, bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range
+        .step_by(bytes as usize)
+        .map(move |start| start..end.min(start.saturating_add(bytes)))
+}
+
+impl Reads {
+    pub fn new(input: Store, ahead_bytes: u64) -> Self {
+        Self {
+            input,
+            ahead_bytes,
+            waiting: VecDeque::new(),
+            opened: VecDeque::new(),
+            opened_bytes: 0,
+        }
+    }
+
+    /// Queues `batch`, of a split of these `pieces`.
+    pub fn push(&mut self, batch: &Batch, pieces: &[Piece]) {
+        let streams = batch.streams.iter().map(|&piece| pieces[piece].clone());
+        self.waiting.push_back((batch.bytes, streams.collect()));
+    }
+
+    /// Opens the batches that have memory, while the present one still takes `held_bytes` of it.
+    pub fn open_ahead(&mut self, held_bytes: u64) {
+        while held_bytes + self.opened_bytes <= self.ahead_bytes
+            && self.opened.len() < MOST_BATCHES_AHEAD
+            && let Some((bytes, pieces)) = self.waiting.pop_front()
+        {
+            // A misread can be put right on the spot if the whole piece is still in memory.
+            let tries = if bytes <= self.ahead_bytes / LANES { READS_OF_DAMAGE } else { 1 };
+            let input = self.input.clone();
+            let reads = pieces.into_iter().map(|piece| read(input.clone(), piece, tries));
+            let task = tokio::spawn(try_join_all(reads));
+            self.opened.push_back((bytes, AbortOnDropHandle::new(task)));
+            self.opened_bytes += bytes;
+        }
+    }
+
+    /// Waits for the next batch's streams.
+    pub async fn next(&mut self) -> Markers {
+        self.open_ahead(0);
+        let (bytes, task) = self.opened.pop_front().expect("the batch was queued");
+        self.opened_bytes -= bytes;
+        task.await.expect("reading does not panic")
+    }
+}
+
+async fn read(input: Store, piece: Piece, tries: u32) -> Result<Option<Marker>, StoreError> {
+    // Only the reader of a whole file can tell that it has misread.
+    for _ in 0..if piece.is_whole() { tries } else { 1 } {
+        let reader = input.open(&piece.path, PROBE, Some(&piece.etag)).await?;
+        if let Some(marker) = Marker::decode(&reader.read_to_end().await?) {
+            return Ok(Some(marker));
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use skysort_core::input::InputFile;
+
+    use super::*;
+
+    fn streams(file_bytes: u64, files: usize) -> Vec<(u64, Vec<usize>)> {
+        let piece = Piece::new(&InputFile::new("f", file_bytes, "e"), 0..file_bytes);
+        let limits = Limits {
+            chunk_bytes: 1,
+            ahead_bytes: 120,
+            run_bytes: 600,
+        };
+        let batches = batches(&vec![piece; files], limits).into_iter();
+        batches.map(|batch| (batch.bytes, batch.streams)).collect()
+    }
+
+    #[test]
+    fn small_files_take_a_request_each_and_large_ones_one_for_each_lane() {
+        assert_eq!(streams(40, 2), [(40, vec![0]), (40, vec![1])]);
+        assert_eq!(streams(450, 2), [(600, vec![0, 0, 0, 1]), (300, vec![1, 1, 1])]);
+    }
+}
