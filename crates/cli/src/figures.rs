@@ -5,6 +5,7 @@ use std::fmt;
 use indicatif::HumanCount;
 use serde::Serialize;
 use skysort_core::cost::{self, Usage};
+use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Plan;
 use skysort_core::records::{Layout, Totals};
 use skysort_core::scheduler::PassProgress;
@@ -115,39 +116,54 @@ pub fn data(records: u64, bytes: u64) -> String {
 /// A plan in a few words.
 pub fn plan_headline(plan: &Plan) -> String {
     format!(
-        "{} on {} of {}",
+        "{} on {} of {}{}",
         human::count(plan.passes(), "pass"),
         human::count(plan.workers, "worker"),
-        human::memory(plan.memory_bytes)
+        if has_one_size(plan) { "" } else { "up to " },
+        human::memory(plan.most_memory_bytes())
     )
 }
 
 /// What each pass of `plan` does to `bytes` of input.
 pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
-    let made = |count: u32, last| {
-        let things = human::count(count, if last { "file" } else { "run" });
-        format!(
-            "{things} of {}",
-            human::bytes(bytes / u64::from(count.max(1)))
-        )
+    let made = |count: u32, noun| {
+        let each = human::bytes(bytes / u64::from(count.max(1)));
+        format!("{} of {each}", human::count(count, noun))
     };
     let mut runs = plan.runs;
-    let mut passes = vec![format!("sort into {}", made(runs, plan.merges.is_empty()))];
+    let noun = if plan.merges.is_empty() {
+        "file"
+    } else {
+        "run"
+    };
+    let mut passes = vec![format!("sort into {}", made(runs, noun))];
     for merge in &plan.merges {
-        let fan_in = merge.fan_in.min(runs);
+        let sources = human::count(merge.fan_in.min(runs), "run");
         runs = runs.div_ceil(merge.fan_in.max(1));
         passes.push(match passes.len() == plan.merges.len() {
-            true => {
-                format!(
-                    "merge {} into files of about {}",
-                    human::count(fan_in, "run"),
-                    human::bytes(merge.cell_bytes)
-                )
-            }
-            false => format!("merge {fan_in} runs at a time into {}", made(runs, false)),
+            true => format!(
+                "merge {sources} into files of about {}",
+                human::bytes(merge.cell_bytes)
+            ),
+            false => format!("merge {sources} at a time into {}", made(runs, "run")),
         });
     }
+    for (number, words) in passes.iter_mut().enumerate() {
+        // A merge says how its sources are stored, and the pass before it writes them.
+        *words += match plan.merges.get(number).map(|merge| merge.blocks.codec) {
+            Some(Codec::Lz4) => ", with LZ4 if it pays",
+            Some(Codec::Zstd) => ", with zstd if it pays",
+            Some(Codec::None) | None => "",
+        };
+        if !has_one_size(plan) {
+            *words += &format!(", on workers of {}", human::memory(plan.memory_of(number)));
+        }
+    }
     passes
+}
+
+fn has_one_size(plan: &Plan) -> bool {
+    (0..plan.passes()).all(|pass| plan.memory_of(pass) == plan.memory_bytes)
 }
 
 /// The name of a sort's pass, which is numbered from 0.

@@ -22,7 +22,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Generate {
     /// An empty or new folder or s3://bucket/prefix/
-    #[arg(value_hint = ValueHint::DirPath)]
+    #[arg(value_hint = ValueHint::DirPath, value_parser = Location::parse_output)]
     output: Location,
     /// How much to make, such as 10GB
     #[arg(long, value_parser = parse_size)]

@@ -33,7 +33,7 @@ pub struct Sort {
     #[arg(value_hint = ValueHint::AnyPath)]
     input: Location,
     /// An empty or new folder or prefix, outside INPUT
-    #[arg(value_hint = ValueHint::DirPath)]
+    #[arg(value_hint = ValueHint::DirPath, value_parser = Location::parse_output)]
     output: Location,
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
@@ -65,16 +65,13 @@ pub struct Sort {
 
 impl Sort {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
-        let request = SortRequest {
-            input: self.input,
-            output: self.output,
-            layout: self.layout.layout()?,
-            passes: self.passes.0,
-            file_bytes: self.file_size,
-            max_dollars: self.max_cost,
-            restart: self.restart,
-            waivers: self.waivers.into(),
-        };
+        let mut request = SortRequest::new(self.input, self.output);
+        request.layout = self.layout.layout()?;
+        request.passes = self.passes.0;
+        request.file_bytes = self.file_size;
+        request.max_dollars = self.max_cost;
+        request.restart = self.restart;
+        request.waivers = self.waivers.into();
         let display = Display::new(Work::Sort, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
         if self.dry_run {

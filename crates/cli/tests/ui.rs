@@ -66,6 +66,16 @@ fn wrong_usage_exits_2_and_repeats_the_bad_value() {
             "sort raw out --local --function f",
             ["--local", "--function"],
         ),
+        ("sort raw out*", ["\"out*\"", "wildcard"]),
+        ("sort raw -", ["\"-\"", "standard output"]),
+        ("sort raw ~/out", ["\"~/out\"", "shell"]),
+        ("sort raw s3://b/a//c/", ["\"s3://b/a//c/\"", "one slash"]),
+        ("gen out\u{a0} --size 1MB", ["out", "space"]),
+        (
+            "sort S3://b/raw/ s3://b/out/",
+            ["S3://b/raw/", "s3://b/raw/"],
+        ),
+        ("status s3a://b/out/", ["s3a://b/out/", "s3://b/out/"]),
         ("gen out --size 1MB --keys odd", ["odd", "zipf"]),
         ("status out --patience 5", ["'5'", "15m"]),
     ] {
@@ -77,7 +87,7 @@ fn wrong_usage_exits_2_and_repeats_the_bad_value() {
             ran.err
         );
     }
-    assert!(!dir.path().join("out").exists());
+    assert_eq!(dir.path().read_dir().unwrap().count(), 1, "only `raw`");
 }
 
 #[test]
