@@ -90,6 +90,11 @@ impl Budget {
         }
     }
 
+    /// The buffers of each connection of a merge.
+    pub fn merge_buffers(&self, fan_in: u32) -> Buffers {
+        self.buffers(merge_connections(fan_in))
+    }
+
     /// The unit in which a worker holds sorted records and cells.
     pub fn page_bytes(&self) -> u64 {
         let most_records = 32_768 * self.layout.record_size() as u64;
@@ -132,8 +137,8 @@ impl Budget {
 
     /// The memory that a merge has for cells and sips.
     pub fn merge_pool_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
-        let connections = u64::from(fan_in + fan_in.min(OPENED_AHEAD));
-        let connection_bytes = self.buffers(fan_in).held_bytes() + PROTOCOL_BYTES;
+        let connections = u64::from(merge_connections(fan_in));
+        let connection_bytes = self.merge_buffers(fan_in).held_bytes() + PROTOCOL_BYTES;
         // One more block holds a payload while it is expanded.
         let blocks = (2 * u64::from(fan_in) + 1) * block_bytes;
         self.usable_bytes()
@@ -160,7 +165,7 @@ impl Budget {
         };
         MergeMemory {
             pool_bytes,
-            sip_bytes: self.buffers(group.fan_in()).held_bytes(),
+            sip_bytes: self.merge_buffers(group.fan_in()).held_bytes(),
             spare_bytes_while_opening: spare_beside(largest),
             spare_bytes: spare_beside(largest.max(2 * usual)),
         }
@@ -180,6 +185,10 @@ impl Budget {
     fn writer_bytes(&self) -> u64 {
         self.largest_block_bytes() * 22 / 10
     }
+}
+
+fn merge_connections(fan_in: u32) -> u32 {
+    fan_in.saturating_add(fan_in.min(OPENED_AHEAD))
 }
 
 /// By how much a cell can exceed its share: see [`cuts`](crate::cuts).
@@ -210,12 +219,23 @@ mod tests {
         }
     }
 
+    /// A pass is planned for its largest fan-in, and some of its groups have fewer sources.
+    #[test]
+    fn fewer_sources_leave_no_less_room_for_cells() {
+        for memory_bytes in [32 * MIB, 128 * MIB, 768 * MIB, 10_240 * MIB] {
+            let budget = Budget::new(Layout::default(), memory_bytes);
+            let pools = (1..900).map(|fan_in| budget.merge_pool_bytes(fan_in, 1000));
+            assert!(pools.rev().is_sorted(), "{budget:?}");
+        }
+    }
+
     #[test]
     fn socket_buffers_stay_below_the_kernels_threshold() {
         for memory_bytes in [384 * MIB, 768 * MIB, 2048 * MIB] {
             for fan_in in [2, 100, 250, 500] {
                 let budget = Budget::new(Layout::default(), memory_bytes);
-                let kernel_bytes = 2 * budget.buffers(fan_in).socket_bytes * u64::from(fan_in);
+                let kernel_bytes =
+                    2 * budget.merge_buffers(fan_in).socket_bytes * u64::from(fan_in);
                 assert!(kernel_bytes < memory_bytes / 16, "{budget:?}, {fan_in}");
             }
         }

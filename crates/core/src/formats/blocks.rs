@@ -53,14 +53,14 @@ impl BlockEncoder {
         &mut self,
         name: &str,
         mut fill: impl FnMut(&mut [u8]) -> Result<usize, E>,
-        mut write: impl FnMut(&[u8]),
+        mut write: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<Body, E> {
         let framer = Framer::new(name);
         let mut index = Index::default();
         let mut crc = Hasher::new();
         let mut write_frame = |kind, payload: &[u8]| {
-            write(&framer.header_within(&mut crc, kind, payload));
-            write(payload);
+            write(&framer.header_within(&mut crc, kind, payload))?;
+            write(payload)
         };
         let mut room = self.first_block_bytes(name);
         let mut failed_tries = 0;
@@ -73,10 +73,10 @@ impl BlockEncoder {
             }
             let (kind, payload) = compressed.unwrap_or((FrameKind::Plain, records));
             index.push(&self.layout, records, payload.len());
-            write_frame(kind, payload);
+            write_frame(kind, payload)?;
             room = self.block.len();
         }
-        write_frame(FrameKind::End, &[]);
+        write_frame(FrameKind::End, &[])?;
         Ok(Body { framer, index, crc })
     }
 

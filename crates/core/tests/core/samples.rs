@@ -1,6 +1,6 @@
 //! One small value of every stored type.
 
-use std::io::Read as _;
+use std::io::{Read as _, Write as _};
 
 use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::blocks::BlockEncoder;
@@ -165,7 +165,7 @@ pub fn encode(mut records: &[u8], block_bytes: usize, codec: Codec) -> Vec<u8> {
     let mut frames = Vec::new();
     let fill = |out: &mut [u8]| records.read(out);
     let head = BlockEncoder::new(Layout::default(), block_bytes, codec)
-        .encode(OBJECT_NAME, fill, |bytes| frames.extend(bytes))
+        .encode(OBJECT_NAME, fill, |bytes| frames.write_all(bytes))
         .unwrap()
         .finish(Some(intake()))
         .unwrap();

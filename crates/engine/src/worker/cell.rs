@@ -9,7 +9,7 @@ use skysort_core::records::{Layout, Summary};
 use skysort_core::task::Stop;
 
 use super::outbox::Cell;
-use super::pool::{Pool, Rope};
+use super::pool::{Page, Pool};
 use crate::store::Payload;
 
 /// Makes cell `number` of plain records, from those that `fill` gives until it gives none.
@@ -23,7 +23,7 @@ pub(super) fn write_plain(
     let mut crc = crc32fast::Hasher::new();
     let mut summary = Summary::default();
     loop {
-        let mut page = pool.blocking_page();
+        let mut page = next_page(pool, chunks.len())?;
         match fill(page.room())? {
             0 => break,
             filled => page.advance(filled),
@@ -70,14 +70,32 @@ impl BlockWriter {
         intake: Option<Intake>,
         fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
     ) -> Result<Payload, Stop> {
-        let mut rope = Rope::default();
-        let write = |bytes: &[u8]| rope.append(&self.pool, bytes);
+        let mut pages: Vec<Page> = Vec::new();
+        let write = |mut bytes: &[u8]| loop {
+            if let Some(page) = pages.last_mut() {
+                bytes = page.append(bytes);
+            }
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            pages.push(next_page(&self.pool, pages.len())?);
+        };
         let body = self.encoder.encode(name, fill, write)?;
         let head = body.finish(intake).ok_or_else(empty)?;
         let mut chunks = vec![head.index_frame.into()];
-        chunks.extend(rope.0.into_iter().map(Bytes::from_owner));
+        chunks.extend(pages.into_iter().map(Bytes::from_owner));
         Ok(Payload::new(chunks, head.object_crc32))
     }
+}
+
+/// Another page for a cell that has `held` pages. If it has them all, no wait would help.
+fn next_page(pool: &Pool, held: usize) -> Result<Page, Stop> {
+    if held == pool.pages() {
+        return Err(Stop::Halt(
+            "a cell does not fit in its worker's memory".to_owned(),
+        ));
+    }
+    Ok(pool.blocking_page())
 }
 
 fn empty() -> Stop {

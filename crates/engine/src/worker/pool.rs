@@ -14,6 +14,7 @@ pub(super) struct Pool(Arc<Mutex<State>>);
 #[derive(Debug)]
 struct State {
     page_bytes: usize,
+    pages: usize,
     /// How many pages are not lent out.
     free: usize,
     /// Pages that have come back. They are lent first, the latest first, so that a pool touches little memory.
@@ -35,11 +36,17 @@ impl Pool {
     pub fn new(page_bytes: u64, pages: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
             page_bytes: page_bytes as usize,
+            pages: pages as usize,
             free: pages as usize,
             used: Vec::new(),
             untouched: memory::own_mapping((page_bytes * pages) as usize),
             waiters: Vec::new(),
         })))
+    }
+
+    /// How many pages it has, lent or not.
+    pub fn pages(&self) -> usize {
+        self.state().pages
     }
 
     pub async fn page(&self) -> Page {
@@ -134,24 +141,6 @@ impl Drop for Page {
         let free = state.free;
         for (_, waker) in state.waiters.extract_if(.., |(pages, _)| *pages <= free) {
             waker.wake();
-        }
-    }
-}
-
-/// A sequence of bytes in pages.
-#[derive(Debug, Default)]
-pub(super) struct Rope(pub Vec<Page>);
-
-impl Rope {
-    /// Appends `bytes`, waiting for pages if need be.
-    #[inline]
-    pub fn append(&mut self, pool: &Pool, mut bytes: &[u8]) {
-        loop {
-            bytes = self.0.last_mut().map_or(bytes, |page| page.append(bytes));
-            if bytes.is_empty() {
-                return;
-            }
-            self.0.push(pool.blocking_page());
         }
     }
 }

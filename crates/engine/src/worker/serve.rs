@@ -154,11 +154,10 @@ fn pool_bytes(invocation: &Invocation) -> u64 {
 /// The sizes of the buffers of `task`'s connections.
 fn tuning(task: &Task) -> Tuning {
     let budget = Budget::new(task.context.layout, task.context.memory_bytes);
-    let connections = match &task.work {
-        Work::Merge(group) => group.fan_in(),
-        _ => READS_AT_ONCE as u32,
+    let buffers = match &task.work {
+        Work::Merge(group) => budget.merge_buffers(group.fan_in()),
+        _ => budget.buffers(READS_AT_ONCE as u32),
     };
-    let buffers = budget.buffers(connections);
     Tuning {
         receive_buffer_bytes: Some(buffers.socket_bytes as usize),
         read_buffer_bytes: Some(buffers.read_bytes as usize),
