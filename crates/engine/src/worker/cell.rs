@@ -1,7 +1,7 @@
 //! Turning a sequence of records into an object, in pages of a pool.
 
 use bytes::Bytes;
-use skysort_core::commit::Label;
+use skysort_core::commit::{Label, Seal};
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::input::Intake;
 use skysort_core::plan::Blocks;
@@ -39,7 +39,10 @@ pub(super) fn write_plain(
     // The driver needs a file's summary even if this worker's report is lost.
     let label = Label {
         summary: summary.clone(),
-        seal: None,
+        seal: Some(Seal {
+            cell: number,
+            crc32,
+        }),
     };
     let mut payload = Payload::new(chunks, crc32);
     payload.label = Some(label.to_string());

@@ -47,7 +47,7 @@ pub(super) async fn run(
 }
 
 fn prove(group: &Group, intake: Intake) -> Result<(), Stop> {
-    if intake.totals.records != group.totals.records {
+    if intake.totals != group.totals {
         return Err(Stop::Abort(format!(
             "the proof failed: a merge of {} was given {}",
             group.totals, intake.totals

@@ -84,13 +84,16 @@ struct Worker {
 
 impl Worker {
     async fn handle(&self, payload: &str, time_left: Duration) -> Report {
-        match self.prepare(payload).await {
+        let cpu_before = cpu_time();
+        let mut report = match self.prepare(payload).await {
             Ok(invocation) => invocation.run(time_left, produce).await,
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),
                 ..Report::default()
             },
-        }
+        };
+        report.cpu = cpu_time() - cpu_before;
+        report
     }
 
     async fn prepare(&self, payload: &str) -> Result<Invocation, String> {
@@ -162,4 +165,10 @@ fn tuning(task: &Task) -> Tuning {
         receive_buffer_bytes: Some(buffers.socket_bytes as usize),
         read_buffer_bytes: Some(buffers.read_bytes as usize),
     }
+}
+
+/// The processor time that all the threads of this process have used.
+fn cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
 }
