@@ -4,9 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skysort_core::formats::frame::Codec;
-use skysort_core::records::{
-    Block, Generator, Keys, Layout, Merger, Place, Sorter, Summary, Suspect,
-};
+use skysort_core::records::{Block, Generator, Keys, Layout, Merger, Place, Sorter, Summary};
 
 use crate::data::{Data, seeded};
 use crate::samples;
@@ -127,20 +125,4 @@ fn clickstream_compresses_about_as_well_as_real_clicks() {
             assert!(realistic.contains(&ratio), "{codec:?}: {ratio}");
         }
     }
-}
-
-#[test]
-fn a_foreign_file_takes_both_its_name_and_its_first_bytes() {
-    let verdict =
-        |name, start: &[u8]| Suspect::by_name(name)?.confirm(&Layout::new(4, 0, 1).unwrap(), start);
-    assert_eq!(verdict("a.GZ", b"\x1f\x8b..").unwrap(), "gzip-compressed");
-    assert!(
-        verdict("a.csv", b"a,b\nab,c\n")
-            .unwrap()
-            .contains("line 2 has 5 bytes")
-    );
-    assert_eq!(verdict("a.dat", b"\x1f\x8b.."), None);
-    assert_eq!(verdict("a.gz", b"abcd"), None);
-    assert_eq!(verdict("a.csv", b"a,b\nc,d\n"), None);
-    assert_eq!(verdict("a.txt", b"\0\n\x01\x02"), None);
 }

@@ -54,7 +54,9 @@ impl Kept {
             if stretch.len() >= bytes {
                 return Some(stretch.split_to(bytes));
             }
-            if let Some(memory) = self.0.pop() { release(memory); }
+            if let Some(memory) = self.0.pop() {
+                release(memory);
+            }
         }
         None
     }

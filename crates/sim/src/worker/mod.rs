@@ -176,7 +176,9 @@ impl Worker<'_> {
     /// processor and the pool allow.
     async fn take_in(&self, mut bytes: u64, streams: usize, cost: Cost, memory: &mut Held) {
         while bytes > 0 {
-            let granted = memory.grow((bytes as f64 * cost.memory_share).ceil() as u64).await;
+            let granted = memory
+                .grow((bytes as f64 * cost.memory_share).ceil() as u64)
+                .await;
             let taken = bytes.min((granted as f64 / cost.memory_share).ceil() as u64);
             let transfer = self.book_download(cost.downloaded(taken), streams);
             let time = transfer.max(self.book_cpu(taken, cost));

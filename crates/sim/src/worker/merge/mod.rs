@@ -135,9 +135,16 @@ impl<'a> Merge<'a> {
             let is_drawn_on = start < to.within(number, fan_in) || start > 0.0 && start < 1.0;
             is_drawn_on.then(|| (number, source.object_at(start)))
         };
-        let openings: Vec<_> = self.sources.iter().enumerate().filter_map(first_object).collect();
+        let openings: Vec<_> = self
+            .sources
+            .iter()
+            .enumerate()
+            .filter_map(first_object)
+            .collect();
         // The first blocks arrive while later streams are still being opened.
-        let first_bytes = self.cost.downloaded(openings.len() as u64 * self.group.block_bytes);
+        let first_bytes = self
+            .cost
+            .downloaded(openings.len() as u64 * self.group.block_bytes);
         let arrival = sleep(worker.book_download(first_bytes, openings.len()));
         let opening = async {
             self.open(openings).await?;
@@ -235,7 +242,9 @@ impl<'a> Merge<'a> {
                 Some(open) => open..open.max(last) + 1,
                 None => source.object_at(share.start)..last + 1,
             };
-            needs.openings.extend(objects.map(|object| (number, object)));
+            needs
+                .openings
+                .extend(objects.map(|object| (number, object)));
         }
         needs
     }
@@ -250,7 +259,9 @@ impl<'a> Merge<'a> {
         let faults = world.faults();
         let bodies_can_fail = faults.store.stall > 0.0 || faults.store.cut_body > 0.0;
         let open = async |(source, object): (usize, u32)| {
-            let opened = worker.open(worker.source(group, source as u32, object)).await?;
+            let opened = worker
+                .open(worker.source(group, source as u32, object))
+                .await?;
             let unfinished = if bodies_can_fail {
                 Some(opened)
             } else {
@@ -259,7 +270,9 @@ impl<'a> Merge<'a> {
             Ok((source, object, unfinished, world.elapsed()))
         };
         let cells_left = self.cell..worker.invocation.task.cells.end;
-        for (number, object, unfinished, at) in side_by_side(openings.into_iter().map(open).collect()).await? {
+        for (number, object, unfinished, at) in
+            side_by_side(openings.into_iter().map(open).collect()).await?
+        {
             self.streams.pass_time(at);
             self.streams.opened(number, at);
             let source = &mut self.sources[number];

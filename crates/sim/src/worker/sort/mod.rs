@@ -75,12 +75,20 @@ impl Worker<'_> {
             pool: Pool::new(budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes),
             runs,
         };
-        try_join(intake.read_all(splits), self.write_runs(sort.target, arrived)).await?;
+        try_join(
+            intake.read_all(splits),
+            self.write_runs(sort.target, arrived),
+        )
+        .await?;
         Ok(())
     }
 
     /// Hands each run on once it is ready. The next one's chunks arrive meanwhile.
-    async fn write_runs(&self, target: Target, mut runs: mpsc::UnboundedReceiver<Run>) -> Result<(), Stop> {
+    async fn write_runs(
+        &self,
+        target: Target,
+        mut runs: mpsc::UnboundedReceiver<Run>,
+    ) -> Result<(), Stop> {
         let mut facts = SplitFacts::default();
         while let Some(mut run) = runs.next().await {
             sleep_until(run.ready_at).await;
@@ -92,7 +100,9 @@ impl Worker<'_> {
                 continue;
             }
             let mut object = cell.object.expect("a run is stored");
-            facts.totals = [facts.totals, self.totals(run.bytes, run.flaws)].into_iter().sum();
+            facts.totals = [facts.totals, self.totals(run.bytes, run.flaws)]
+                .into_iter()
+                .sum();
             facts.bytes += run.bytes;
             facts.stored_bytes += object.bytes();
             if let Some(evidence) = run.evidence {
@@ -113,7 +123,9 @@ impl Intake<'_> {
         let mut schedule = Vec::new();
         for pieces in &splits {
             let batches = reads::batches(pieces, self.limits);
-            batches.iter().for_each(|batch| self.reads.push(batch, pieces));
+            batches
+                .iter()
+                .for_each(|batch| self.reads.push(batch, pieces));
             schedule.push(batches);
         }
         for (number, (pieces, batches)) in splits.iter().zip(schedule).enumerate() {
@@ -123,7 +135,12 @@ impl Intake<'_> {
     }
 
     /// Reads the task's split with this `number`.
-    async fn read_split(&mut self, number: usize, pieces: &[Piece], batches: &[Batch]) -> Result<(), Stop> {
+    async fn read_split(
+        &mut self,
+        number: usize,
+        pieces: &[Piece],
+        batches: &[Batch],
+    ) -> Result<(), Stop> {
         let worker = self.worker;
         let mut residues = vec![0; pieces.len()];
         let mut is_misread = false;
@@ -137,7 +154,9 @@ impl Intake<'_> {
             }
             is_misread |= flaws.has(Flaws::MISREAD);
             if is_misread && runs.peek().is_none() && number < self.sort.expected.len() {
-                return Err(Stop::Retry("a split was not read as it was before".to_owned()));
+                return Err(Stop::Retry(
+                    "a split was not read as it was before".to_owned(),
+                ));
             }
             let bytes = run.iter().map(|batch| batch.bytes).sum();
             let run = Run {
@@ -146,7 +165,11 @@ impl Intake<'_> {
                 flaws,
                 memory,
                 ready_at: self.book_finish(bytes),
-                evidence: runs.peek().is_none().then(|| evidence(pieces, &residues)).transpose()?,
+                evidence: runs
+                    .peek()
+                    .is_none()
+                    .then(|| evidence(pieces, &residues))
+                    .transpose()?,
             };
             self.runs.unbounded_send(run).map_err(|_| Stop::Yield)?;
         }
@@ -154,7 +177,12 @@ impl Intake<'_> {
     }
 
     /// Waits for the streams of `batch`, and returns the flaws of what they give.
-    async fn open(&mut self, batch: &Batch, pieces: &[Piece], residues: &mut [u64]) -> Result<Flaws, Stop> {
+    async fn open(
+        &mut self,
+        batch: &Batch,
+        pieces: &[Piece],
+        residues: &mut [u64],
+    ) -> Result<Flaws, Stop> {
         let markers = self.reads.next().await.map_err(input_stop)?;
         self.worker.outbox.advance(0);
         let mut flaws = Flaws::NONE;
@@ -176,9 +204,13 @@ impl Intake<'_> {
     async fn take_in(&mut self, bytes: u64, memory: &mut Held) {
         let cost = self.costs().0;
         let tail_bytes = bytes.min(self.limits.ahead_bytes);
-        (self.worker).take_in(bytes - tail_bytes, LANES as usize, cost, memory).await;
+        (self.worker)
+            .take_in(bytes - tail_bytes, LANES as usize, cost, memory)
+            .await;
         self.reads.open_ahead(tail_bytes);
-        (self.worker).take_in(tail_bytes, LANES as usize, cost, memory).await;
+        (self.worker)
+            .take_in(tail_bytes, LANES as usize, cost, memory)
+            .await;
     }
 
     /// Queues the finishing of a run of `bytes`, and returns when it will be done. One thread does
@@ -186,7 +218,8 @@ impl Intake<'_> {
     fn book_finish(&self, bytes: u64) -> Instant {
         let worker = self.worker;
         let (streaming, finishing) = self.costs();
-        let load = (streaming.cpu_time(bytes, worker.vcpus)).div_duration_f64(worker.usual_time(bytes, streaming));
+        let load = (streaming.cpu_time(bytes, worker.vcpus))
+            .div_duration_f64(worker.usual_time(bytes, streaming));
         let vcpus = (worker.vcpus * (1.0 - load).max(0.5)).min(1.0);
         Instant::now() + (worker.book_cpu(bytes, finishing)).max(finishing.cpu_time(bytes, vcpus))
     }
@@ -202,7 +235,9 @@ fn evidence(pieces: &[Piece], residues: &[u64]) -> Result<Evidence, Stop> {
     for (piece, &residue) in pieces.iter().zip(residues) {
         if piece.is_whole() && residue != 0 {
             let path = &piece.path;
-            return Err(Stop::Retry(format!("{path} does not match the store's checksum of it")));
+            return Err(Stop::Retry(format!(
+                "{path} does not match the store's checksum of it"
+            )));
         }
         evidence.add(piece, residue);
     }

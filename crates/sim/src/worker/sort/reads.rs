@@ -75,7 +75,9 @@ pub fn batches(pieces: &[Piece], limits: Limits) -> Vec<Batch> {
         let lanes = (bytes.div_ceil(limits.chunk_bytes) / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES);
         batches.push(Batch {
             bytes,
-            streams: cut(run, bytes.div_ceil(lanes)).flat_map(|lane| within(&lane)).collect(),
+            streams: cut(run, bytes.div_ceil(lanes))
+                .flat_map(|lane| within(&lane))
+                .collect(),
             ends_run: true,
         });
     }
@@ -114,9 +116,15 @@ impl Reads {
             && let Some((bytes, pieces)) = self.waiting.pop_front()
         {
             // A misread can be put right on the spot if the whole piece is still in memory.
-            let tries = if bytes <= self.ahead_bytes / LANES { READS_OF_DAMAGE } else { 1 };
+            let tries = if bytes <= self.ahead_bytes / LANES {
+                READS_OF_DAMAGE
+            } else {
+                1
+            };
             let input = self.input.clone();
-            let reads = pieces.into_iter().map(|piece| read(input.clone(), piece, tries));
+            let reads = pieces
+                .into_iter()
+                .map(|piece| read(input.clone(), piece, tries));
             let task = tokio::spawn(try_join_all(reads));
             self.opened.push_back((bytes, AbortOnDropHandle::new(task)));
             self.opened_bytes += bytes;
@@ -163,6 +171,9 @@ mod tests {
     #[test]
     fn small_files_take_a_request_each_and_large_ones_one_for_each_lane() {
         assert_eq!(streams(40, 2), [(40, vec![0]), (40, vec![1])]);
-        assert_eq!(streams(450, 2), [(600, vec![0, 0, 0, 1]), (300, vec![1, 1, 1])]);
+        assert_eq!(
+            streams(450, 2),
+            [(600, vec![0, 0, 0, 1]), (300, vec![1, 1, 1])]
+        );
     }
 }
