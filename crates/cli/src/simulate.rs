@@ -1,9 +1,13 @@
 //! `skysort simulate`.
 
+use std::path::PathBuf;
+
 use anstream::println;
 use clap::{Args, value_parser};
 use serde::Serialize;
+use skysort_core::cost::{InputReads, Prices};
 use skysort_core::plan::Plan;
+use skysort_core::planner::Prefer;
 use skysort_core::records::Keys;
 use skysort_local_cloud::Conditions;
 use skysort_sim::{PassFigures, Scenario};
@@ -46,12 +50,18 @@ pub struct Simulate {
     /// Size of the result's files [default: the planner chooses]
     #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
     file_size: Option<u64>,
+    /// Which to put first; either gives way a little for much of the other
+    #[arg(long, default_value = "time", value_parser = flags::prefer())]
+    prefer: Prefer,
     /// For the planner, which is not told --link: bytes a second that a worker moves each way [default: 75MiB]
     #[arg(long, value_name = "RATE", value_parser = parse_finite_rate)]
     worker_link: Option<f64>,
     /// Give each worker a whole core, as the stand-in does, and not Lambda's share for its memory
     #[arg(long)]
     whole_cores: bool,
+    /// Write the job's report to this file, as `skysort report` would
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
     /// Print the figures as one JSON object
     #[arg(long)]
     json: bool,
@@ -65,7 +75,10 @@ pub struct Simulate {
 struct Simulated<'a> {
     #[serde(flatten)]
     figures: Figures,
+    /// The bill that the driver reported. The other is the true one.
+    reported_dollars: f64,
     forecast_seconds: f64,
+    forecast_dollars: f64,
     longest_invocation_seconds: f64,
     plan: &'a Plan,
 }
@@ -75,6 +88,7 @@ impl Simulate {
     pub fn run(self) -> anyhow::Result<()> {
         let layout = self.layout.layout()?;
         let bytes = layout.floor(self.size);
+        let prices = Prices::lambda(self.conditions.functions.arch.unwrap_or_default());
         let run = skysort_sim::simulate(&Scenario {
             input_file_bytes: self.input_file_size,
             layout,
@@ -83,11 +97,20 @@ impl Simulate {
             workers: self.workers,
             passes: self.passes.0,
             file_bytes: self.file_size,
+            prefer: self.prefer,
+            asks_status: self.report.is_some(),
             worker_link: self.worker_link,
             whole_cores: self.whole_cores,
             ..Scenario::new(bytes, self.conditions)
         })?;
-        let (plan, seconds, bill) = (&run.plan, run.seconds, Bill::new(&run.usage, true));
+        let (plan, seconds, bill) = (
+            &run.plan,
+            run.seconds,
+            Bill::new(&prices.bill(run.usage, InputReads::default()), true),
+        );
+        if let Some((file, (output, status))) = self.report.zip(run.status.as_ref()) {
+            crate::report::write(output, status, &file)?;
+        }
         if self.json {
             figures::print_json(&Simulated {
                 figures: Figures {
@@ -97,7 +120,9 @@ impl Simulate {
                     seconds,
                     bill,
                 },
+                reported_dollars: prices.dollars(&run.reported_usage),
                 forecast_seconds: run.forecast.seconds,
+                forecast_dollars: prices.dollars(&run.forecast.usage),
                 longest_invocation_seconds: run.longest_invocation_s,
                 plan,
             });

@@ -8,7 +8,7 @@ use skysort_core::names::Series;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::task::{Task, Work};
-use skysort_engine::Status;
+use skysort_engine::{Location, Status};
 
 /// What a scenario took.
 #[derive(Clone, Debug)]
@@ -27,8 +27,8 @@ pub struct Figures {
     pub longest_invocation_s: f64,
     /// The first job's passes.
     pub passes: Vec<PassFigures>,
-    /// What `status` says of the first job afterwards, if the scenario asks for it.
-    pub status: Option<Status>,
+    /// The first job's OUTPUT and what `status` says of it afterwards, if the scenario asks for it.
+    pub status: Option<(Location, Status)>,
 }
 
 /// The invocations that moved one pass's records.

@@ -6,9 +6,10 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use rand::Rng;
+use skysort_core::names::Scratch;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
-use skysort_core::platform::Platform;
+use skysort_core::platform::{MemorySizes, Platform};
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 use skysort_engine::invoker::Invoker;
@@ -23,6 +24,7 @@ use crate::machine::Machine;
 use crate::tenant::{CommandId, Event, Tenant};
 use crate::time::{sleep, within};
 
+const SCRATCH_PREFIX: &str = "skysort-scratch";
 /// When every simulation begins, in Unix time.
 const START: Duration = Duration::from_secs(1_800_000_000);
 /// The headers of an Invoke request, and those of its reply. Assumed.
@@ -80,6 +82,7 @@ impl Command {
             layout: scenario.layout,
             passes: scenario.passes,
             file_bytes: scenario.file_bytes,
+            prefer: scenario.prefer,
             restart,
             ..SortRequest::new(location(&tenant.input()), self.output())
         };
@@ -87,15 +90,17 @@ impl Command {
     }
 
     pub async fn cancel(&self) -> Result<()> {
-        self.client.cancel(&self.output()).await.map(drop)
+        self.client.job(&self.output()).cancel().await.map(drop)
     }
 
     pub async fn clean(&self) -> Result<()> {
-        self.client.clean(&self.output()).await.map(drop)
+        self.client.job(&self.output()).clean().await.map(drop)
     }
 
-    pub async fn status(&self) -> Result<Status> {
-        self.client.status(&self.output()).await
+    pub async fn status(&self) -> Result<(Location, Status)> {
+        let output = self.output();
+        let status = self.client.job(&output).status().await?;
+        Ok((output, status))
     }
 
     /// Presses Ctrl-C.
@@ -139,16 +144,20 @@ impl Environment for Laptop {
     /// The driver learns the function's settings and the quota, and guesses the rest.
     async fn fleet(&self, _: &Location) -> Result<Fleet> {
         sleep(self.machine.round_trip).await;
-        let function = &self.machine.world().conditions().functions;
+        let conditions = self.machine.world().conditions();
+        let function = &conditions.functions;
+        let timeout_s = function.timeout.as_secs_f64();
         Ok(Fleet {
             invoker: Arc::new(self.clone()),
             platform: Platform {
+                smaller_sizes: MemorySizes::below(function.memory_bytes),
                 architecture: function.arch.unwrap_or_default(),
-                ..Platform::lambda(
-                    function.concurrency,
-                    function.memory_bytes,
-                    function.timeout.as_secs_f64(),
-                )
+                scratch_buckets: conditions.scratch_buckets,
+                ..Platform::lambda(function.concurrency, function.memory_bytes, timeout_s)
+            },
+            scratch: Scratch {
+                prefix: SCRATCH_PREFIX.to_owned(),
+                count: conditions.scratch_buckets,
             },
         })
     }
@@ -165,9 +174,14 @@ impl Environment for Laptop {
 #[async_trait]
 impl Invoker for Laptop {
     async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
+        let largest = self.machine.world().conditions().functions.memory_bytes;
+        self.invoke_sized(largest, task).await
+    }
+
+    async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let patience = self.machine.world().conditions().functions.timeout + REPLY_GRACE;
         let never = || Ok(Reply::Died("the worker never replied".to_owned()));
-        within(patience, self.exchange(task))
+        within(patience, self.exchange(memory_bytes, task))
             .await
             .unwrap_or_else(never)
     }
@@ -175,7 +189,7 @@ impl Invoker for Laptop {
 
 impl Laptop {
     /// Sends `task`, and waits for a reply that may never come.
-    async fn exchange(&self, task: Vec<u8>) -> Result<Reply, Stop> {
+    async fn exchange(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let machine = &self.machine;
         let world = machine.world();
         let (request_bytes, reply_bytes) = INVOKE_HEADER_BYTES;
@@ -189,7 +203,7 @@ impl Laptop {
             tenant: machine.tenant.clone(),
             command: Some(self.command),
             task: serde_json::from_slice(&task).expect("the driver's tasks parse"),
-            memory_bytes: world.conditions().functions.memory_bytes,
+            memory_bytes,
         };
         let reply = match functions::start(call) {
             None => Reply::Refused,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use skysort_core::cost::Usage;
+use skysort_core::planner::Prefer;
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::Sorted;
 use skysort_local_cloud::Conditions;
@@ -33,6 +34,8 @@ pub struct Scenario {
     pub passes: Option<u8>,
     /// The size of the result's files, if the planner is not to choose.
     pub file_bytes: Option<u64>,
+    /// What the planner puts first.
+    pub prefer: Prefer,
     /// What the planner is told of a worker's link. It is never told the true one.
     pub worker_link: Option<f64>,
     /// Whether each worker has a core of its own, as on the stand-in, and not Lambda's share for
@@ -70,6 +73,7 @@ impl Scenario {
             workers: None,
             passes: None,
             file_bytes: None,
+            prefer: Prefer::default(),
             worker_link: None,
             whole_cores: false,
             asks_status: false,
@@ -111,7 +115,7 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
         for (tenant, sorted) in tenants.iter().zip(results) {
             figures.seconds = figures.seconds.max(sorted.seconds);
             figures.usage += *tenant.bill.lock();
-            figures.reported_usage += sorted.usage;
+            figures.reported_usage += sorted.bill.usage;
         }
         if scenario.asks_status {
             let status = Command::new(&tenants[0]).status().await;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use skysort_core::cost::Usage;
 use skysort_core::cuts::rank;
@@ -119,6 +120,14 @@ impl Tenant {
             };
             let key = format!("{}data-0123456789ab-{file:08}.dat", self.input());
             objects.insert(key, object);
+        }
+    }
+
+    /// The bytes of the object at `key`, if it has real ones. This is no request.
+    pub fn read(&self, key: &str) -> Option<Bytes> {
+        match &self.objects.lock().get(key)?.content {
+            Content::Bytes(bytes) => Some(bytes.clone()),
+            _ => None,
         }
     }
 

@@ -148,7 +148,7 @@ async fn live(call: &Call, kill_switch: CancellationToken) -> Option<Reply> {
 /// About how long `task` takes if nothing holds it up: its records, one cell more, and a few
 /// requests in a row.
 fn usual_life(host: &Host, task: &Task) -> Duration {
-    let bytes = worker::record_bytes(task);
+    let bytes = worker::record_bytes(&host.machine.tenant, task);
     let transfer = (host.machine.down).time_for(bytes + bytes / task.cells.len().max(1) as u64);
     transfer + 5 * host.machine.world().conditions().latency
 }

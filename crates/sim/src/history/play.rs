@@ -162,22 +162,18 @@ impl<'a> Play<'a> {
 
     fn may_fail_for_good(&self) -> bool {
         let meddling = [Action::Restart, Action::Cancel, Action::ReplaceInput];
-        let is_unsound = |event: &Event| match event {
+        let is_garbled = |event: &Event| match event {
             Event::Stored { object, .. } => matches!(object.content,
-                Content::Made(marker) if marker.flaws.has(Flaws::GARBLED | Flaws::MISREAD)),
+                Content::Made(marker) if marker.flaws.has(Flaws::GARBLED)),
             _ => false,
         };
         meddling.into_iter().any(|action| self.script.has(action))
-            || self.tenant.log().iter().any(is_unsound)
+            || self.tenant.log().iter().any(is_garbled)
     }
 
     /// The manifest that is in the store.
     fn manifest(&self) -> Option<Manifest> {
-        let objects = self.tenant.objects.lock();
-        match &objects.get(&(self.tenant.output() + MANIFEST))?.content {
-            Content::Bytes(bytes) => Manifest::decode(bytes).ok(),
-            _ => None,
-        }
+        Manifest::decode(&self.tenant.read(&(self.tenant.output() + MANIFEST))?).ok()
     }
 }
 

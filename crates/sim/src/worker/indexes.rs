@@ -1,12 +1,12 @@
 //! The brief steps between passes, which read indexes and never records.
 
-use futures::future::try_join;
+use skysort_core::facts::SplitFacts;
 use skysort_core::formats::index::Index;
 use skysort_core::formats::rows::Rows;
-use skysort_core::group::Group;
+use skysort_core::group::{Group, Sources};
 use skysort_core::names::Series;
 use skysort_core::task::Stop;
-use skysort_engine::worker::{Cell, store_stop};
+use skysort_engine::worker::{Cell, intermediate_stop};
 
 use super::Worker;
 use super::costs::Cost;
@@ -26,19 +26,17 @@ impl Worker<'_> {
         };
         let sources: Vec<_> = (0..group.fan_in()).map(source).collect();
         for shard in self.invocation.task.cells.clone() {
-            self.read_all(sources.clone()).await?;
+            let flaws = self.read_all(sources.clone()).await?;
             let heads_bytes = u64::from(group.fan_in()) * group.source_index_bytes;
-            self.machine.down.pass(heads_bytes).await;
+            self.download(heads_bytes, sources.len()).await;
             let mut index_bytes = Index::size_hint(layout, group.bytes, group.block_bytes);
             // A digest's head is only a directory, which says where this shard's indexes lie.
             if group.id.pass > 1 {
                 index_bytes /= u64::from(group.shards());
                 self.read_all(sources.clone()).await?;
-                self.machine.down.pass(index_bytes).await;
+                self.download(index_bytes, sources.len()).await;
             }
-            if group.target.series == Series::Parts && self.flaws().has(Flaws::MISREAD) {
-                return Err(Stop::Abort("the input was misread".to_owned()));
-            }
+            self.prove(group, flaws).await?;
             let cost = Cost::of_merge(self.scenario().keys, None, None);
             sleep(cost.cpu_time(INDEX_WORK_FACTOR * index_bytes, self.vcpus)).await;
             let row_bytes = Rows::new(layout, group.fan_in()).row_bytes();
@@ -60,32 +58,47 @@ impl Worker<'_> {
             .blocks
             .expect("only intermediates have digests");
         let bytes = Index::size_hint(&self.invocation.layout, group.bytes, blocks.bytes);
-        self.machine.down.pass(bytes).await;
+        self.download(bytes, group.cells as usize).await;
         self.send_index(0, bytes)
     }
 
-    pub(super) async fn tally(&self, parts: u32, last: Option<&Group>) -> Result<(), Stop> {
-        let invocation = self.invocation;
-        let job = invocation.task.context.job;
-        let stored = async {
-            let stored = invocation.output.stored(job, Series::Parts, 0..parts).await;
-            stored.map_err(store_stop)
-        };
-        let cuts = Vec::from_iter(last.map(|group| self.object(Series::Cuts(group.id), 0)));
-        let (stored, ()) = try_join(stored, self.read_all(cuts)).await?;
-        if let Some(cell) = (0..parts).find(|cell| stored.get(*cell as usize) != Some(cell)) {
-            return Err(Stop::Repair {
-                series: Series::Parts,
-                cell,
-                error: "a part does not exist".to_owned(),
-            });
+    /// A worker may spill a run and only then find that it misread the input. Such a split is made
+    /// again. Any other flaw that shows in the sources' checksums ends the job.
+    async fn prove(&self, group: &Group, sources: Vec<(u32, Flaws)>) -> Result<(), Stop> {
+        if let Sources::Runs { batch, spills, .. } = &group.sources {
+            for &(cell, _) in spills {
+                if !sources
+                    .iter()
+                    .any(|&(of, flaws)| of == cell && flaws.has(Flaws::MISREAD))
+                {
+                    continue;
+                }
+                let series = Series::Runs(*batch);
+                let head = self
+                    .invocation
+                    .output
+                    .head(&self.invocation.name(series, cell))
+                    .await;
+                let label = head
+                    .map_err(intermediate_stop(series, cell))?
+                    .and_then(|head| head.label);
+                let facts = label.and_then(|label| SplitFacts::from_label(&label).ok());
+                if facts.is_none_or(|facts| facts.totals == self.totals(facts.bytes, Flaws::NONE)) {
+                    let error = "a split and its spills come from different readings".to_owned();
+                    return Err(Stop::Repair {
+                        series,
+                        cell,
+                        error,
+                    });
+                }
+            }
         }
-        invocation.report().read = last.map(|group| self.totals(group.bytes, Flaws::NONE));
-        self.outbox.send(Cell {
-            number: 0,
-            object: None,
-            summary: None,
-        })
+        if self.flaws().has(Flaws::MISREAD) {
+            return Err(Stop::Abort(
+                "the proof failed: the input was misread".to_owned(),
+            ));
+        }
+        Ok(())
     }
 
     fn send_index(&self, number: u32, bytes: u64) -> Result<(), Stop> {

@@ -17,23 +17,26 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use skysort_core::budget::Budget;
+use skysort_core::commit::Label;
 use skysort_core::formats::index::Index;
 use skysort_core::group::Target;
+use skysort_core::input::Piece;
 use skysort_core::records::{Summary, Totals};
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
-use skysort_engine::worker::{Cell, Invocation, Outbox};
+use skysort_engine::store::READS_AT_ONCE;
+use skysort_engine::worker::{Cell, Invocation, Outbox, produce};
 use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 
 use self::costs::Cost;
 use self::memory::Held;
+use self::sort::Sort;
 use crate::link::Queue;
 use crate::machine::Machine;
 use crate::records::{self, Flaws};
 use crate::scenario::Scenario;
-use crate::tenant::SeriesShape;
+use crate::tenant::{SeriesShape, Tenant};
 use crate::time::{progress, sleep};
 
 /// What each right record adds to a checksum: the mean of a CRC-32.
@@ -73,7 +76,7 @@ pub async fn run(host: &Host, task: Task) -> Report {
     } else {
         costs::vcpus(host.memory_bytes)
     };
-    let produce = async move |invocation: &Invocation, outbox| {
+    let model = async move |invocation: &Invocation, outbox| {
         let worker = Worker {
             invocation,
             outbox,
@@ -86,44 +89,60 @@ pub async fn run(host: &Host, task: Task) -> Report {
         worker.produce().await
     };
     Invocation::new(task, stores, &output)
-        .run(scenario.conditions.functions.timeout, produce)
+        .run(scenario.conditions.functions.timeout, model)
         .await
 }
 
 /// A connection carries one receive window in each round trip, if its own rate allows.
 fn stream_bytes_per_s(invocation: &Invocation, conditions: &Conditions) -> f64 {
-    let window_bytes = Budget::socket_bytes(invocation.task.context.memory_bytes);
-    (window_bytes as f64 / conditions.round_trip.as_secs_f64()).min(conditions.stream_rate)
+    let buffers = match &invocation.task.work {
+        Work::Merge(group) => invocation.budget.merge_buffers(group.fan_in()),
+        _ => invocation.budget.buffers(READS_AT_ONCE as u32),
+    };
+    (buffers.socket_bytes as f64 / conditions.round_trip.as_secs_f64()).min(conditions.stream_rate)
 }
 
 /// About how many bytes of records `task` moves.
-pub fn record_bytes(task: &Task) -> u64 {
+pub fn record_bytes(tenant: &Tenant, task: &Task) -> u64 {
     match &task.work {
-        Work::Sort { stretches, .. } => stretches
-            .pieces
-            .iter()
-            .flatten()
-            .map(|piece| piece.bytes())
-            .sum(),
+        Work::Sort { splits, .. } => {
+            let excerpt = splits.list().and_then(|(name, range)| {
+                let list = tenant.read(&(tenant.output() + name))?;
+                Some(list.slice(range.start as usize..range.end as usize))
+            });
+            let pieces = splits.pieces(&task.context.layout, &excerpt.unwrap_or_default());
+            pieces.iter().flatten().flatten().map(Piece::bytes).sum()
+        }
         Work::Merge(group) => group.bytes / u64::from(group.cells) * task.cells.len() as u64,
         _ => 0,
     }
 }
 
 impl Worker<'_> {
-    async fn produce(&self) -> Result<(), Stop> {
+    async fn produce(self) -> Result<(), Stop> {
         match &self.invocation.task.work {
             Work::Sort {
-                stretches,
+                splits,
                 target,
+                run_bytes,
                 expected,
-                ..
-            } => self.sort(stretches, *target, expected).await,
+            } => {
+                let sort = Sort {
+                    selection: splits,
+                    target: *target,
+                    run_bytes: *run_bytes,
+                    expected,
+                };
+                self.sort(sort).await
+            }
             Work::Merge(group) => self.merge(group).await,
             Work::Cut(group) => self.cut(group).await,
             Work::Digest(group) => self.digest(group).await,
-            Work::Tally { parts, last } => self.tally(*parts, last.as_ref()).await,
-            _ => Err(Stop::Abort("only sorts are simulated".to_owned())),
+            // These touch no records, so the engine's own code can do them.
+            Work::List(_) | Work::Commit(_) => produce(self.invocation, self.outbox).await,
+            Work::Generate { .. } | Work::Scan(_) => {
+                Err(Stop::Abort("only sorts are simulated".to_owned()))
+            }
         }
     }
 
@@ -193,7 +212,7 @@ impl Worker<'_> {
         let Some(blocks) = target.blocks else {
             let summary = self.summary(number, bytes, flaws);
             let mut payload = records::payload(bytes, flaws, memory);
-            payload.label = Some(summary.clone().into());
+            payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
             return Cell {
                 number,
                 object: Some(payload),
