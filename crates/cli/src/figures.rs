@@ -198,7 +198,40 @@ pub fn skipped(paths: &[String]) -> String {
     const NAMED: usize = 5;
     let mut names = paths[..paths.len().min(NAMED)].join(", ");
     if paths.len() > NAMED {
-        names += &format!(" and {} more", HumanCount((paths.len() - NAMED) as u64));
+        names += " and others";
     }
-    names + ", for a name that starts with _ or ."
+    names + " (a name starts with _ or .)"
+}
+
+/// Some keys: as text if that is what they all are, and otherwise in hexadecimal.
+pub fn keys(keys: &[Vec<u8>]) -> String {
+    const SHOWN_BYTES: usize = 24;
+    let is_text = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+    let all_text = keys.iter().flatten().all(is_text);
+    let show = |key: &Vec<u8>| {
+        let start = &key[..key.len().min(SHOWN_BYTES)];
+        let rest = if start.len() < key.len() { "…" } else { "" };
+        match all_text {
+            true => format!("\"{}{rest}\"", start.escape_ascii()),
+            false => format!("0x{}{rest}", hex::encode(start)),
+        }
+    };
+    keys.iter().map(show).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_show_a_line_ending_that_is_out_of_place_and_cannot_command_the_terminal() {
+        assert_eq!(
+            keys(&[b"ab\r\n".into(), b"c d".into()]),
+            r#""ab\r\n", "c d""#
+        );
+        assert_eq!(
+            keys(&[b"\x1b[2J".into(), b"ab".into()]),
+            "0x1b5b324a, 0x6162"
+        );
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum, value_parser};
 use skysort_core::input::Waivers;
-use skysort_core::planner::MAX_PASSES;
+use skysort_core::planner::{MAX_PASSES, Prefer};
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
@@ -189,6 +189,14 @@ impl FromStr for Passes {
 /// A parser of key distributions that help and completions can list.
 pub fn keys() -> impl TypedValueParser<Value = Keys> {
     PossibleValuesParser::new(Keys::ALL.map(|(name, _)| name)).try_map(|name| name.parse())
+}
+
+/// A parser of `--prefer`, whose values help and completions can list.
+pub fn prefer() -> impl TypedValueParser<Value = Prefer> {
+    PossibleValuesParser::new(["time", "cost"]).map(|name| match name.as_str() {
+        "cost" => Prefer::Cost,
+        _ => Prefer::Time,
+    })
 }
 
 /// Reads a size such as `10GB` or `2GiB`, but not zero.

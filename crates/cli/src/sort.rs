@@ -4,6 +4,7 @@ use anstream::{eprintln, println};
 use clap::{Args, ValueHint};
 use serde::Serialize;
 use skysort_core::plan::Plan;
+use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::Checksum;
 use skysort_engine::{Location, Preview, SortRequest, Sorted};
 
@@ -11,7 +12,8 @@ use crate::advice::Adviser;
 use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
-    AccessFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars, parse_positive_size,
+    self, AccessFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars,
+    parse_positive_size,
 };
 use crate::human;
 use crate::progress::{self, Display, Work};
@@ -44,6 +46,9 @@ pub struct Sort {
     /// Abandon an unfinished or cancelled job in OUTPUT, and start afresh
     #[arg(long)]
     restart: bool,
+    /// The fastest plan, or the cheapest; either gives way if the other is nearly as good
+    #[arg(long, default_value = "time", value_parser = flags::prefer())]
+    prefer: Prefer,
     /// Size of the result's files [default: the planner chooses]
     #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
     file_size: Option<u64>,
@@ -70,6 +75,7 @@ impl Sort {
         request.passes = self.passes.0;
         request.file_bytes = self.file_size;
         request.max_dollars = self.max_cost;
+        request.prefer = self.prefer;
         request.restart = self.restart;
         request.waivers = self.waivers.into();
         let display = Display::new(Work::Sort, &request.output);
@@ -165,6 +171,9 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     let data = figures::data(records, preview.bytes);
     println!("Input   {data} in {}", human::count(preview.files, "file"));
     println!("Layout  {}", figures::layout(&request.layout));
+    if !preview.keys.is_empty() {
+        println!("Keys    {}, …", figures::keys(&preview.keys));
+    }
     println!("Plan    {}", figures::plan_headline(plan));
     for (pass, number) in figures::plan_passes(plan, preview.bytes).iter().zip(1..) {
         println!("          {number}. {pass}");
@@ -173,5 +182,12 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     println!("Output  {parts} in {}", request.output);
     println!("Time    about {}", human::seconds(preview.forecast.seconds));
     println!("Cost    {bill}");
+    if let Some(faster) = &preview.with_scratch_buckets {
+        progress::note(&format!(
+            "one bucket's request rate holds this job back. After `skysort deploy \
+             --scratch-buckets {SUGGESTED_SCRATCH_BUCKETS}` it would take about {}",
+            human::seconds(faster.seconds)
+        ));
+    }
     eprintln!("This was a dry run: nothing was started or written.");
 }

@@ -58,7 +58,7 @@ pub fn next_step(status: &Status, output: &Location) -> Option<(&'static str, St
 /// A `sort` that asks for this job.
 fn sort_command(job: &Job, output: &Location) -> String {
     // A job that was given one file records its folder, which may hold others.
-    let input = match &job.files[..] {
+    let input = match job.files.inline() {
         [file] if !file.path.contains('/') => format!("{}{}", job.input, file.path),
         _ => job.input.clone(),
     };

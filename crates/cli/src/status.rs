@@ -60,7 +60,7 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
         "Started",
         format!("{}, as job {}", human::moment(job.started_at), job.id),
     );
-    let files = human::count(job.files.len(), "file");
+    let files = human::count(job.files.count(), "file");
     row(
         "Input",
         format!(

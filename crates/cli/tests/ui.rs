@@ -138,7 +138,19 @@ fn every_command_gives_the_same_count_and_checksum() {
 fn a_dry_run_writes_nothing() {
     let dir = with_input();
     assert_eq!(json(&dir, "sort raw out --dry-run --passes 2")["passes"], 2);
-    assert!(ok(&dir, "sort raw out --dry-run --passes 2").contains("2. merge"));
+    let plan = ok(
+        &dir,
+        "sort raw out --dry-run --passes 2 --prefer cost --key-offset 3 --key-size 2",
+    );
+    let file = dir.path().join("raw").read_dir().unwrap().next().unwrap();
+    let first_key = hex::encode(&std::fs::read(file.unwrap().path()).unwrap()[3..5]);
+    for words in [
+        "2. merge",
+        "key of 2 bytes at offset 3",
+        &format!("0x{first_key}"),
+    ] {
+        assert!(plan.contains(words), "{plan}");
+    }
     assert!(!dir.path().join("out").exists());
 }
 

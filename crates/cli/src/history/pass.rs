@@ -88,7 +88,9 @@ impl Pass {
     }
 
     fn new(history: &History, number: u8, stored_bytes: f64) -> Option<Self> {
-        let own = |it: &&Invocation| it.attempt.pass == number && it.attempt.kind != Kind::Tally;
+        let own = |it: &&Invocation| {
+            it.attempt.pass == number && !matches!(it.attempt.kind, Kind::List | Kind::Tally)
+        };
         let invocations: Vec<_> = history.invocations.iter().filter(own).collect();
         // A worker that was overtaken can run on for long after its pass is complete.
         let mattered = invocations.iter().filter(|it| match it.attempt.fate {

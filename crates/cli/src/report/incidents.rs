@@ -101,6 +101,7 @@ fn cause(attempt: &Attempt, setback: &Setback) -> String {
 fn circumstances(invocation: &Invocation) -> String {
     let attempt = invocation.attempt;
     let work = match attempt.kind {
+        Kind::List => "listing the input",
         Kind::Sort => "sorting",
         Kind::Merge => "merging",
         Kind::Cut => "dividing the keys into ranges",

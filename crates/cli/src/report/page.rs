@@ -1,6 +1,5 @@
 //! The report's page, from top to bottom.
 
-use indicatif::HumanCount;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use skysort_core::formats::job::Job;
 use skysort_engine::{Location, State, Status};
@@ -150,32 +149,24 @@ fn plan(Status { job, manifest, .. }: &Status) -> Markup {
 }
 
 fn names(job: &Job) -> Markup {
-    let more = |count: usize| {
-        let more = HumanCount(count.saturating_sub(MOST_NAMES) as u64);
-        html! { @if count > MOST_NAMES { tr { td { "and " (more) " more" } } } }
-    };
+    let files = job.files.inline();
+    let listed = &files[..files.len().min(MOST_NAMES)];
+    let count = human::count(job.files.count(), "file");
     html! {
         h2 { "Input" }
-        details {
-            summary { (human::count(job.files.len(), "file")) }
-            table {
-                @for file in job.files.iter().take(MOST_NAMES) {
-                    tr { td.name { (file.path) } td.number { (human::bytes(file.bytes)) } }
-                }
-                (more(job.files.len()))
-            }
-        }
-        @if !job.skipped.is_empty() {
-            details open {
+        @if listed.is_empty() { p { (count) } } @else {
+            details {
                 summary {
-                    (human::count(job.skipped.len(), "file"))
-                    " not sorted, for a name that starts with _ or ."
+                    @if listed.len() < files.len() { "The first " (listed.len()) " of " }
+                    (count)
                 }
                 table {
-                    @for path in job.skipped.iter().take(MOST_NAMES) { tr { td.name { (path) } } }
-                    (more(job.skipped.len()))
+                    @for file in listed {
+                        tr { td.name { (file.path) } td.number { (human::bytes(file.bytes)) } }
+                    }
                 }
             }
         }
+        @if !job.skipped.is_empty() { p.name { "Skipped: " (figures::skipped(&job.skipped)) } }
     }
 }
