@@ -14,7 +14,7 @@ use std::collections::BinaryHeap;
 use skysort_core::formats::session::{Attempt, Session};
 
 pub use self::incident::{Incident, Setback};
-pub use self::pass::{Bottleneck, Pass};
+pub use self::pass::{Bottleneck, Diagnosis, Pass};
 
 /// The time in which at least one driver was at work. Drivers that overlap count once, and a night
 /// between two of them takes no room.

@@ -62,6 +62,11 @@ impl Layout {
         self.record_size
     }
 
+    /// Bytes before the key in a record.
+    pub fn key_offset(&self) -> usize {
+        self.key_offset
+    }
+
     /// Bytes in a key.
     pub fn key_size(&self) -> usize {
         self.key_size
