@@ -4,9 +4,11 @@ use std::fmt;
 
 use indicatif::HumanCount;
 use serde::Serialize;
-use skysort_core::cost::{Requests, Usage};
+use skysort_core::cost::{self, Usage};
+use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Plan;
-use skysort_core::records::Totals;
+use skysort_core::records::{Layout, Totals};
+use skysort_core::scheduler::PassProgress;
 
 use crate::human;
 
@@ -25,11 +27,11 @@ pub struct Figures {
 /// What was used, and its price.
 #[derive(Clone, Copy, Serialize)]
 pub struct Bill {
-    requests: Requests,
-    throttled: u64,
-    invocations: u64,
-    gb_seconds: f64,
+    #[serde(flatten)]
+    usage: Usage,
     dollars: f64,
+    #[serde(skip)]
+    items: cost::Bill,
     #[serde(skip)]
     on_s3: bool,
 }
@@ -47,20 +49,12 @@ pub struct Sweep {
 }
 
 impl Bill {
-    /// The bill for `usage`. Work on local files is free.
-    pub fn new(usage: &Usage, on_s3: bool) -> Self {
-        let Usage {
-            requests,
-            throttled,
-            invocations,
-            gb_seconds,
-        } = *usage;
+    /// The figures of a bill. Work on local files is free, and no price is shown for it.
+    pub fn new(items: &cost::Bill, on_s3: bool) -> Self {
         Self {
-            requests,
-            throttled,
-            invocations,
-            gb_seconds,
-            dollars: if on_s3 { usage.dollars() } else { 0.0 },
+            usage: items.usage,
+            dollars: items.dollars(),
+            items: *items,
             on_s3,
         }
     }
@@ -80,16 +74,25 @@ impl fmt::Display for Bill {
         if !self.on_s3 {
             return f.write_str("nothing: the files are local");
         }
-        let [get, put, list] =
-            [self.requests.get, self.requests.put, self.requests.list].map(HumanCount);
-        let (dollars, gb_seconds) = (
-            human::dollars(self.dollars),
-            HumanCount(self.gb_seconds.ceil() as u64),
-        );
-        write!(
-            f,
-            "{dollars} at list prices: {gb_seconds} GB-seconds, {get} GET, {put} PUT, {list} LIST"
-        )
+        write!(f, "{} at list prices: ", human::dollars(self.dollars))?;
+        if self.items.compute_dollars > 0.0 {
+            write!(
+                f,
+                "{} GB-seconds, ",
+                HumanCount(self.usage.gb_seconds.ceil() as u64)
+            )?;
+        }
+        let requests = self.usage.requests;
+        let [get, put, list] = [requests.get, requests.put, requests.list].map(HumanCount);
+        write!(f, "{get} GET, {put} PUT, {list} LIST")?;
+        if self.items.retrieval_dollars > 0.0 {
+            let fee = human::dollars(self.items.retrieval_dollars);
+            write!(
+                f,
+                ", and {fee} to retrieve the input from its storage class"
+            )?;
+        }
+        Ok(())
     }
 }
 
@@ -101,44 +104,66 @@ pub fn print_json(figures: &impl Serialize) {
     );
 }
 
+/// An amount of data: `10,000 records (1 MB)`.
+pub fn data(records: u64, bytes: u64) -> String {
+    format!(
+        "{} ({})",
+        human::count(records, "record"),
+        human::bytes(bytes)
+    )
+}
+
 /// A plan in a few words.
 pub fn plan_headline(plan: &Plan) -> String {
-    let (passes, workers) = (
+    format!(
+        "{} on {} of {}{}",
         human::count(plan.passes(), "pass"),
         human::count(plan.workers, "worker"),
-    );
-    format!(
-        "{passes} on {workers} of {}",
-        human::memory(plan.memory_bytes)
+        if has_one_size(plan) { "" } else { "up to " },
+        human::memory(plan.most_memory_bytes())
     )
 }
 
 /// What each pass of `plan` does to `bytes` of input.
 pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
-    let made = |count: u32, last| {
-        let things = human::count(count, if last { "file" } else { "run" });
-        format!(
-            "{things} of {}",
-            human::bytes(bytes / u64::from(count.max(1)))
-        )
+    let made = |count: u32, noun| {
+        let each = human::bytes(bytes / u64::from(count.max(1)));
+        format!("{} of {each}", human::count(count, noun))
     };
     let mut runs = plan.runs;
-    let mut passes = vec![format!("sort into {}", made(runs, plan.merges.is_empty()))];
+    let noun = if plan.merges.is_empty() {
+        "file"
+    } else {
+        "run"
+    };
+    let mut passes = vec![format!("sort into {}", made(runs, noun))];
     for merge in &plan.merges {
-        let fan_in = merge.fan_in.min(runs);
+        let sources = human::count(merge.fan_in.min(runs), "run");
         runs = runs.div_ceil(merge.fan_in.max(1));
         passes.push(match passes.len() == plan.merges.len() {
-            true => {
-                format!(
-                    "merge {} into files of about {}",
-                    human::count(fan_in, "run"),
-                    human::bytes(merge.cell_bytes)
-                )
-            }
-            false => format!("merge {fan_in} runs at a time into {}", made(runs, false)),
+            true => format!(
+                "merge {sources} into files of about {}",
+                human::bytes(merge.cell_bytes)
+            ),
+            false => format!("merge {sources} at a time into {}", made(runs, "run")),
         });
     }
+    for (number, words) in passes.iter_mut().enumerate() {
+        // A merge says how its sources are stored, and the pass before it writes them.
+        *words += match plan.merges.get(number).map(|merge| merge.blocks.codec) {
+            Some(Codec::Lz4) => ", with LZ4 if it pays",
+            Some(Codec::Zstd) => ", with zstd if it pays",
+            Some(Codec::None) | None => "",
+        };
+        if !has_one_size(plan) {
+            *words += &format!(", on workers of {}", human::memory(plan.memory_of(number)));
+        }
+    }
     passes
+}
+
+fn has_one_size(plan: &Plan) -> bool {
+    (0..plan.passes()).all(|pass| plan.memory_of(pass) == plan.memory_bytes)
 }
 
 /// The name of a sort's pass, which is numbered from 0.
@@ -148,4 +173,65 @@ pub fn pass_name(pass: usize) -> String {
         pass + 1,
         if pass == 0 { "sort" } else { "merge" }
     )
+}
+
+/// How much of a pass is done, from 0 to 1.
+pub fn share_done(pass: &PassProgress) -> f64 {
+    match pass.done_bytes < pass.total_bytes {
+        true => pass.done_bytes as f64 / pass.total_bytes as f64,
+        false => 1.0,
+    }
+}
+
+/// A layout in words.
+pub fn layout(layout: &Layout) -> String {
+    format!(
+        "records of {}, with a key of {} at offset {}",
+        human::count(layout.record_size(), "byte"),
+        human::count(layout.key_size(), "byte"),
+        layout.key_offset()
+    )
+}
+
+/// The first few of the files that are not input, and why.
+pub fn skipped(paths: &[String]) -> String {
+    const NAMED: usize = 5;
+    let mut names = paths[..paths.len().min(NAMED)].join(", ");
+    if paths.len() > NAMED {
+        names += " and others";
+    }
+    names + " (a name starts with _ or .)"
+}
+
+/// Some keys: as text if that is what they all are, and otherwise in hexadecimal.
+pub fn keys(keys: &[Vec<u8>]) -> String {
+    const SHOWN_BYTES: usize = 24;
+    let is_text = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+    let all_text = keys.iter().flatten().all(is_text);
+    let show = |key: &Vec<u8>| {
+        let start = &key[..key.len().min(SHOWN_BYTES)];
+        let rest = if start.len() < key.len() { "…" } else { "" };
+        match all_text {
+            true => format!("\"{}{rest}\"", start.escape_ascii()),
+            false => format!("0x{}{rest}", hex::encode(start)),
+        }
+    };
+    keys.iter().map(show).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_show_a_line_ending_that_is_out_of_place_and_cannot_command_the_terminal() {
+        assert_eq!(
+            keys(&[b"ab\r\n".into(), b"c d".into()]),
+            r#""ab\r\n", "c d""#
+        );
+        assert_eq!(
+            keys(&[b"\x1b[2J".into(), b"ab".into()]),
+            "0x1b5b324a, 0x6162"
+        );
+    }
 }

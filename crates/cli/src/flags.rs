@@ -4,8 +4,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{Args, value_parser};
-use skysort_core::planner::MAX_PASSES;
+use clap::{Args, ValueEnum, value_parser};
+use skysort_core::input::Waivers;
+use skysort_core::planner::{MAX_PASSES, Prefer};
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
@@ -36,6 +37,43 @@ impl LayoutFlags {
                 "{error}; check --record-size, --key-offset and --key-size"
             ))
         })
+    }
+}
+
+/// The flags that ask for `layout`.
+pub fn layout_flags(layout: &Layout) -> String {
+    format!(
+        "--record-size {} --key-offset {} --key-size {}",
+        layout.record_size(),
+        layout.key_offset(),
+        layout.key_size()
+    )
+}
+
+/// Which checks of the input to leave out.
+#[derive(Args, Clone, Copy, Debug)]
+#[command(next_help_heading = "Records")]
+pub struct WaiverFlags {
+    /// What the input is, whatever it looks like [default: judge each file by its content]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on the way
+    #[arg(long, hide_short_help = true)]
+    allow_unchecked_input: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Format {
+    /// Records of --record-size bytes
+    Fixed,
+}
+
+impl From<WaiverFlags> for Waivers {
+    fn from(flags: WaiverFlags) -> Self {
+        Self {
+            fixed_format: flags.format == Some(Format::Fixed),
+            unchecked_input: flags.allow_unchecked_input,
+        }
     }
 }
 
@@ -151,6 +189,14 @@ impl FromStr for Passes {
 /// A parser of key distributions that help and completions can list.
 pub fn keys() -> impl TypedValueParser<Value = Keys> {
     PossibleValuesParser::new(Keys::ALL.map(|(name, _)| name)).try_map(|name| name.parse())
+}
+
+/// A parser of `--prefer`, whose values help and completions can list.
+pub fn prefer() -> impl TypedValueParser<Value = Prefer> {
+    PossibleValuesParser::new(["time", "cost"]).map(|name| match name.as_str() {
+        "cost" => Prefer::Cost,
+        _ => Prefer::Time,
+    })
 }
 
 /// Reads a size such as `10GB` or `2GiB`, but not zero.

@@ -4,16 +4,19 @@ use anstream::{eprintln, println};
 use clap::{Args, ValueHint};
 use serde::Serialize;
 use skysort_core::plan::Plan;
+use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::Checksum;
 use skysort_engine::{Location, Preview, SortRequest, Sorted};
 
+use crate::advice::Adviser;
 use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
-    AccessFlags, LayoutFlags, Passes, WorkerFlags, parse_dollars, parse_positive_size,
+    self, AccessFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars,
+    parse_positive_size,
 };
 use crate::human;
-use crate::progress::{Display, Work};
+use crate::progress::{self, Display, Work};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -32,7 +35,7 @@ pub struct Sort {
     #[arg(value_hint = ValueHint::AnyPath)]
     input: Location,
     /// An empty or new folder or prefix, outside INPUT
-    #[arg(value_hint = ValueHint::DirPath)]
+    #[arg(value_hint = ValueHint::DirPath, value_parser = Location::parse_output)]
     output: Location,
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
@@ -43,6 +46,9 @@ pub struct Sort {
     /// Abandon an unfinished or cancelled job in OUTPUT, and start afresh
     #[arg(long)]
     restart: bool,
+    /// The fastest plan, or the cheapest; either gives way if the other is nearly as good
+    #[arg(long, default_value = "time", value_parser = flags::prefer())]
+    prefer: Prefer,
     /// Size of the result's files [default: the planner chooses]
     #[arg(long, value_name = "SIZE", value_parser = parse_positive_size)]
     file_size: Option<u64>,
@@ -55,29 +61,37 @@ pub struct Sort {
     #[command(flatten)]
     layout: LayoutFlags,
     #[command(flatten)]
+    waivers: WaiverFlags,
+    #[command(flatten)]
     workers: WorkerFlags,
     #[command(flatten)]
     access: AccessFlags,
 }
 
 impl Sort {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let request = SortRequest {
-            input: self.input,
-            output: self.output,
-            layout: self.layout.layout()?,
-            passes: self.passes.0,
-            file_bytes: self.file_size,
-            max_dollars: self.max_cost,
-            restart: self.restart,
-        };
+    pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
+        let mut request = SortRequest::new(self.input, self.output);
+        request.layout = self.layout.layout()?;
+        request.passes = self.passes.0;
+        request.file_bytes = self.file_size;
+        request.max_dollars = self.max_cost;
+        request.prefer = self.prefer;
+        request.restart = self.restart;
+        request.waivers = self.waivers.into();
         let display = Display::new(Work::Sort, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
         if self.dry_run {
             print_preview(&request, &client.preview(&request).await?, self.json);
             return Ok(());
         }
-        match display.during(client.sort(&request)).await {
+        let result = display.during(client.sort(&request)).await;
+        if let Some(error) = display.leftovers() {
+            progress::note(&format!(
+                "temporary files are left: {}",
+                adviser.explain(&error)
+            ));
+        }
+        match result {
             Ok(sorted) => print_sorted(&request, &sorted, self.json),
             Err(error) if error.is_resumable() && display.saw_plan() => {
                 return Err(Unfinished(error).into());
@@ -93,51 +107,37 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
     struct Json<'a> {
         manifest: &'a str,
         checksum: Checksum,
+        skipped: &'a [String],
         #[serde(flatten)]
         figures: Figures,
     }
-    let Sorted {
-        manifest_path,
-        manifest,
-        passes,
-        seconds,
-        usage,
-        already,
-    } = sorted;
-    let (records, bytes, bill) = (
-        manifest.records,
-        manifest.bytes,
-        Bill::new(usage, request.output.is_s3()),
-    );
+    let manifest = &sorted.manifest;
+    let bill = Bill::new(&sorted.bill, request.output.is_s3());
     if json {
-        let figures = Figures {
-            records,
-            bytes,
-            passes: *passes,
-            seconds: *seconds,
-            bill,
-        };
         return figures::print_json(&Json {
-            manifest: manifest_path,
+            manifest: &sorted.manifest_path,
             checksum: manifest.checksum,
-            figures,
+            skipped: &manifest.skipped,
+            figures: Figures {
+                records: manifest.records,
+                bytes: manifest.bytes,
+                passes: sorted.passes,
+                seconds: sorted.seconds,
+                bill,
+            },
         });
     }
-    let data = format!(
-        "{} ({})",
-        human::count(records, "record"),
-        human::bytes(bytes)
-    );
+    let data = figures::data(manifest.records, manifest.bytes);
     let files = human::count(manifest.files.len(), "file");
-    match already {
+    match sorted.already {
         true => println!("Already sorted: {data} in {files}."),
         false => println!(
             "Sorted {data} into {files} in {}{}.",
-            human::seconds(*seconds),
+            human::seconds(sorted.seconds),
             bill.price_clause()
         ),
     }
-    println!("Manifest: {manifest_path}");
+    println!("Manifest: {}", sorted.manifest_path);
 }
 
 fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
@@ -147,46 +147,47 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         figures: Figures,
         input_files: u64,
         output_files: u32,
+        skipped: &'a [String],
         plan: &'a Plan,
     }
-    let Preview {
-        ref plan,
-        forecast,
-        bytes,
-        files,
-        parts,
-    } = *preview;
-    let (records, bill) = (
-        request.layout.count(bytes),
-        Bill::new(&forecast.usage, request.output.is_s3()),
-    );
+    let plan = &preview.plan;
+    let records = request.layout.count(preview.bytes);
+    let bill = Bill::new(&preview.bill, request.output.is_s3());
     if json {
-        let figures = Figures {
-            records,
-            bytes,
-            passes: plan.passes(),
-            seconds: forecast.seconds,
-            bill,
-        };
         return figures::print_json(&Json {
-            figures,
-            input_files: files,
-            output_files: parts,
+            figures: Figures {
+                records,
+                bytes: preview.bytes,
+                passes: plan.passes(),
+                seconds: preview.forecast.seconds,
+                bill,
+            },
+            input_files: preview.files,
+            output_files: preview.parts,
+            skipped: &preview.skipped,
             plan,
         });
     }
-    let (records, files) = (human::count(records, "record"), human::count(files, "file"));
-    println!("Input   {records} ({}) in {files}", human::bytes(bytes));
+    let data = figures::data(records, preview.bytes);
+    println!("Input   {data} in {}", human::count(preview.files, "file"));
+    println!("Layout  {}", figures::layout(&request.layout));
+    if !preview.keys.is_empty() {
+        println!("Keys    {}, …", figures::keys(&preview.keys));
+    }
     println!("Plan    {}", figures::plan_headline(plan));
-    for (pass, number) in figures::plan_passes(plan, bytes).iter().zip(1..) {
+    for (pass, number) in figures::plan_passes(plan, preview.bytes).iter().zip(1..) {
         println!("          {number}. {pass}");
     }
-    println!(
-        "Output  {} in {}",
-        human::count(parts, "file"),
-        request.output
-    );
-    println!("Time    about {}", human::seconds(forecast.seconds));
+    let parts = human::count(preview.parts, "file");
+    println!("Output  {parts} in {}", request.output);
+    println!("Time    about {}", human::seconds(preview.forecast.seconds));
     println!("Cost    {bill}");
+    if let Some(faster) = &preview.with_scratch_buckets {
+        progress::note(&format!(
+            "one bucket's request rate holds this job back. After `skysort deploy \
+             --scratch-buckets {SUGGESTED_SCRATCH_BUCKETS}` it would take about {}",
+            human::seconds(faster.seconds)
+        ));
+    }
     eprintln!("This was a dry run: nothing was started or written.");
 }

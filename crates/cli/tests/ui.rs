@@ -66,6 +66,16 @@ fn wrong_usage_exits_2_and_repeats_the_bad_value() {
             "sort raw out --local --function f",
             ["--local", "--function"],
         ),
+        ("sort raw out*", ["\"out*\"", "wildcard"]),
+        ("sort raw -", ["\"-\"", "standard output"]),
+        ("sort raw ~/out", ["\"~/out\"", "shell"]),
+        ("sort raw s3://b/a//c/", ["\"s3://b/a//c/\"", "one slash"]),
+        ("gen out\u{a0} --size 1MB", ["out", "space"]),
+        (
+            "sort S3://b/raw/ s3://b/out/",
+            ["S3://b/raw/", "s3://b/raw/"],
+        ),
+        ("status s3a://b/out/", ["s3a://b/out/", "s3://b/out/"]),
         ("gen out --size 1MB --keys odd", ["odd", "zipf"]),
         ("status out --patience 5", ["'5'", "15m"]),
     ] {
@@ -77,7 +87,7 @@ fn wrong_usage_exits_2_and_repeats_the_bad_value() {
             ran.err
         );
     }
-    assert!(!dir.path().join("out").exists());
+    assert_eq!(dir.path().read_dir().unwrap().count(), 1, "only `raw`");
 }
 
 #[test]
@@ -128,7 +138,19 @@ fn every_command_gives_the_same_count_and_checksum() {
 fn a_dry_run_writes_nothing() {
     let dir = with_input();
     assert_eq!(json(&dir, "sort raw out --dry-run --passes 2")["passes"], 2);
-    assert!(ok(&dir, "sort raw out --dry-run --passes 2").contains("2. merge"));
+    let plan = ok(
+        &dir,
+        "sort raw out --dry-run --passes 2 --prefer cost --key-offset 3 --key-size 2",
+    );
+    let file = dir.path().join("raw").read_dir().unwrap().next().unwrap();
+    let first_key = hex::encode(&std::fs::read(file.unwrap().path()).unwrap()[3..5]);
+    for words in [
+        "2. merge",
+        "key of 2 bytes at offset 3",
+        &format!("0x{first_key}"),
+    ] {
+        assert!(plan.contains(words), "{plan}");
+    }
     assert!(!dir.path().join("out").exists());
 }
 
@@ -138,7 +160,7 @@ fn a_finished_job_can_be_drawn_and_tidied_but_not_cancelled() {
     ok(&dir, "sort raw out");
     ok(&dir, "report out --out page.html");
     let page = std::fs::read_to_string(dir.path().join("page.html")).unwrap();
-    assert!(page.starts_with("<!DOCTYPE html>") && page.contains("Balance of the ranges"));
+    assert!(page.starts_with("<!DOCTYPE html>") && page.contains("Where the time went"));
     assert_eq!(ok(&dir, "report out").trim_end(), page);
 
     let cancel = run(&dir, "cancel out");

@@ -1,6 +1,6 @@
 //! One small value of every stored type.
 
-use std::io::Read as _;
+use std::io::{Read as _, Write as _};
 
 use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::blocks::BlockEncoder;
@@ -10,7 +10,7 @@ use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::{Attempt, Fate, Session};
+use skysort_core::formats::session::{Attempt, Fate, Launch, Session};
 use skysort_core::input::{InputFile, Intake};
 use skysort_core::names::JobId;
 use skysort_core::plan::{Blocks, MergePass, Plan};
@@ -59,7 +59,11 @@ pub fn job() -> Job {
         engine: "0.1.0".into(),
         started_at: 1_800_000_000.5,
         input: "s3://bucket/in/".into(),
-        files: vec![file("a é.dat", 500), file("b/c.dat", 700), file("empty", 0)],
+        files: skysort_core::input::Files::Inline(vec![
+            file("a é.dat", 500),
+            file("b/c.dat", 700),
+            file("empty", 0),
+        ]),
         skipped: vec!["_notes".into()],
         layout: Layout::default(),
         plan: Plan {
@@ -83,17 +87,29 @@ pub fn outcomes() -> Vec<Outcome> {
 }
 
 pub fn session() -> Session {
-    let attempt = Attempt {
+    let launch = Launch {
         kind: skysort_core::step::Kind::Merge,
         pass: 1,
-        start_s: 0.5,
-        end_s: 2.25,
         cells: 4,
+        reason: skysort_core::scheduler::Reason::Retry,
+        start_s: 0.5,
+        ticket: 0,
+        step: 0,
+        first_cell: 0,
+        memory_bytes: 0,
+        lease_s: 0.0,
+    };
+    let attempt = Attempt {
         done: 3,
-        repeat: true,
+        end_s: 2.25,
         fate: Fate::Yielded,
-        requests: 9,
+        estimated: false,
+        requests: skysort_core::cost::Requests {
+            get: 9,
+            ..Default::default()
+        },
         throttled: 1,
+        ..launch.into()
     };
     Session {
         started_at: 1_800_000_000.5,
@@ -124,13 +140,13 @@ pub fn manifest() -> Manifest {
 pub fn indexes() -> Vec<Index> {
     let index = |object: &[u8]| {
         let mut index = Index::default();
+        object
+            .chunks(200)
+            .for_each(|block| index.push(&Layout::default(), block, block.len()));
         index.intake = Intake {
             totals: summary(object).totals,
             residue: 7,
         };
-        object
-            .chunks(200)
-            .for_each(|block| index.push(&Layout::default(), block, block.len()));
         index
     };
     records().chunks(600).map(index).collect()
@@ -149,9 +165,9 @@ pub fn encode(mut records: &[u8], block_bytes: usize, codec: Codec) -> Vec<u8> {
     let mut frames = Vec::new();
     let fill = |out: &mut [u8]| records.read(out);
     let head = BlockEncoder::new(Layout::default(), block_bytes, codec)
-        .encode(OBJECT_NAME, fill, |bytes| frames.extend(bytes))
+        .encode(OBJECT_NAME, fill, |bytes| frames.write_all(bytes))
         .unwrap()
-        .finish(intake())
+        .finish(Some(intake()))
         .unwrap();
     let object = [head.index_frame, frames].concat();
     assert_eq!(head.object_crc32, crc32fast::hash(&object));

@@ -17,28 +17,30 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use skysort_core::commit::Label;
 use skysort_core::formats::index::Index;
 use skysort_core::group::Target;
+use skysort_core::input::Piece;
 use skysort_core::records::{Summary, Totals};
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
-use skysort_engine::worker::{Cell, Invocation, Outbox};
+use skysort_engine::store::READS_AT_ONCE;
+use skysort_engine::worker::{Cell, Invocation, Outbox, produce};
+use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 
 use self::costs::Cost;
 use self::memory::Held;
+use self::sort::Sort;
+use crate::link::Queue;
 use crate::machine::Machine;
 use crate::records::{self, Flaws};
 use crate::scenario::Scenario;
-use crate::tenant::SeriesShape;
-use crate::time::{Queue, sleep};
+use crate::tenant::{SeriesShape, Tenant};
+use crate::time::{progress, sleep};
 
 /// What each right record adds to a checksum: the mean of a CRC-32.
 const RECORD_CHECKSUM: u128 = 1 << 31;
-
-/// Records are taken in by steps: this many for a cell, but none shorter than [`SHORTEST_STEP`].
-const STEPS_PER_CELL: u64 = 8;
-const SHORTEST_STEP: Duration = Duration::from_millis(200);
 
 /// The machine that an invocation runs on.
 pub struct Host {
@@ -54,10 +56,10 @@ struct Worker<'a> {
     invocation: &'a Invocation,
     outbox: Outbox,
     machine: &'a Machine,
-    cpu: Queue,
+    cpu: Mutex<Queue>,
     vcpus: f64,
-    /// The most records that it takes in between two reports of its progress.
-    step_bytes: u64,
+    /// The most that one of its downloads carries in a second.
+    stream_bytes_per_s: f64,
     /// The flaws of all that it has read.
     flaws: Mutex<Flaws>,
 }
@@ -74,54 +76,73 @@ pub async fn run(host: &Host, task: Task) -> Report {
     } else {
         costs::vcpus(host.memory_bytes)
     };
-    // Real progress is continuous. Finer steps than these would only slow the simulation.
-    let cell_bytes = record_bytes(&task) / task.cells.len().max(1) as u64;
-    let step_bytes = (cell_bytes / STEPS_PER_CELL).max(machine.down.bytes_in(SHORTEST_STEP));
-    let produce = async move |invocation: &Invocation, outbox| {
+    let model = async move |invocation: &Invocation, outbox| {
         let worker = Worker {
             invocation,
             outbox,
             machine,
-            cpu: Queue::new(),
+            cpu: Mutex::new(Queue::new()),
             vcpus: vcpus * host.speed,
-            step_bytes,
+            stream_bytes_per_s: stream_bytes_per_s(invocation, &scenario.conditions),
             flaws: Mutex::default(),
         };
         worker.produce().await
     };
     Invocation::new(task, stores, &output)
-        .run(scenario.conditions.functions.timeout, produce)
+        .run(scenario.conditions.functions.timeout, model)
         .await
 }
 
+/// A connection carries one receive window in each round trip, if its own rate allows.
+fn stream_bytes_per_s(invocation: &Invocation, conditions: &Conditions) -> f64 {
+    let buffers = match &invocation.task.work {
+        Work::Merge(group) => invocation.budget.merge_buffers(group.fan_in()),
+        _ => invocation.budget.buffers(READS_AT_ONCE as u32),
+    };
+    (buffers.socket_bytes as f64 / conditions.round_trip.as_secs_f64()).min(conditions.stream_rate)
+}
+
 /// About how many bytes of records `task` moves.
-pub fn record_bytes(task: &Task) -> u64 {
+pub fn record_bytes(tenant: &Tenant, task: &Task) -> u64 {
     match &task.work {
-        Work::Sort { stretches, .. } => stretches
-            .pieces
-            .iter()
-            .flatten()
-            .map(|piece| piece.bytes())
-            .sum(),
+        Work::Sort { splits, .. } => {
+            let excerpt = splits.list().and_then(|(name, range)| {
+                let list = tenant.read(&(tenant.output() + name))?;
+                Some(list.slice(range.start as usize..range.end as usize))
+            });
+            let pieces = splits.pieces(&task.context.layout, &excerpt.unwrap_or_default());
+            pieces.iter().flatten().flatten().map(Piece::bytes).sum()
+        }
         Work::Merge(group) => group.bytes / u64::from(group.cells) * task.cells.len() as u64,
         _ => 0,
     }
 }
 
 impl Worker<'_> {
-    async fn produce(&self) -> Result<(), Stop> {
+    async fn produce(self) -> Result<(), Stop> {
         match &self.invocation.task.work {
             Work::Sort {
-                stretches,
+                splits,
                 target,
+                run_bytes,
                 expected,
-                ..
-            } => self.sort(stretches, *target, expected).await,
+            } => {
+                let sort = Sort {
+                    selection: splits,
+                    target: *target,
+                    run_bytes: *run_bytes,
+                    expected,
+                };
+                self.sort(sort).await
+            }
             Work::Merge(group) => self.merge(group).await,
             Work::Cut(group) => self.cut(group).await,
             Work::Digest(group) => self.digest(group).await,
-            Work::Tally { parts, last } => self.tally(*parts, last.as_ref()).await,
-            _ => Err(Stop::Abort("only sorts are simulated".to_owned())),
+            // These touch no records, so the engine's own code can do them.
+            Work::List(_) | Work::Commit(_) => produce(self.invocation, self.outbox).await,
+            Work::Generate { .. } | Work::Scan(_) => {
+                Err(Stop::Abort("only sorts are simulated".to_owned()))
+            }
         }
     }
 
@@ -147,25 +168,42 @@ impl Worker<'_> {
         *self.flaws.lock()
     }
 
+    /// Queues `bytes` on this many `streams`, and returns the time until they have arrived.
+    fn book_download(&self, bytes: u64, streams: usize) -> Duration {
+        let bytes_per_s = self.stream_bytes_per_s * streams.max(1) as f64;
+        self.machine.down.book(bytes, bytes_per_s)
+    }
+
+    /// Queues the work on `bytes` of records, and returns the time until it is done.
+    fn book_cpu(&self, bytes: u64, cost: Cost) -> Duration {
+        self.cpu
+            .lock()
+            .book(Instant::now(), cost.cpu_time(bytes, self.vcpus))
+    }
+
+    /// Waits for `bytes` on this many `streams`.
+    async fn download(&self, bytes: u64, streams: usize) {
+        sleep(self.book_download(bytes, streams)).await;
+    }
+
+    /// How long `bytes` of records take if the link or the processor is all that holds them up.
+    fn usual_time(&self, bytes: u64, cost: Cost) -> Duration {
+        (self.machine.down.time_for(cost.downloaded(bytes))).max(cost.cpu_time(bytes, self.vcpus))
+    }
+
     /// Takes `bytes` of records into `memory` over this many `streams`, as fast as the link, the
-    /// processor and the pool allow. Returns the longest time for which it had to stand still.
-    async fn take_in(&self, bytes: u64, streams: usize, cost: Cost, memory: &mut Held) -> Duration {
-        let room = |bytes: u64| (bytes as f64 * cost.memory_share).ceil() as u64;
-        let mut longest_wait = Duration::ZERO;
-        let mut left = bytes;
-        while left > 0 {
-            let asked_at = Instant::now();
-            let granted = memory.grow(room(left.min(self.step_bytes))).await;
-            longest_wait = longest_wait.max(asked_at.elapsed());
-            let taken = left.min((granted as f64 / cost.memory_share).ceil() as u64);
-            let stored_bytes = (taken as f64 * cost.download_share) as u64;
-            let transfer = self.machine.down.book_streams(stored_bytes, streams);
-            let compute = self.cpu.book(cost.cpu_time(taken, self.vcpus));
-            sleep(transfer.max(compute)).await;
-            self.outbox.advance(taken);
-            left -= taken;
+    /// processor and the pool allow.
+    async fn take_in(&self, mut bytes: u64, streams: usize, cost: Cost, memory: &mut Held) {
+        while bytes > 0 {
+            let granted = memory
+                .grow((bytes as f64 * cost.memory_share).ceil() as u64)
+                .await;
+            let taken = bytes.min((granted as f64 / cost.memory_share).ceil() as u64);
+            let transfer = self.book_download(cost.downloaded(taken), streams);
+            let time = transfer.max(self.book_cpu(taken, cost));
+            progress(time, taken, |bytes| self.outbox.advance(bytes)).await;
+            bytes -= taken;
         }
-        longest_wait
     }
 
     /// Cell `number` of `target`, which has `bytes` of records in `memory`.
@@ -174,7 +212,7 @@ impl Worker<'_> {
         let Some(blocks) = target.blocks else {
             let summary = self.summary(number, bytes, flaws);
             let mut payload = records::payload(bytes, flaws, memory);
-            payload.label = Some(summary.clone().into());
+            payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
             return Cell {
                 number,
                 object: Some(payload),
