@@ -14,10 +14,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::{
-    cloud::Setup,
-    front::{FrontState, Order},
-};
+use crate::{clients::FrontState, messages::Order, setup::Setup};
 
 /// Dozens of annexes share the machine, so each needs only a few threads.
 const THREADS: &str = "4";

@@ -150,15 +150,10 @@ impl<'a> Authorization<'a> {
     }
 }
 
+/// Parses a time such as `20270105T193000Z`.
 fn parse_amz_date(text: &str) -> Option<SystemTime> {
-    let (year_month, rest) = (
-        text.get(..4)?.to_owned() + "-" + text.get(4..6)?,
-        text.get(6..11)?,
-    );
-    humantime::parse_rfc3339(&format!(
-        "{year_month}-{rest}:{}:{}",
-        text.get(11..13)?,
-        text.get(13..)?
-    ))
-    .ok()
+    let fields =
+        [0..4, 4..6, 6..8, 9..11, 11..13, 13..15].map(|range| text.get(range).unwrap_or_default());
+    let [year, month, day, hour, minute, second] = fields;
+    humantime::parse_rfc3339(&format!("{year}-{month}-{day}T{hour}:{minute}:{second}Z")).ok()
 }

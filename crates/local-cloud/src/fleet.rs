@@ -1,7 +1,9 @@
 //! The fleet's membership and the transport between members. One machine is a fleet of one.
 //!
-//! Small calls share one HTTP/2 connection to each member. Object bytes take an HTTP/1.1 connection for each stream,
-//! so that TCP alone holds back a stream that nobody reads.
+//! Small calls share one HTTP/2 connection to each member, and downloads share another. A download that nobody reads
+//! is held back by its HTTP/2 window, so no socket ever fills: the kernel may drop what it has already offered to take
+//! from a full one, and the stream then waits out a retransmission timer that doubled all the while. Uploads are always
+//! being read, and take an HTTP/1.1 connection each.
 
 use std::{
     error::Error,
@@ -14,6 +16,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::{HeaderMap, HeaderValue, Request, Response};
 use http_body_util::BodyExt;
 use hyper_util::{
@@ -26,7 +29,7 @@ use subtle::ConstantTimeEq;
 
 use crate::{
     credentials::Secret,
-    member::{Call, Errand, Member},
+    messages::{Call, Errand},
     refusal::{Refusal, Result},
 };
 
@@ -35,13 +38,15 @@ const ERRAND_HEADER: &str = "x-fleet-errand";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_INTERVAL: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
-const STREAM_POOL_TIMEOUT: Duration = Duration::from_secs(10);
+const UPLOAD_POOL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds what a shard sends ahead on a stream that the worker is not reading.
-const STREAM_BUFFER_BYTES: usize = 256 << 10;
+const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// The most that HTTP/2 allows, so that unread streams do not hold up the others on their connection.
+const CONNECTION_WINDOW_BYTES: u32 = u32::MAX >> 1;
 
 /// One line of the fleet's list.
 #[derive(Clone, Deserialize, Serialize)]
-pub(crate) struct Peer {
+pub struct Peer {
     pub address: SocketAddr,
     pub store: bool,
     pub launcher: bool,
@@ -89,6 +94,11 @@ impl Peer {
     }
 }
 
+/// This process's own member, which runs errands without the network.
+pub trait Local: Send + Sync {
+    fn serve(&self, errand: Errand, request: Request<Body>) -> BoxFuture<'_, Response<Body>>;
+}
+
 /// The members of the fleet, known by their place in the list, and the way to reach them.
 pub struct Fleet {
     peers: Vec<Peer>,
@@ -97,13 +107,14 @@ pub struct Fleet {
     launchers: Vec<usize>,
     token: HeaderValue,
     calls: Client<HttpConnector, Body>,
-    streams: Client<HttpConnector, Body>,
+    downloads: Client<HttpConnector, Body>,
+    uploads: Client<HttpConnector, Body>,
     /// Empty in an annex, which reaches its own member over the network like any other.
-    local: OnceLock<Weak<Member>>,
+    local: OnceLock<Weak<dyn Local>>,
 }
 
 impl Fleet {
-    pub(crate) fn new(peers: Vec<Peer>, me: usize, secret: &Secret) -> Self {
+    pub fn new(peers: Vec<Peer>, me: usize, secret: &Secret) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -111,18 +122,24 @@ impl Fleet {
         connector.set_keepalive(Some(PING_TIMEOUT));
         connector.set_keepalive_interval(Some(PING_INTERVAL));
         connector.set_keepalive_retries(Some(3));
-        connector.set_recv_buffer_size(Some(STREAM_BUFFER_BYTES));
         let mut builder = Client::builder(TokioExecutor::new());
         builder
             .timer(TokioTimer::new())
-            .pool_timer(TokioTimer::new());
-        let streams = builder
-            .pool_idle_timeout(STREAM_POOL_TIMEOUT)
-            .build(connector.clone());
-        builder.pool_idle_timeout(None).http2_only(true);
-        let calls = builder
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(UPLOAD_POOL_TIMEOUT);
+        let uploads = builder.build(connector.clone());
+        builder
+            .http2_only(true)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
+            // A merging worker that dies drops hundreds of streams at once, with bytes still on their way.
+            .http2_max_concurrent_reset_streams(usize::MAX)
+            .pool_idle_timeout(None);
+        let calls = builder.build(connector.clone());
+        let downloads = builder
+            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .http2_max_frame_size(STREAM_WINDOW_BYTES)
             .build(connector);
         Self {
             stores: (0..peers.len())
@@ -137,7 +154,8 @@ impl Fleet {
             peers,
             me,
             calls,
-            streams,
+            downloads,
+            uploads,
         }
     }
 
@@ -167,25 +185,25 @@ impl Fleet {
         ))
     }
 
-    pub(crate) fn peers(&self) -> &[Peer] {
+    pub fn peers(&self) -> &[Peer] {
         &self.peers
     }
 
-    pub(crate) fn stores(&self) -> &[usize] {
+    pub fn stores(&self) -> &[usize] {
         &self.stores
     }
 
-    pub(crate) fn set_local(&self, member: &Arc<Member>) {
-        self.local.get_or_init(|| Arc::downgrade(member));
+    pub fn set_local(&self, member: &Arc<impl Local + 'static>) {
+        self.local.get_or_init(|| Arc::downgrade(member) as _);
     }
 
-    pub(crate) async fn call<R: DeserializeOwned>(&self, member: usize, call: &Call) -> Result<R> {
+    pub async fn call<R: DeserializeOwned>(&self, member: usize, call: &Call) -> Result<R> {
         let body = serde_json::to_vec(call).expect("calls are plain data");
         self.ask(member, &Errand::Call, body.into()).await
     }
 
     /// Runs an errand whose answer is JSON.
-    pub(crate) async fn ask<R: DeserializeOwned>(
+    pub async fn ask<R: DeserializeOwned>(
         &self,
         member: usize,
         errand: &Errand,
@@ -201,7 +219,7 @@ impl Fleet {
     }
 
     /// Runs an errand whose answer is a stream.
-    pub(crate) async fn open(&self, member: usize, errand: &Errand, body: Body) -> Result<Body> {
+    pub async fn open(&self, member: usize, errand: &Errand, body: Body) -> Result<Body> {
         let request = Request::post("/")
             .body(body)
             .expect("the request is well formed");
@@ -253,10 +271,10 @@ impl Fleet {
         request
             .headers_mut()
             .insert(TOKEN_HEADER, self.token.clone());
-        let client = if errand.carries_objects() {
-            &self.streams
-        } else {
-            &self.calls
+        let client = match errand {
+            Errand::Read(..) => &self.downloads,
+            Errand::Put(_) => &self.uploads,
+            Errand::Call | Errand::Functions => &self.calls,
         };
         match client.request(request).await {
             Ok(response) => Ok(response.map(Body::from)),
@@ -268,7 +286,7 @@ impl Fleet {
     }
 
     /// The errand of a request that claims to come from a member; `None` for any other request.
-    pub(crate) fn errand(&self, headers: &HeaderMap) -> Option<Result<Errand>> {
+    pub fn errand(&self, headers: &HeaderMap) -> Option<Result<Errand>> {
         let token = headers.get(TOKEN_HEADER)?;
         let errand = bool::from(token.as_bytes().ct_eq(self.token.as_bytes()))
             .then(|| serde_json::from_slice(&hex::decode(headers.get(ERRAND_HEADER)?).ok()?).ok());

@@ -1,26 +1,39 @@
 //! A stand-in cloud that speaks the S3, Lambda Invoke and Lambda Runtime protocols.
 //!
-//! A request enters at the `front`, which puts its client on a link. From there it goes to `s3`, which applies
-//! latency, rate limits and faults on top of the `store`, or to `functions`. A cloud can span many machines: each is
-//! a `member` of the `fleet`, with a front of its own. [`Cloud`] starts one member.
+//! A request enters at the `front`, which puts it on the link of one of its `clients`. From there it goes to `s3`,
+//! which applies latency, rate limits and faults on top of the `store`, or to `functions`. A cloud can span many
+//! machines: each is a `member` of the `fleet`, with a front of its own. [`Cloud`] starts one member.
+//!
+//! Each group of modules below uses only those before it, and no two modules use each other.
 
-mod annex;
+// Plain data.
 mod checksum;
-mod cloud;
 mod credentials;
-mod fleet;
-mod front;
-mod functions;
-mod member;
+mod entry;
+mod messages;
 mod options;
 mod refusal;
+
+// The network.
+mod clients;
+mod fleet;
+mod setup;
+
+// The services.
+mod annex;
+mod functions;
 mod s3;
 mod store;
 mod workers;
 
+// One process.
+mod cloud;
+mod front;
+mod member;
+
 pub use cloud::Cloud;
-use fleet::Fleet;
-use front::HangUp;
-pub use functions::FunctionConditions;
-pub use options::{Conditions, Options, Partitions, StoreFaults, from_arguments};
-pub use workers::{UploadMoment, WorkerHandle, WorkerPass, Workers};
+pub use messages::UploadMoment;
+pub use options::{
+    Conditions, FunctionConditions, Options, Partitions, StoreFaults, from_arguments,
+};
+pub use workers::{WorkerHandle, WorkerPass, Workers};

@@ -1,74 +1,42 @@
 //! What one member of the fleet does for the others, and for its own front.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use http::{Request, Response, StatusCode};
 use http_body_util::BodyExt;
 use s3s::Body;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::{
-    UploadMoment, Workers,
-    front::Order,
+    fleet::Local,
     functions::Functions,
+    messages::{Call, Errand},
     refusal::{Refusal, Result},
-    store::{self, BlobId, Change, Charge, Index, Limiter, Put, Query, Report, Shard, Store},
+    store::{self, Limiter, Storage, Store},
+    workers::Workers,
 };
-
-/// Why a member is addressed. It travels in a header, which leaves the body free for bytes.
-#[derive(Clone, Deserialize, Serialize)]
-pub enum Errand {
-    /// The body is a [`Call`].
-    Call,
-    /// The request is for the function service.
-    Functions,
-    Read(BlobId, Range<u64>),
-    Put(Box<Put>),
-}
-
-impl Errand {
-    pub fn carries_objects(&self) -> bool {
-        matches!(self, Self::Read(..) | Self::Put(_))
-    }
-}
-
-#[derive(Deserialize, Serialize)]
-pub enum Call {
-    Stat {
-        name: String,
-        version: Option<String>,
-    },
-    Change(Vec<Change>),
-    Report(Report),
-    List(Query),
-    Charge(Charge),
-    /// An order for all of the member's fronts.
-    Tell(Order),
-    Upload {
-        worker: String,
-        moment: UploadMoment,
-    },
-}
 
 pub struct Member {
     pub store: Arc<Store>,
     /// Present on members that hold objects.
-    pub storage: Option<(Arc<Shard>, Index)>,
+    pub storage: Option<Storage>,
     pub limiter: Limiter,
     pub workers: Arc<Workers>,
     pub functions: Arc<Functions>,
 }
 
-impl Member {
+impl Local for Member {
     /// Boxed, since an errand may run further errands on this same member.
-    pub fn serve(&self, errand: Errand, request: Request<Body>) -> BoxFuture<'_, Response<Body>> {
+    fn serve(&self, errand: Errand, request: Request<Body>) -> BoxFuture<'_, Response<Body>> {
         self.run(errand, request)
             .map(|outcome| outcome.unwrap_or_else(|refusal| refuse(&refusal)))
             .boxed()
     }
+}
 
+impl Member {
     async fn run(&self, errand: Errand, request: Request<Body>) -> Result<Response<Body>> {
         let (head, body) = request.into_parts();
         let answer = match errand {
@@ -106,11 +74,15 @@ impl Member {
         };
         Ok(match call {
             Call::Stat { name, version } => {
-                json(storage()?.0.stat(&name, version.as_deref()).await?)
+                json(storage()?.shard.stat(&name, version.as_deref()).await?)
             }
-            Call::Change(changes) => json(storage()?.0.change(changes).await?),
-            Call::Report(report) => json(storage()?.1.receive(report).await?),
-            Call::List(query) => json(storage()?.1.list(&query)?),
+            Call::Change(changes) => json(storage()?.shard.change(changes).await?),
+            Call::Report(report) => json(storage()?.index.receive(report).await?),
+            Call::ReportNow => {
+                storage()?.shard.report_now();
+                json(())
+            }
+            Call::List(query) => json(storage()?.index.list(&query)?),
             Call::Charge(charge) => json(self.limiter.charge(charge)),
             Call::Tell(order) => {
                 self.workers.tell_all(&order);

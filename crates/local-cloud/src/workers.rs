@@ -6,24 +6,15 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    Fleet, StoreFaults,
     annex::Annex,
-    cloud::Setup,
+    clients::FrontState,
     credentials::WORKER_KEY_PREFIX,
-    front::{FrontState, Order},
+    fleet::Fleet,
+    messages::{Order, UploadMoment},
+    options::StoreFaults,
+    setup::Setup,
 };
-
-/// A point in an upload at which a worker can be killed.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum UploadMoment {
-    /// About half of the body has arrived.
-    Midway,
-    /// The write has landed, and the reply is not yet sent.
-    Stored,
-}
 
 type UploadHook = Box<dyn Fn(UploadMoment) -> bool + Send + Sync>;
 type UploadHooks = Arc<Mutex<HashMap<String, Arc<UploadHook>>>>;

@@ -9,8 +9,8 @@ use rand::Rng;
 use s3s::Body;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Client, FrontState, HangUp, Line};
 use crate::{
+    clients::{Client, FrontState, HangUp, Line},
     credentials::Secret,
     functions::{self, Functions},
 };

@@ -1,50 +1,22 @@
 //! The one endpoint: it puts each client on its link, and hands its requests to S3, Lambda or the fleet.
 
 mod invoke;
-mod link;
-mod path;
 pub mod server;
-mod socket;
-mod state;
 pub mod tls;
-mod window;
 
-use std::{error::Error, fmt, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use http::{Request, Response};
 use hyper::body::Incoming;
 use s3s::Body;
 
-pub use self::{
-    socket::Line,
-    state::{Client, FrontState, Order},
-};
 use crate::{
-    Conditions, Fleet,
+    clients::{FrontState, HangUp, Line},
     credentials::{Authorization, Secret, WORKER_KEY_PREFIX},
+    fleet::{Fleet, Local},
     member::{self, Member},
     s3::S3Endpoint,
 };
-
-/// Room for S3's largest request head.
-const MIN_BUFFER_BYTES: usize = 16 << 10;
-
-/// Closes the connection, or resets the HTTP/2 stream, with no reply.
-#[derive(Clone, Copy, Debug)]
-pub struct HangUp;
-
-impl fmt::Display for HangUp {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("hung up on purpose")
-    }
-}
-
-impl Error for HangUp {}
-
-/// The size of a connection's buffers. Slow links come with many streams, so they get small ones.
-pub fn buffer_bytes(conditions: &Conditions) -> usize {
-    link::quantum_bytes(conditions.link).max(MIN_BUFFER_BYTES)
-}
 
 pub struct Front {
     pub state: Arc<FrontState>,

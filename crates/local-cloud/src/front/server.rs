@@ -15,10 +15,8 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{
-    Front,
-    socket::{Line, Socket},
-};
+use super::Front;
+use crate::clients::{self, Line, Socket};
 
 const BACKLOG: u32 = 65_535;
 /// What Lambda's endpoint allows on one HTTP/2 connection.
@@ -62,7 +60,8 @@ async fn connection(
     front: Arc<Front>,
 ) -> Result<(), StdError> {
     let conditions = &front.state.conditions;
-    let (idle_timeout, buffer_bytes) = (conditions.idle_timeout, super::buffer_bytes(conditions));
+    let idle_timeout = conditions.idle_timeout;
+    let buffer_bytes = clients::buffer_bytes(conditions);
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     // Otherwise the kernel takes megabytes for a stream that nobody reads, and the link is charged for them.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::FunctionConditions;
+use crate::options::FunctionConditions;
 
 /// Which limit turned an invocation away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +121,8 @@ mod tests {
 
     #[test]
     fn warm_workers_need_no_allowance_and_expire() {
-        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let start = Instant::now();
+        let second = Duration::from_secs(1);
         let mut admission = Admission::new(2000, 1000, start);
         admit_all(&mut admission, start);
         admission.release(start, Some(1));

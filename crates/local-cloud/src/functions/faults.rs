@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
-use super::FunctionConditions;
+use crate::options::FunctionConditions;
 
 /// A fault, named in the log as its option is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

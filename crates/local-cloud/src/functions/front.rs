@@ -11,7 +11,7 @@ use super::api::{self, Answer, Invoke};
 use super::launcher::{Launcher, QUEUE_POLL};
 use super::log::Trigger;
 use super::routes::{Outcome, Routes};
-use crate::Workers;
+use crate::workers::Workers;
 
 /// Marks an offer to a launcher as an asynchronous event.
 const EVENT_HEADER: &str = "x-event";

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use skysort_core::{cost::Architecture, platform::MemorySizes};
 
-use crate::Conditions;
+use crate::options::Conditions;
 
 pub const NAME: &str = "skysort";
 pub const ARN: &str = "arn:aws:lambda:us-east-1:000000000000:function:skysort";

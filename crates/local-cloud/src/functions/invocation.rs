@@ -1,6 +1,5 @@
 //! The life of one invocation on its worker: hand over the event, enforce the limits, strike, collect the result.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -8,18 +7,32 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
-use super::FunctionConditions;
 use super::api::{Invoke, MAX_PAYLOAD_BYTES};
 use super::faults::{Draw, Fault, Kind};
-use super::launcher::Launcher;
 use super::pace::Pace;
 use super::runtime_api::{Call, Event};
 use super::worker::Worker;
+use crate::options::FunctionConditions;
 
 /// The memory that comes with one processor on Lambda.
 const PROCESSOR_BYTES: u64 = 1769 << 20;
 /// How often a fault that waits for its moment is looked at.
 const FAULT_POLL: Duration = Duration::from_millis(2);
+
+/// What an invocation needs from the launcher that runs it.
+pub trait Host {
+    fn conditions(&self) -> &FunctionConditions;
+
+    fn guess_length(&self, kind: Kind) -> Option<Duration>;
+
+    fn mass_kill_at(&self) -> Instant;
+
+    /// The time between two readings of one worker's memory.
+    fn measuring_period(&self) -> Duration;
+
+    /// Runs a second copy of an invocation, as soon as the limits allow.
+    fn invoke_again(&self, request_id: String, invoke: Invoke);
+}
 
 /// How an invocation ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -83,8 +96,8 @@ impl Invocation {
     }
 
     /// Runs to the end. Unless the fate spares the worker, the caller must end it.
-    pub async fn run(&mut self, worker: &mut Worker, launcher: &Arc<Launcher>) -> Ending {
-        let conditions = &launcher.conditions;
+    pub async fn run(&mut self, worker: &mut Worker, host: &impl Host) -> Ending {
+        let conditions = host.conditions();
         for (drawn, fault) in [
             (self.draw.slow, Fault::Slow),
             (worker.other_version, Fault::OtherVersion),
@@ -104,7 +117,7 @@ impl Invocation {
                 .limit_cpu(processors, worker.usage.cpu_time, Instant::now());
         }
         worker.process.thaw();
-        let ending = self.supervise(worker, launcher).await;
+        let ending = self.supervise(worker, host).await;
         // As on Lambda, nothing runs between invocations.
         worker.process.freeze();
         if worker.is_over_memory() && ending.0.spares_the_worker() {
@@ -113,15 +126,15 @@ impl Invocation {
         ending
     }
 
-    async fn supervise(&mut self, worker: &mut Worker, launcher: &Arc<Launcher>) -> Ending {
-        let conditions = &launcher.conditions;
+    async fn supervise(&mut self, worker: &mut Worker, host: &impl Host) -> Ending {
+        let conditions = host.conditions();
         let deadline = self.started + conditions.timeout;
         let mut event = Some(Event {
             request_id: self.request_id.clone(),
             deadline: SystemTime::now() + deadline.saturating_duration_since(Instant::now()),
             payload: self.request.payload.clone(),
         });
-        let mut measure_at = Instant::now() + launcher.measuring_period();
+        let mut measure_at = Instant::now() + host.measuring_period();
         let mut frozen = false;
         loop {
             let now = Instant::now();
@@ -140,9 +153,9 @@ impl Invocation {
                 if worker.is_over_memory() {
                     return self.out_of_memory();
                 }
-                measure_at = now + launcher.measuring_period();
+                measure_at = now + host.measuring_period();
             }
-            if let Some(ending) = self.strike_what_is_due(launcher) {
+            if let Some(ending) = self.strike_what_is_due(host) {
                 return ending;
             }
             self.pace.advance(now, || worker.process.cpu_time());
@@ -165,7 +178,7 @@ impl Invocation {
                 self.pace.next_change(),
                 (!self.draw.timed.is_empty())
                     .then_some(now + FAULT_POLL.max(self.started.elapsed() / 200)),
-                self.mass_kill_at(launcher),
+                self.mass_kill_at(host),
             ];
             let wake_at = wake_at
                 .into_iter()
@@ -207,17 +220,17 @@ impl Invocation {
         (if failed { Fate::Error } else { Fate::Ok }, payload)
     }
 
-    fn mass_kill_at(&self, launcher: &Launcher) -> Option<Instant> {
+    fn mass_kill_at(&self, host: &impl Host) -> Option<Instant> {
         self.draw
             .mass_kill
-            .then(|| launcher.mass_kill_at())
+            .then(|| host.mass_kill_at())
             .filter(|moment| *moment >= self.started)
     }
 
     /// Applies every fault whose moment has come. Gives the ending if one of them is fatal.
-    fn strike_what_is_due(&mut self, launcher: &Arc<Launcher>) -> Option<Ending> {
+    fn strike_what_is_due(&mut self, host: &impl Host) -> Option<Ending> {
         if self
-            .mass_kill_at(launcher)
+            .mass_kill_at(host)
             .is_some_and(|moment| moment <= Instant::now())
         {
             self.note(Fault::MassKill);
@@ -226,7 +239,7 @@ impl Invocation {
         if self.draw.timed.is_empty() {
             return None;
         }
-        let lived = match launcher.guess_length(self.kind) {
+        let lived = match host.guess_length(self.kind) {
             _ if self.result.is_some() => 1.0,
             Some(usual) if self.draw.slow => self
                 .started
@@ -244,11 +257,11 @@ impl Invocation {
             self.note(fault);
             match fault {
                 Fault::InvokeTwice => {
-                    launcher.invoke_again(self.request_id.clone(), self.request.clone())
+                    host.invoke_again(self.request_id.clone(), self.request.clone())
                 }
                 Fault::Pause => self
                     .pace
-                    .pause_until(Instant::now() + launcher.conditions.pause_for),
+                    .pause_until(Instant::now() + host.conditions().pause_for),
                 Fault::OutOfMemory => return Some(self.out_of_memory()),
                 Fault::Vanish => return Some((Fate::Vanished, Bytes::new())),
                 _ => return Some(self.killed()),

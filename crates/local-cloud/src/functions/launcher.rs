@@ -12,16 +12,18 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::FunctionConditions;
 use super::admission::{Admission, Throttle, share_of};
 use super::api::{Invoke, Reply};
 use super::faults::{Draw, Fault, Kind, Lengths};
 use super::function::{Function, Version};
-use super::invocation::{Ending, Fate, Invocation};
+use super::invocation::{Ending, Fate, Host, Invocation};
 use super::log::{self, Entry, InvocationLog, Trigger};
 use super::process::Group;
 use super::worker::{Blueprint, Worker};
-use crate::{Conditions, Workers};
+use crate::{
+    options::{Conditions, FunctionConditions},
+    workers::Workers,
+};
 
 /// How often a queued event asks for a slot, and idle workers are looked over.
 pub const QUEUE_POLL: Duration = Duration::from_millis(100);
@@ -119,19 +121,6 @@ impl Launcher {
         self.admit(invoke, trigger, uuid::Uuid::new_v4().to_string())
     }
 
-    /// Runs a second copy of an invocation, as soon as the limits allow.
-    pub fn invoke_again(self: &Arc<Self>, request_id: String, invoke: Invoke) {
-        let this = self.clone();
-        self.spawn(async move {
-            while this
-                .admit(invoke.clone(), Trigger::Duplicate, request_id.clone())
-                .is_err()
-            {
-                sleep(QUEUE_POLL).await;
-            }
-        });
-    }
-
     /// Makes every task end. The workers die with their tasks, and at the latest with the group.
     pub fn halt(&self) {
         self.stopping.cancel();
@@ -143,19 +132,6 @@ impl Launcher {
         self.tasks.close();
         self.tasks.wait().await;
         self.retire_idle(Duration::ZERO).await;
-    }
-
-    pub fn guess_length(&self, kind: Kind) -> Option<Duration> {
-        self.state.lock().unwrap().lengths.guess(kind)
-    }
-
-    pub fn mass_kill_at(&self) -> Instant {
-        *self.first_invocation.get_or_init(Instant::now) + self.conditions.mass_kill_after
-    }
-
-    /// The time between two readings of one worker's memory. It keeps all readings together to 2,000 a second.
-    pub fn measuring_period(&self) -> Duration {
-        Duration::from_micros(500) * self.state.lock().unwrap().admission.running().max(40) as u32
     }
 
     /// Runs `task` until it ends or the launcher stops.
@@ -308,5 +284,36 @@ impl Launcher {
                 .map(|mut worker| async move { worker.process.end().await }),
         )
         .await;
+    }
+}
+
+impl Host for Arc<Launcher> {
+    fn conditions(&self) -> &FunctionConditions {
+        &self.conditions
+    }
+
+    fn guess_length(&self, kind: Kind) -> Option<Duration> {
+        self.state.lock().unwrap().lengths.guess(kind)
+    }
+
+    fn mass_kill_at(&self) -> Instant {
+        *self.first_invocation.get_or_init(Instant::now) + self.conditions.mass_kill_after
+    }
+
+    /// Keeps all readings together to 2,000 a second.
+    fn measuring_period(&self) -> Duration {
+        Duration::from_micros(500) * self.state.lock().unwrap().admission.running().max(40) as u32
+    }
+
+    fn invoke_again(&self, request_id: String, invoke: Invoke) {
+        let this = self.clone();
+        self.spawn(async move {
+            while this
+                .admit(invoke.clone(), Trigger::Duplicate, request_id.clone())
+                .is_err()
+            {
+                sleep(QUEUE_POLL).await;
+            }
+        });
     }
 }

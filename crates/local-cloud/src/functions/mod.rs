@@ -5,7 +5,6 @@
 
 mod admission;
 mod api;
-mod conditions;
 mod faults;
 mod front;
 mod function;
@@ -27,10 +26,9 @@ use http_body_util::Full;
 
 use self::api::Operation;
 pub use self::api::error;
-pub use self::conditions::FunctionConditions;
 use self::front::Front;
 use self::launcher::Launcher;
-use crate::{Conditions, Workers};
+use crate::{options::Conditions, workers::Workers};
 
 /// The running function service.
 pub struct Functions {
@@ -40,7 +38,7 @@ pub struct Functions {
 
 impl Functions {
     /// Starts the service with `worker_program` as the function.
-    pub async fn start(
+    pub fn start(
         conditions: &Conditions,
         worker_program: PathBuf,
         workers: Arc<Workers>,

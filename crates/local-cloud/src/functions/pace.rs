@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::FunctionConditions;
+use crate::options::FunctionConditions;
 
 /// A slow worker runs for this long, and is then frozen for the rest of its turn.
 const SLOW_SLICE: Duration = Duration::from_millis(5);

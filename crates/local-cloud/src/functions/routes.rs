@@ -85,7 +85,8 @@ mod tests {
 
     #[test]
     fn a_dead_launcher_is_skipped_and_tried_again_later() {
-        let (mut routes, now) = (Routes::new(4, 2), Instant::now());
+        let mut routes = Routes::new(4, 2);
+        let now = Instant::now();
         assert_eq!(routes.pick(now), Some(0));
         routes.settle(0, Outcome::Unreachable, now);
         assert_eq!(pick_all(&mut routes, now + AFTER_REFUSAL), [1, 1]);

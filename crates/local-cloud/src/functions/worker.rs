@@ -9,12 +9,11 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::{mpsc, oneshot};
 
-use super::FunctionConditions;
 use super::faults::Fault;
 use super::function::{self, Version};
 use super::process::{Process, Usage};
 use super::runtime_api::{Event, RuntimeApi};
-use crate::{UploadMoment, WorkerPass};
+use crate::{messages::UploadMoment, options::FunctionConditions, workers::WorkerPass};
 
 /// A worker, busy or idle. Dropping it ends it.
 pub struct Worker {

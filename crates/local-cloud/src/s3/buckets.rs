@@ -14,9 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{address::object_name, policy::Policy};
 use crate::{
-    front::FrontState,
+    clients::FrontState,
+    entry::{Change, Condition, Encryption, Summary, history_prefix},
+    messages::Query,
     refusal::{Refusal, Result},
-    store::{Change, Condition, Encryption, Query, Store, Summary, history_prefix},
+    store::Store,
 };
 
 const RECORDS: &str = ".buckets/";

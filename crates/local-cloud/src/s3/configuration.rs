@@ -4,8 +4,9 @@ use s3s::{S3ErrorCode, dto::*};
 
 use super::{buckets::Settings, exchange::Exchange, policy::Policy};
 use crate::{
+    entry::Encryption,
+    messages::Access,
     refusal::{Refusal, Result},
-    store::{Access, Encryption},
 };
 
 async fn read(exchange: &Exchange, bucket: &str, op: &str) -> Result<Settings> {

@@ -4,8 +4,8 @@ use s3s::{Body, S3ErrorCode, dto::StreamingBlob};
 
 use super::exchange::Exchange;
 use crate::{
-    StoreFaults, from_arguments,
-    front::Order,
+    messages::Order,
+    options::{StoreFaults, from_arguments},
     refusal::{Refusal, Result},
 };
 

@@ -13,8 +13,9 @@ use s3s::{
 
 use super::{address::object_name, exchange::Exchange, write};
 use crate::{
+    entry::{Action, Change, Condition},
+    messages::Access,
     refusal::{Refusal, Result},
-    store::{Access, Action, Change, Condition},
 };
 
 const MAX_KEYS: usize = 1000;

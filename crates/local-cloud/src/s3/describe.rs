@@ -11,7 +11,7 @@ use super::{
     exchange::Exchange,
     parts,
 };
-use crate::{checksum::Coverage, refusal::Result, store::Entry};
+use crate::{checksum::Coverage, entry::Entry, refusal::Result};
 
 const MAX_PAGE_PARTS: i32 = 1000;
 

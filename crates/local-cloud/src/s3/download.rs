@@ -17,8 +17,9 @@ use tokio::time::sleep;
 use super::{address::object_name, exchange::Exchange, parts};
 use crate::{
     checksum::{Checksum, Coverage},
+    entry::{Entry, Summary},
     refusal::{Refusal, Result},
-    store::{Chunks, Entry, Summary},
+    store::Chunks,
 };
 
 /// An object can be replaced between looking it up and opening it.

@@ -20,11 +20,12 @@ use super::{
     log::{Record, RequestLog},
 };
 use crate::{
-    Fleet, HangUp, StoreFaults, UploadMoment,
-    front::{Client, FrontState, Line, Order},
-    member::Call,
+    clients::{Client, FrontState, HangUp, Line},
+    fleet::Fleet,
+    messages::{Access, Call, Order, UploadMoment},
+    options::StoreFaults,
     refusal::{Refusal, Result},
-    store::{Access, Partition, RateLimits, Store},
+    store::{Partition, RateLimits, Store},
 };
 
 /// The spread of a log-normal latency whose 95th percentile is 2.5 medians: ln(2.5) / 1.645.

@@ -11,8 +11,9 @@ use s3s::{
 
 use super::{address::object_name, checksums, exchange::Exchange};
 use crate::{
+    entry::Summary,
+    messages::{Access, Query},
     refusal::{Refusal, Result},
-    store::{Access, Query, Summary},
 };
 
 const MAX_PAGE_KEYS: i32 = 1000;

@@ -42,9 +42,9 @@ use self::{
     service::Service,
 };
 use crate::{
-    Fleet, HangUp,
-    cloud::Setup,
-    front::{Client, FrontState, Line},
+    clients::{Client, FrontState, HangUp, Line},
+    fleet::Fleet,
+    setup::Setup,
     store::{RateLimits, Store},
 };
 
@@ -125,7 +125,8 @@ impl S3Endpoint {
         exchange.finish(response.status()).await?;
         // A client that is still sending would see a broken connection in place of the refusal.
         if !response.status().is_success() && !asks_first {
-            let (mut rest, idle_timeout) = (frames(), self.shared.state.conditions.idle_timeout);
+            let idle_timeout = self.shared.state.conditions.idle_timeout;
+            let mut rest = frames();
             while let Ok(Some(Ok(_))) = tokio::time::timeout(idle_timeout, rest.next()).await {}
         }
         Ok(response)

@@ -17,8 +17,10 @@ use super::{
 };
 use crate::{
     checksum::{Algorithm, Checksum, Coverage},
+    entry::{Assembly, Change, Entry, Put, Summary},
+    messages::Access,
     refusal::{Refusal, Result},
-    store::{Access, Assembly, Change, Entry, Put, Store, Summary},
+    store::Store,
 };
 
 const MIN_PART_BYTES: u64 = 5 << 20;

@@ -2,11 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    checksum::Checksum,
-    refusal::Result,
-    store::{Entry, Store},
-};
+use crate::{checksum::Checksum, entry::Entry, refusal::Result, store::Store};
 
 #[derive(Deserialize, Serialize)]
 pub struct Part {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
+    entry::Encryption,
     refusal::{Refusal, Result},
-    store::Encryption,
 };
 
 const ALGORITHM_KEY: &str = "s3:x-amz-server-side-encryption";

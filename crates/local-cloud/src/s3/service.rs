@@ -12,10 +12,8 @@ use super::{
 };
 use crate::{
     credentials::REGION,
-    store::{
-        self,
-        Access::{self, Read, Write},
-    },
+    messages::Access::{self, Read, Write},
+    store,
 };
 
 type Reply<T> = S3Result<S3Response<T>>;

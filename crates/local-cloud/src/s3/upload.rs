@@ -8,10 +8,10 @@ use s3s::{Body, S3ErrorCode, S3Request, dto::StreamingBlob};
 
 use super::{checksums::Verifier, exchange::Exchange};
 use crate::{
-    UploadMoment,
     checksum::Algorithm,
+    entry::{Action, Change, Put, Summary},
+    messages::{Access, UploadMoment},
     refusal::{Refusal, Result},
-    store::{Access, Action, Change, Put, Summary},
 };
 
 const MAX_UPLOAD_BYTES: u64 = 5 << 30;

@@ -14,8 +14,9 @@ use super::{
     listing::{encode_key, page_limit, storage_class},
 };
 use crate::{
+    entry::{Summary, history_prefix, name_of_history},
+    messages::Access,
     refusal::{Refusal, Result},
-    store::{Access, Summary, history_prefix, name_of_history},
 };
 
 pub async fn list(

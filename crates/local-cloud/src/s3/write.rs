@@ -18,8 +18,9 @@ use super::{
     upload::Upload,
 };
 use crate::{
+    entry::{Condition, Encryption, Labels, Put},
+    messages::Access,
     refusal::{Refusal, Result},
-    store::{Access, Condition, Encryption, Labels, Put},
 };
 
 const STORAGE_CLASSES: [&str; 8] = [
@@ -47,11 +48,11 @@ macro_rules! new_object {
         $crate::s3::write::NewObject {
             bucket: $input.bucket.clone(),
             key: $input.key.clone(),
-            labels: $crate::store::Labels {
+            labels: $crate::entry::Labels {
                 content_type: $input.content_type,
                 metadata: $input.metadata.into_iter().flatten().collect(),
                 encryption: $input.server_side_encryption.map(|algorithm| {
-                    $crate::store::Encryption {
+                    $crate::entry::Encryption {
                         algorithm: algorithm.as_str().to_owned(),
                         kms_key: $input.ssekms_key_id,
                     }

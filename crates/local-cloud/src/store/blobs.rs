@@ -11,17 +11,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use rustix::buffer::spare_capacity;
 use twox_hash::XxHash3_128;
 
-use super::{BlobId, Chunks, on_disk};
+use super::disk::on_disk;
 use crate::{
     checksum::{Algorithm, Checksum, Hasher},
+    entry::BlobId,
     refusal::{Refusal, Result},
 };
 
 const WRITE_BATCH_BYTES: usize = 512 << 10;
+
+pub type Chunks = BoxStream<'static, Result<Bytes>>;
 
 /// A new blob.
 pub struct Written {
@@ -66,7 +72,8 @@ impl Blobs {
         let blob = BlobId(rand::random());
         let path = self.path(blob);
         let mut draft = access(self.durable, move || Draft::create(path, algorithm)).await?;
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        let mut batch = Vec::new();
+        let mut batch_bytes = 0;
         while let Some(chunk) = chunks.try_next().await? {
             batch_bytes += chunk.len();
             batch.push(chunk);
@@ -96,7 +103,8 @@ impl Blobs {
             io::ErrorKind::NotFound => Refusal::no_such_key(),
             _ => error.into(),
         })?;
-        let (chunk_bytes, durable) = (self.chunk_bytes as u64, self.durable);
+        let chunk_bytes = self.chunk_bytes as u64;
+        let durable = self.durable;
         let starts = range.clone().step_by(self.chunk_bytes);
         let chunks = stream::iter(starts).then(move |start| {
             let file = file.clone();

@@ -1,7 +1,7 @@
-//! Every name in the fleet, in order, as the shards have reported them.
+//! The names of some of the fleet's shards, in order, as those have reported them.
 //!
-//! The first store answers listings from its index. The names live in memory and are rebuilt from the shards after a
-//! restart. Only each shard's highest version goes to disk, to expose a shard that has lost acknowledged changes.
+//! The first few stores answer listings from their indexes. The names live in memory and are rebuilt from the shards
+//! after a restart. Only each shard's highest version goes to disk, to expose a shard that has lost acknowledged changes.
 
 use std::{
     collections::BTreeMap,
@@ -14,48 +14,26 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
-use serde::{Deserialize, Serialize};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
-use super::{Summary, on_disk};
-use crate::refusal::{Refusal, Result};
+use super::{disk::on_disk, layout::Layout};
+use crate::{
+    entry::Summary,
+    fleet::Fleet,
+    messages::{Call, Page, Query, Report, Verdict},
+    refusal::{Refusal, Result},
+};
 
-/// A shard's changes after version `since`, or with `None` all that it holds.
-#[derive(Deserialize, Serialize)]
-pub struct Report {
-    pub shard: usize,
-    pub since: Option<u64>,
-    pub version: u64,
-    pub changes: Vec<(String, Option<Summary>)>,
-}
-
-#[derive(Deserialize, Serialize)]
-pub enum Verdict {
-    Accepted,
-    SendEverything,
-    Behind { acknowledged: u64 },
-}
-
-#[derive(Clone, Default, Deserialize, Serialize)]
-pub struct Query {
-    pub prefix: String,
-    /// Only names and folders above this are listed.
-    pub after: String,
-    /// Names that have this after the prefix are rolled up into folders.
-    pub delimiter: Option<String>,
-    pub limit: usize,
-}
-
-#[derive(Default, Deserialize, Serialize)]
-pub struct Page {
-    pub objects: Vec<(String, Summary)>,
-    pub folders: Vec<String>,
-    /// The `after` of the next page, if there is one.
-    pub next: Option<String>,
-}
+/// How often an index asks the shards that it has not heard from since it started.
+const GATHER_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Index {
+    /// The shards that it answers listings for. It may also be the witness of another.
+    listed: Vec<usize>,
     state: Mutex<State>,
     /// `None` on a single machine, which has nobody to expose.
     versions_file: Option<VersionsFile>,
@@ -81,7 +59,8 @@ impl VersionsFile {
         let wanted = self.writes.load(SeqCst);
         let mut synced = self.synced_writes.lock().await;
         if *synced < wanted {
-            let (file, covered) = (self.file.clone(), self.writes.load(SeqCst));
+            let covered = self.writes.load(SeqCst);
+            let file = self.file.clone();
             on_disk(move || file.sync_data()).await?;
             *synced = covered;
         }
@@ -102,7 +81,8 @@ struct Progress {
 }
 
 impl Index {
-    pub fn open(dir: &Path, shards: usize) -> io::Result<Self> {
+    pub fn open(dir: &Path, layout: Layout, store: usize) -> io::Result<Self> {
+        let shards = layout.shards;
         let mut state = State {
             names: BTreeMap::new(),
             shards: vec![Progress::default(); shards],
@@ -128,9 +108,30 @@ impl Index {
             });
         }
         Ok(Self {
+            listed: layout.listed_by(store).collect(),
             state: Mutex::new(state),
             versions_file,
         })
+    }
+
+    /// Asks for reports until it has them all, since an idle shard does not notice that its index has restarted.
+    pub async fn gather(self: Arc<Self>, fleet: Arc<Fleet>) {
+        loop {
+            let silent = self.unheard(&self.state.lock().unwrap());
+            if silent.is_empty() {
+                return;
+            }
+            let members = silent.into_iter().map(|shard| fleet.stores()[shard]);
+            let asking = join_all(members.map(|member| fleet.call::<()>(member, &Call::ReportNow)));
+            _ = tokio::join!(timeout(GATHER_PERIOD, asking), sleep(GATHER_PERIOD));
+        }
+    }
+
+    fn unheard(&self, state: &State) -> Vec<usize> {
+        let listed = self.listed.iter().copied();
+        listed
+            .filter(|&shard| !state.shards[shard].complete)
+            .collect()
     }
 
     pub async fn receive(&self, report: Report) -> Result<Verdict> {
@@ -180,7 +181,7 @@ impl Index {
 
     pub fn list(&self, query: &Query) -> Result<Page> {
         let state = self.state.lock().unwrap();
-        if let Some(shard) = state.shards.iter().position(|progress| !progress.complete) {
+        if let Some(shard) = self.unheard(&state).first() {
             return Err(Refusal::unavailable(format_args!(
                 "Shard {} has not reported its objects.",
                 shard + 1
@@ -215,4 +216,34 @@ impl Index {
         }
         Ok(page)
     }
+}
+
+/// Makes one page of the pages that several indexes gave for `query`.
+pub fn merge(pages: Vec<Page>, query: &Query) -> Page {
+    let mut has_more = pages.iter().any(|page| page.next.is_some());
+    let mut items = BTreeMap::new();
+    for page in pages {
+        items.extend(
+            page.objects
+                .into_iter()
+                .map(|(name, summary)| (name, Some(summary))),
+        );
+        items.extend(page.folders.into_iter().map(|folder| (folder, None)));
+    }
+    while items.len() > query.limit {
+        items.pop_last();
+        has_more = true;
+    }
+    let last = items.keys().next_back().unwrap_or(&query.after);
+    let mut merged = Page {
+        next: has_more.then(|| last.clone()),
+        ..Page::default()
+    };
+    for (name, summary) in items {
+        match summary {
+            Some(summary) => merged.objects.push((name, summary)),
+            None => merged.folders.push(name),
+        }
+    }
+    merged
 }

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::Entry;
+use crate::entry::Entry;
 
 const FILE_NAME: &str = "journal.jsonl";
 
@@ -48,7 +48,8 @@ impl Journal {
         } else {
             Vec::new()
         };
-        let (mut version, mut entries) = (0, HashMap::new());
+        let mut version = 0;
+        let mut entries = HashMap::new();
         let mut lines = text.split_inclusive(|&byte| byte == b'\n').peekable();
         while let Some(line) = lines.next() {
             let line: Line<Batch> = match serde_json::from_slice(line) {

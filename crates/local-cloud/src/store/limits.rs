@@ -10,10 +10,13 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{Conditions, Fleet, Partitions, member::Call};
+use crate::{
+    fleet::Fleet,
+    messages::{Access, Call, Charge},
+    options::{Conditions, Partitions},
+};
 
 /// A rested partition serves this much of its rate at once.
 const BURST_SECONDS: f64 = 0.25;
@@ -22,20 +25,6 @@ const MAX_SLICES: usize = 16;
 const MIN_SLICE_PER_SECOND: usize = 200;
 /// How long a slice may be silent before another is asked as well.
 const SLICE_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub enum Access {
-    Read,
-    Write,
-}
-
-#[derive(Clone, Copy, Deserialize, Serialize)]
-pub struct Charge {
-    partition: u64,
-    access: Access,
-    requests: usize,
-    slice_per_second: f64,
-}
 
 /// One of a bucket's rate limits.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -156,7 +145,8 @@ mod tests {
     use super::*;
 
     fn admitted_in_ten_seconds(requests: usize) -> usize {
-        let (limiter, start) = (Limiter::default(), Instant::now());
+        let limiter = Limiter::default();
+        let start = Instant::now();
         let charge = Charge {
             partition: 0,
             access: Access::Write,

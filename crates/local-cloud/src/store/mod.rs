@@ -1,68 +1,94 @@
 //! The store behind the S3 protocol: one flat, ordered space of names, spread over the fleet's shards.
 //!
 //! A name hashes to one [`Shard`], which holds its bytes and decides its conditional writes. Each shard reports its
-//! changes to the [`Index`] before it acknowledges them, so that a listing is one call however many shards there are.
+//! changes to its [`Index`] before it acknowledges them, so that a listing takes one call for a hundred shards or so.
 //! [`Store`] is how any process of the fleet uses them.
 
 mod blobs;
-mod entry;
+mod disk;
 mod index;
 mod journal;
+mod layout;
 mod limits;
 mod shard;
 mod table;
 
 use std::{
     collections::BTreeMap,
-    io,
     ops::Range,
+    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use bytes::Bytes;
-use futures::{
-    StreamExt, TryStreamExt,
-    future::try_join_all,
-    stream::{self, BoxStream},
-};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::Body;
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
-use self::entry::PartTable;
 pub use self::{
-    blobs::Blobs,
-    entry::{
-        Action, Assembly, BlobId, Change, Changed, Condition, Encryption, Entry, Labels, Put,
-        Summary, history_prefix, name_of_history,
-    },
-    index::{Index, Page, Query, Report},
-    limits::{Access, Charge, Limiter, Partition, RateLimits},
-    shard::Shard,
+    blobs::{Blobs, Chunks},
+    layout::Layout,
+    limits::{Limiter, Partition, RateLimits},
 };
+use self::{index::Index, shard::Shard};
 use crate::{
-    Fleet,
-    member::{Call, Errand},
+    entry::{Action, BlobId, Change, Changed, Condition, Entry, PartTable, Put, Summary},
+    fleet::Fleet,
+    messages::{Call, Errand, Page, Query},
     refusal::{Refusal, Result},
 };
 
 /// A paused shard keeps its connections open and never answers.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub type Chunks = BoxStream<'static, Result<Bytes>>;
+/// What a member that holds objects keeps.
+pub struct Storage {
+    pub shard: Arc<Shard>,
+    pub index: Arc<Index>,
+}
+
+impl Storage {
+    pub fn open(
+        dir: &Path,
+        durable: bool,
+        fleet: Arc<Fleet>,
+        layout: Layout,
+        blobs: Arc<Blobs>,
+    ) -> anyhow::Result<Self> {
+        let number = fleet
+            .stores()
+            .partition_point(|&member| member < fleet.me());
+        Ok(Self {
+            shard: Arc::new(Shard::open(
+                dir.into(),
+                durable,
+                fleet,
+                layout,
+                number,
+                blobs,
+            )?),
+            index: Arc::new(Index::open(dir, layout, number)?),
+        })
+    }
+}
 
 pub struct Store {
     fleet: Arc<Fleet>,
+    layout: Layout,
     /// This machine's blobs, which all its processes read and write directly.
     blobs: Arc<Blobs>,
 }
 
 impl Store {
-    pub fn new(fleet: Arc<Fleet>, blobs: Arc<Blobs>) -> Self {
-        Self { fleet, blobs }
+    pub fn new(fleet: Arc<Fleet>, layout: Layout, blobs: Arc<Blobs>) -> Self {
+        Self {
+            fleet,
+            layout,
+            blobs,
+        }
     }
 
     fn owner(&self, name: &str) -> usize {
@@ -80,9 +106,11 @@ impl Store {
     }
 
     pub async fn list(&self, query: Query) -> Result<Page> {
-        self.fleet
-            .call(self.fleet.stores()[0], &Call::List(query))
-            .await
+        let call = Call::List(query.clone());
+        let indexes = &self.fleet.stores()[..self.layout.indexes];
+        let pages =
+            try_join_all(indexes.iter().map(|&member| self.fleet.call(member, &call))).await?;
+        Ok(index::merge(pages, &query))
     }
 
     /// Every name that starts with `prefix`.
@@ -236,11 +264,4 @@ impl Store {
 
 pub fn into_body(chunks: Chunks) -> Body {
     Body::http_body_unsync(StreamBody::new(chunks.map_ok(Frame::data)))
-}
-
-/// Runs disk work off the threads that serve sockets.
-async fn on_disk<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }

@@ -20,27 +20,28 @@ use tokio::{
 };
 
 use super::{
-    Blobs, Change, Changed, Entry, Report,
-    index::Verdict,
+    blobs::Blobs,
+    disk::on_disk,
     journal::{Journal, Place},
-    on_disk,
+    layout::Layout,
     table::Table,
 };
 use crate::{
-    Fleet,
-    member::Call,
+    entry::{Change, Changed, Entry},
+    fleet::Fleet,
+    messages::{Call, Report, Verdict},
     refusal::{Refusal, Result},
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(1);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// An idle shard still reports, so that an index that has restarted can ask for everything.
-const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const DISK_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Shard {
     dir: PathBuf,
     place: Place,
+    layout: Layout,
     durable: bool,
     fleet: Arc<Fleet>,
     blobs: Arc<Blobs>,
@@ -57,30 +58,31 @@ impl Shard {
         dir: PathBuf,
         durable: bool,
         fleet: Arc<Fleet>,
+        layout: Layout,
+        number: usize,
         blobs: Arc<Blobs>,
     ) -> anyhow::Result<Self> {
         let lock = File::open(&dir)?;
         lock.try_lock().context("another local-cloud is using it")?;
-        let stores = fleet.stores();
         let place = Place {
-            shard: stores.partition_point(|&member| member < fleet.me()),
-            shards: stores.len(),
+            shard: number,
+            shards: layout.shards,
         };
         let (version, entries) = Journal::replay(&dir, place)?;
         let journal = Mutex::new(Journal::create(&dir, place, durable, version, &entries)?);
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
         let state = Mutex::new(Table::new(version, entries));
-        let (changed, settled) = Default::default();
         Ok(Self {
             dir,
             place,
+            layout,
             durable,
             fleet,
             blobs,
             state,
             journal,
-            changed,
-            settled,
+            changed: Notify::new(),
+            settled: watch::Sender::new(None),
             lock,
         })
     }
@@ -118,6 +120,10 @@ impl Shard {
         outcomes.into_iter().collect()
     }
 
+    pub fn report_now(&self) {
+        self.changed.notify_one();
+    }
+
     pub async fn started(&self) -> Result<()> {
         self.await_settled(0, START_TIMEOUT).await
     }
@@ -145,7 +151,7 @@ impl Shard {
                 Ok(Verdict::Accepted) => {
                     reported = Some(version);
                     self.settled.send_replace(reported);
-                    _ = timeout(REPORT_INTERVAL, self.changed.notified()).await;
+                    self.changed.notified().await;
                 }
                 Ok(Verdict::SendEverything) => {}
                 Ok(Verdict::Behind { acknowledged }) => {
@@ -195,7 +201,8 @@ impl Shard {
             (batch, std::mem::take(&mut state.replaced), report)
         };
         while !batch.is_empty() {
-            let (shard, batch) = (self.clone(), batch.clone());
+            let shard = self.clone();
+            let batch = batch.clone();
             match on_disk(move || shard.journal.lock().unwrap().append(report.version, &batch))
                 .await
             {
@@ -205,22 +212,23 @@ impl Shard {
                     self.dir.display()
                 ),
             }
-            sleep(REPORT_INTERVAL).await;
+            sleep(DISK_RETRY_PAUSE).await;
         }
         self.blobs.discard(replaced);
         report
     }
 
     async fn send(&self, report: Report) -> Result<Verdict> {
-        let (stores, call) = (self.fleet.stores(), Call::Report(report));
-        // The first shard shares its disk with the index, so the second store is its witness.
-        if let (0, Some(&witness)) = (self.place.shard, stores.get(1)) {
-            match self.fleet.call(witness, &call).await? {
+        let stores = self.fleet.stores();
+        let call = Call::Report(report);
+        if let Some(witness) = self.layout.witness_of(self.place.shard) {
+            match self.fleet.call(stores[witness], &call).await? {
                 Verdict::Accepted => {}
                 objection => return Ok(objection),
             }
         }
-        self.fleet.call(stores[0], &call).await
+        let index = self.layout.index_of(self.place.shard);
+        self.fleet.call(stores[index], &call).await
     }
 
     /// Drops every object: an old disk could otherwise bring back deleted or replaced ones.

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{
+use super::journal::Batch;
+use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, history_name},
-    journal::Batch,
+    refusal::{Refusal, Result},
 };
-use crate::refusal::{Refusal, Result};
 
 #[derive(Default)]
 pub struct Table {

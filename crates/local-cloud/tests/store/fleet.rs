@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use crate::{
     harness,
     ports::claim_port,
-    support::{Bucket, code},
+    support::{Bucket, code, pattern},
 };
 
 const ROLES: [&str; 4] = ["launcher", "store", "both", "store"];
@@ -306,4 +306,33 @@ async fn a_member_with_another_secret_is_refused() {
             .await
             .is_empty()
     );
+}
+
+#[tokio::test]
+async fn several_indexes_list_as_one_and_each_is_rebuilt_after_a_restart() {
+    let mut members = Members::start("--stores-per-index 2").await;
+    let bucket = members.through(0);
+    let keys = bucket.fill(30).await;
+    for store in STORES {
+        members.halt(store).await;
+        members.boot(store, "").await;
+        eventually(async || can_list(&bucket).await).await;
+        for page_size in [1, 7, 30] {
+            assert_eq!(bucket.list("", None, page_size).await, keys);
+        }
+        assert_eq!(bucket.list("", Some("-"), 1).await, ["key-"]);
+    }
+}
+
+#[tokio::test]
+async fn unread_and_dropped_downloads_do_not_hold_up_others_from_the_same_store() {
+    let members = Members::start("").await;
+    let bucket = members.through(0);
+    let data = pattern(16 << 20);
+    bucket.put("key", data.clone()).send().await.unwrap();
+    let mut unread = join_all((0..40).map(|_| bucket.get("key").send())).await;
+    assert!(bucket.read("key").await.unwrap() == data);
+    unread.truncate(1);
+    let last = unread.remove(0).unwrap().body.collect().await.unwrap();
+    assert!(last.to_vec() == data);
 }

@@ -10,24 +10,14 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
-use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 use twox_hash::XxHash3_64;
 
 use super::{link::Link, path::Path};
-use crate::{Conditions, StoreFaults};
-
-/// What a member tells its own front, or that of an annex.
-#[derive(Clone, Deserialize, Serialize)]
-pub enum Order {
-    Enrol(String),
-    Slow(String, f64),
-    WatchUploads(String),
-    Dismiss(String),
-    SetFaults(Box<StoreFaults>),
-    /// A bucket was deleted, or its settings changed.
-    ForgetBuckets,
-}
+use crate::{
+    messages::Order,
+    options::{Conditions, StoreFaults},
+};
 
 pub struct Client {
     /// `None` for all clients that are not workers.

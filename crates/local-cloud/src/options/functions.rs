@@ -7,6 +7,8 @@ use clap::Args;
 use skysort_core::cost::Architecture;
 use skysort_units::{parse_share, parse_size, parse_time};
 
+use super::parse::from_arguments;
+
 /// The function's limits and faults. A share is a probability from 0 to 1, drawn for each invocation.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Function limits and faults")]
@@ -105,7 +107,7 @@ impl FunctionConditions {
 
 impl Default for FunctionConditions {
     fn default() -> Self {
-        crate::from_arguments([]).expect("the defaults parse")
+        from_arguments([]).expect("the defaults parse")
     }
 }
 

@@ -8,7 +8,7 @@ use crate::checksum::{Algorithm, Checksum};
 
 /// The file that holds an object's bytes.
 #[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub struct BlobId(#[serde(with = "hex")] pub(super) [u8; 16]);
+pub struct BlobId(#[serde(with = "hex")] pub [u8; 16]);
 
 /// The version id of an object that was stored while its bucket kept no versions.
 pub const NULL_VERSION: &str = "null";
@@ -128,7 +128,7 @@ impl Summary {
 }
 
 impl Entry {
-    pub(super) fn delete_marker() -> Self {
+    pub fn delete_marker() -> Self {
         Self {
             // No file has this name.
             blob: BlobId([0; 16]),
@@ -158,7 +158,7 @@ impl Change {
         }
     }
 
-    pub(super) fn blob(&self) -> Option<BlobId> {
+    pub fn blob(&self) -> Option<BlobId> {
         match &self.action {
             Action::Store(entry) => Some(entry.blob),
             _ => None,
@@ -172,7 +172,7 @@ pub fn history_prefix(prefix: &str) -> String {
 }
 
 /// The name of one of them. It belongs to the shard that holds `name`.
-pub(super) fn history_name(name: &str, version: &str) -> String {
+pub fn history_name(name: &str, version: &str) -> String {
     format!("{}\0{version}", history_prefix(name))
 }
 

@@ -1,0 +1,103 @@
+//! The options that set the faults of requests.
+
+use std::time::Duration;
+
+use clap::Args;
+use serde::{Deserialize, Serialize};
+use skysort_units::{parse_share, parse_time};
+
+use super::parse::from_arguments;
+
+/// The faults of the store, and of the way to the function. They can be switched while the cloud runs.
+///
+/// Each share is a fraction from 0 to 1 of the requests that the fault can strike.
+#[derive(Args, Clone, Debug, Deserialize, Serialize)]
+#[command(next_help_heading = "Store faults")]
+pub struct StoreFaults {
+    /// Requests answered 503 SlowDown whatever the rate
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub slow_down: f64,
+    /// Requests answered 500 InternalError, with no effect
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub internal_error: f64,
+    /// Requests that stand still for --stall-time; a download does so at a random byte
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub stall: f64,
+    /// Writes that take effect --stall-time before they are acknowledged
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub slow_ack: f64,
+    /// Length of a stall or a slow acknowledgement
+    #[arg(long, default_value = "10s", value_parser = parse_time, value_name = "TIME")]
+    pub stall_time: Duration,
+    /// Downloads whose connection closes at a random byte
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub cut_body: f64,
+    /// Downloads with one bit flipped on the way
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub flip_byte: f64,
+    /// Writes that take effect, after which the connection closes with no reply
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub lost_reply: f64,
+    /// Conditional writes answered 409 ConditionalRequestConflict, with no effect
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub conflict: f64,
+    /// Uploads answered 400 RequestTimeout, with no effect
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub request_timeout: f64,
+    /// Uploads that stop at a random byte, with the connection left open and no reply
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub hang_upload: f64,
+    /// Objects that are stored with no checksum, as S3 stored them before December 2024
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub drop_checksum: f64,
+    /// Listing pages cut to a random length
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub short_page: f64,
+    /// Keys of a bulk delete that fail and stay
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub failed_delete: f64,
+    /// Uploads to --damage-keys that are acknowledged and then gone
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub lose_object: f64,
+    /// Uploads to --damage-keys that are stored with one bit flipped
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub corrupt_object: f64,
+    /// Objects can be lost or corrupted only if their key contains this text
+    #[arg(long, default_value = "_work/", value_name = "TEXT")]
+    pub damage_keys: String,
+    /// The faults above strike only requests whose key or listing prefix contains this text
+    #[arg(
+        long,
+        default_value = "",
+        hide_default_value = true,
+        value_name = "TEXT"
+    )]
+    pub fault_keys: String,
+    /// Share of the rate limits that is left
+    #[arg(long, default_value = "100%", value_parser = parse_share, value_name = "SHARE")]
+    pub rate_left: f64,
+    /// Close the connection of every store request without a reply
+    #[arg(long)]
+    pub outage: bool,
+    /// Refuse the credentials of every client that is not a worker as expired
+    #[arg(long)]
+    pub expired_credentials: bool,
+    /// Invocations that run to their end, but whose caller never gets the reply
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub swallow_reply: f64,
+    /// Invocations whose caller's connection is closed while they run on
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub cut_invoke: f64,
+    /// How long after the request that happens; an earlier reply is cut as it leaves
+    #[arg(long, default_value = "100ms", value_parser = parse_time, value_name = "TIME")]
+    pub cut_invoke_after: Duration,
+    /// For this long from the first Invoke, answer 403: the function's role cannot be assumed
+    #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
+    pub role_delay: Duration,
+}
+
+impl Default for StoreFaults {
+    fn default() -> Self {
+        from_arguments([]).expect("the defaults parse")
+    }
+}
