@@ -1,5 +1,7 @@
 # One index gives the stand-in's fleet cheap listings and exposes lost disks
 
+A fleet of more than 128 stores now has [several indexes](stand-in-several-indexes.md).
+
 ## The problem
 
 Keys hash to shards, so that objects spread evenly and one shard decides each conditional write. That scatters
