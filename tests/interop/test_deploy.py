@@ -137,3 +137,120 @@ def test_a_denied_deploy_names_the_permission_and_the_next_waits_for_the_role(de
         deploy(*LOCATIONS, env=env)
     assert not refusals
     assert contents(moto) == ["skysort", ROLE]
+
+
+def sizes(env):
+    """Each alias's memory and code."""
+    functions = client("lambda", env)
+    found = {}
+    for alias in functions.list_aliases(FunctionName="skysort")["Aliases"]:
+        version = functions.get_function(FunctionName="skysort", Qualifier=alias["FunctionVersion"])["Configuration"]
+        found[alias["Name"]] = (version["MemorySize"], version["CodeSha256"])
+    return found
+
+
+def variables(env):
+    return client("lambda", env).get_function_configuration(FunctionName="skysort")["Environment"]["Variables"]
+
+
+def buckets(env):
+    return sorted(bucket["Name"] for bucket in client("s3", env).list_buckets()["Buckets"])
+
+
+def refusing(moto, is_refused):
+    """A server that stands for Lambda, and denies some requests."""
+
+    def answer(exchange):
+        if is_refused(exchange):
+            return exchange.reply(403, {"message": "no"}, [("x-amzn-ErrorType", "AccessDeniedException")])
+        return exchange.forward(moto["AWS_ENDPOINT_URL"])
+
+    return serving(answer)
+
+
+def test_smaller_sizes_follow_the_function(deploy, worker, moto, tmp_path):
+    functions = client("lambda", moto)
+
+    def assert_sizes(memory, offered):
+        function = functions.get_function_configuration(FunctionName="skysort")
+        assert function["MemorySize"] == memory
+        assert sizes(moto) == {f"mib-{mib}": (mib, function["CodeSha256"]) for mib in offered}
+        assert variables(moto)["SKYSORT_SIZES"] == ",".join(map(str, offered))
+        assert len(functions.list_versions_by_function(FunctionName="skysort")["Versions"]) == len(offered) + 1
+
+    deploy("--role", foreign_role(moto, "given"), "--memory", "768MiB")
+    assert_sizes(768, [384, 512, 640])
+    assert deploy().stderr == ""
+
+    functions.update_function_configuration(
+        FunctionName="skysort", Environment={"Variables": variables(moto) | {"THEIRS": "kept"}}
+    )
+    rebuilt = tmp_path / "worker"
+    rebuilt.write_bytes(Path(worker).read_bytes() + b"\0")
+    deploy("--memory", "640MiB", binary=rebuilt)
+    assert_sizes(640, [384, 512])
+    assert variables(moto)["THEIRS"] == "kept"
+
+
+def test_a_deploy_that_stops_among_the_sizes_offers_none_and_is_finished_by_the_next(deploy, moto):
+    def is_refused(exchange):
+        return exchange.command == "PUT" and json.loads(exchange.body).get("MemorySize") == 512
+
+    with refusing(moto, is_refused) as url:
+        deploy("--role", foreign_role(moto, "given"), env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
+    assert "SKYSORT_SIZES" not in variables(moto)
+    deploy()
+    assert client("lambda", moto).get_function_configuration(FunctionName="skysort")["MemorySize"] == 2048
+    assert variables(moto) == {"SKYSORT_SIZES": "384,512,640,768,1024,1280,1536"}
+
+
+def test_without_rights_on_aliases_there_is_one_size(deploy, moto):
+    with refusing(moto, lambda exchange: "/aliases" in exchange.path or "/versions" in exchange.path) as url:
+        done = deploy("--role", foreign_role(moto, "given"), env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url})
+    assert "one memory size" in done.stderr
+    assert sizes(moto) == {}
+
+
+def test_scratch_buckets_are_private_expiring_encrypted_and_removed(deploy, skysort, moto):
+    s3 = client("s3", moto)
+    key = {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": "arn:aws:kms:us-east-1:123456789012:key/k"}
+    encryption = {"Rules": [{"ApplyServerSideEncryptionByDefault": key, "BucketKeyEnabled": True}]}
+    s3.put_bucket_encryption(Bucket="data", ServerSideEncryptionConfiguration=encryption)
+    s3.put_bucket_versioning(Bucket="data", VersioningConfiguration={"Status": "Enabled"})
+
+    assert "create the scratch bucket" in deploy(*LOCATIONS, "--scratch-buckets", 3, "--dry-run").stdout
+    assert buckets(moto) == ["data"]
+    deploy(*LOCATIONS, "--scratch-buckets", 3)
+    scratch = variables(moto)["SKYSORT_SCRATCH"].split(",")
+    assert buckets(moto) == ["data", *scratch] and len(scratch) == 3
+    for name in scratch:
+        assert all(s3.get_public_access_block(Bucket=name)["PublicAccessBlockConfiguration"].values())
+        assert "Status" not in s3.get_bucket_versioning(Bucket=name)
+        assert s3.get_bucket_lifecycle_configuration(Bucket=name)["Rules"][0]["Expiration"] == {"Days": 4}
+        assert s3.get_bucket_encryption(Bucket=name)["ServerSideEncryptionConfiguration"] == encryption
+        s3.put_object(Bucket=name, Key="_work/0123456789ab/runs-0/00000000", Body=b"left by a job")
+    policy = client("iam", moto).get_role_policy(RoleName=ROLE, PolicyName="skysort-locations")["PolicyDocument"]
+    assert policy["Statement"][-1]["Resource"] == [f"arn:aws:s3:::{scratch[0].removesuffix('0')}*"]
+    assert deploy().stderr == ""
+
+    deploy("--scratch-buckets", 2)
+    assert variables(moto)["SKYSORT_SCRATCH"].split(",") == scratch[:2]
+    assert buckets(moto) == ["data", *scratch[:2]]
+
+    s3.delete_bucket_tagging(Bucket=scratch[1])
+    assert "not made by skysort" in skysort(moto, "undeploy", status=1).stderr
+    s3.put_bucket_tagging(Bucket=scratch[1], Tagging={"TagSet": [{"Key": "managed-by", "Value": "skysort"}]})
+    skysort(moto, "undeploy")
+    assert buckets(moto) == ["data"]
+
+
+def test_an_endpoint_that_is_not_aws_is_named_as_such(deploy, moto):
+    with serving(lambda exchange: exchange.reply(404, b"<html>Not found</html>")) as url:
+        error = deploy(*LOCATIONS, env=moto | {"AWS_ENDPOINT_URL": url}, status=1).stderr
+    assert "HTTP status 404" in error and "unhandled" not in error
+
+
+def test_the_worker_holds_neither_the_simulator_nor_the_stand_in(worker):
+    for word in [b"crates/sim/", b"crates/local-cloud/"]:
+        assert word in Path(os.environ["SKYSORT"]).read_bytes()
+        assert word not in Path(worker).read_bytes()

@@ -21,14 +21,14 @@ def test_the_deployed_package_sorts_under_the_deployed_policy(skysort, worker, m
     emulator_port, one_at_a_time = free_port(), threading.Lock()
 
     def lambda_api(exchange):
-        if exchange.path.endswith("/invocations"):
+        if "/invocations" in exchange.path:
             with one_at_a_time:
                 path = "/2015-03-31/functions/function/invocations"
                 return exchange.forward(f"http://127.0.0.1:{emulator_port}", path)
         if "/account-settings" in exchange.path:
             limit = {"ConcurrentExecutions": 1, "UnreservedConcurrentExecutions": 1}
             return exchange.reply(200, {"AccountLimit": limit})
-        if exchange.command == "POST":
+        if exchange.command == "POST" and exchange.path.rstrip("/").endswith("/functions"):
             (tmp_path / "package.zip").write_bytes(base64.b64decode(json.loads(exchange.body)["Code"]["ZipFile"]))
         return exchange.forward(moto["AWS_ENDPOINT_URL"])
 

@@ -8,9 +8,11 @@ use skysort_deploy::{
     Access, Architecture, Deployer, FunctionName, Location, Plan, Policy, Request,
 };
 use skysort_engine::aws;
-use skysort_engine::http::Tuning;
 
 use crate::flags::AwsFlags;
+
+/// Their names must fit in the 4 KB of a function's environment variables.
+const MOST_SCRATCH_BUCKETS: i64 = 64;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -37,13 +39,16 @@ pub struct Deploy {
     /// Role that your administrator made for the workers; IAM is then left alone
     #[arg(long, value_name = "ARN", value_parser = parse_arn, conflicts_with = "replace")]
     role: Option<String>,
-    /// Each worker's memory [default: unchanged, at first 2GiB]
+    /// The largest worker's memory; smaller sizes are made too [default: unchanged, at first 2GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_mib)]
     memory: Option<i32>,
+    /// Buckets to keep for intermediates; each adds its own request rate [default: unchanged, at first 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=MOST_SCRATCH_BUCKETS))]
+    scratch_buckets: Option<u32>,
     /// The workers' processor, x86_64 or arm64 [default: unchanged, at first this machine's on Linux, else x86_64]
     #[arg(long)]
     arch: Option<Architecture>,
-    /// Linux build of this version of skysort to upload [default: find or build one]
+    /// Linux build of this version of skysort-worker to upload [default: find or build one]
     #[arg(long, value_name = "FILE")]
     worker_binary: Option<PathBuf>,
     #[command(flatten)]
@@ -74,6 +79,7 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         replace_access: arguments.replace,
         role_arn: arguments.role,
         memory_mib: arguments.memory,
+        scratch_buckets: arguments.scratch_buckets,
         architecture: arguments.arch,
         worker_binary: arguments.worker_binary,
     };
@@ -84,9 +90,7 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
     } = arguments.target;
     let config = aws::load(&aws.into()).await?;
     let deployer = Deployer::connect(&config, function).await?;
-    let plan = deployer
-        .plan_deploy(&request, &aws::s3_client(&config, Tuning::default()))
-        .await?;
+    let plan = deployer.plan_deploy(&request).await?;
     match &plan.policy {
         Some(Policy::Needed(policy)) => {
             println!("The role is not skysort's to change. It needs this policy:\n{policy}")
@@ -94,10 +98,15 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         Some(Policy::Kept(policy)) if dry_run => println!("The role's policy:\n{policy}"),
         _ => {}
     }
+    if plan.is_denied_sizes {
+        eprintln!(
+            "These credentials lack lambda:ListAliases, so the function gets one memory size. Jobs cost less with several."
+        );
+    }
     carry_out(&deployer, plan, dry_run, "is up to date").await
 }
 
-/// Removes the function and its role.
+/// Removes the function, its role and its scratch buckets.
 pub async fn undeploy(
     Target {
         function,

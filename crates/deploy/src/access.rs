@@ -7,11 +7,14 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde_json::{Value, json};
+use skysort_core::names::{Scratch, WORK};
 
 use crate::Error;
 
 /// IAM's limit for all of a role's inline policies. White space is not counted.
 const MAX_POLICY_CHARACTERS: usize = 10_240;
+const READ_ACTIONS: [&str; 2] = ["s3:GetObject", "s3:GetObjectAttributes"];
+const DELETE_VERSION: &str = "s3:DeleteObjectVersion";
 const WRITE_ACTIONS: [&str; 2] = ["s3:PutObject", "s3:DeleteObject"];
 /// The ids of the statements that are read back.
 const INPUTS: &str = "ReadInputs";
@@ -67,21 +70,31 @@ impl Location {
             .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
-    /// The key itself and all under it, but not `raw2` beside `raw`.
-    fn arns(&self, partition: &str) -> impl Iterator<Item = String> + use<> {
+    fn arn(&self, partition: &str) -> String {
         // These three are wildcards or start a variable, unless written as variables themselves.
         let literal = self
             .path
             .replace('$', "${$}")
             .replace('*', "${*}")
             .replace('?', "${?}");
-        let arn = format!("arn:{partition}:s3:::{literal}");
+        format!("arn:{partition}:s3:::{literal}")
+    }
+
+    /// The key itself and all under it, but not `raw2` beside `raw`.
+    fn arns(&self, partition: &str) -> impl Iterator<Item = String> + use<> {
+        let arn = self.arn(partition);
         let everything_under = format!("{arn}/*");
         self.path
             .contains('/')
             .then_some(arn)
             .into_iter()
             .chain([everything_under])
+    }
+
+    /// The intermediates of the jobs whose output is this folder, or one below it.
+    fn work_arns(&self, partition: &str) -> [String; 2] {
+        let arn = self.arn(partition);
+        [format!("{arn}/{WORK}*"), format!("{arn}/*/{WORK}*")]
     }
 
     fn from_arn(arn: &str) -> Option<Self> {
@@ -93,6 +106,13 @@ impl Location {
                 .replace("${$}", "$"),
         })
     }
+}
+
+/// What a policy needs to know of the deployment.
+pub(crate) struct Grant<'a> {
+    pub partition: &'a str,
+    pub account: &'a str,
+    pub scratch: &'a Scratch,
 }
 
 /// All that the workers may reach.
@@ -119,6 +139,10 @@ impl Access {
             .collect()
     }
 
+    pub(crate) fn output_buckets(&self) -> BTreeSet<&str> {
+        self.outputs.iter().map(Location::bucket).collect()
+    }
+
     /// Adds `later`. A location that is named again takes its later use.
     pub(crate) fn with(&self, later: &Self) -> Self {
         Self {
@@ -129,7 +153,7 @@ impl Access {
     }
 
     /// The policy document, in ASCII.
-    pub(crate) fn policy(&self, partition: &str) -> Result<String, Error> {
+    pub(crate) fn policy(&self, grant: &Grant) -> Result<String, Error> {
         if self.outputs.is_empty() {
             return Err(Error::NoOutput);
         }
@@ -149,44 +173,7 @@ impl Access {
             }
         }
 
-        let arns = |locations: &BTreeSet<Location>| {
-            locations.iter().flat_map(|it| it.arns(partition)).collect()
-        };
-        let buckets = self
-            .buckets()
-            .into_iter()
-            .map(|bucket| format!("arn:{partition}:s3:::{bucket}"))
-            .collect();
-        let statements: [(&str, &str, &[&str], Vec<String>); 5] = [
-            // Without this S3 reports a missing key as 403, and workers must be able to tell "not yet" from "forbidden".
-            (
-                "TellMissingFromForbidden",
-                "Allow",
-                &["s3:ListBucket"],
-                buckets,
-            ),
-            (INPUTS, "Allow", &["s3:GetObject"], arns(&self.inputs)),
-            (
-                OUTPUTS,
-                "Allow",
-                &[&["s3:GetObject"], &WRITE_ACTIONS[..]].concat(),
-                arns(&self.outputs),
-            ),
-            ("KeepInputsReadOnly", "Deny", &WRITE_ACTIONS, arns(&exposed)),
-            (
-                KEYS,
-                "Allow",
-                &["kms:Decrypt", "kms:GenerateDataKey"],
-                self.kms_keys.iter().cloned().collect(),
-            ),
-        ];
-        let statements: Vec<Value> = statements
-            .iter()
-            .filter(|(.., resources)| !resources.is_empty())
-            .map(|(id, effect, actions, resources)| {
-                json!({"Sid": id, "Effect": effect, "Action": actions, "Resource": resources})
-            })
-            .collect();
+        let statements = self.statements(grant, &exposed);
         let document = escape_non_ascii(&format!(
             "{:#}",
             json!({"Version": "2012-10-17", "Statement": statements})
@@ -203,6 +190,70 @@ impl Access {
             });
         }
         Ok(document)
+    }
+
+    /// `exposed` are the inputs that lie inside an output.
+    fn statements(&self, grant: &Grant, exposed: &BTreeSet<Location>) -> Vec<Value> {
+        let partition = grant.partition;
+        let bucket_arn = |bucket: &str| format!("arn:{partition}:s3:::{bucket}");
+        let buckets = |buckets: BTreeSet<&str>| buckets.into_iter().map(bucket_arn).collect();
+        let arns = |locations: &BTreeSet<Location>| {
+            locations.iter().flat_map(|it| it.arns(partition)).collect()
+        };
+        let work = self.outputs.iter().flat_map(|it| it.work_arns(partition));
+
+        let mut statements = Vec::new();
+        let mut add = |id: &str, effect: &str, actions: &[&str], resources: Vec<String>| {
+            if !resources.is_empty() {
+                statements.push(
+                    json!({"Sid": id, "Effect": effect, "Action": actions, "Resource": resources}),
+                );
+            }
+        };
+        // Without this S3 also reports a missing key as 403, and workers must tell "not yet" from "forbidden".
+        add(
+            "ListBuckets",
+            "Allow",
+            &["s3:ListBucket"],
+            buckets(self.buckets()),
+        );
+        add(INPUTS, "Allow", &READ_ACTIONS, arns(&self.inputs));
+        let read_and_write = [READ_ACTIONS, WRITE_ACTIONS].concat();
+        add(OUTPUTS, "Allow", &read_and_write, arns(&self.outputs));
+        let inspect = ["s3:ListBucketVersions", "s3:GetEncryptionConfiguration"];
+        add(
+            "InspectOutputs",
+            "Allow",
+            &inspect,
+            buckets(self.output_buckets()),
+        );
+        add(
+            "DeleteVersionsOfIntermediates",
+            "Allow",
+            &[DELETE_VERSION],
+            work.collect(),
+        );
+        let change = [&WRITE_ACTIONS[..], &[DELETE_VERSION]].concat();
+        add("KeepInputsReadOnly", "Deny", &change, arns(exposed));
+        let use_keys = ["kms:Decrypt", "kms:GenerateDataKey"];
+        add(
+            KEYS,
+            "Allow",
+            &use_keys,
+            self.kms_keys.iter().cloned().collect(),
+        );
+
+        if grant.scratch.count > 0 {
+            // To name each would overflow the policy. Anyone can make a bucket that matches, hence the condition.
+            statements.push(json!({
+                "Sid": "UseScratchBuckets",
+                "Effect": "Allow",
+                "Action": ["s3:ListBucket", "s3:GetObject", "s3:PutObject", "s3:DeleteObject"],
+                "Resource": [bucket_arn(&format!("{}-*", grant.scratch.prefix))],
+                "Condition": {"StringEquals": {"s3:ResourceAccount": grant.account}},
+            }));
+        }
+        statements
     }
 
     pub(crate) fn from_policy(policy: &Value) -> Self {
@@ -253,6 +304,18 @@ fn escape_non_ascii(json: &str) -> String {
 mod tests {
     use super::*;
 
+    fn grant(partition: &str) -> Grant<'_> {
+        static NONE: Scratch = Scratch {
+            prefix: String::new(),
+            count: 0,
+        };
+        Grant {
+            partition,
+            account: "123456789012",
+            scratch: &NONE,
+        }
+    }
+
     fn access(inputs: &[&str], outputs: &[&str]) -> Access {
         let parse = |paths: &[&str]| {
             paths
@@ -268,7 +331,7 @@ mod tests {
     }
 
     fn resources(access: &Access, id: &str) -> Value {
-        let policy: Value = serde_json::from_str(&access.policy("aws").unwrap()).unwrap();
+        let policy: Value = serde_json::from_str(&access.policy(&grant("aws")).unwrap()).unwrap();
         let statement = policy["Statement"]
             .as_array()
             .unwrap()
@@ -285,6 +348,17 @@ mod tests {
             json!(["arn:aws:s3:::b/raw${*}", "arn:aws:s3:::b/raw${*}/*"])
         );
         assert_eq!(resources(&access, OUTPUTS), json!(["arn:aws:s3:::c/*"]));
+    }
+
+    #[test]
+    fn only_the_versions_of_intermediates_can_be_deleted() {
+        let access = access(&["b/raw"], &["b/out"]);
+        assert_eq!(
+            resources(&access, "DeleteVersionsOfIntermediates"),
+            json!(["arn:aws:s3:::b/out/_work/*", "arn:aws:s3:::b/out/*/_work/*"])
+        );
+        let policy = access.policy(&grant("aws")).unwrap();
+        assert_eq!(policy.matches(DELETE_VERSION).count(), 1);
     }
 
     #[test]
@@ -308,7 +382,7 @@ mod tests {
         access
             .kms_keys
             .insert("arn:aws:kms:us-east-1:123456789012:key/k".to_owned());
-        let document = access.policy("aws-cn").unwrap();
+        let document = access.policy(&grant("aws-cn")).unwrap();
         assert!(document.is_ascii());
         assert_eq!(
             Access::from_policy(&serde_json::from_str(&document).unwrap()),
@@ -327,16 +401,16 @@ mod tests {
     #[test]
     fn access_that_cannot_work_is_refused() {
         assert!(matches!(
-            access(&["b/in"], &[]).policy("aws"),
+            access(&["b/in"], &[]).policy(&grant("aws")),
             Err(Error::NoOutput)
         ));
         assert!(matches!(
-            access(&["b/x"], &["b/x/"]).policy("aws"),
+            access(&["b/x"], &["b/x/"]).policy(&grant("aws")),
             Err(Error::OutputInInput { .. })
         ));
         let long = format!("b/{}", "k".repeat(MAX_POLICY_CHARACTERS / 2));
         assert!(matches!(
-            access(&[], &[&long]).policy("aws"),
+            access(&[], &[&long]).policy(&grant("aws")),
             Err(Error::PolicyTooLong { .. })
         ));
         for text in ["b/raw", "s3://", "s3:///raw", "s3://*/raw"] {

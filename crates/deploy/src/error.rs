@@ -24,6 +24,10 @@ pub enum Error {
         code: String,
         message: String,
     },
+    #[error(
+        "{action} failed: the endpoint answered with HTTP status {status}, and not as AWS does; check that it offers this service"
+    )]
+    Unsupported { action: &'static str, status: u16 },
     #[error("{action} failed")]
     Unreachable {
         action: &'static str,
@@ -62,6 +66,10 @@ pub enum Error {
          name a prefix that they share, with --replace"
     )]
     PolicyTooLong { characters: usize, limit: usize },
+    #[error(
+        "the output buckets {0} and {1} are encrypted with different KMS keys, and scratch buckets can have only one; use a --function for each"
+    )]
+    MixedEncryption(String, String),
     #[error("{} cannot be the worker: {reason}", path.display())]
     BadWorker { path: PathBuf, reason: String },
     #[error("{0}; use the release archive, which holds the workers, or pass --worker-binary")]
@@ -69,6 +77,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// The service's own name for a refusal.
+    pub(crate) fn code(&self) -> Option<&str> {
+        match self {
+            Self::Refused { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
     /// Converts the SDK's error for a call, which is named by the permission that it needs.
     pub(crate) fn of<E>(action: &'static str) -> impl Fn(SdkError<E>) -> Self
     where
@@ -83,23 +99,28 @@ impl Error {
                     code: code.to_owned(),
                     message,
                 },
-                None => Self::Unreachable {
-                    action,
-                    source: error.into(),
+                None => match error.raw_response().map(|reply| reply.status().as_u16()) {
+                    Some(403) => Self::Denied { action, message },
+                    Some(status) => Self::Unsupported { action, status },
+                    None => Self::Unreachable {
+                        action,
+                        source: error.into(),
+                    },
                 },
             }
         }
     }
 }
 
-/// Turns IAM's or Lambda's "there is no such thing" into `None`.
+/// Turns a service's "there is no such thing" into `None`.
 pub(crate) fn if_exists<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    const ABSENT: [&str; 3] = [
+        "NoSuchEntity",
+        "ResourceNotFoundException",
+        "ServerSideEncryptionConfigurationNotFoundError",
+    ];
     match result {
-        Err(Error::Refused { code, .. })
-            if code == "NoSuchEntity" || code == "ResourceNotFoundException" =>
-        {
-            Ok(None)
-        }
+        Err(error) if error.code().is_some_and(|code| ABSENT.contains(&code)) => Ok(None),
         result => result.map(Some),
     }
 }

@@ -1,13 +1,19 @@
 //! The function in Lambda.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
 use aws_config::SdkConfig;
+use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_lambda::operation::get_function::GetFunctionOutput;
 use aws_sdk_lambda::primitives::Blob;
-use aws_sdk_lambda::types::{self, FunctionCode, LastUpdateStatus, Runtime, State};
+use aws_sdk_lambda::types::{
+    self, Environment, FunctionCode, FunctionConfiguration, LastUpdateStatus, Runtime, State,
+};
+use skysort_core::platform::MemorySizes;
+use skysort_engine::invoker::offer::Offer;
 use tokio::time::{Instant, sleep};
 
 use crate::error::if_exists;
@@ -20,7 +26,9 @@ const TIMEOUT_SECONDS: i32 = 900;
 const MAX_EVENT_AGE_SECONDS: i32 = 60;
 /// How long to wait for a role to spread or for an update to finish.
 const PATIENCE: Duration = Duration::from_secs(180);
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The variable that marks an update as begun. It holds the memory that the function is to end with.
+const UNFINISHED: &str = "SKYSORT_UPDATING_TO_MIB";
 
 /// A function's name, short enough that its role's name fits IAM's 64 characters.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,26 +56,79 @@ impl fmt::Display for FunctionName {
     }
 }
 
+/// What a deployment chooses of a function's configuration.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Settings {
+    pub memory_mib: i32,
+    pub offer: Offer,
+    /// Environment variables that someone else has set.
+    pub other_variables: HashMap<String, String>,
+}
+
 /// A function as it stands.
 pub(crate) struct Existing {
     pub role_arn: String,
-    pub memory_mib: i32,
+    pub settings: Settings,
+    /// Whether an update was begun and not finished.
+    pub is_unfinished: bool,
     pub architecture: Architecture,
     pub code_sha256: String,
     has_runtime_and_timeout: bool,
 }
 
+impl Settings {
+    fn variables(&self) -> HashMap<String, String> {
+        let others = self.other_variables.clone().into_iter();
+        others.chain(self.offer.variables()).collect()
+    }
+
+    /// The variables during an update. They offer no smaller sizes, since those may hold other code.
+    fn unfinished_variables(&self) -> HashMap<String, String> {
+        let mut settings = self.clone();
+        settings.offer.sizes = MemorySizes::default();
+        let mut variables = settings.variables();
+        variables.insert(UNFINISHED.to_owned(), self.memory_mib.to_string());
+        variables
+    }
+}
+
 impl Existing {
-    pub fn has_settings(&self, role_arn: Option<&str>, memory_mib: i32) -> bool {
-        self.has_runtime_and_timeout
-            && role_arn == Some(&self.role_arn)
-            && memory_mib == self.memory_mib
+    fn new(function: FunctionConfiguration) -> Self {
+        let variables = function.environment().and_then(|it| it.variables());
+        let mut variables = variables.cloned().unwrap_or_default();
+        let meant_mib = variables
+            .remove(UNFINISHED)
+            .and_then(|mib| mib.parse().ok());
+        let offer = Offer::from_variables(&variables);
+        let own = offer.variables();
+        variables.retain(|name, _| !own.contains_key(name));
+        Self {
+            settings: Settings {
+                memory_mib: meant_mib.or(function.memory_size).unwrap_or_default(),
+                offer,
+                other_variables: variables,
+            },
+            is_unfinished: meant_mib.is_some(),
+            has_runtime_and_timeout: function.runtime == Some(RUNTIME)
+                && function.timeout == Some(TIMEOUT_SECONDS),
+            architecture: match function.architectures() {
+                [types::Architecture::Arm64] => Architecture::Arm64,
+                _ => Architecture::X86_64,
+            },
+            role_arn: function.role.unwrap_or_default(),
+            code_sha256: function.code_sha256.unwrap_or_default(),
+        }
+    }
+
+    /// Whether it has this role, and the runtime and time limit that every deployment has.
+    pub fn runs_as(&self, role_arn: Option<&str>) -> bool {
+        self.has_runtime_and_timeout && role_arn == Some(&self.role_arn)
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct Function {
-    lambda: aws_sdk_lambda::Client,
+    pub lambda: aws_sdk_lambda::Client,
     name: String,
 }
 
@@ -105,25 +166,17 @@ impl Function {
                 name: self.name.clone(),
             });
         }
-        Ok(function.configuration.map(|it| Existing {
-            has_runtime_and_timeout: it.runtime == Some(RUNTIME)
-                && it.timeout == Some(TIMEOUT_SECONDS),
-            architecture: match it.architectures() {
-                [types::Architecture::Arm64] => Architecture::Arm64,
-                _ => Architecture::X86_64,
-            },
-            memory_mib: it.memory_size.unwrap_or_default(),
-            role_arn: it.role.unwrap_or_default(),
-            code_sha256: it.code_sha256.unwrap_or_default(),
-        }))
+        Ok(function.configuration.map(Existing::new))
     }
 
+    /// Creates it as [`begin_update`](Self::begin_update) would leave it.
     pub async fn create(
         &self,
         package: &Package,
         role_arn: &str,
-        memory_mib: i32,
+        settings: &Settings,
     ) -> Result<(), Error> {
+        let code = FunctionCode::builder().zip_file(Blob::new(package.zip.clone()));
         let request = self
             .lambda
             .create_function()
@@ -133,22 +186,12 @@ impl Function {
             .runtime(RUNTIME)
             .handler("bootstrap")
             .role(role_arn)
-            .memory_size(memory_mib)
+            .memory_size(settings.memory_mib)
             .timeout(TIMEOUT_SECONDS)
+            .environment(environment(settings.unfinished_variables()))
             .architectures(package.architecture.lambda_name().into())
-            .code(
-                FunctionCode::builder()
-                    .zip_file(Blob::new(package.zip.clone()))
-                    .build(),
-            );
-        patiently(async || {
-            request
-                .clone()
-                .send()
-                .await
-                .map_err(Error::of("lambda:CreateFunction"))
-        })
-        .await?;
+            .code(code.build());
+        patiently("lambda:CreateFunction", || request.clone().send()).await?;
         self.settled().await
     }
 
@@ -159,18 +202,32 @@ impl Function {
             .function_name(&self.name)
             .architectures(package.architecture.lambda_name().into())
             .zip_file(Blob::new(package.zip.clone()));
-        patiently(async || {
-            request
-                .clone()
-                .send()
-                .await
-                .map_err(Error::of("lambda:UpdateFunctionCode"))
-        })
-        .await?;
+        patiently("lambda:UpdateFunctionCode", || request.clone().send()).await?;
         self.settled().await
     }
 
-    pub async fn update_settings(&self, role_arn: &str, memory_mib: i32) -> Result<(), Error> {
+    /// Stops offering smaller sizes, and gives the function `memory_mib` for the time being.
+    pub async fn begin_update(
+        &self,
+        role_arn: &str,
+        settings: &Settings,
+        memory_mib: i32,
+    ) -> Result<(), Error> {
+        self.configure(role_arn, memory_mib, settings.unfinished_variables())
+            .await
+    }
+
+    pub async fn finish_update(&self, role_arn: &str, settings: &Settings) -> Result<(), Error> {
+        self.configure(role_arn, settings.memory_mib, settings.variables())
+            .await
+    }
+
+    async fn configure(
+        &self,
+        role_arn: &str,
+        memory_mib: i32,
+        variables: HashMap<String, String>,
+    ) -> Result<(), Error> {
         let request = self
             .lambda
             .update_function_configuration()
@@ -178,13 +235,10 @@ impl Function {
             .runtime(RUNTIME)
             .role(role_arn)
             .memory_size(memory_mib)
-            .timeout(TIMEOUT_SECONDS);
-        patiently(async || {
-            request
-                .clone()
-                .send()
-                .await
-                .map_err(Error::of("lambda:UpdateFunctionConfiguration"))
+            .timeout(TIMEOUT_SECONDS)
+            .environment(environment(variables));
+        patiently("lambda:UpdateFunctionConfiguration", || {
+            request.clone().send()
         })
         .await?;
         self.settled().await
@@ -215,29 +269,14 @@ impl Function {
             .function_name(&self.name)
             .maximum_retry_attempts(0)
             .maximum_event_age_in_seconds(MAX_EVENT_AGE_SECONDS);
-        patiently(async || {
-            request
-                .clone()
-                .send()
-                .await
-                .map_err(Error::of("lambda:PutFunctionEventInvokeConfig"))
-        })
-        .await
+        let action = "lambda:PutFunctionEventInvokeConfig";
+        patiently(action, || request.clone().send()).await.map(drop)
     }
 
+    /// Its versions and aliases go with it.
     pub async fn delete(&self) -> Result<(), Error> {
         let request = self.lambda.delete_function().function_name(&self.name);
-        if_exists(
-            patiently(async || {
-                request
-                    .clone()
-                    .send()
-                    .await
-                    .map_err(Error::of("lambda:DeleteFunction"))
-            })
-            .await,
-        )
-        .map(drop)
+        if_exists(patiently("lambda:DeleteFunction", || request.clone().send()).await).map(drop)
     }
 
     async fn get(&self) -> Result<GetFunctionOutput, Error> {
@@ -278,13 +317,30 @@ impl Function {
     }
 }
 
-/// Repeats a change while Lambda refuses it for a reason that passes.
-async fn patiently<T>(change: impl AsyncFn() -> Result<T, Error>) -> Result<(), Error> {
+fn environment(variables: HashMap<String, String>) -> Environment {
+    Environment::builder()
+        .set_variables(Some(variables))
+        .build()
+}
+
+/// Sends a request that needs `action`, and again while Lambda refuses it for a reason that passes.
+pub(crate) async fn patiently<T, E, F>(
+    action: &'static str,
+    send: impl Fn() -> F,
+) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, SdkError<E>>>,
+    E: ProvideErrorMetadata + std::error::Error + Send + Sync + 'static,
+{
+    repeat(async || send().await.map_err(Error::of(action))).await
+}
+
+async fn repeat<T>(change: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         match change().await {
             Err(error) if passes(&error) && Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            result => return result.map(drop),
+            result => return result,
         }
     }
 }
@@ -323,7 +379,7 @@ mod tests {
             code: code.into(),
             message: message.into(),
         };
-        let made = patiently(async || {
+        let made = repeat(async || {
             if calls.replace(calls.get() + 1) < refusals {
                 Err(refusal())
             } else {

@@ -9,13 +9,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use object::read::elf::{Dyn, ElfFile64};
 use object::{LittleEndian, Object};
 use sha2::{Digest, Sha256};
+use skysort_engine::invoker::VERSION_MARKER;
 use zip::write::SimpleFileOptions;
 
 use crate::Error;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
-/// In every binary that can deploy, so that a worker's version can be read without running it.
-static VERSION_MARKER: &str = concat!("skysort-worker-version:", env!("CARGO_PKG_VERSION"), ";");
 /// Amazon Linux 2023 has glibc 2.34.
 const NEWEST_GLIBC_MINOR: u32 = 34;
 const SYSTEM_LIBRARIES: [&str; 7] = [

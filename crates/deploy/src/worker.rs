@@ -1,4 +1,4 @@
-//! Finds a worker to upload, or builds one. The worker is `skysort` itself, built for Linux.
+//! Finds a worker to upload, or builds one. The worker is the program `skysort-worker`, built for Linux.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -7,6 +7,8 @@ use tokio::process::Command;
 
 use crate::package::Package;
 use crate::{Architecture, Error};
+
+const WORKER: &str = "skysort-worker";
 
 /// Where the worker comes from.
 #[derive(Debug)]
@@ -20,7 +22,7 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    /// Prefers a worker from the release archive, then this program, then a build.
+    /// Prefers a worker from the release archive, then the one that was installed with this program, then a build.
     pub fn find(wanted: Option<Architecture>) -> Result<Self, Error> {
         // Resolved, so that a link on the PATH still leads to the unpacked archive.
         let program = std::env::current_exe().and_then(std::fs::canonicalize);
@@ -28,13 +30,13 @@ impl Source {
             .map_err(|error| Error::NoWorker(format!("this program cannot be found: {error}")))?;
         let architecture = wanted.or(Self::native()).unwrap_or(Architecture::X86_64);
 
-        let shipped = program.with_file_name(format!("skysort-worker-{architecture}"));
+        let shipped = program.with_file_name(format!("{WORKER}-{architecture}"));
         if shipped.exists() {
             return Package::read(&shipped, Some(architecture)).map(Self::Ready);
         }
         // Workers are billed by the second, so a debug build is never chosen unasked.
         if !cfg!(debug_assertions)
-            && let Ok(package) = Package::read(&program, Some(architecture))
+            && let Ok(package) = Package::read(&program.with_file_name(WORKER), Some(architecture))
         {
             return Ok(Self::Ready(package));
         }
@@ -52,6 +54,11 @@ impl Source {
                 shipped.display()
             ))),
         }
+    }
+
+    /// Whether it is known to be the code that Lambda has this hash of.
+    pub fn has_sha256(&self, sha256: &str) -> bool {
+        matches!(self, Self::Ready(package) if package.sha256() == sha256)
     }
 
     pub async fn package(&self) -> Result<Package, Error> {
@@ -129,6 +136,8 @@ async fn build(workspace: &Path, architecture: Architecture) -> Result<Package, 
             "--locked",
             "--package",
             "skysort",
+            "--bin",
+            WORKER,
             "--target-dir",
         ])
         .arg(&target_dir);
@@ -143,7 +152,7 @@ async fn build(workspace: &Path, architecture: Architecture) -> Result<Package, 
         )));
     }
     Package::read(
-        &target_dir.join(target).join("release/skysort"),
+        &target_dir.join(target).join("release").join(WORKER),
         Some(architecture),
     )
 }

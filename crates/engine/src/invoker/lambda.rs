@@ -119,8 +119,8 @@ fn unserved(error: &SdkError<InvokeError, HttpResponse>, function: &str) -> Resu
         return Err(Stop::Halt(failure.to_string()));
     }
     Ok(match status {
-        Some(400..500) => Reply::Lost(failure.to_string()),
-        None if !was_sent(error) => Reply::Lost(failure.to_string()),
+        Some(400..500) => Reply::NotStarted(failure.to_string()),
+        None if !was_sent(error) => Reply::NotStarted(failure.to_string()),
         _ => Reply::Lost(failure.to_string()),
     })
 }

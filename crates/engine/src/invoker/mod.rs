@@ -12,6 +12,10 @@ use skysort_core::names::Scratch;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
+/// In every program that can be a worker, so that `deploy` can read its version without running it.
+pub static VERSION_MARKER: &str =
+    concat!("skysort-worker-version:", env!("CARGO_PKG_VERSION"), ";");
+
 /// A way to run workers.
 #[async_trait]
 pub trait Invoker: Send + Sync {

@@ -103,6 +103,8 @@ pub trait Backend: Send + Sync {
 pub enum Fault {
     /// There is no such object (404).
     Missing,
+    /// There is no such bucket (404).
+    NoBucket,
     /// The object is not as the request's condition demands (412).
     Condition,
     /// The range starts after the object's end (416).

@@ -10,7 +10,7 @@ use skysort_core::records::Summary;
 use super::policy::{Op, Policy, Upload};
 use super::stripes::{Stripe, Stripes};
 use super::{
-    Condition, Download, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Result,
+    Condition, Download, Fault, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Result,
     StoreError, Stores, Written, optional,
 };
 
@@ -37,7 +37,7 @@ impl Store {
     /// The same folder, with the intermediates of `job` spread over the `scratch` buckets, if there are any.
     #[must_use]
     pub fn with_scratch(&self, job: JobId, scratch: &Scratch) -> Self {
-        let open = |bucket: String| Stripe::open(&self.stores, &Location::bucket(&bucket));
+        let open = |bucket: String| Stripe::scratch(&self.stores, &bucket);
         let stripes = Stripes {
             home: self.stripes.home.clone(),
             scratch: scratch.buckets().map(open).collect(),
@@ -179,7 +179,11 @@ impl Store {
         etag: Option<&str>,
     ) -> Result<Download> {
         let stripe = self.stripes.of(name);
-        let get = || stripe.backend.get(name, range.clone(), etag);
+        let get = || {
+            stripe.read(stripe.backend.get(name, range.clone(), etag), || {
+                Err(Fault::Missing)
+            })
+        };
         self.policy().run(Op::Get, || stripe.url(name), get).await
     }
 

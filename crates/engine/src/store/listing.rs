@@ -139,7 +139,7 @@ impl Store {
 
     async fn page(&self, stripe: &Stripe, query: &Query, token: Option<&str>) -> Result<Page> {
         let url = || stripe.url(&query.prefix);
-        let list = || stripe.backend.list(query, token);
+        let list = || stripe.read(stripe.backend.list(query, token), || Ok(Page::default()));
         let mut page = self.policy().run(Op::List, url, list).await?;
         // The order of the input decides the order of equal keys, so it is not left to the store.
         page.objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));

@@ -6,13 +6,16 @@
 use std::slice;
 use std::sync::Arc;
 
-use super::{Backend, Location, Stores};
+use futures::future::BoxFuture;
+
+use super::{Backend, Fault, Location, Stores};
 
 /// A folder in one bucket, or on this machine.
 #[derive(Clone)]
 pub(super) struct Stripe {
     pub backend: Arc<dyn Backend>,
     folder: String,
+    is_scratch: bool,
 }
 
 impl Stripe {
@@ -21,7 +24,33 @@ impl Stripe {
         Self {
             backend: (stores.backends)(&folder),
             folder: folder.to_string(),
+            is_scratch: false,
         }
+    }
+
+    pub fn scratch(stores: &Stores, bucket: &str) -> Self {
+        Self {
+            is_scratch: true,
+            ..Self::open(stores, &Location::bucket(bucket))
+        }
+    }
+
+    /// The answer to a read, or `if_gone` from a scratch bucket that has been deleted. Such a bucket reads as empty,
+    /// so that the jobs which used it can still be cancelled.
+    pub fn read<'a, T: Send + 'a>(
+        &'a self,
+        read: BoxFuture<'a, Result<T, Fault>>,
+        if_gone: fn() -> Result<T, Fault>,
+    ) -> BoxFuture<'a, Result<T, Fault>> {
+        if !self.is_scratch {
+            return read;
+        }
+        Box::pin(async move {
+            match read.await {
+                Err(Fault::NoBucket) => if_gone(),
+                answer => answer,
+            }
+        })
     }
 
     pub fn url(&self, name: &str) -> String {

@@ -101,6 +101,10 @@ impl<'a> Backoff<'a> {
         self.doubts += u32::from(matches!(fault, Fault::Doubtful(_)));
         match fault {
             Fault::Missing => Err(StoreError::Missing(url())),
+            Fault::NoBucket => Err(StoreError::Refused(
+                url(),
+                "the bucket does not exist".to_owned(),
+            )),
             Fault::Condition => Err(StoreError::Changed(url())),
             Fault::Range => Err(StoreError::too_short(url())),
             Fault::Refused(cause) => Err(StoreError::Refused(url(), cause)),

@@ -12,6 +12,8 @@ use tokio::sync::Mutex;
 pub(super) struct Headers {
     pub algorithm: Option<ServerSideEncryption>,
     pub kms_key: Option<String>,
+    /// Without a bucket key, every request to the store is also one to KMS.
+    pub bucket_key: Option<bool>,
 }
 
 /// What has been learnt of one bucket.
@@ -32,6 +34,7 @@ impl Encryption {
                 Some(ServerSideEncryption::Aes256) => Some(Headers {
                     algorithm: Some(ServerSideEncryption::AwsKms),
                     kms_key: None,
+                    bucket_key: Some(true),
                 }),
                 Some(_) => None,
             };
@@ -50,12 +53,13 @@ async fn default_of(client: &Client, bucket: &str) -> Option<Headers> {
         .send()
         .await
         .ok()?;
-    let mut rules = reply
-        .server_side_encryption_configuration?
-        .rules
-        .into_iter();
-    let default = rules.find_map(|rule| rule.apply_server_side_encryption_by_default)?;
+    let rules = reply.server_side_encryption_configuration?.rules;
+    let rule = rules.into_iter().next()?;
+    let default = rule.apply_server_side_encryption_by_default?;
     Some(Headers {
+        bucket_key: rule
+            .bucket_key_enabled
+            .filter(|_| default.sse_algorithm == ServerSideEncryption::AwsKms),
         algorithm: Some(default.sse_algorithm),
         kms_key: default.kms_master_key_id,
     })

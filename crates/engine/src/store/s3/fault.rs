@@ -34,7 +34,7 @@ where
             (301 | 307, _, Some(region)) | (400, "AuthorizationHeaderMalformed", Some(region)) => {
                 elsewhere(region)
             }
-            (404, "NoSuchBucket", _) => Fault::Refused("the bucket does not exist".to_owned()),
+            (404, "NoSuchBucket", _) => Fault::NoBucket,
             (404, ..) => Fault::Missing,
             (412, ..) => Fault::Condition,
             (416, ..) => Fault::Range,

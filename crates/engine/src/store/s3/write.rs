@@ -33,6 +33,7 @@ impl S3 {
             .request_payer(RequestPayer::Requester)
             .set_server_side_encryption(headers.algorithm.clone())
             .set_ssekms_key_id(headers.kms_key.clone())
+            .set_bucket_key_enabled(headers.bucket_key)
             .set_metadata(label.map(|label| [(LABEL.to_owned(), label)].into()))
             .content_length(payload.bytes() as i64)
             .checksum_crc32(BASE64_STANDARD.encode(payload.crc32.to_be_bytes()))

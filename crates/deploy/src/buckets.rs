@@ -1,0 +1,282 @@
+//! Buckets: a check of the user's own, and the scratch buckets that are made here.
+//!
+//! Scratch buckets are numbered from 0. They are made in that order and deleted in the reverse, so the first number
+//! that has no bucket is their count.
+
+use std::collections::BTreeSet;
+
+use aws_config::SdkConfig;
+use aws_config::retry::RetryConfig;
+use aws_sdk_s3::Client;
+use aws_sdk_s3::types::{
+    BucketLifecycleConfiguration, CreateBucketConfiguration, Delete, ExpirationStatus,
+    LifecycleExpiration, LifecycleRule, LifecycleRuleFilter, ObjectIdentifier,
+    PublicAccessBlockConfiguration, ServerSideEncryption, ServerSideEncryptionConfiguration,
+    ServerSideEncryptionRule, Tag, Tagging,
+};
+use sha2::{Digest, Sha256};
+use skysort_core::names::Scratch;
+use skysort_engine::aws;
+use skysort_engine::http::Tuning;
+
+use crate::error::if_exists;
+use crate::{Error, FunctionName, OWNER_TAG};
+
+/// Long enough to resume a job after a weekend. Until then the 20 TB that a 10 TB job can leave cost $15 a day.
+const EXPIRY_DAYS: i32 = 4;
+const COMPLETE: &str = "all required fields are set";
+
+/// A scratch bucket as it stands.
+pub(crate) struct Existing {
+    pub name: String,
+    /// The tag comes last, so one without it is empty, and was not finished.
+    pub is_tagged: bool,
+    pub encryption: Option<ServerSideEncryptionRule>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Buckets {
+    s3: Client,
+    account: String,
+    region: String,
+    prefix: String,
+}
+
+impl Buckets {
+    pub fn new(config: &SdkConfig, function: &FunctionName, account: &str, region: &str) -> Self {
+        let s3 = aws::s3_client(config, Tuning::default())
+            .config()
+            .to_builder();
+        let s3 = s3.retry_config(RetryConfig::standard());
+        // A bucket's name must be unique in the world, and has too little room for these three in full.
+        let hash = Sha256::digest(format!("{account}/{region}/{function}"));
+        let digits: String = hash[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+        Self {
+            s3: Client::from_conf(s3.build()),
+            account: account.to_owned(),
+            region: region.to_owned(),
+            prefix: format!("skysort-scratch-{digits}"),
+        }
+    }
+
+    /// The names of so many scratch buckets.
+    pub fn scratch(&self, count: u32) -> Scratch {
+        match count {
+            0 => Scratch::default(),
+            _ => Scratch {
+                prefix: self.prefix.clone(),
+                count,
+            },
+        }
+    }
+
+    pub async fn check_region(&self, bucket: &str) -> Result<(), Error> {
+        let region = match self.s3.head_bucket().bucket(bucket).send().await {
+            Ok(head) => head.bucket_region,
+            Err(error) => match error
+                .raw_response()
+                .map(|response| (response.status().as_u16(), response.headers()))
+            {
+                Some((404, _)) => return Err(Error::NoBucket(bucket.to_owned())),
+                // S3 names the region even when it redirects or refuses, and whoever deploys need not be able to list.
+                Some((301 | 400 | 403, headers)) => {
+                    headers.get("x-amz-bucket-region").map(str::to_owned)
+                }
+                _ => return Err(Error::of("s3:ListBucket")(error)),
+            },
+        };
+        match region.filter(|region| *region != self.region) {
+            Some(bucket_region) => Err(Error::OtherRegion {
+                bucket: bucket.to_owned(),
+                bucket_region,
+                function_region: self.region.clone(),
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// The scratch buckets that exist. Fails if one of their names is someone else's.
+    pub async fn describe(&self) -> Result<Vec<Existing>, Error> {
+        let mut buckets = Vec::new();
+        for name in self.scratch(u32::MAX).buckets() {
+            let request = self.s3.get_bucket_tagging().bucket(&name);
+            let tags = request.expected_bucket_owner(&self.account).send().await;
+            let tags = match tags.map_err(Error::of("s3:GetBucketTagging")) {
+                Err(error) if error.code() == Some("NoSuchBucket") => break,
+                Err(error) if error.code() == Some("NoSuchTagSet") => Vec::new(),
+                tags => tags?.tag_set,
+            };
+            let is_tagged = tags.iter().any(|tag| (tag.key(), tag.value()) == OWNER_TAG);
+            if !is_tagged && !self.some_keys(&name).await?.is_empty() {
+                return Err(Error::NotOurs {
+                    kind: "bucket",
+                    name,
+                });
+            }
+            buckets.push(Existing {
+                encryption: self.encryption(&name).await?,
+                name,
+                is_tagged,
+            });
+        }
+        Ok(buckets)
+    }
+
+    /// The encryption that is at least as strong as that of each of the `outputs`.
+    pub async fn encryption_for(
+        &self,
+        outputs: &BTreeSet<&str>,
+    ) -> Result<Option<ServerSideEncryptionRule>, Error> {
+        let mut own_keys = None;
+        let mut kms: Option<(&str, ServerSideEncryptionRule)> = None;
+        for &output in outputs {
+            let Some(rule) = self.encryption(output).await? else {
+                continue;
+            };
+            let default = rule.apply_server_side_encryption_by_default();
+            match &kms {
+                _ if default.is_some_and(|it| it.sse_algorithm == ServerSideEncryption::Aes256) => {
+                    own_keys = Some(rule)
+                }
+                Some((first, chosen))
+                    if chosen.apply_server_side_encryption_by_default() != default =>
+                {
+                    return Err(Error::MixedEncryption(
+                        (*first).to_owned(),
+                        output.to_owned(),
+                    ));
+                }
+                _ => kms = Some((output, rule)),
+            }
+        }
+        Ok(kms.map(|(_, rule)| rule).or(own_keys))
+    }
+
+    /// A new bucket is unversioned.
+    pub async fn create(&self, name: &str) -> Result<(), Error> {
+        // S3 refuses to be told of its first region.
+        let place = (self.region != "us-east-1").then(|| {
+            CreateBucketConfiguration::builder()
+                .location_constraint(self.region.as_str().into())
+                .build()
+        });
+        let request = self
+            .s3
+            .create_bucket()
+            .bucket(name)
+            .set_create_bucket_configuration(place);
+        request
+            .send()
+            .await
+            .map(drop)
+            .map_err(Error::of("s3:CreateBucket"))
+    }
+
+    /// Makes a bucket private, expiring and encrypted, and then tags it.
+    pub async fn configure(
+        &self,
+        name: &str,
+        encryption: Option<ServerSideEncryptionRule>,
+    ) -> Result<(), Error> {
+        let private = PublicAccessBlockConfiguration::builder()
+            .block_public_acls(true)
+            .block_public_policy(true)
+            .ignore_public_acls(true)
+            .restrict_public_buckets(true);
+        let request = self.s3.put_public_access_block().bucket(name);
+        let blocked = request
+            .public_access_block_configuration(private.build())
+            .send()
+            .await;
+        blocked.map_err(Error::of("s3:PutBucketPublicAccessBlock"))?;
+
+        let request = self.s3.put_bucket_lifecycle_configuration().bucket(name);
+        let expiring = request.lifecycle_configuration(expiry()).send().await;
+        expiring.map_err(Error::of("s3:PutLifecycleConfiguration"))?;
+
+        if let Some(rule) = encryption {
+            let rules = ServerSideEncryptionConfiguration::builder()
+                .rules(rule)
+                .build();
+            let request = self
+                .s3
+                .put_bucket_encryption()
+                .bucket(name)
+                .server_side_encryption_configuration(rules.expect(COMPLETE));
+            request
+                .send()
+                .await
+                .map_err(Error::of("s3:PutEncryptionConfiguration"))?;
+        }
+
+        let tag = Tag::builder().key(OWNER_TAG.0).value(OWNER_TAG.1).build();
+        let tags = Tagging::builder().tag_set(tag.expect(COMPLETE)).build();
+        let request = self
+            .s3
+            .put_bucket_tagging()
+            .bucket(name)
+            .tagging(tags.expect(COMPLETE));
+        request
+            .send()
+            .await
+            .map(drop)
+            .map_err(Error::of("s3:PutBucketTagging"))
+    }
+
+    /// S3 deletes only an empty bucket.
+    pub async fn delete(&self, name: &str) -> Result<(), Error> {
+        loop {
+            let keys = self.some_keys(name).await?;
+            if keys.is_empty() {
+                break;
+            }
+            let objects = Delete::builder()
+                .quiet(true)
+                .set_objects(Some(keys))
+                .build();
+            let request = self
+                .s3
+                .delete_objects()
+                .bucket(name)
+                .delete(objects.expect(COMPLETE));
+            let reply = request.send().await.map_err(Error::of("s3:DeleteObject"))?;
+            if let Some(error) = reply.errors.into_iter().flatten().next() {
+                return Err(Error::Refused {
+                    action: "s3:DeleteObject",
+                    code: error.code.unwrap_or_default(),
+                    message: error.message.unwrap_or_default(),
+                });
+            }
+        }
+        let deleted = self.s3.delete_bucket().bucket(name).send().await;
+        deleted.map(drop).map_err(Error::of("s3:DeleteBucket"))
+    }
+
+    /// The first page of a bucket's keys.
+    async fn some_keys(&self, name: &str) -> Result<Vec<ObjectIdentifier>, Error> {
+        let page = self.s3.list_objects_v2().bucket(name).send().await;
+        let objects = page.map_err(Error::of("s3:ListBucket"))?.contents;
+        let keys = objects
+            .into_iter()
+            .flatten()
+            .filter_map(|it| ObjectIdentifier::builder().set_key(it.key).build().ok());
+        Ok(keys.collect())
+    }
+
+    async fn encryption(&self, name: &str) -> Result<Option<ServerSideEncryptionRule>, Error> {
+        let reply = self.s3.get_bucket_encryption().bucket(name).send().await;
+        let reply = if_exists(reply.map_err(Error::of("s3:GetEncryptionConfiguration")))?;
+        let configuration = reply.and_then(|it| it.server_side_encryption_configuration);
+        Ok(configuration.and_then(|it| it.rules.into_iter().next()))
+    }
+}
+
+fn expiry() -> BucketLifecycleConfiguration {
+    let rule = LifecycleRule::builder()
+        .id("expire-intermediates")
+        .status(ExpirationStatus::Enabled)
+        .filter(LifecycleRuleFilter::builder().prefix("").build())
+        .expiration(LifecycleExpiration::builder().days(EXPIRY_DAYS).build());
+    let rules = BucketLifecycleConfiguration::builder().rules(rule.build().expect(COMPLETE));
+    rules.build().expect(COMPLETE)
+}

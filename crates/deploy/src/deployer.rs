@@ -1,0 +1,359 @@
+//! Comparing a deployment with what is asked of it, and making the changes.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use aws_config::SdkConfig;
+use skysort_core::names::Scratch;
+use skysort_core::platform::MemorySizes;
+use skysort_engine::invoker::offer::Offer;
+
+use crate::access::Grant;
+use crate::buckets::Buckets;
+use crate::function::{Existing, Function, Settings};
+use crate::package::Package;
+use crate::plan::Change;
+use crate::role::Role;
+use crate::worker::Source;
+use crate::{Access, Error, FunctionName, Plan, Policy, Request, Step};
+
+const DEFAULT_MEMORY_MIB: i32 = 2048;
+/// IAM is eventually consistent and has no call that says when a change has spread.
+const IAM_DELAY: Duration = Duration::from_secs(10);
+
+/// One function's deployment in one account and region.
+#[derive(Debug)]
+pub struct Deployer {
+    function: Function,
+    role: Role,
+    buckets: Buckets,
+    account: String,
+    /// `aws`, or its like in China and GovCloud.
+    partition: String,
+    region: String,
+}
+
+impl Deployer {
+    /// Finds out whose account `config` leads to.
+    pub async fn connect(config: &SdkConfig, name: FunctionName) -> Result<Self, Error> {
+        let caller = aws_sdk_sts::Client::new(config)
+            .get_caller_identity()
+            .send()
+            .await;
+        let caller = caller.map_err(Error::of("sts:GetCallerIdentity"))?;
+        let account = caller.account().unwrap_or_default().to_owned();
+        let partition = caller.arn().and_then(|arn| arn.split(':').nth(1));
+        let region = config.region().map(ToString::to_string).unwrap_or_default();
+        Ok(Self {
+            role: Role::new(config, &name, &region),
+            buckets: Buckets::new(config, &name, &account, &region),
+            function: Function::new(config, name),
+            account,
+            partition: partition.unwrap_or("aws").to_owned(),
+            region,
+        })
+    }
+
+    /// Plans to create or update the deployment. It only reads.
+    pub async fn plan_deploy(&self, request: &Request) -> Result<Plan, Error> {
+        for bucket in request.access.buckets() {
+            self.buckets.check_region(bucket).await?;
+        }
+        let deployed = self.function.describe().await?;
+        let had_scratch = deployed
+            .as_ref()
+            .map_or(0, |it| it.settings.offer.scratch.count);
+        let scratch = self
+            .buckets
+            .scratch(request.scratch_buckets.unwrap_or(had_scratch));
+
+        let mut plan = Plan::default();
+        let access = self
+            .plan_role(&mut plan, request, deployed.as_ref(), &scratch)
+            .await?;
+        let mut surplus = Vec::new();
+        if request.scratch_buckets.is_some() || had_scratch > 0 {
+            surplus = self.plan_buckets(&mut plan, &scratch, &access).await?;
+        }
+        self.plan_function(&mut plan, request, deployed, scratch)
+            .await?;
+        // Only once the function has stopped offering them.
+        surplus.into_iter().for_each(|change| plan.add(change));
+        Ok(plan)
+    }
+
+    /// Returns all that the workers will reach, as far as that is known.
+    async fn plan_role(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        deployed: Option<&Existing>,
+        scratch: &Scratch,
+    ) -> Result<Access, Error> {
+        let grant = Grant {
+            partition: &self.partition,
+            account: &self.account,
+            scratch,
+        };
+        let earlier_role = deployed
+            .map(|function| &function.role_arn)
+            .filter(|arn| !self.role.has_arn(arn));
+        if let Some(arn) = request.role_arn.as_ref().or(earlier_role) {
+            if !request.access.is_empty() {
+                plan.policy = Some(Policy::Needed(request.access.policy(&grant)?));
+            }
+            plan.role_arn = Some(arn.clone());
+            return Ok(request.access.clone());
+        }
+
+        let existing = self.role.describe().await?;
+        let policy = existing.as_ref().and_then(|role| role.policy.as_ref());
+        let earlier = policy.filter(|_| !request.replace_access);
+        let earlier = earlier.map(Access::from_policy).unwrap_or_default();
+        let access = earlier.with(&request.access);
+        let document = access.policy(&grant)?;
+        if existing.is_none() {
+            plan.add(Change::CreateRole {
+                name: self.role.name().to_owned(),
+            });
+        }
+        if policy != serde_json::from_str(&document).ok().as_ref() {
+            plan.add(Change::PutPolicy {
+                access: access.clone(),
+                document: document.clone(),
+            });
+        }
+        plan.policy = Some(Policy::Kept(document));
+        plan.role_arn = existing.map(|role| role.arn);
+        Ok(access)
+    }
+
+    /// Plans the buckets of `scratch`, and returns the deletions of any others.
+    async fn plan_buckets(
+        &self,
+        plan: &mut Plan,
+        scratch: &Scratch,
+        access: &Access,
+    ) -> Result<Vec<Change>, Error> {
+        let mut existing = self.buckets.describe().await?.into_iter();
+        let outputs = access.output_buckets();
+        let mut encryption = None;
+        if scratch.count > 0 {
+            encryption = self.buckets.encryption_for(&outputs).await?;
+        }
+        for name in scratch.buckets() {
+            let bucket = existing.next();
+            let is_ready = bucket.as_ref().is_some_and(|bucket| {
+                bucket.is_tagged && (encryption.is_none() || bucket.encryption == encryption)
+            });
+            if is_ready {
+                continue;
+            }
+            if outputs.is_empty() {
+                return Err(Error::NoOutput);
+            }
+            plan.add(Change::SetUpBucket {
+                name,
+                exists: bucket.is_some(),
+                encryption: encryption.clone(),
+            });
+        }
+        let surplus = existing.rev().filter(|bucket| bucket.is_tagged);
+        Ok(surplus
+            .map(|bucket| Change::DeleteBucket { name: bucket.name })
+            .collect())
+    }
+
+    async fn plan_function(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        deployed: Option<Existing>,
+        scratch: Scratch,
+    ) -> Result<(), Error> {
+        let architecture = deployed.as_ref().map(|function| function.architecture);
+        let worker = match &request.worker_binary {
+            Some(path) => Source::Ready(Package::read(path, request.architecture)?),
+            None => Source::find(request.architecture.or(architecture))?,
+        };
+        let published = self.function.published_sizes().await?;
+        plan.is_denied_sizes = published.is_none();
+
+        let earlier = deployed.as_ref().map(|function| &function.settings);
+        let memory_mib = request
+            .memory_mib
+            .or(earlier.map(|it| it.memory_mib))
+            .unwrap_or(DEFAULT_MEMORY_MIB);
+        let sizes = match published {
+            Some(_) => MemorySizes::below((memory_mib as u64) << 20),
+            None => MemorySizes::default(),
+        };
+        let settings = Settings {
+            memory_mib,
+            offer: Offer { sizes, scratch },
+            other_variables: earlier
+                .map(|it| it.other_variables.clone())
+                .unwrap_or_default(),
+        };
+
+        let published = published.unwrap_or_default();
+        let mut up_to_date = BTreeSet::new();
+        let mut has_settings = false;
+        match &deployed {
+            None => plan.add(Change::CreateFunction {
+                worker,
+                settings: settings.clone(),
+            }),
+            Some(function) if !worker.has_sha256(&function.code_sha256) => {
+                plan.add(Change::UpdateCode {
+                    worker,
+                    settings: settings.clone(),
+                });
+            }
+            Some(function) if function.runs_as(plan.role_arn.as_deref()) => {
+                // A size is offered only while its version is as the function is.
+                up_to_date = &mib(function.settings.offer.sizes) & &published;
+                has_settings = !function.is_unfinished && function.settings == settings;
+            }
+            Some(_) => {}
+        }
+        let sizes_mib: Vec<_> = mib(sizes).difference(&up_to_date).copied().collect();
+        if !sizes_mib.is_empty() {
+            has_settings = false;
+            plan.add(Change::PublishSizes {
+                sizes_mib,
+                settings: settings.clone(),
+            });
+        }
+        if !has_settings {
+            plan.add(Change::UpdateSettings(settings));
+        }
+        for &mib in published.difference(&mib(sizes)) {
+            plan.add(Change::WithdrawSize { mib });
+        }
+        if deployed.is_none() || !self.function.events_are_limited().await? {
+            plan.add(Change::LimitEvents);
+        }
+        Ok(())
+    }
+
+    /// Plans to remove the function, the scratch buckets and the role that were made here. It only reads.
+    pub async fn plan_undeploy(&self) -> Result<Plan, Error> {
+        let deployed = self.function.describe().await?;
+        let has_other_role = deployed
+            .as_ref()
+            .is_some_and(|it| !self.role.has_arn(&it.role_arn));
+        let role = match self.role.describe().await {
+            // Whoever deploys with someone else's role may well have no right to look at roles.
+            Err(Error::Denied { .. }) if has_other_role => None,
+            role => role?,
+        };
+        let has_scratch = deployed
+            .as_ref()
+            .is_some_and(|it| it.settings.offer.scratch.count > 0);
+        let buckets = match self.buckets.describe().await {
+            Err(Error::Denied { .. }) if !has_scratch => Vec::new(),
+            buckets => buckets?,
+        };
+
+        let mut plan = Plan::default();
+        if deployed.is_some() {
+            plan.add(Change::DeleteFunction);
+        }
+        for bucket in buckets.into_iter().rev().filter(|bucket| bucket.is_tagged) {
+            plan.add(Change::DeleteBucket { name: bucket.name });
+        }
+        if role.is_some() {
+            plan.add(Change::DeleteRole {
+                name: self.role.name().to_owned(),
+            });
+        }
+        Ok(plan)
+    }
+
+    /// Makes the changes, telling `starting` of each.
+    pub async fn apply(
+        &self,
+        mut plan: Plan,
+        mut starting: impl FnMut(&Step),
+    ) -> Result<(), Error> {
+        // A build is the likeliest thing to fail, so it comes before any change.
+        for Step(change) in &mut plan.steps {
+            if let Change::CreateFunction { worker, .. } | Change::UpdateCode { worker, .. } =
+                change
+            {
+                *worker = Source::Ready(worker.package().await?);
+            }
+        }
+        let mut role_arn = plan.role_arn.unwrap_or_default();
+        for step in &plan.steps {
+            starting(step);
+            self.make(&step.0, &mut role_arn).await?;
+        }
+        Ok(())
+    }
+
+    async fn make(&self, change: &Change, role_arn: &mut String) -> Result<(), Error> {
+        let function = &self.function;
+        match change {
+            Change::CreateRole { .. } => *role_arn = self.role.create().await?,
+            Change::PutPolicy { document, .. } => {
+                self.role.put_policy(document).await?;
+                tokio::time::sleep(IAM_DELAY).await;
+            }
+            Change::SetUpBucket {
+                name,
+                exists,
+                encryption,
+            } => {
+                if !exists {
+                    self.buckets.create(name).await?;
+                }
+                self.buckets.configure(name, encryption.clone()).await?;
+            }
+            Change::CreateFunction { worker, settings } => {
+                function
+                    .create(&worker.package().await?, role_arn, settings)
+                    .await?;
+            }
+            Change::UpdateCode { worker, settings } => {
+                function
+                    .begin_update(role_arn, settings, settings.memory_mib)
+                    .await?;
+                function.update_code(&worker.package().await?).await?;
+            }
+            Change::PublishSizes {
+                sizes_mib,
+                settings,
+            } => {
+                function
+                    .publish_sizes(role_arn, settings, sizes_mib)
+                    .await?
+            }
+            Change::UpdateSettings(settings) => function.finish_update(role_arn, settings).await?,
+            Change::WithdrawSize { mib } => function.withdraw_size(*mib).await?,
+            Change::LimitEvents => function.limit_events().await?,
+            Change::DeleteFunction => function.delete().await?,
+            Change::DeleteBucket { name } => self.buckets.delete(name).await?,
+            Change::DeleteRole { .. } => self.role.delete().await?,
+        }
+        Ok(())
+    }
+}
+
+fn mib(sizes: MemorySizes) -> BTreeSet<i32> {
+    sizes.bytes().map(|bytes| (bytes >> 20) as i32).collect()
+}
+
+impl fmt::Display for Deployer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} in {} (account {})",
+            self.function.name(),
+            self.region,
+            self.account
+        )
+    }
+}

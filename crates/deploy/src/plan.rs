@@ -1,0 +1,139 @@
+//! What is asked of a deployment, and the changes that bring it about.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use aws_sdk_s3::types::ServerSideEncryptionRule;
+
+use crate::function::Settings;
+use crate::worker::Source;
+use crate::{Access, Architecture};
+
+/// What the user asks of a deployment. Whatever is left out stays as it is.
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    /// What the workers may reach, on top of what they already may.
+    pub access: Access,
+    /// Withdraw earlier access instead of adding to it.
+    pub replace_access: bool,
+    /// A role that someone else looks after, to use instead of making one.
+    pub role_arn: Option<String>,
+    /// The largest worker's memory.
+    pub memory_mib: Option<i32>,
+    /// How many buckets to keep for intermediates.
+    pub scratch_buckets: Option<u32>,
+    /// The workers' processor.
+    pub architecture: Option<Architecture>,
+    /// The worker to upload, instead of finding or building one.
+    pub worker_binary: Option<PathBuf>,
+}
+
+/// The changes that remain to be made, in order.
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// Empty when everything is already as asked.
+    pub steps: Vec<Step>,
+    /// The workers' permissions.
+    pub policy: Option<Policy>,
+    /// Whether the function will have only one memory size, for lack of the permission to manage its aliases.
+    pub is_denied_sizes: bool,
+    /// The function's role, where it exists already.
+    pub(crate) role_arn: Option<String>,
+}
+
+/// An IAM policy document for the workers' role.
+#[derive(Debug)]
+pub enum Policy {
+    /// What the role that is kept here allows, once the plan is applied.
+    Kept(String),
+    /// What someone else's role must allow, for the locations in the request.
+    Needed(String),
+}
+
+/// One change to the account.
+#[derive(Debug)]
+pub struct Step(pub(crate) Change);
+
+#[derive(Debug)]
+pub(crate) enum Change {
+    CreateRole {
+        name: String,
+    },
+    PutPolicy {
+        access: Access,
+        document: String,
+    },
+    SetUpBucket {
+        name: String,
+        exists: bool,
+        encryption: Option<ServerSideEncryptionRule>,
+    },
+    CreateFunction {
+        worker: Source,
+        settings: Settings,
+    },
+    UpdateCode {
+        worker: Source,
+        settings: Settings,
+    },
+    /// Leaves the function at another size, until its settings are updated.
+    PublishSizes {
+        sizes_mib: Vec<i32>,
+        settings: Settings,
+    },
+    UpdateSettings(Settings),
+    WithdrawSize {
+        mib: i32,
+    },
+    LimitEvents,
+    DeleteFunction,
+    DeleteBucket {
+        name: String,
+    },
+    DeleteRole {
+        name: String,
+    },
+}
+
+impl Plan {
+    pub(crate) fn add(&mut self, change: Change) {
+        self.steps.push(Step(change));
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Change::CreateRole { name } => write!(f, "create the role {name}"),
+            Change::PutPolicy { access, .. } => write!(f, "let the role {access}"),
+            Change::SetUpBucket { name, exists, .. } => {
+                let verb = if *exists { "update" } else { "create" };
+                write!(f, "{verb} the scratch bucket {name}")
+            }
+            Change::CreateFunction { worker, settings } => {
+                let mib = settings.memory_mib;
+                write!(f, "create the function, with {mib} MiB and {worker}")
+            }
+            Change::UpdateCode { worker, .. } => write!(f, "upload {worker}"),
+            Change::PublishSizes { sizes_mib, .. } => {
+                let sizes: Vec<_> = sizes_mib.iter().map(ToString::to_string).collect();
+                write!(f, "publish versions with {} MiB", sizes.join(", "))
+            }
+            Change::UpdateSettings(Settings { memory_mib, .. }) => write!(
+                f,
+                "set the function's role, runtime, time limit and variables, and its memory to {memory_mib} MiB"
+            ),
+            Change::WithdrawSize { mib } => write!(f, "delete the version with {mib} MiB"),
+            Change::LimitEvents => write!(
+                f,
+                "turn off Lambda's own retries, and drop events older than a minute"
+            ),
+            Change::DeleteFunction => write!(f, "delete the function"),
+            Change::DeleteBucket { name } => write!(
+                f,
+                "delete the scratch bucket {name}, and the intermediates in it"
+            ),
+            Change::DeleteRole { name } => write!(f, "delete the role {name}"),
+        }
+    }
+}

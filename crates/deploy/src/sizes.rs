@@ -1,0 +1,123 @@
+//! A function's smaller memory sizes. Each is a published version behind an alias.
+//!
+//! A version is a snapshot of the function, so the function itself must pass through each size.
+
+use std::collections::BTreeSet;
+
+use skysort_core::platform::MemorySizes;
+use skysort_engine::invoker::offer;
+
+use crate::Error;
+use crate::error::if_exists;
+use crate::function::{Function, Settings, patiently};
+
+impl Function {
+    /// The sizes that have an alias, in MiB. Nothing if these credentials may not see aliases.
+    pub async fn published_sizes(&self) -> Result<Option<BTreeSet<i32>>, Error> {
+        let pages = self
+            .lambda
+            .list_aliases()
+            .function_name(self.name())
+            .into_paginator();
+        let aliases = pages.items().send().try_collect().await;
+        let aliases = match if_exists(aliases.map_err(Error::of("lambda:ListAliases"))) {
+            Err(Error::Denied { .. }) => return Ok(None),
+            aliases => aliases?.unwrap_or_default(),
+        };
+        let exists = |mib: &i32| aliases.iter().any(|it| it.name() == Some(&alias(*mib)));
+        let sizes_mib = MemorySizes::below(u64::MAX)
+            .bytes()
+            .map(|bytes| (bytes >> 20) as i32);
+        Ok(Some(sizes_mib.filter(exists).collect()))
+    }
+
+    pub async fn publish_sizes(
+        &self,
+        role_arn: &str,
+        settings: &Settings,
+        sizes_mib: &[i32],
+    ) -> Result<(), Error> {
+        for &mib in sizes_mib {
+            self.begin_update(role_arn, settings, mib).await?;
+            if let Err(error) = self.publish(mib).await {
+                // The function can still work with its own size alone, and the first error is the one to tell.
+                let _ = self
+                    .begin_update(role_arn, settings, settings.memory_mib)
+                    .await;
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn withdraw_size(&self, mib: i32) -> Result<(), Error> {
+        let Some(version) = self.version_of(mib).await? else {
+            return Ok(());
+        };
+        let request = self
+            .lambda
+            .delete_alias()
+            .function_name(self.name())
+            .name(alias(mib));
+        request
+            .send()
+            .await
+            .map_err(Error::of("lambda:DeleteAlias"))?;
+        self.delete_version(&version).await
+    }
+
+    /// Publishes the function as it stands, in the place of the version that had `mib`.
+    async fn publish(&self, mib: i32) -> Result<(), Error> {
+        let request = self.lambda.publish_version().function_name(self.name());
+        let published = patiently("lambda:PublishVersion", || request.clone().send()).await?;
+        let version = published.version.unwrap_or_default();
+        let Some(earlier) = self.version_of(mib).await? else {
+            let request = self
+                .lambda
+                .create_alias()
+                .function_name(self.name())
+                .name(alias(mib));
+            let created = request.function_version(version).send().await;
+            return created.map(drop).map_err(Error::of("lambda:CreateAlias"));
+        };
+        if earlier != version {
+            let request = self
+                .lambda
+                .update_alias()
+                .function_name(self.name())
+                .name(alias(mib));
+            let updated = request.function_version(version).send().await;
+            updated.map_err(Error::of("lambda:UpdateAlias"))?;
+            self.delete_version(&earlier).await?;
+        }
+        Ok(())
+    }
+
+    async fn version_of(&self, mib: i32) -> Result<Option<String>, Error> {
+        let request = self
+            .lambda
+            .get_alias()
+            .function_name(self.name())
+            .name(alias(mib));
+        let found = if_exists(request.send().await.map_err(Error::of("lambda:GetAlias")))?;
+        Ok(found.and_then(|alias| alias.function_version))
+    }
+
+    /// Old versions count against the account's quota for code. One that another alias names is left.
+    async fn delete_version(&self, version: &str) -> Result<(), Error> {
+        if version.parse::<u64>().is_err() {
+            // It is the function itself.
+            return Ok(());
+        }
+        let request = self.lambda.delete_function().function_name(self.name());
+        let deleted = request.qualifier(version).send().await;
+        match if_exists(deleted.map_err(Error::of("lambda:DeleteFunction"))) {
+            Err(error) if error.code() == Some("ResourceConflictException") => Ok(()),
+            deleted => deleted.map(drop),
+        }
+    }
+}
+
+fn alias(mib: i32) -> String {
+    offer::alias((mib as u64) << 20)
+}
