@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use skysort_core::formats::Damage;
 use skysort_core::names::{JobId, Scratch};
-use skysort_core::records::Summary;
 
 use super::policy::{Op, Policy, Upload};
 use super::stripes::{Stripe, Stripes};
@@ -97,16 +96,6 @@ impl Store {
         let stripe = self.stripes.of(name);
         let head = || stripe.backend.head(name);
         optional(self.policy().run(Op::Get, || stripe.url(name), head).await)
-    }
-
-    /// The summary that a file of plain records was labelled with.
-    pub async fn summary(&self, name: &str) -> Result<Summary> {
-        let head = self.head(name).await?;
-        let head = head.ok_or_else(|| StoreError::Missing(self.url(name)))?;
-        let summary = head.label.and_then(|label| label.try_into().ok());
-        summary.ok_or_else(|| {
-            StoreError::Damaged(self.url(name), "it has lost its summary".to_owned())
-        })
     }
 
     /// Each part's size and CRC, of an object that must have `etag`. Empty if the store keeps none.

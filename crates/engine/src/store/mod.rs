@@ -22,8 +22,9 @@ pub use location::Location;
 pub use object::{
     Composite, Condition, Crc, Head, Object, Page, Part, Payload, Progress, Query, Version, Written,
 };
-pub use policy::{Notify, READS_AT_ONCE, Traffic};
+pub use policy::{Notify, Traffic};
 pub use reader::Reader;
+pub use skysort_core::conduct::READS_AT_ONCE;
 pub use stores::Stores;
 
 /// How many times bytes that fail their checksum are read, before the damage is taken to be in the store.

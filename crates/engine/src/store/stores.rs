@@ -34,15 +34,6 @@ impl Stores {
         Self::real(None, patience, notify)
     }
 
-    /// Without a client, only local folders can be opened.
-    pub fn new(s3: Option<aws_sdk_s3::Client>, patience: Duration, notify: Notify) -> Self {
-        Self::real(
-            s3.map(|client| s3::Service::new(client, true)),
-            patience,
-            notify,
-        )
-    }
-
     fn real(service: Option<s3::Service>, patience: Duration, notify: Notify) -> Self {
         let backends = move |folder: &Location| -> Arc<dyn Backend> {
             match folder.0.clone() {

@@ -17,6 +17,8 @@ pub struct Traffic {
     pub read_bytes: u64,
     /// Bytes of objects that were stored.
     pub written_bytes: u64,
+    /// Writes that were refused with 503. A limit on reads causes none.
+    pub refused_writes: u64,
     /// The time during which the store held up at least one request: by refusing it, failing it or falling silent.
     pub held_up: Duration,
 }
@@ -97,8 +99,10 @@ impl Try<'_> {
     pub fn end(mut self, fault: Option<&Fault>) {
         match fault {
             Some(Fault::Throttled) => {
+                let mut counts = lock(&self.meter.0);
+                counts.usage.throttled += 1;
+                counts.traffic.refused_writes += u64::from(self.op == Some(Op::Put));
                 self.op = None;
-                lock(&self.meter.0).usage.throttled += 1;
             }
             Some(Fault::Transient(_)) => self.op = None,
             _ => {}

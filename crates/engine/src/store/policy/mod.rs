@@ -26,7 +26,6 @@ pub(super) use silence::within;
 use silence::{SilenceLimit, listen};
 use tokio::time::Instant;
 pub(super) use upload::Upload;
-pub use window::READS_AT_ONCE;
 use window::{Turn, Window};
 
 use super::{Fault, Result};

@@ -10,9 +10,8 @@ use std::sync::Mutex;
 use tokio::sync::oneshot;
 
 use super::lock;
+use crate::store::READS_AT_ONCE;
 
-/// How many of a client's reads wait for their first byte at once. More would only queue, and take descriptors.
-pub const READS_AT_ONCE: usize = 64;
 /// Until the first refusal the window doubles each round trip, so this start costs a large merge one round trip.
 const FIRST: f64 = 16.0;
 /// Refusals need not come from load, and then slowing down does not end them. This lets a client make over 20 reads a
