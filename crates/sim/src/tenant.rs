@@ -46,6 +46,14 @@ pub struct SeriesShape {
 /// Numbers the commands of one tenant.
 pub type CommandId = usize;
 
+/// An invocation, as its command knows it.
+#[derive(Clone, Debug)]
+pub struct WorkerId {
+    pub command: CommandId,
+    /// The name of its attempt record.
+    pub record: String,
+}
+
 /// Something that the promises are about. Keys start with their bucket.
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -60,13 +68,11 @@ pub enum Event {
     Damaged,
     /// A worker began that is to make the objects with these names.
     Started {
-        command: CommandId,
+        worker: WorkerId,
         names: Vec<String>,
     },
-    /// A worker's invocation ended.
-    Stopped {
-        command: CommandId,
-    },
+    /// A worker's invocation ended, or it has been frozen for so long that it counts as dead.
+    Stopped(WorkerId),
     CommandBegan(CommandId),
     CommandEnded(CommandId),
 }

@@ -14,10 +14,14 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::machine::Machine;
-use crate::tenant::{CommandId, Event, Tenant};
+use crate::tenant::{CommandId, Event, Tenant, WorkerId};
 use crate::time::{sleep, within};
 use crate::worker::{self, Host};
 use crate::world::World;
+
+/// No driver can tell a frozen worker from one that has vanished, so after this long it no longer
+/// counts against the limit on workers.
+const PRESUMED_DEAD_AFTER: Duration = Duration::from_secs(60);
 
 /// One Invoke request.
 #[derive(Clone)]
@@ -39,6 +43,21 @@ enum Mishap {
     SecondDelivery,
 }
 
+impl Call {
+    /// Logs an event about its worker, if a command is to answer for that.
+    fn note(&self, event: impl FnOnce(WorkerId) -> Event) {
+        if let Some(command) = self.command {
+            let record = self.task.lease.as_ref().map(|lease| &lease.name);
+            self.tenant.note(|| {
+                event(WorkerId {
+                    command,
+                    record: record.cloned().unwrap_or_default(),
+                })
+            });
+        }
+    }
+}
+
 /// Starts an invocation if the limits allow. It runs to its end whether or not anyone waits for
 /// its reply. A worker that vanishes gives none.
 pub fn start(call: Call) -> Option<JoinHandle<Option<Reply>>> {
@@ -53,13 +72,11 @@ async fn invocation(call: Call, start_up: Duration) -> Option<Reply> {
     let task = &call.task;
     let admitted_at = world.elapsed();
     let pass = tenant.timeline.lock().note_start(admitted_at, task);
-    if let Some(command) = call.command {
-        let name = |cell| Some(task.work.series()?.name(task.context.job, cell));
-        tenant.note(|| Event::Started {
-            command,
-            names: task.cells.clone().filter_map(name).collect(),
-        });
-    }
+    let name = |cell| Some(task.work.series()?.name(task.context.job, cell));
+    call.note(|worker| Event::Started {
+        worker,
+        names: task.cells.clone().filter_map(name).collect(),
+    });
     sleep(start_up).await;
 
     let kill_switch = CancellationToken::new();
@@ -83,9 +100,7 @@ async fn invocation(call: Call, start_up: Duration) -> Option<Reply> {
     if let Some(pass) = pass.filter(|_| report.is_some_and(|report| report.stop.is_none())) {
         tenant.timeline.lock().note_end(now, pass);
     }
-    if let Some(command) = call.command {
-        tenant.note(|| Event::Stopped { command });
-    }
+    call.note(Event::Stopped);
     reply
 }
 
@@ -136,7 +151,7 @@ async fn live(call: &Call, kill_switch: CancellationToken) -> Option<Reply> {
     match mishap {
         Mishap::Kill => return killed(),
         Mishap::Vanish => return None,
-        Mishap::Pause => sleep(faults.pause_for).await,
+        Mishap::Pause => freeze(call, faults.pause_for).await,
         Mishap::SecondDelivery => deliver_again(call),
     }
     reported(match early {
@@ -151,6 +166,13 @@ fn usual_life(host: &Host, task: &Task) -> Duration {
     let bytes = worker::record_bytes(&host.machine.tenant, task);
     let transfer = (host.machine.down).time_for(bytes + bytes / task.cells.len().max(1) as u64);
     transfer + 5 * host.machine.world().conditions().latency
+}
+
+async fn freeze(call: &Call, length: Duration) {
+    if within(PRESUMED_DEAD_AFTER, sleep(length)).await.is_none() {
+        call.note(Event::Stopped);
+        sleep(length - PRESUMED_DEAD_AFTER).await;
+    }
 }
 
 fn deliver_again(call: &Call) {

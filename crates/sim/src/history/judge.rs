@@ -6,10 +6,11 @@ use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::{MANIFEST, PART, WORK};
+use skysort_core::report::{Phase, Report};
 
 use crate::records::Flaws;
 use crate::store::{Content, Object, Objects};
-use crate::tenant::{CommandId, Event, Tenant};
+use crate::tenant::{CommandId, Event, Tenant, WorkerId};
 
 /// Replays a log, and says which promises it breaks.
 pub struct Judge<'a> {
@@ -30,7 +31,8 @@ pub struct Judge<'a> {
 struct CommandState {
     /// What was finished when it began, for as long as no other command has been at work.
     inherited: Option<BTreeSet<String>>,
-    workers: u32,
+    /// The attempt records of its workers that have not ended.
+    workers: BTreeSet<String>,
 }
 
 impl<'a> Judge<'a> {
@@ -69,27 +71,27 @@ impl<'a> Judge<'a> {
                 (self.commands.values_mut()).for_each(|other| other.inherited = None);
                 let state = CommandState {
                     inherited: is_alone.then(|| self.finished.clone()),
-                    workers: 0,
+                    workers: BTreeSet::new(),
                 };
                 self.commands.insert(command, state);
             }
             Event::CommandEnded(command) => drop(self.commands.remove(&command)),
-            Event::Started { command, names } => self.see_start(command, &names),
-            Event::Stopped { command } => {
-                if let Some(state) = self.commands.get_mut(&command) {
-                    state.workers -= 1;
+            Event::Started { worker, names } => self.see_start(worker, &names),
+            Event::Stopped(worker) => {
+                if let Some(state) = self.commands.get_mut(&worker.command) {
+                    state.workers.remove(&worker.record);
                 }
             }
         }
     }
 
-    fn see_start(&mut self, command: CommandId, names: &[String]) {
-        let Some(state) = self.commands.get_mut(&command) else {
+    fn see_start(&mut self, worker: WorkerId, names: &[String]) {
+        let Some(state) = self.commands.get_mut(&worker.command) else {
             return;
         };
-        state.workers += 1;
+        state.workers.insert(worker.record);
         let limit = self.tenant.world.scenario.workers;
-        let is_within_limit = limit.is_none_or(|limit| state.workers <= limit);
+        let is_within_limit = limit.is_none_or(|limit| state.workers.len() <= limit as usize);
         let repeats = (state.inherited.as_ref())
             .is_some_and(|finished| names.iter().any(|name| finished.contains(name)));
         self.require(
@@ -119,6 +121,7 @@ impl<'a> Judge<'a> {
             Content::Bytes(bytes) if key.ends_with(".outcome.json") => {
                 self.see_outcome(&key, bytes)
             }
+            Content::Bytes(bytes) => self.see_record(&key, bytes),
             Content::Made(_) => {
                 let start = key.find(WORK).or(key.find(PART)).unwrap_or(0);
                 self.finished.insert(key[start..].to_owned());
@@ -126,6 +129,15 @@ impl<'a> Judge<'a> {
             _ => {}
         }
         self.objects.insert(key, object);
+    }
+
+    /// A worker has ended once its record says so, since its reply may never come.
+    fn see_record(&mut self, key: &str, bytes: &[u8]) {
+        if unseal::<Report>(bytes).is_ok_and(|report| report.phase == Phase::Ended) {
+            for state in self.commands.values_mut() {
+                state.workers.retain(|record| !key.ends_with(record));
+            }
+        }
     }
 
     fn see_outcome(&mut self, key: &str, bytes: &[u8]) {
