@@ -1,5 +1,6 @@
 //! What the driver sends a worker, and what comes back.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,6 +23,10 @@ pub struct Task {
     pub cells: Range<u32>,
     /// Whether their objects were found damaged, and may be written over.
     pub replace: bool,
+    /// The ETags of the files of the result, among its cells, that were found damaged. Only those may
+    /// be written over.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub damaged: BTreeMap<u32, String>,
     /// Where the worker keeps its record, unless the command may leave none.
     pub lease: Option<Lease>,
     /// What the cells are.

@@ -185,6 +185,7 @@ impl<'a> EventLoop<'a> {
             .ledger
             .start(ticket, step, &span, reason, memory_bytes, lease_period)?;
         let task = Task {
+            damaged: Default::default(),
             context: Context {
                 memory_bytes,
                 ..self.context.clone()
