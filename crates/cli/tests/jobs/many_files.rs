@@ -29,7 +29,7 @@ fn the_driver_sees_one_page_and_the_job_record_stays_small() {
     let world = World::cloud("");
     let expected = many_files(&world);
     let preview = world.run(&format!("{SORT} --dry-run --json")).ok().json();
-    assert_eq!(preview["files"], FILES);
+    assert_eq!(preview["input_files"], FILES);
     assert_eq!(listed_by_driver(&world), 1);
     assert!(world.requests().iter().all(
         |request| request["op"] != "put" || request["key"].as_str().unwrap().starts_with("in/")

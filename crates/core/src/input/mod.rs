@@ -21,7 +21,7 @@ mod waivers;
 
 use std::iter::Sum;
 
-pub use evidence::{Evidence, Verdict};
+pub use evidence::{Evidence, Rereads, Verdict};
 pub use file::{CrcKind, InputFile, Piece, StorageClass, is_hidden};
 pub use foreign::{Foreign, HEAD_BYTES};
 pub use inventory::{Inventory, Skipped, Traces, check_readable, listed_parts};
