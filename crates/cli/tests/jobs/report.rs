@@ -30,6 +30,12 @@ impl Page {
             .unwrap_or_else(|| panic!("no figure in{unit}"))
     }
 
+    /// What limited each pass.
+    fn limits(&self) -> Vec<&str> {
+        let passes = self.0.split("limited by <b>").skip(1);
+        passes.filter_map(|rest| rest.split('<').next()).collect()
+    }
+
     /// The floor and the time of each pass.
     fn passes(&self) -> Vec<(f64, f64)> {
         let seconds = |text: &str| text.trim_end_matches(" s").parse().unwrap();
@@ -117,14 +123,27 @@ fn slowed_workers_are_stragglers_not_repairs() {
 }
 
 #[test]
-fn the_workers_tile_shows_what_ran_and_the_quota_is_named() {
-    let mut world = World::cloud(CLOUD);
-    world.input(RECORDS / 2);
-    world.run_until_upload(SORT, "_work/");
-    // The plan stays, but the cloud is back with a quota of 8.
+fn a_quota_is_named_and_the_workers_tile_shows_what_ran_not_what_was_planned() {
+    let world = World::cloud(&format!("{CLOUD} --scale-up 3"));
+    world.input(RECORDS / 4);
     world.run(SORT).ok();
-    let status = world.run("status @out --json").ok().json();
-    assert!(number(&status["plan"]["workers"]) > 8.0);
+    let page = Page::of(&world);
+    assert!(page.0.contains("2 passes on 16 workers"));
+    assert!(page.figure(" worker") < 12.0);
+    assert_eq!(page.limits()[0], "the Lambda quota");
+}
+
+#[test]
+fn a_busy_store_is_told_from_busy_links() {
+    for (option, limit) in [
+        ("", "the workers' links"),
+        ("--reads-per-second 30", "the store"),
+    ] {
+        let world = World::cloud(&format!("{CLOUD} {option}"));
+        world.input(RECORDS / 2);
+        world.run(SORT).ok();
+        assert_eq!(Page::of(&world).limits()[1], limit);
+    }
 }
 
 #[test]
