@@ -64,7 +64,7 @@ impl<'a> Adviser<'a> {
             Remedy::FileSizeAtMost(bytes) => {
                 format!("lower --file-size to {}", size(*bytes, u64::div_euclid))
             }
-            Remedy::Passes(passes) => format!("pass --passes {passes}, or leave --passes out"),
+            Remedy::Passes(passes) => format!("use --passes auto or {passes}"),
             Remedy::RecordSize(bytes) => format!("pass --record-size {bytes}"),
             Remedy::AllowUnchecked => {
                 "use an https:// endpoint, or pass --allow-unchecked-input".to_owned()

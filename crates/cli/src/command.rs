@@ -17,6 +17,8 @@ Examples:
 /// Sort fixed-width records in S3 on Lambda workers, or in local files on this machine
 #[derive(Parser)]
 #[command(name = "skysort", version, max_term_width = 120, after_help = EXAMPLES)]
+// So that a flag that an error advises can simply be added to the command.
+#[command(args_override_self = true)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,

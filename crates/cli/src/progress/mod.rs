@@ -71,6 +71,7 @@ impl Display {
                 plan,
                 forecast,
                 bill,
+                ..
             } => {
                 let price = figures::Bill::new(&bill, screen.on_s3).price_clause();
                 let time = human::seconds(forecast.seconds);

@@ -178,9 +178,9 @@ fn the_limit_that_a_refusal_names_is_accepted() {
         ("--memory", "1GiB", ""),
         ("--max-cost", "0.000001", ""),
     ] {
-        let sort =
-            |value: &str| world.run(&format!("sort @in @out --dry-run {rest} {flag} {value}"));
-        sort(&advised(sort(refused), flag)).ok();
+        let line = format!("sort @in @out --dry-run {rest} {flag} {refused}");
+        let value = advised(world.run(&line), flag);
+        world.run(&format!("{line} {flag} {value}")).ok();
     }
 }
 
