@@ -8,7 +8,7 @@ and the one on which its member fetched the bytes from the store.
 
 ## Finding the cause
 
-We first tried writes of one size, and nothing stalled. It takes writes of mixed sizes, and mostly large packets, such as the
+Nothing stalled in our trials with writes of one size. It did with writes of mixed sizes, mostly in large packets, such as the
 fleet's MTU of 60,000 allows. Our reading is that the memory behind each byte then changes after the window has been
 offered. The kernel may not grow a fixed buffer, so it drops bytes that it had room for on paper. The sender's retransmission
 timer doubles for as long as the stream lies unread, and reading does not wake it.
@@ -34,9 +34,9 @@ Measured through two members at that MTU, with 300 downloads of 6 MB left unread
 | a connection for each, with the kernel's own sizing | 0 | 213 to 438 MiB | 6.4, 2.6 |
 | **one HTTP/2 connection, with a window of 256 KiB for each stream** | 0 | at most 1 MiB | 7.5, 3.4 |
 
-The second option is one line less than the first, and was tried as a patch that is not in the history. Its buffers alone would
+The second option is one line less than the first, and was tried as a patch that is not in the history. Its buffers alone could
 take a machine with 4 GiB to the kernel's limit for TCP, where it drops packets again. With HTTP/2 the sockets are always
-drained, and the member's resident size did not grow. It costs a fifth to a third more CPU.
+drained, and the member's resident size did not grow. It costs a sixth to a third more CPU, from one run at each rate.
 
 ## What is not known
 
