@@ -128,5 +128,6 @@ fn checking_costs_a_request_only_to_learn_the_size_of_parts() {
         .iter()
         .filter(|request| request["op"] != "get")
         .count();
-    assert!((1..6).contains(&lookups), "{lookups}");
+    // Six files are under way before the first has shown the size.
+    assert!((1..=6).contains(&lookups), "{lookups}");
 }

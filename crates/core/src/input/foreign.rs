@@ -151,7 +151,7 @@ impl Foreign {
         })
     }
 
-    /// Text is records if each line is one, or if it has no lines and is not a stream of JSON.
+    /// Text is records if each line is one, or if it has no lines and is not JSON whose values cross records.
     fn text(layout: &Layout, head: &[u8]) -> Option<Self> {
         let size = layout.record_size();
         let what = if starts_as_json(head) {
@@ -164,7 +164,9 @@ impl Foreign {
             .filter(|line| line.ends_with(b"\n"))
             .collect();
         let Some(first) = lines.first() else {
-            let is_padded_json = head.chunks(size).all(|record| record[0] == head[0]);
+            let is_padded_json = layout
+                .records(head)
+                .all(|record| serde_json::from_slice::<IgnoredAny>(record).is_ok());
             return (starts_as_json(head) && !is_padded_json).then(|| Self {
                 description: "JSON text".to_owned(),
                 likely_record_size: None,
