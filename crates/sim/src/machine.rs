@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::Rng;
 use skysort_engine::Location;
 use skysort_engine::store::{Backend, Notify, Stores};
@@ -19,6 +20,8 @@ pub struct Machine {
     pub down: Arc<Link>,
     pub up: Arc<Link>,
     pub round_trip: Duration,
+    /// The time that the store will take over its next upload, once it has the body.
+    pub next_upload_latency: Mutex<Duration>,
     /// Cancelling this kills a worker. A laptop has none.
     pub kill_switch: Option<CancellationToken>,
 }
@@ -38,6 +41,7 @@ impl Machine {
             },
             down,
             round_trip: conditions.round_trip,
+            next_upload_latency: Mutex::new(tenant.world.latency()),
             kill_switch: Some(kill_switch),
         })
     }
@@ -49,6 +53,7 @@ impl Machine {
             down: Arc::new(Link::new(conditions.client_link)),
             up: Arc::new(Link::new(conditions.client_link)),
             round_trip: conditions.client_round_trip,
+            next_upload_latency: Mutex::new(tenant.world.latency()),
             kill_switch: None,
         })
     }

@@ -7,12 +7,19 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
 use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 
 use crate::functions::Launcher;
 use crate::scenario::Scenario;
 use crate::store::RateLimits;
+
+/// Latency is log-normal, with the 95th percentile at 2.5 medians, and a rare tail far beyond that.
+/// As on the stand-in.
+const LATENCY_SIGMA: f64 = 0.557;
+const TAIL_SHARE: f64 = 1e-4;
+const TAIL_MEDIANS: Range<f64> = 33.3..333.3;
 
 /// One account, with its buckets and one function.
 pub struct World {
@@ -88,6 +95,17 @@ impl World {
     /// Draws whether a fault strikes, and where in `places`.
     pub fn chance_at(&self, share: f64, places: Range<usize>) -> Option<usize> {
         (!places.is_empty() && self.chance(share)).then(|| self.dice().random_range(places))
+    }
+
+    /// Draws the time to the store's first byte.
+    pub fn latency(&self) -> Duration {
+        let mut dice = self.dice();
+        let medians = if dice.random_bool(TAIL_SHARE) {
+            dice.random_range(TAIL_MEDIANS)
+        } else {
+            (LATENCY_SIGMA * dice.sample::<f64, _>(StandardNormal)).exp()
+        };
+        self.conditions().latency.mul_f64(medians)
     }
 
     /// A uniform draw from nothing to `longest`.

@@ -1,18 +1,25 @@
 //! The promises hold in thousands of fault histories.
 
 use rayon::prelude::*;
-use skysort_sim::history::replay;
+use skysort_sim::history::{Ending, Failure, replay, replay_billed};
 
-const HISTORIES: u64 = 2000;
-
-#[test]
-fn every_promise_holds_and_every_job_ends() {
-    let failures: Vec<_> = (0..HISTORIES)
+fn assert_all_pass(count: u64, replay: fn(u64) -> Result<Ending, Failure>) {
+    let failures: Vec<_> = (0..count)
         .into_par_iter()
         .filter_map(|seed| replay(seed).err())
         .map(|failure| failure.to_string())
         .collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn every_promise_holds_and_every_job_ends() {
+    assert_all_pass(2000, replay);
+}
+
+#[test]
+fn the_reported_bill_is_the_true_one() {
+    assert_all_pass(40, replay_billed);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Script {
     pub tail: Duration,
     /// The turns of each laptop, one after another.
     pub laptops: Vec<Vec<Turn>>,
+    /// Whether the reported bill must be near the true one.
+    pub judges_bill: bool,
 }
 
 /// A time of trouble for everyone.
@@ -83,11 +85,7 @@ impl Script {
         let spells = (0..dice.pick([0, 0, 1, 2]))
             .map(|_| dice.spell(length))
             .collect();
-        let attempts = (0..dice.pick([1, 2, 5])).map(|_| Turn {
-            wait: Duration::ZERO,
-            action: Action::Sort,
-            mishap: dice.mishap(length),
-        });
+        let attempts = (0..dice.pick([1, 2, 5])).map(|_| dice.attempt(length));
         let mut laptops = vec![attempts.collect()];
         laptops.extend((0..dice.pick([0, 0, 1, 2])).map(|_| vec![dice.rival(length)]));
         Self {
@@ -96,6 +94,51 @@ impl Script {
             spells,
             tail: 3 * length,
             laptops,
+            judges_bill: false,
+        }
+    }
+
+    /// A job that is long enough for its bill to be judged, under the faults that hide its workers
+    /// from its drivers.
+    pub fn draw_billed(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(seed));
+        let mut conditions = Conditions {
+            seed,
+            link: 10e6,
+            client_link: 2.5e6,
+            client_round_trip: Duration::from_millis(80),
+            ..Conditions::default()
+        };
+        conditions.functions.memory_bytes = 128 << 20;
+        let mut faults = Faults::from(&conditions);
+        for share in [
+            &mut faults.functions.kill,
+            &mut faults.functions.slow,
+            &mut faults.functions.pause,
+            &mut faults.store.swallow_reply,
+            &mut faults.store.cut_invoke,
+        ] {
+            *share = dice.pick([0.0, 0.0, 0.05, 0.2]);
+        }
+        let scenario = Scenario {
+            workers: Some(32),
+            whole_cores: true,
+            ..Scenario::new(10_000_000_000, conditions)
+        };
+        let length = Duration::from_secs(60);
+        let attempts = (0..dice.pick([1, 2, 3])).map(|_| dice.attempt(length));
+        let last = Turn {
+            wait: Duration::ZERO,
+            action: Action::Sort,
+            mishap: None,
+        };
+        Self {
+            scenario,
+            faults,
+            spells: Vec::new(),
+            tail: 10 * length,
+            laptops: vec![attempts.chain([last]).collect()],
+            judges_bill: true,
         }
     }
 
@@ -249,6 +292,14 @@ impl Dice {
             Some((Mishap::Interrupted, after)),
             Some((Mishap::SleepsForAnHour, after)),
         ])
+    }
+
+    fn attempt(&mut self, job_length: Duration) -> Turn {
+        Turn {
+            wait: Duration::ZERO,
+            action: Action::Sort,
+            mishap: self.mishap(job_length),
+        }
     }
 
     /// What someone else does to the same job.

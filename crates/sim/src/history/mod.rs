@@ -36,7 +36,15 @@ pub struct Ending {
 
 /// Replays the history of `seed`.
 pub fn replay(seed: u64) -> Result<Ending, Failure> {
-    let script = Script::draw(seed);
+    play(seed, Script::draw(seed))
+}
+
+/// Replays a longer history, in which the reported bill must also be within 5% of the true one.
+pub fn replay_billed(seed: u64) -> Result<Ending, Failure> {
+    play(seed, Script::draw_billed(seed))
+}
+
+fn play(seed: u64, script: Script) -> Result<Ending, Failure> {
     tracing::debug!(?script);
     time::run(async {
         let world = World::new(script.scenario.clone());

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use skysort_core::cost::Usage;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::names::{MANIFEST, PART, WORK};
 use skysort_engine::{ErrorKind, Result, Sorted};
@@ -24,11 +25,15 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// A command must end within this long: an hour's sleep, the spells, and then some timeouts.
 const DEADLINE: Duration = Duration::from_secs(3 * 3600);
 
+const BILL_TOLERANCE: f64 = 0.05;
+
 /// One job's part in a history.
 pub struct Play<'a> {
     script: &'a Script,
     pub tenant: Arc<Tenant>,
     input_version: AtomicU8,
+    /// What the command that finished the job said it had used.
+    reported: OnceLock<Usage>,
     broken: Mutex<BTreeSet<String>>,
 }
 
@@ -38,6 +43,7 @@ impl<'a> Play<'a> {
             script,
             tenant,
             input_version: AtomicU8::new(0),
+            reported: OnceLock::new(),
             broken: Mutex::default(),
         }
     }
@@ -85,6 +91,9 @@ impl<'a> Play<'a> {
 
     /// All the promises that were broken.
     pub fn verdict(self) -> BTreeSet<String> {
+        if let Some(reported) = self.reported.get().filter(|_| self.script.judges_bill) {
+            self.check_bill(reported);
+        }
         let unreliable = self.script.faults.store.flip_byte > 0.0;
         let mut broken = self.broken.into_inner();
         broken.extend(
@@ -156,7 +165,27 @@ impl<'a> Play<'a> {
             Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(
                 "a job failed for good, after faults that it should survive: {error}"
             )),
-            _ => {}
+            Ok(sorted) => drop(self.reported.get_or_init(|| sorted.bill.usage)),
+            Err(_) => {}
+        }
+    }
+
+    fn check_bill(&self, reported: &Usage) {
+        let items = |usage: &Usage| {
+            let requests = usage.requests;
+            [
+                ("GB-seconds", usage.gb_seconds),
+                ("reads", requests.get as f64),
+                ("writes and listings", (requests.put + requests.list) as f64),
+            ]
+        };
+        let true_items = items(&self.tenant.bill.lock());
+        for ((what, reported), (_, used)) in items(reported).into_iter().zip(true_items) {
+            if (reported - used).abs() > BILL_TOLERANCE * used {
+                self.fail(format!(
+                    "{reported:.0} {what} were reported, but {used:.0} were used"
+                ));
+            }
         }
     }
 

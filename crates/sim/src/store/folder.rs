@@ -29,6 +29,9 @@ const LISTED_KEY_BYTES: u64 = 350;
 /// The XML for one key of a bulk delete. Assumed.
 const DELETED_KEY_BYTES: u64 = 80;
 
+/// Half of the shortest silence that the engine acts on.
+const UNNOTICED_SILENCE: Duration = Duration::from_millis(500);
+
 /// One folder of one bucket, as one machine reaches it.
 pub struct Folder {
     machine: Arc<Machine>,
@@ -188,7 +191,7 @@ impl Backend for Folder {
     ) -> Result<Download, Fault> {
         let request = self.request(name);
         request.admit(Op::Get).await?;
-        sleep(request.latency()).await;
+        sleep(self.machine.world().latency()).await;
         let object = self.look_up(&request).await?;
         if etag.is_some_and(|etag| !object.has_etag(etag)) {
             return Err(Fault::Condition);
@@ -221,6 +224,9 @@ impl Backend for Folder {
         condition: &Condition,
     ) -> Result<String, Fault> {
         let request = Arc::new(self.request(name));
+        let next_latency = self.machine.world().latency();
+        let latency =
+            std::mem::replace(&mut *self.machine.next_upload_latency.lock(), next_latency);
         request.admit(Op::Put).await?;
         self.die_by(request.faults.functions.kill_mid_upload).await;
         let object = object_of(payload);
@@ -229,7 +235,7 @@ impl Backend for Folder {
             return Err(Fault::Refused("the upload was abandoned".to_owned()));
         }
         let etag = object.etag();
-        let write = write(request.clone(), object, condition.clone());
+        let write = write(request.clone(), latency, object, condition.clone());
         if let Err(fault) = unstoppable(write).await {
             request.reply(0).await;
             return Err(fault);
@@ -238,8 +244,14 @@ impl Backend for Folder {
         request.acknowledge().await.map(|()| etag)
     }
 
+    /// The engine looks at an upload's progress eight times a second, which would be most of a
+    /// simulation's events. That changes nothing for one that never falls silent, so it is asked to
+    /// only if the next one can.
     fn shows_progress(&self) -> bool {
-        true
+        let faults = &self.machine.world().faults().store;
+        !self.machine.is_worker()
+            || faults.hang_upload + faults.stall + faults.slow_ack > 0.0
+            || *self.machine.next_upload_latency.lock() > UNNOTICED_SILENCE
     }
 
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
@@ -299,10 +311,11 @@ fn object_of(payload: &Payload) -> Object {
 
 async fn write(
     request: Arc<Request>,
+    latency: Duration,
     mut object: Object,
     condition: Condition,
 ) -> Result<(), Fault> {
-    sleep(request.delay()).await;
+    sleep(latency + request.stall()).await;
     let key = &request.key;
     let tenant = &request.machine.tenant;
     let mut objects = tenant.objects.lock();

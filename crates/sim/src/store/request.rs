@@ -1,11 +1,8 @@
 //! What every request goes through: its admission, its bill and its latency.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
-use rand_distr::StandardNormal;
 use skysort_engine::store::Fault;
 use skysort_local_cloud::StoreFaults;
 
@@ -18,12 +15,6 @@ use crate::world::Faults;
 const REQUEST_BYTES: u64 = 1500;
 /// The headers of a reply. Assumed.
 const REPLY_BYTES: u64 = 400;
-
-/// Latency is log-normal, with the 95th percentile at 2.5 medians, and a rare tail far beyond that.
-/// As on the stand-in.
-const LATENCY_SIGMA: f64 = 0.557;
-const TAIL_SHARE: f64 = 1e-4;
-const TAIL_MEDIANS: Range<f64> = 33.3..333.3;
 
 /// The kinds of request, as they are limited and billed.
 #[derive(Clone, Copy, Debug)]
@@ -79,31 +70,24 @@ impl Request {
         self.machine.up.pass(REQUEST_BYTES).await;
         let verdict = self.judge(op);
         if verdict.is_err() {
-            sleep(self.latency()).await;
+            sleep(self.machine.world().latency()).await;
             self.reply(0).await;
         }
         verdict
     }
 
-    /// Draws the time to the first byte.
-    pub fn latency(&self) -> Duration {
-        let world = self.machine.world();
-        let mut dice = world.dice();
-        let medians = if dice.random_bool(TAIL_SHARE) {
-            dice.random_range(TAIL_MEDIANS)
-        } else {
-            (LATENCY_SIGMA * dice.sample::<f64, _>(StandardNormal)).exp()
-        };
-        world.conditions().latency.mul_f64(medians)
+    /// Draws the time that the store takes over a request with no body to send.
+    pub fn delay(&self) -> Duration {
+        self.machine.world().latency() + self.stall()
     }
 
-    /// Draws the time that the store takes over a request with no body to send, stall included.
-    pub fn delay(&self) -> Duration {
-        let mut delay = self.latency();
+    /// Draws the time for which the request stands still.
+    pub fn stall(&self) -> Duration {
         if self.strikes(|faults| faults.stall) {
-            delay += self.faults.store.stall_time;
+            self.faults.store.stall_time
+        } else {
+            Duration::ZERO
         }
-        delay
     }
 
     /// Waits for a reply with a body of `bytes` to reach the client.
