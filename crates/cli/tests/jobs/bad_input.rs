@@ -156,7 +156,7 @@ fn locations_and_limits_that_cannot_work() {
             (
                 "sort @in/ @out/ --memory 32MiB --passes 1",
                 1,
-                &["--passes 2"],
+                &["--passes auto"],
             ),
             (
                 "sort @in/ @out/ --memory 32MiB --file-size 1GB",
