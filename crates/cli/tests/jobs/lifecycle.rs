@@ -1,9 +1,8 @@
 //! Stopping, resuming, cancelling and restarting, and the races between them.
 
-use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::world::{Ran, Running, SMALL_CELLS, World, until};
+use crate::world::{SMALL_CELLS, World, until};
 
 /// Its runs are small enough for [`World::run_until_parts`] to let through, and its two files are not.
 fn sort() -> String {
@@ -16,21 +15,6 @@ fn unfinished(world: &mut World) -> Vec<u8> {
     world.run_until_parts(&sort());
     assert!(!world.names("out/_work/").is_empty() && world.names("_manifest").is_empty());
     expected
-}
-
-/// Starts a driver, and freezes it just before it stores the record whose name contains `text`.
-fn asleep_before(world: &World, text: &str) -> Running {
-    let driver = world.start_until_upload(&sort(), text);
-    driver.signal(Signal::STOP);
-    // A try that was on its way must be refused too.
-    std::thread::sleep(std::time::Duration::from_millis(300));
-    world.set_faults("");
-    driver
-}
-
-fn wake(driver: Running) -> Ran {
-    driver.signal(Signal::CONT);
-    driver.wait()
 }
 
 /// The keys of the workers' requests of the kind `op`, after the first `skip` of all.
@@ -198,10 +182,10 @@ fn cancel_cannot_undo_a_commit() {
 fn a_driver_that_slept_through_a_cancel_cannot_commit() {
     let world = World::cloud("");
     world.input(10_000);
-    let driver = asleep_before(&world, "outcome.json");
+    let driver = world.asleep_before(&sort(), "outcome.json");
     assert!(!world.names("out/part-").is_empty());
     world.run("cancel @out/").ok();
-    wake(driver).fails(1, &["was cancelled"]);
+    driver.wake().fails(1, &["was cancelled"]);
     assert_eq!(world.names("_manifest"), [""; 0]);
     world.assert_tidy();
 }
@@ -215,10 +199,10 @@ fn anyone_finishes_a_commit_whose_driver_stopped_before_the_manifest() {
     ] {
         let world = World::cloud("");
         let expected = world.input(10_000);
-        let driver = asleep_before(&world, "_manifest.json");
+        let driver = world.asleep_before(&sort(), "_manifest.json");
         world.run(line).fails(code, &[]);
         world.assert_result("out", &expected);
-        wake(driver).ok();
+        driver.wake().ok();
         world.assert_result("out", &expected);
         world.assert_tidy();
     }
@@ -228,10 +212,10 @@ fn anyone_finishes_a_commit_whose_driver_stopped_before_the_manifest() {
 fn a_driver_that_comes_second_adopts_the_job_of_the_first() {
     let world = World::cloud("");
     let expected = world.input(10_000);
-    let driver = asleep_before(&world, "job.json");
+    let driver = world.asleep_before(&sort(), "job.json");
     world.run("sort @in/ @out/ --passes 3").ok();
     let job = world.get("out/_job/000001.job.json");
-    wake(driver).ok();
+    driver.wake().ok();
     assert_eq!(world.get("out/_job/000001.job.json"), job);
     world.assert_result("out", &expected);
     world.assert_tidy();
@@ -241,10 +225,10 @@ fn a_driver_that_comes_second_adopts_the_job_of_the_first() {
 fn a_driver_whose_job_was_removed_does_not_decide_for_the_next() {
     let world = World::cloud("");
     world.input(10_000);
-    let driver = asleep_before(&world, "/part-");
+    let driver = world.asleep_before(&sort(), "/part-");
     world.run("sort @in/ @other/").ok();
     world.copy("other/_job/000001.job.json", "out/_job/000001.job.json");
-    wake(driver).fails(1, &["have been removed"]);
+    driver.wake().fails(1, &["have been removed"]);
     assert_eq!(world.names("out/_job/000001.outcome"), [""; 0]);
     assert_eq!(world.names("out/_manifest.json"), [""; 0]);
 }

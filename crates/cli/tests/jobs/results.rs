@@ -1,6 +1,7 @@
 //! `verify` and `cat` read a result back, and notice whatever has happened to it since.
 
-use crate::world::{SMALL_CELLS, World};
+use crate::data::{Data, KeyShape};
+use crate::world::{DATA, Running, SMALL_CELLS, World, until};
 
 /// Sorts into ten files, and returns the records and the files' names.
 fn sorted(world: &World) -> (Vec<u8>, Vec<String>) {
@@ -83,4 +84,70 @@ fn a_damaged_manifest_is_noticed() {
             world.run(line).fails(1, &["out/_manifest.json", "damaged"]);
         }
     }
+}
+
+#[test]
+fn cat_reads_a_misread_file_again() {
+    let world = World::cloud("");
+    let (expected, _) = sorted(&world);
+    world.set_faults("--flip-byte 10% --fault-keys /part-");
+    let is_flip = |request: &serde_json::Value| request["fault"] == "flip-byte";
+    until(|| {
+        assert!(world.run("cat @out/").ok().out == expected);
+        world.requests().iter().any(is_flip)
+    });
+}
+
+#[test]
+fn cat_writes_no_byte_of_a_damaged_file() {
+    for world in World::both() {
+        let (expected, parts) = sorted(&world);
+        world.edit(&parts[1], |file| *file.last_mut().unwrap() ^= 1);
+        let written = world.run("cat @out/").fails(1, &[&parts[1]]).out;
+        assert!(written == expected[..world.get(&parts[0]).len()]);
+    }
+}
+
+#[test]
+fn cat_reads_several_files_at_once() {
+    let world = World::cloud("");
+    let (expected, parts) = sorted(&world);
+    let name = parts[0].strip_prefix("out/").unwrap();
+    world.set_faults(&format!("--internal-error 100% --fault-keys {name}"));
+    let skip = world.requests().len();
+    let cat = world.start("cat @out/");
+    let is_last = |request: &serde_json::Value| request["key"] == *parts.last().unwrap();
+    until(|| world.requests()[skip..].iter().any(is_last));
+    world.set_faults("");
+    assert!(cat.wait().ok().out == expected);
+}
+
+#[test]
+fn the_python_in_the_manual_reads_all_records_and_a_range_of_keys() {
+    let world = World::local();
+    let records = Data {
+        keys: KeyShape::Random,
+        ..DATA
+    }
+    .records(10_000);
+    world.put("in/a", &records);
+    world
+        .run(&format!("sort in sorted {SMALL_CELLS} --file-size 100kB"))
+        .ok();
+    let manual = include_str!("../../../../docs/manifest.md");
+    let (_, code) = manual.split_once("```python\n").unwrap();
+    let (code, _) = code.split_once("```").unwrap();
+
+    let mut python = std::process::Command::new("python3");
+    python.args(["-c", code]).current_dir(world.path(""));
+    let with_prefix = records
+        .chunks(100)
+        .filter(|record| record[0] == b'A')
+        .count();
+    assert!(with_prefix > 0);
+    let printed = Running::from(python).wait().ok().out;
+    assert_eq!(
+        String::from_utf8(printed).unwrap(),
+        format!("10000\n{with_prefix}\n")
+    );
 }

@@ -353,6 +353,16 @@ impl World {
         running
     }
 
+    /// Starts `line`, and freezes it just before it stores the object whose name contains `text`.
+    pub fn asleep_before(&self, line: &str, text: &str) -> Running {
+        let driver = self.start_until_upload(line, text);
+        driver.signal(Signal::STOP);
+        // A try that was on its way must be refused too.
+        std::thread::sleep(Duration::from_millis(300));
+        self.set_faults("");
+        driver
+    }
+
     /// Leaves the job of `line` unfinished, with none of the files of its result stored and no worker running.
     pub fn run_until_parts(&mut self, line: &str) {
         if self.cloud.is_some() {
@@ -446,6 +456,13 @@ impl Running {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    /// Lets a frozen command go on to its end.
+    #[track_caller]
+    pub fn wake(self) -> Ran {
+        self.signal(Signal::CONT);
+        self.wait()
     }
 
     #[track_caller]

@@ -1,0 +1,205 @@
+//! The bill that skysort reports, against the logs of the stand-in that served the job.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::world::{Running, World, until};
+
+/// Each invocation lasts a second or two, as its link allows.
+const CLOUD: &str = "--invocation-log invocations --link 512KiB";
+const SORT: &str =
+    "sort @in/ @out/ --workers 8 --worker-link 512KiB --memory 32MiB --passes 2 --json";
+const RECORDS: usize = 100_000;
+const TOLERANCE: f64 = 0.05;
+
+/// A cloud with input, and what the job has been served there.
+struct Meter {
+    world: World,
+    expected: Vec<u8>,
+    /// The requests that were not the job's.
+    ignored: Vec<std::ops::Range<usize>>,
+}
+
+impl Meter {
+    fn new(faults: &str) -> Self {
+        let world = World::cloud(&format!("{CLOUD} {faults}"));
+        let expected = world.input(RECORDS);
+        let mut meter = Self {
+            world,
+            expected,
+            ignored: Vec::new(),
+        };
+        meter.ignored.push(0..meter.world.requests().len());
+        meter
+    }
+
+    /// Starts the sort, and returns once a worker has stored an object whose name contains `text`.
+    fn start_until(&self, text: &str) -> Running {
+        let driver = self.world.start(SORT);
+        let is_stored = |it: &Value| it["op"] == "put" && it["key"].to_string().contains(text);
+        until(|| self.world.requests().iter().any(is_stored));
+        driver
+    }
+
+    /// Waits until every worker that has made a request has ended the invocation that made it.
+    fn settle(&self) {
+        until(|| {
+            let invocations = self.world.invocations();
+            self.world.requests().iter().all(|request| {
+                let covers = |it: &Value| {
+                    it["worker"] == request["worker"]
+                        && it["end"].as_f64() >= request["began"].as_f64()
+                };
+                request["worker"].is_null() || invocations.iter().any(covers)
+            })
+        });
+    }
+
+    fn status(&mut self) -> Value {
+        let before = self.world.requests().len();
+        let status = self.world.run("status @out/ --json").ok().json();
+        self.ignored.push(before..self.world.requests().len());
+        status
+    }
+
+    #[track_caller]
+    fn assert_true(&self, figures: &Value) {
+        self.settle();
+        let invocations = self.world.invocations();
+        let seconds = |it: &Value| it["end"].as_f64().unwrap() - it["start"].as_f64().unwrap();
+        let gib = |it: &Value| it["memory_bytes"].as_f64().unwrap() / f64::from(1 << 30);
+        let gb_seconds = invocations
+            .iter()
+            .map(|it| gib(it) * seconds(it))
+            .sum::<f64>();
+        let requests = self.world.requests();
+        let count = |ops: &[&str]| {
+            let is_own = |at| !self.ignored.iter().any(|range| range.contains(&at));
+            let is_billed =
+                |it: &Value| it["status"] != 503 && ops.iter().any(|op| it["op"] == *op);
+            let billed = requests
+                .iter()
+                .enumerate()
+                .filter(|(at, it)| is_own(*at) && is_billed(it));
+            billed.count() as f64
+        };
+        let figure = |pointer| figures.pointer(pointer).and_then(Value::as_f64).unwrap();
+        let lines = [
+            ("GB-seconds", figure("/gb_seconds"), gb_seconds),
+            ("reads", figure("/requests/get"), count(&["get", "head"])),
+            (
+                "writes",
+                figure("/requests/put") + figure("/requests/list"),
+                count(&["put", "list"]),
+            ),
+        ];
+        let is_close =
+            |(_, said, logged): &(_, f64, f64)| (said - logged).abs() <= TOLERANCE * logged;
+        assert!(
+            lines.iter().all(is_close),
+            "(what, reported, logged): {lines:?}"
+        );
+    }
+
+    #[track_caller]
+    fn finish(mut self) {
+        let figures = self.world.run(SORT).ok().json();
+        self.assert_true(&figures);
+        let status = self.status();
+        self.assert_true(&status);
+        self.world.assert_result("out", &self.expected);
+    }
+}
+
+#[test]
+fn the_bill_is_true_when_workers_are_killed() {
+    Meter::new("--kill 15%").finish();
+}
+
+#[test]
+fn the_bill_is_true_when_workers_vanish() {
+    Meter::new("--vanish 10%").finish();
+}
+
+#[test]
+fn the_bill_is_true_when_replies_are_swallowed() {
+    Meter::new("--swallow-reply 100%").finish();
+}
+
+#[test]
+fn the_bill_is_true_when_invoke_connections_are_cut() {
+    Meter::new("--cut-invoke 50%").finish();
+}
+
+#[test]
+fn the_bill_is_true_when_invocations_run_twice() {
+    Meter::new("--invoke-twice 30% --concurrency 16").finish();
+}
+
+#[test]
+fn the_bill_is_true_after_a_killed_and_an_interrupted_driver() {
+    let meter = Meter::new("");
+    drop(meter.start_until("/runs-"));
+    let driver = meter.start_until("/part-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &[]);
+    meter.finish();
+}
+
+#[test]
+fn status_and_cancel_count_workers_that_outlive_their_driver() {
+    let mut meter = Meter::new("");
+    let driver = meter.start_until("/part-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &[]);
+    meter.settle();
+    let before = meter.status();
+    meter.assert_true(&before);
+    meter.world.run("cancel @out/").ok();
+    assert_eq!(meter.status()["dollars"], before["dollars"]);
+}
+
+#[test]
+fn the_cost_limit_holds_when_replies_are_lost() {
+    let calm = Meter::new("");
+    let dollars = calm.world.run(SORT).ok().json()["dollars"]
+        .as_f64()
+        .unwrap();
+
+    let mut meter = Meter::new("--cut-invoke 100%");
+    let driver = meter.start_until("/runs-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &[]);
+    let limit = dollars * 0.7;
+    let line = format!("{SORT} --max-cost {limit}");
+    meter.world.run(&line).fails(1, &["--max-cost"]);
+    meter.settle();
+    let status = meter.status();
+    meter.assert_true(&status);
+    let spent = status["dollars"].as_f64().unwrap();
+    assert!(
+        spent <= limit * (1.0 + TOLERANCE),
+        "{spent} for a limit of {limit}"
+    );
+}
+
+#[test]
+fn retrieval_from_a_cold_storage_class_is_forecast_limited_and_billed() {
+    let world = World::cloud("");
+    let (s3, runtime) = world.s3();
+    let records = crate::world::DATA.records(RECORDS);
+    let fee = records.len() as f64 / f64::from(1 << 30) * 0.03;
+    world.put("warm/a", &records);
+    let put = s3.put_object().bucket("bucket").key("cold/a");
+    let put = put.storage_class("GLACIER_IR".into()).body(records.into());
+    runtime.block_on(put.send()).unwrap();
+
+    let dollars = |line: String| world.run(&line).ok().json()["dollars"].as_f64().unwrap();
+    let forecast = |input| dollars(format!("sort @{input}/ @out/ --dry-run --json"));
+    assert!(forecast("cold") >= forecast("warm") + fee);
+    let limit = forecast("warm") + fee / 2.0;
+    let line = format!("sort @cold/ @out/ --max-cost {limit}");
+    world.run(&line).fails(1, &["nothing was started"]);
+    assert!(dollars("sort @cold/ @out/ --passes 1 --json".into()) >= fee);
+    assert!(dollars("sort @warm/ @other/ --passes 1 --json".into()) < fee);
+}

@@ -1,0 +1,170 @@
+//! Parts and records that are lost or changed around the commit. Success still means a whole
+//! result, and nothing deletes one.
+
+use serde_json::Value;
+
+use crate::world::{SMALL_CELLS, World, until};
+
+type Harm = fn(&World, &[String]);
+
+/// Each is done to the first of some parts.
+const HARMS: [Harm; 3] = [
+    |world, parts| world.delete(&parts[0]),
+    |world, parts| world.put(&parts[0], b""),
+    |world, parts| world.edit(&parts[0], |part| part[50] ^= 1),
+];
+
+fn sort() -> String {
+    format!("sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 250kB")
+}
+
+fn cloud_with_input() -> (World, Vec<u8>) {
+    let world = World::cloud("");
+    let expected = world.input(10_000);
+    (world, expected)
+}
+
+#[test]
+fn a_part_that_is_harmed_during_the_last_pass_is_made_again() {
+    for harm in HARMS {
+        let (world, expected) = cloud_with_input();
+        let driver = world.start_until_upload(&sort(), "00000003.dat");
+        until(|| world.names("out/part-").len() >= 2);
+        harm(&world, &world.names("out/part-"));
+        world.set_faults("");
+        driver.wait().ok();
+        world.assert_result("out", &expected);
+        world.assert_tidy();
+    }
+}
+
+#[test]
+fn a_part_that_is_harmed_while_the_driver_waits_to_commit_is_made_again() {
+    for record in ["outcome.json", "_manifest.json"] {
+        for harm in HARMS {
+            let (world, expected) = cloud_with_input();
+            let driver = world.asleep_before(&sort(), record);
+            harm(&world, &world.names("out/part-"));
+            driver.wake().ok();
+            world.assert_result("out", &expected);
+            world.assert_tidy();
+        }
+    }
+}
+
+/// The next driver has no receipts, so it goes by the parts' labels. A copy keeps its label.
+#[test]
+fn a_part_that_is_harmed_after_its_driver_died_is_made_again_by_the_next() {
+    let swap: Harm = |world, parts| world.copy(&parts[1], &parts[0]);
+    let delete_last: Harm = |world, parts| world.delete(parts.last().unwrap());
+    for record in ["outcome.json", "_manifest.json"] {
+        for harm in HARMS.into_iter().chain([swap, delete_last]) {
+            let (world, expected) = cloud_with_input();
+            drop(world.asleep_before(&sort(), record));
+            harm(&world, &world.names("out/part-"));
+            world.run(&sort()).ok();
+            world.assert_result("out", &expected);
+            world.assert_tidy();
+        }
+    }
+}
+
+#[test]
+fn a_commit_that_lacks_a_part_is_neither_published_nor_cleaned_without_workers() {
+    let (world, expected) = cloud_with_input();
+    drop(world.asleep_before(&sort(), "_manifest.json"));
+    let part = &world.names("out/part-")[0];
+    world.delete(part);
+    let before = world.names("out/");
+    for line in ["cancel @out/", "clean @out/"] {
+        world.run(line).fails(1, &[part, "does not exist"]);
+        assert_eq!(world.names("out/"), before);
+    }
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn a_manifest_that_does_not_read_back_is_no_success() {
+    for fault in ["--lose-object", "--corrupt-object"] {
+        let (world, expected) = cloud_with_input();
+        world.set_faults(&format!("{fault} 100% --damage-keys _manifest"));
+        world
+            .run(&sort())
+            .fails(1, &["_manifest.json", "To resume"]);
+        world.set_faults("");
+        world.run(&sort()).ok();
+        world.assert_result("out", &expected);
+        world.assert_tidy();
+    }
+}
+
+#[test]
+fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
+    let world = World::cloud("--reads-per-second 50000 --writes-per-second 50000");
+    let expected = world.input(60_000);
+    let line = "sort @in/ @out/ --passes 2 --file-size 1kB";
+    let driver = world.asleep_before(line, "outcome.json");
+    let parts = world.names("out/part-");
+    assert!(parts.len() > 5000, "{}", parts.len());
+    HARMS[2](&world, &parts[77..]);
+    let skip = world.requests().len();
+    driver.wake().ok();
+
+    let requests = world.requests();
+    let by_driver = |request: &&Value| request["worker"].is_null();
+    let is_manifest = |it: &&Value| it["op"] == "put" && it["key"] == "out/_manifest.json";
+    assert_eq!(requests.iter().filter(is_manifest).find(by_driver), None);
+    let heads = requests[skip..].iter().filter(|it| it["op"] == "head");
+    assert!(heads.count() < 20);
+    world.assert_result("out", &expected);
+    world.assert_tidy();
+}
+
+#[test]
+fn a_result_outlives_the_loss_of_any_of_its_records() {
+    let lose: Harm = |world, names| world.delete(&names[0]);
+    let damage: Harm = |world, names| world.put(&names[0], b"{}");
+    let cases = [
+        (&["outcome.json"][..], lose),
+        (&["outcome.json"], damage),
+        (&["job.json"], damage),
+        (&["job.json", "outcome.json"], damage),
+    ];
+    for (records, harm) in cases {
+        for world in World::both() {
+            let expected = world.input(10_000);
+            world.run(&sort()).ok();
+            for record in records {
+                harm(&world, &world.names(&format!("_job/000001.{record}")));
+            }
+            world.run("cancel @out/").fails(1, &["too late"]);
+            world.run("clean @out/").ok();
+            let code = i32::from(records.contains(&"job.json"));
+            world.run(&format!("{} --restart", sort())).fails(code, &[]);
+            world.assert_result("out", &expected);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_job_record_does_not_keep_a_job_from_being_given_up() {
+    for first in ["cancel @out/", "sort @in/ @out/ --restart"] {
+        for mut world in World::both() {
+            let expected = world.input(10_000);
+            world.run_until_parts(&format!(
+                "sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 500kB"
+            ));
+            world.edit("out/_job/000001.job.json", |record| record.truncate(20));
+            world
+                .run(&sort())
+                .fails(1, &["job.json is damaged", "--restart"]);
+            world.run(first).ok();
+            world.assert_tidy();
+            world.run("clean @out/").ok();
+            world.run("sort @in/ @out/ --restart").ok();
+            world.assert_result("out", &expected);
+            world.assert_tidy();
+        }
+    }
+}
