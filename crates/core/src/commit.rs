@@ -58,8 +58,8 @@ pub enum Finding {
     },
     /// Some are not as they were written, and must be made again.
     Damaged {
-        /// Which.
-        cells: Vec<u32>,
+        /// Which, each with the ETag of what is in its place, if anything is.
+        cells: Vec<(u32, Option<String>)>,
         /// What is wrong with the first.
         error: String,
     },

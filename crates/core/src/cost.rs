@@ -105,11 +105,6 @@ impl Usage {
     pub fn add_time(&mut self, memory_bytes: u64, seconds: f64) {
         self.gb_seconds += gib(memory_bytes) * seconds;
     }
-
-    /// The price on x86-64 Lambda and S3 Standard.
-    pub fn dollars(&self) -> f64 {
-        Prices::lambda(Architecture::X86_64).dollars(self)
-    }
 }
 
 impl Prices {

@@ -67,7 +67,10 @@ impl Parts {
         if let Some((&cell, damage)) = damaged.first_key_value() {
             return Ok(Finding::Damaged {
                 error: format!("{} {damage}", self.store.url(&self.name(cell))),
-                cells: damaged.into_keys().collect(),
+                cells: damaged
+                    .into_keys()
+                    .map(|cell| (cell, listed.get(&cell).map(|it| it.etag.clone())))
+                    .collect(),
             });
         }
         let summaries = (0..parts).map(|cell| self.receipts[&cell].summary.clone());
@@ -99,11 +102,10 @@ impl Parts {
             return Ok(Finding::Disproved(error.to_owned()));
         }
         let store = self.store.clone();
-        let (_, finding) = {
-            let payload = bytes.into();
-            let is_own = store.put(MANIFEST, &payload, &Condition::Absent).await?;
-            tokio::try_join!(read_back(&store, &payload, is_own), self.tally())?
-        };
+        let prefix = Series::Parts.prefix(self.expected.job);
+        let payload = bytes.into();
+        store.put(MANIFEST, &payload, &Condition::Absent).await?;
+        let ((), finding) = tokio::try_join!(read_back(&store, &payload, &prefix), self.tally())?;
         Ok(finding)
     }
 
@@ -233,19 +235,24 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
     Ok(finding)
 }
 
-/// Fails unless the stored manifest is `payload`. One that the store has lost, or has damaged in
-/// a write that `is_own`, is written once more.
-async fn read_back(store: &Store, payload: &Payload, is_own: bool) -> Result<()> {
+/// Fails unless the stored manifest is `payload`. It is written once more if the store has lost
+/// it, or holds a damaged one that lists parts with the job's `prefix`.
+async fn read_back(store: &Store, payload: &Payload, prefix: &str) -> Result<()> {
     let compare = |bytes: &[u8]| {
         let is_same = crc32fast::hash(bytes) == payload.crc32;
         Damage::unless(is_same, "it is not the manifest that the job committed")
     };
-    let condition = match store.fetch(MANIFEST, 0..END, compare).await {
-        Err(StoreError::Missing(_)) => Condition::Absent,
-        Err(StoreError::Damaged(..)) if is_own => Condition::Any,
+    let error = match store.fetch(MANIFEST, 0..END, compare).await {
+        Err(error @ (StoreError::Missing(_) | StoreError::Damaged(..))) => error,
         result => return result,
     };
-    tracing::warn!("the manifest did not read back as it was written");
+    let is_own = |bytes: &[u8]| Ok(String::from_utf8_lossy(bytes).contains(prefix));
+    let condition = match store.head(MANIFEST).await? {
+        None => Condition::Absent,
+        Some(head) if store.fetch(MANIFEST, 0..END, is_own).await? => Condition::Matches(head.etag),
+        Some(_) => return Err(error),
+    };
+    tracing::warn!(%error, "writing the manifest again");
     store.put(MANIFEST, payload, &condition).await?;
     store.fetch(MANIFEST, 0..END, compare).await
 }

@@ -9,6 +9,8 @@
 //! A part's bytes are a pure function of the job, so it can be made again even after the commit.
 //! The intermediates are kept until the last tally has passed.
 
+use std::collections::BTreeMap;
+
 use skysort_core::commit::{CommitTask, Finding, Receipt};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
@@ -63,6 +65,9 @@ pub(super) struct Committer<'a> {
     is_untouched: bool,
     /// The parts that the last tally found wanting.
     damaged: Vec<u32>,
+    /// The ETags of those that exist. Nothing else may be written over, since another driver may
+    /// have made a part again and committed it.
+    damaged_etags: BTreeMap<u32, String>,
     repairs: u32,
     /// Whether the outcome is this driver's own, or it has checked the parts since another's.
     has_tallied: bool,
@@ -88,6 +93,7 @@ impl<'a> Committer<'a> {
             passes: job.plan.passes(),
             is_untouched: open.is_new,
             damaged: Vec::new(),
+            damaged_etags: BTreeMap::new(),
             repairs: 0,
             has_tallied: false,
         })
@@ -171,8 +177,10 @@ impl<'a> Committer<'a> {
     /// The manifest of a commit that another driver has seen through to the clean-up. If it has
     /// got only as far as the manifest, that says what the parts must be.
     async fn adopt(&mut self, crc32: u32) -> Result<Option<Manifest>> {
-        let Some(manifest) = self.output.published(self.job.id, crc32).await? else {
-            return Ok(None);
+        let manifest = match self.output.published(self.job.id, crc32).await {
+            Ok(Some(manifest)) => manifest,
+            Err(error) if error.kind() != ErrorKind::Damaged => return Err(error),
+            Ok(None) | Err(_) => return Ok(None),
         };
         if self.output.is_clean(self.job.id).await? {
             self.output.check_files(&manifest).await?;
@@ -200,7 +208,11 @@ impl<'a> Committer<'a> {
 
     /// Notes that `cells` must be made again, and gives the outcome that stands. Parts also vanish
     /// when someone else ends the job, or empties its folder.
-    async fn plan_repair(&mut self, cells: Vec<u32>, error: String) -> Result<Option<Outcome>> {
+    async fn plan_repair(
+        &mut self,
+        cells: Vec<(u32, Option<String>)>,
+        error: String,
+    ) -> Result<Option<Outcome>> {
         let ((), outcome) = tokio::try_join!(
             self.output.confirm(self.stored),
             self.output.outcome(self.stored)
@@ -215,7 +227,11 @@ impl<'a> Committer<'a> {
         }
         tracing::warn!(parts = cells.len(), error, "making parts again");
         self.repairs += 1;
-        self.damaged = cells;
+        self.damaged = cells.iter().map(|(cell, _)| *cell).collect();
+        let existing = cells
+            .into_iter()
+            .filter_map(|(cell, etag)| Some((cell, etag?)));
+        self.damaged_etags = existing.collect();
         Ok(outcome)
     }
 

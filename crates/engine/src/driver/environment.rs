@@ -92,12 +92,12 @@ impl Environment for Host {
         let function = self.settings.function.as_deref();
         if location.is_s3() && !self.settings.local {
             let function = function.unwrap_or(DEFAULT_FUNCTION);
-            let (lambda, platform) = Lambda::connect(self.config().await?, function).await?;
-            let invoker = Arc::new(lambda);
+            let config = self.config().await?;
+            let (lambda, platform) = Lambda::connect(config, function).await?;
             return Ok(Fleet {
-                invoker,
+                scratch: lambda.scratch(),
+                invoker: Arc::new(lambda),
                 platform,
-                scratch: Scratch::default(),
             });
         }
         if !location.is_s3() && function.is_some() {

@@ -74,21 +74,6 @@ impl Client {
             location: output.clone(),
         }
     }
-
-    /// See [`JobHandle::status`].
-    pub async fn status(&self, output: &Location) -> Result<Status> {
-        self.job(output).status().await
-    }
-
-    /// See [`JobHandle::cancel`].
-    pub async fn cancel(&self, output: &Location) -> Result<Outcome> {
-        self.job(output).cancel().await
-    }
-
-    /// See [`JobHandle::clean`].
-    pub async fn clean(&self, output: &Location) -> Result<u64> {
-        self.job(output).clean().await
-    }
 }
 
 impl JobHandle<'_> {

@@ -37,6 +37,7 @@ use skysort_core::names::JobId;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
+use skysort_core::records::Layout;
 use skysort_core::scheduler::PassProgress;
 use skysort_units as units;
 pub use sort::{Preview, SortRequest, Sorted};
@@ -108,6 +109,10 @@ pub enum Event {
         forecast: Forecast,
         /// What that is expected to cost.
         bill: Bill,
+        /// How the input is taken to divide into records.
+        layout: Layout,
+        /// The keys of a few of them, by which to tell whether that is right.
+        keys: Vec<Vec<u8>>,
     },
     /// Another driver is at work on the same job. The two share the work.
     OtherDriver,

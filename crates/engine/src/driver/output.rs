@@ -10,7 +10,7 @@ use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::{JobFiles, Session};
 use skysort_core::input::{InputFile, is_list};
 use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Scratch, Series};
-use skysort_core::step::{Step, StepId};
+use skysort_core::step::{Kind, Step, StepId};
 
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Condition, END, Payload, Store, StoreError, optional};
@@ -185,13 +185,26 @@ impl Output {
     }
 
     /// The cells of `steps` that are in the store.
+    ///
+    /// A merge that has its digest is complete, which saves listing its thousands of cells. One
+    /// that has been lost since is found, and made again, when it is read.
     pub async fn stored(&self, job: &Job, steps: &[Step]) -> Result<Vec<(StepId, u32)>> {
+        let is_digested = async |id: StepId| {
+            let digest = steps
+                .iter()
+                .find(|it| it.kind == Kind::Digest && it.needs.contains(&id));
+            match digest.and_then(|digest| digest.series) {
+                Some(series) => Ok(self.store.head(&series.name(job.id, 0)).await?.is_some()),
+                None => Ok::<_, Error>(false),
+            }
+        };
         let look = async |(id, step): (StepId, &Step)| {
-            let Some(series) = step.series else {
-                return Ok(Vec::new());
+            let cells = match step.series {
+                None => Vec::new(),
+                Some(Series::Merged(_)) if is_digested(id).await? => (0..step.cells).collect(),
+                Some(series) => self.store.stored(job.id, series, 0..step.cells).await?,
             };
-            let cells = self.store.stored(job.id, series, 0..step.cells).await?;
-            Ok::<_, Error>(cells.into_iter().map(|cell| (id, cell)).collect())
+            Ok::<_, Error>(cells.into_iter().map(|cell| (id, cell)).collect::<Vec<_>>())
         };
         Ok(try_join_all(steps.iter().enumerate().map(look))
             .await?

@@ -260,6 +260,8 @@ impl Client {
                 plan,
                 forecast,
                 bill,
+                layout: job.layout,
+                keys: open.input.survey.sample.keys.clone(),
             });
         }
         ledger.set_prices(with_retrieval(ledger.prices(), job));

@@ -11,13 +11,11 @@ use skysort_core::formats::session::{Attempt, Fate, Session};
 use skysort_core::names::DUPLICATE_SUFFIX;
 use skysort_core::report::Report;
 
-use super::estimate::{Peers, reported};
+use super::estimate::{Peers, pause_s, reported, silence_s};
 
 /// A driver saves its session every 2 s. This allows for two missed saves, and for the store's
 /// clock, which tells only whole seconds.
 const DRIVER_SILENCE: Duration = Duration::from_secs(7);
-/// A worker whose record is older than two periods of its lease, and this, is not running.
-const CLOCK_SLACK_S: f64 = 1.5;
 
 /// An attempt's ticket and copy.
 pub(super) type AttemptId = (u64, u8);
@@ -71,7 +69,10 @@ impl Account {
         }
         for attempt in paged {
             let id = (attempt.ticket, attempt.copy);
-            if attempts.get(&id).is_none_or(|known| known.estimated) {
+            let is_newer = |known: &Attempt| {
+                known.estimated || (!attempt.estimated && attempt.billed_s > known.billed_s)
+            };
+            if attempts.get(&id).is_none_or(is_newer) {
                 attempts.insert(id, attempt.clone());
             }
         }
@@ -159,15 +160,17 @@ impl Account {
             .filter(|(_, it)| it.fate == Fate::Outlived);
         let mut running: BTreeMap<_, _> = outlived.map(|(id, _)| (*id, is_recent)).collect();
         for (record, lease_s, known, mut latest) in heard {
-            let is_fresh = record.age.as_secs_f64() < 2.0 * lease_s + CLOCK_SLACK_S;
+            let is_fresh = record.age.as_secs_f64() < silence_s(&latest, lease_s);
             if latest.estimated {
                 let recorded_s = f64::from(latest.billed_s);
+                // The driver's figure is older than the record if it did not see the death.
+                let is_timed = known.fate == Fate::Lost && known.billed_s >= latest.billed_s;
                 let seconds = match purpose {
-                    _ if known.fate == Fate::Lost => f64::from(known.billed_s),
-                    Purpose::Archive if is_fresh => recorded_s + lease_s,
-                    _ => recorded_s + lease_s / 2.0,
+                    _ if is_timed => f64::from(known.billed_s),
+                    Purpose::Archive if is_fresh => recorded_s + pause_s(&latest, lease_s),
+                    _ => recorded_s + pause_s(&latest, lease_s) / 2.0,
                 };
-                latest = peers.after(&latest, seconds, known.fate == Fate::Lost);
+                latest = peers.after(&latest, seconds, is_timed);
                 if !is_fresh {
                     latest.fate = Fate::Lost;
                 }

@@ -1,7 +1,9 @@
 //! From a worker's reports to its line of the bill, with estimates for what it never reported.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use skysort_core::conduct::renewal_pause;
 use skysort_core::cost::Requests;
 use skysort_core::formats::session::{Attempt, Fate};
 use skysort_core::report::{Phase, Report};
@@ -42,6 +44,18 @@ pub(super) fn reported(attempt: &Attempt, report: &Report) -> Attempt {
         error: error.as_deref().map(shorten),
         ..attempt.clone()
     }
+}
+
+/// How long after the record that left it as `known` a worker writes its next.
+pub(super) fn pause_s(known: &Attempt, lease_s: f64) -> f64 {
+    let duration = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default();
+    renewal_pause(duration(lease_s), duration(known.billed_s.into())).as_secs_f64()
+}
+
+/// How old that record can grow while its worker runs: it may miss one renewal, and the store's
+/// clock tells only whole seconds.
+pub(super) fn silence_s(known: &Attempt, lease_s: f64) -> f64 {
+    2.0 * pause_s(known, lease_s) + 1.5
 }
 
 pub(super) fn shorten(error: &str) -> String {
@@ -140,8 +154,6 @@ impl Peers {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::time::Duration;
-
     use skysort_core::formats::session::{Launch, Reason};
 
     use super::*;

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub(super) use account::Account;
 use account::{AttemptId, Purpose};
-use estimate::{Course, Peers, reported, shorten};
+use estimate::{Course, Peers, pause_s, reported, shorten, silence_s};
 use futures::FutureExt;
 pub(super) use history::History;
 use skysort_core::conduct::{SESSION_PERIOD_S, transfer_s};
@@ -40,6 +40,8 @@ use crate::store::{Store, Stores};
 /// A look at the other sessions waits this many times as long as the last one took, so that it
 /// takes a twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
+/// The most that an invocation and its reply spend on the way, queued on the driver's link.
+const LONGEST_TRANSIT_S: f32 = 10.0;
 /// How far a forecast may be under the true cost, with some to spare.
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 
@@ -62,6 +64,10 @@ pub(super) struct Ledger {
     pub limit: Option<CostLimit>,
     /// What `verify` is reading.
     pub check: Option<Check>,
+    /// When the driver was last seen to be running, in seconds from the start.
+    awake_s: f64,
+    /// When it last woke from a sleep. Its clock says nothing of workers that it started before.
+    woke_s: f64,
     next_ticket: u64,
     running: BTreeMap<Ticket, Running>,
     settled: BTreeMap<AttemptId, Attempt>,
@@ -77,7 +83,8 @@ pub(super) struct Ledger {
 struct Running {
     /// As its last record left it.
     known: Attempt,
-    lease_s: f64,
+    /// How often it rewrites its record, if it keeps one.
+    lease_s: Option<f64>,
     /// What the plan expects of it, for as long as it has no peers.
     planned: Course,
     /// Whether the request to start it failed, so that only a record shows that it ever ran.
@@ -127,6 +134,8 @@ impl Ledger {
             },
             limit: None,
             check: None,
+            awake_s: 0.0,
+            woke_s: 0.0,
             next_ticket: 0,
             running: BTreeMap::new(),
             settled: BTreeMap::new(),
@@ -197,6 +206,7 @@ impl Ledger {
         memory_bytes: u64,
         lease_period: Duration,
     ) -> Result<Launch> {
+        self.notice_sleep();
         let cells = span.cells.len() as u32;
         let launch = Launch {
             ticket: ticket.0,
@@ -212,7 +222,7 @@ impl Ledger {
         };
         let running = Running {
             known: launch.into(),
-            lease_s: lease_period.as_secs_f64(),
+            lease_s: self.job.as_ref().map(|_| lease_period.as_secs_f64()),
             planned: Course {
                 seconds: transfer_s(step, span, &self.platform),
                 gets: step.opens.into(),
@@ -240,21 +250,29 @@ impl Ledger {
 
     /// Takes in the answer to an invocation.
     pub fn reply(&mut self, ticket: Ticket, reply: &Reply) {
+        self.notice_sleep();
         match reply {
             Reply::Reported(report) => self.settle_exactly(ticket, report, Some(self.seconds())),
             Reply::Refused | Reply::NotStarted(_) => drop(self.running.remove(&ticket)),
             Reply::Died(error) => {
                 if let Some(running) = self.running.remove(&ticket) {
+                    let attempt = match self.has_slept_through(&running) {
+                        true => self.at_last_record(&running),
+                        false => self
+                            .course(&running)
+                            .extend(&running.known, self.age_s(&running)),
+                    };
                     self.settle(Attempt {
                         fate: Fate::Lost,
                         error: Some(shorten(error)),
-                        ..self.so_far(&running)
+                        ..attempt
                     });
                 }
             }
             Reply::Lost(error) => {
                 if let Some(running) = self.running.get_mut(&ticket) {
-                    running.is_doubtful = running.known.billed_s == 0.0;
+                    running.is_doubtful =
+                        running.lease_s.is_some() && running.known.billed_s == 0.0;
                     running.known.error = Some(shorten(error));
                 }
             }
@@ -267,11 +285,9 @@ impl Ledger {
             return;
         };
         if !running.is_doubtful {
-            let seconds = f64::from(running.known.billed_s) + running.lease_s / 2.0;
-            let course = self.course(&running);
             self.settle(Attempt {
                 fate: Fate::Lost,
-                ..course.extend(&running.known, seconds.min(course.seconds))
+                ..self.at_last_record(&running)
             });
         }
     }
@@ -325,6 +341,7 @@ impl Ledger {
 
     /// Saves the session and looks at the others, both in the background.
     pub fn checkpoint(&mut self) {
+        self.notice_sleep();
         let Some(mut job) = self.job.take() else {
             return;
         };
@@ -418,15 +435,24 @@ impl Ledger {
             end_s: end_s.map_or(known.end_s, |end_s| end_s as f32),
             ..known
         };
-        self.settle(reported(&known, report));
+        let mut attempt = reported(&known, report);
+        // A worker cannot count the time for which it is frozen after its last report.
+        let observed_s = attempt.end_s - attempt.start_s;
+        if attempt.start_s >= self.woke_s as f32
+            && observed_s > attempt.billed_s + LONGEST_TRANSIT_S
+        {
+            attempt.billed_s = observed_s;
+        }
+        self.settle(attempt);
     }
 
     fn settle(&mut self, attempt: Attempt) {
         let id = (attempt.ticket, attempt.copy);
-        if self.settled.get(&id).is_some_and(|known| !known.estimated) {
-            return;
+        match self.settled.get(&id) {
+            Some(known) if !known.estimated && known.billed_s >= attempt.billed_s => return,
+            Some(known) if !known.estimated => {}
+            _ => self.peers.add(&attempt),
         }
-        self.peers.add(&attempt);
         self.settled_bill += self.price(&attempt);
         if self.settled.insert(id, attempt.clone()).is_some() {
             self.settled_bill = self.settled.values().map(|it| self.price(it)).sum();
@@ -471,10 +497,47 @@ impl Ledger {
         self.peers.course(&running.known).unwrap_or(running.planned)
     }
 
+    /// A worker that has not been seen to end. One that has gone silent may have vanished, and is
+    /// billed for its silence only if it speaks again.
     fn so_far(&self, running: &Running) -> Attempt {
+        let age_s = self.age_s(running);
+        let unheard_s = age_s - f64::from(running.known.billed_s);
+        if running
+            .lease_s
+            .is_some_and(|lease_s| unheard_s > silence_s(&running.known, lease_s))
+        {
+            return self.at_last_record(running);
+        }
+        self.course(running).extend(&running.known, age_s)
+    }
+
+    fn age_s(&self, running: &Running) -> f64 {
         let age_s = self.seconds() - f64::from(running.known.start_s);
-        let seconds = age_s.min(self.platform.timeout_s);
-        self.course(running).extend(&running.known, seconds)
+        age_s.min(self.platform.timeout_s)
+    }
+
+    /// A worker that died at some time between its last known record and the next.
+    fn at_last_record(&self, running: &Running) -> Attempt {
+        let seconds = match running.lease_s {
+            Some(lease_s) => {
+                f64::from(running.known.billed_s) + pause_s(&running.known, lease_s) / 2.0
+            }
+            None => self.age_s(running),
+        };
+        let course = self.course(running);
+        course.extend(&running.known, seconds.min(course.seconds))
+    }
+
+    fn notice_sleep(&mut self) {
+        let now_s = self.seconds();
+        if now_s - self.awake_s > 2.0 * SESSION_PERIOD_S {
+            self.woke_s = now_s;
+        }
+        self.awake_s = now_s;
+    }
+
+    fn has_slept_through(&self, running: &Running) -> bool {
+        running.known.start_s < self.woke_s as f32
     }
 
     fn price(&self, attempt: &Attempt) -> Bill {
