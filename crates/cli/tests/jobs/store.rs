@@ -11,6 +11,7 @@ use aws_sdk_s3::types::{
     ServerSideEncryptionByDefault, ServerSideEncryptionConfiguration, ServerSideEncryptionRule,
     VersioningConfiguration,
 };
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::world::{PROGRAM, Running, SMALL_CELLS, World, until};
@@ -84,19 +85,14 @@ fn a_driver_that_starts_in_an_outage_waits_for_its_end() {
 }
 
 #[test]
-fn uploads_that_hang_are_made_again() {
+fn uploads_that_always_hang_stop_the_job_with_that_cause() {
     let world = World::cloud("");
     let expected = world.input(50_000);
     world.set_faults("--hang-upload 100% --fault-keys /part-");
-    let driver = world.start(&sort(""));
-    until(|| {
-        world
-            .requests()
-            .iter()
-            .any(|it| it["fault"] == "hang-upload")
-    });
+    let line = sort("--patience 3s");
+    world.run(&line).fails(1, &["an upload stalled"]);
     world.set_faults("");
-    driver.wait().ok();
+    world.run(&line).ok();
     world.assert_result("out", &expected);
 }
 
@@ -202,7 +198,7 @@ fn a_policy_that_demands_kms_gets_it_but_an_unknown_key_is_refused() {
 #[test]
 fn buckets_can_be_addressed_by_host_name_over_tls() {
     let world = World::cloud("--tls");
-    let expected = world.input(50_000);
+    world.run("gen @in --size 5MB").ok();
     let profile = "[default]\ns3 =\n  max_bandwidth = 1GB/s\n  addressing_style = virtual\n";
     fs::write(world.path("config"), profile).unwrap();
     let run = |host: &str, options: &str| {
@@ -226,7 +222,7 @@ fn buckets_can_be_addressed_by_host_name_over_tls() {
     // The certificate names `localhost` and `*.s3.localhost`, so this fails only if the bucket is in the host.
     run("localhost", "--local").fails(1, &["bucket.localhost"]);
     run("s3.localhost", "--local").ok();
-    world.assert_result("out", &expected);
+    world.run("verify @out --input @in").ok();
 }
 
 #[test]
@@ -249,23 +245,28 @@ fn intermediates_are_spread_over_scratch_buckets_and_removed() {
 
 #[test]
 fn a_job_is_cancelled_in_the_scratch_buckets_that_remain() {
-    let mut world = World::cloud("--scratch-buckets 2");
+    let world = World::cloud("--scratch-buckets 2");
     world.input(200_000);
-    world.run_until_upload(&sort(""), "/part-");
+    let driver = world.start_until_upload(&sort(""), "/part-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &[]);
     let (s3, runtime) = world.s3();
-    for key in keys(&world, "skysort-scratch-1") {
-        let request = s3.delete_object().bucket("skysort-scratch-1").key(key);
-        runtime.block_on(request.send()).unwrap();
-    }
-    let request = s3.delete_bucket().bucket("skysort-scratch-1");
-    runtime.block_on(request.send()).unwrap();
+    // A worker that is still running can write to it at any moment.
+    until(|| {
+        for key in keys(&world, "skysort-scratch-1") {
+            let request = s3.delete_object().bucket("skysort-scratch-1").key(key);
+            runtime.block_on(request.send()).unwrap();
+        }
+        let request = s3.delete_bucket().bucket("skysort-scratch-1");
+        runtime.block_on(request.send()).is_ok()
+    });
     let other_job = "_work/0123456789ab/runs-0/00000000";
     let request = s3.put_object().bucket("skysort-scratch-0").key(other_job);
     runtime.block_on(request.send()).unwrap();
     assert!(keys(&world, "skysort-scratch-0").len() > 1);
 
     world.run("cancel @out").ok();
-    assert_eq!(keys(&world, "skysort-scratch-0"), [other_job]);
+    until(|| keys(&world, "skysort-scratch-0") == [other_job]);
 }
 
 #[test]

@@ -72,11 +72,6 @@ impl Lambda {
 
 #[async_trait]
 impl Invoker for Lambda {
-    async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
-        self.invoke_sized(self.platform.billed_memory_bytes, task)
-            .await
-    }
-
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let size = self.platform.billed_bytes(memory_bytes);
         let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));

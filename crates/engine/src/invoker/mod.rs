@@ -19,12 +19,13 @@ pub static VERSION_MARKER: &str =
 /// A way to run workers.
 #[async_trait]
 pub trait Invoker: Send + Sync {
-    /// Runs one task, once, and waits for its end. It fails only if no task can be run until a person acts.
-    async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop>;
+    /// Runs one task, once, on the worker with `memory_bytes`, which is one of its platform's sizes, and waits for its
+    /// end. It fails only if no task can be run until a person acts.
+    async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop>;
 
-    /// Like [`invoke`](Self::invoke), on the worker with `memory_bytes`, which is one of its platform's sizes.
-    async fn invoke_sized(&self, _memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
-        self.invoke(task).await
+    /// Like [`invoke_sized`](Self::invoke_sized), on the largest worker.
+    async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
+        self.invoke_sized(u64::MAX, task).await
     }
 
     /// The buckets that its workers have for intermediates.

@@ -120,7 +120,7 @@ impl Pipes {
 
 #[async_trait]
 impl Invoker for Processes {
-    async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
+    async fn invoke_sized(&self, _: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let idle = lock(&self.idle).pop();
         let mut pipes = match idle {
             Some(pipes) => pipes,

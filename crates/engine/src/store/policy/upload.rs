@@ -12,6 +12,8 @@ use crate::store::{Backend, Condition, Fault, Payload, Progress, Result};
 /// A backend that shows no progress is given time for the bytes at this rate.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
+const STALLED: &str = "an upload stalled";
+
 /// One object to write.
 pub(in crate::store) struct Upload<'a> {
     pub backend: &'a dyn Backend,
@@ -37,7 +39,7 @@ impl Policy {
             } else if unanswered && self.is_taken(upload).await {
                 Err(Fault::Condition)
             } else if upload.backend.shows_progress() {
-                self.send_watched(upload, limit, &mut backoff).await
+                self.send_watched(upload, limit, &url).await
             } else {
                 let for_bytes = Duration::from_secs(upload.payload.bytes() / SLOWEST_BYTES_PER_S);
                 let send = self.send(upload, Progress::default());
@@ -74,7 +76,7 @@ impl Policy {
         &self,
         upload: &Upload<'_>,
         limit: Duration,
-        backoff: &mut Backoff<'_>,
+        url: &impl Fn() -> String,
     ) -> Result<String, Fault> {
         let progress = Progress::default();
         let mut first = pin!(self.send(upload, progress.clone()));
@@ -90,7 +92,7 @@ impl Policy {
                 biased;
                 result = &mut first => Some(result),
                 () = moves(&progress, silence / TICKS) => None,
-                result = self.send_again(upload, limit, backoff) => return result,
+                result = self.send_again(upload, limit, url) => return result,
             };
             self.upload_silence
                 .observe((silence + stalled.elapsed()).min(limit));
@@ -105,17 +107,18 @@ impl Policy {
         &self,
         upload: &Upload<'_>,
         limit: Duration,
-        backoff: &mut Backoff<'_>,
+        url: &impl Fn() -> String,
     ) -> Result<String, Fault> {
-        backoff.hold_up();
+        let mut silence = Backoff::new(self);
+        silence.hold_up().report(format!("{}: {STALLED}", url()));
         // Without a condition, the try that loses could still land later, on top of a newer object.
         let again = !matches!(upload.condition, Condition::Any) && self.take_hedge();
-        tracing::debug!(name = upload.name, again, "an upload is silent");
+        tracing::debug!(url = url(), again, "an upload is silent");
         let progress = Progress::default();
         tokio::select! {
             biased;
             result = self.send(upload, progress.clone()), if again => result,
-            () = stands_still(&progress, limit) => Err(Fault::Unanswered("an upload stalled".to_owned())),
+            () = stands_still(&progress, limit) => Err(Fault::Unanswered(STALLED.to_owned())),
         }
     }
 
