@@ -93,7 +93,7 @@ impl Environment for Host {
         if location.is_s3() && !self.settings.local {
             let function = function.unwrap_or(DEFAULT_FUNCTION);
             let config = self.config().await?;
-            let (lambda, platform) = Lambda::connect(config, function).await?;
+            let (lambda, platform) = Lambda::open(config, function, self.settings.patience).await?;
             return Ok(Fleet {
                 scratch: lambda.scratch(),
                 invoker: Arc::new(lambda),
