@@ -36,11 +36,6 @@ pub(crate) struct Lambda {
 }
 
 impl Lambda {
-    /// Looks up the function and its limits.
-    pub async fn connect(config: &SdkConfig, function: &str) -> Result<(Self, Platform)> {
-        Self::open(config, function, Duration::ZERO).await
-    }
-
     /// Looks up the function and its limits, for as long as `patience` if Lambda does not answer.
     pub async fn open(
         config: &SdkConfig,

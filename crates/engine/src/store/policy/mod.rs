@@ -63,6 +63,8 @@ pub(super) struct Policy {
     pub meter: Meter,
     pub download_silence: SilenceLimit,
     upload_silence: SilenceLimit,
+    /// A page is answered only when all of it has come, which takes long on a slow link.
+    listing_silence: SilenceLimit,
     patience: Duration,
     notify: Notify,
     /// Whether the user has been told of the present trouble.
@@ -87,6 +89,7 @@ impl Policy {
             meter: Meter::default(),
             download_silence: SilenceLimit::new(),
             upload_silence: SilenceLimit::new(),
+            listing_silence: SilenceLimit::new(),
             patience,
             notify,
             notified: AtomicBool::new(false),
@@ -178,7 +181,7 @@ impl Policy {
             tokio::select! {
                 biased;
                 result = self.counted(op, attempt()) => result,
-                Some(result) = self.hedge(attempt), if op == Op::Get => result,
+                Some(result) = self.hedge(op, attempt) => result,
             }
         };
         let (result, took) = self.timed(limit, hedged).await;
@@ -190,6 +193,8 @@ impl Policy {
                 if op == Op::Get {
                     let latency = &mut lock(&self.hedging).latency;
                     *latency = Some(latency.map_or(took, |usual| (usual * 7 + took) / 8));
+                } else {
+                    self.listing_silence.observe(took);
                 }
             }
         }
@@ -199,13 +204,18 @@ impl Policy {
     /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles the request.
     async fn hedge<'a, T>(
         &self,
+        op: Op,
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Option<Result<T, Fault>> {
-        listen(self.hedge_delay()).await;
+        let delay = match op {
+            Op::List => self.listing_silence.get(),
+            _ => self.hedge_delay(),
+        };
+        listen(delay).await;
         if !self.take_hedge() {
             return None;
         }
-        let result = self.counted(Op::Get, attempt()).await;
+        let result = self.counted(op, attempt()).await;
         matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)
     }
 

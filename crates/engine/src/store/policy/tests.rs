@@ -310,3 +310,15 @@ async fn a_page_that_takes_longer_than_the_time_limit_still_arrives() {
     let (_, store) = Scripted::new([], Fate::AnswersAfter(45 * SECOND)).client(0);
     store.objects("").await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_page_is_asked_for_again_but_slow_ones_are_not() {
+    let slow = Fate::AnswersAfter(2 * SECOND);
+    let (stores, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], slow).client(0);
+    let (result, took) = timed(store.objects("")).await;
+    assert!(result.is_ok() && took < 4 * SECOND, "{took:?}");
+    for _ in 0..10 {
+        store.objects("").await.unwrap();
+    }
+    assert_eq!(stores.usage().requests.list, 12);
+}
