@@ -83,7 +83,7 @@ impl<'a> Adviser<'a> {
             ("output", "--output"),
             ("function", "--function"),
         ] {
-            words.extend(self.value(name).into_iter().flat_map(|value| [flag, value]));
+            words.extend(self.values(name).flat_map(|value| [flag, value]));
         }
         self.command(&words)
     }
@@ -101,7 +101,16 @@ impl<'a> Adviser<'a> {
 
     /// An argument as it was typed, if this command has it.
     fn value(&self, name: &str) -> Option<&'a str> {
-        self.arguments.try_get_raw(name).ok()??.next()?.to_str()
+        self.values(name).next()
+    }
+
+    /// Likewise, an argument that may be repeated.
+    fn values(&self, name: &str) -> impl Iterator<Item = &'a str> {
+        let values = self.arguments.try_get_raw(name).ok().flatten();
+        values
+            .into_iter()
+            .flatten()
+            .filter_map(|value| value.to_str())
     }
 
     /// Whether this command has the flag, and it was given.

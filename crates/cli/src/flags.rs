@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum, value_parser};
-use skysort_core::input::Waivers;
+use skysort_core::input::{Filter, Glob, Waivers};
 use skysort_core::planner::{MAX_PASSES, Prefer};
 use skysort_core::records::{Keys, Layout};
-use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
+use skysort_engine::{Client, Error, ErrorKind, Inputs, Location, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
 
 use crate::interrupt;
@@ -48,6 +48,29 @@ pub fn layout_flags(layout: &Layout) -> String {
         layout.key_offset(),
         layout.key_size()
     )
+}
+
+/// Which files under an INPUT count.
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Files")]
+pub struct FilterFlags {
+    /// Take only files whose path under INPUT matches, where * matches / too; may be repeated
+    #[arg(long, value_name = "GLOB", requires = "input")]
+    include: Vec<Glob>,
+    /// Leave out files whose path under INPUT matches; may be repeated
+    #[arg(long, value_name = "GLOB", requires = "input")]
+    exclude: Vec<Glob>,
+}
+
+impl FilterFlags {
+    /// The files of `locations` that the flags select.
+    pub fn select(self, locations: Vec<Location>) -> Inputs {
+        let Self { include, exclude } = self;
+        Inputs {
+            locations,
+            filter: Filter { include, exclude },
+        }
+    }
 }
 
 /// Which checks of the input to leave out.

@@ -12,7 +12,7 @@ use crate::advice::Adviser;
 use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
-    self, AccessFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars,
+    self, AccessFlags, FilterFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars,
     parse_positive_size,
 };
 use crate::human;
@@ -23,6 +23,7 @@ Examples:
   skysort sort records/ sorted/
   skysort sort s3://lake/raw/ s3://lake/sorted/ --dry-run
   skysort sort s3://lake/raw/ s3://lake/sorted/ --max-cost 20
+  skysort sort 2025/ 2026/ sorted/ --include '*.dat'
   skysort sort events.dat sorted/ --record-size 64 --key-offset 8 --key-size 16
 
 The result is the files that OUTPUT/_manifest.json lists. Equal keys keep their input order.
@@ -31,9 +32,9 @@ After Ctrl-C or a crash, run the same command again to resume.";
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Sort {
-    /// A file, a folder, s3://bucket/key or s3://bucket/prefix/
-    #[arg(value_hint = ValueHint::AnyPath)]
-    input: Location,
+    /// A file, a folder, s3://bucket/key or s3://bucket/prefix/; several are taken in turn
+    #[arg(required = true, value_hint = ValueHint::AnyPath)]
+    input: Vec<Location>,
     /// An empty or new folder or prefix, outside INPUT
     #[arg(value_hint = ValueHint::DirPath, value_parser = Location::parse_output)]
     output: Location,
@@ -59,6 +60,8 @@ pub struct Sort {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    filter: FilterFlags,
+    #[command(flatten)]
     layout: LayoutFlags,
     #[command(flatten)]
     waivers: WaiverFlags,
@@ -70,7 +73,7 @@ pub struct Sort {
 
 impl Sort {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
-        let mut request = SortRequest::new(self.input, self.output);
+        let mut request = SortRequest::new(self.filter.select(self.input), self.output);
         request.layout = self.layout.layout()?;
         request.passes = self.passes.0;
         request.file_bytes = self.file_size;

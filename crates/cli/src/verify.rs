@@ -5,7 +5,7 @@ use clap::{Args, ValueHint};
 use skysort_engine::Location;
 
 use crate::figures::{self, Bill};
-use crate::flags::{AccessFlags, WorkerFlags};
+use crate::flags::{AccessFlags, FilterFlags, WorkerFlags};
 use crate::human;
 use crate::progress::{Display, Work};
 
@@ -22,12 +22,14 @@ pub struct Verify {
     /// The OUTPUT of a finished sort
     #[arg(value_hint = ValueHint::DirPath)]
     output: Location,
-    /// Read this input too, and check that the result has the same count and checksum
+    /// Read this input too, and check that the result has the same count and checksum; may be repeated
     #[arg(long, value_hint = ValueHint::AnyPath)]
-    input: Option<Location>,
+    input: Vec<Location>,
     /// Print the outcome as one JSON object
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    filter: FilterFlags,
     #[command(flatten)]
     workers: WorkerFlags,
     #[command(flatten)]
@@ -38,8 +40,9 @@ impl Verify {
     pub async fn run(self) -> anyhow::Result<()> {
         let display = Display::new(Work::Verify, &self.output);
         let client = self.access.client(self.workers, display.clone())?;
+        let input = (!self.input.is_empty()).then(|| self.filter.select(self.input));
         let verified = display
-            .during(client.verify(&self.output, self.input.as_ref()))
+            .during(client.verify(&self.output, input.as_ref()))
             .await?;
         let manifest = &verified.manifest;
         let bill = Bill::new(&verified.bill, self.output.is_s3());
@@ -59,7 +62,7 @@ impl Verify {
             human::seconds(verified.seconds),
             bill.price_clause()
         );
-        let against = if self.input.is_some() {
+        let against = if input.is_some() {
             "the manifest and the input"
         } else {
             "the manifest"

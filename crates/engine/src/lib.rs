@@ -18,3 +18,4 @@ pub use driver::{
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
 pub use store::Location;
+pub use worker::list::Inputs;

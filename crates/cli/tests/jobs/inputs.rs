@@ -285,3 +285,99 @@ fn text_whose_lines_are_records_is_sorted_whatever_its_name() {
     world.run("sort in out --record-size 4 --key-size 1").ok();
     world.assert_result("out", b"a,2\na,1\nb,1\n");
 }
+
+#[test]
+fn several_inputs_are_taken_in_the_order_of_their_arguments() {
+    for world in World::both() {
+        let input = ONE_KEY.records(50);
+        for (name, bytes) in ["z/1", "z/2", "_one", "a/x/1", "a/y"]
+            .iter()
+            .zip(input.chunks(1000))
+        {
+            world.put(name, bytes);
+        }
+        world.put("a/.hidden", b"not records");
+        world
+            .run("sort @z/ @_one @a @out/")
+            .fails(0, &["a/.hidden"]);
+        assert_eq!(world.assert_result("out", &input).skipped, ["a/.hidden"]);
+        world
+            .run("verify @out/ --input @z/ --input @_one --input @a")
+            .ok();
+        world
+            .run("verify @out/ --input @z/ --input @a")
+            .fails(1, &["the input has 40 records"]);
+
+        world
+            .run("sort @a @_one @z/ @out/")
+            .fails(1, &["a/x/1 comes later"]);
+        world
+            .run("sort @a @z/ @a/x/1 @other/")
+            .fails(1, &["a/x/1 is named twice"]);
+        world
+            .run("sort @a @absent/ @other/")
+            .fails(1, &["absent", "does not exist"]);
+        world
+            .run("sort @z/ @a @a/other/")
+            .fails(2, &["inside INPUT"]);
+    }
+}
+
+#[test]
+fn inputs_may_be_in_different_buckets() {
+    let world = World::cloud("");
+    let input = ONE_KEY.records(20_000);
+    let (first, second) = input.split_at(1_000_000);
+    let (s3, runtime) = world.s3();
+    runtime
+        .block_on(s3.create_bucket().bucket("other").send())
+        .unwrap();
+    let put = s3
+        .put_object()
+        .bucket("other")
+        .key("in/a")
+        .body(first.to_vec().into());
+    runtime.block_on(put.send()).unwrap();
+    world.put("in/a", second);
+    world
+        .run(&format!("sort s3://other/in/ @in/ @out/ {SMALL_CELLS}"))
+        .ok();
+    world.assert_result("out", &input);
+    world
+        .run("verify @out/ --input s3://other/in/ --input @in/")
+        .ok();
+}
+
+#[test]
+fn patterns_choose_files_by_their_paths_under_an_input() {
+    for world in World::both() {
+        let input = ONE_KEY.records(20);
+        world.put("in/a.dat", &input[..1000]);
+        world.put("in/day=1/b.dat", &input[1000..]);
+        world.put("in/README", b"not records");
+        world.put("in/old/c.dat", b"ragged");
+        world.put(
+            "in/old/_job/000001.job.json",
+            b"a job that has not finished",
+        );
+        let patterns = "--include *.dat --exclude old/*";
+        world.run(&format!("sort @in/ @out/ {patterns}")).ok();
+        assert_eq!(world.assert_result("out", &input).skipped, [""; 0]);
+        world
+            .run(&format!("verify @out/ --input @in/ {patterns}"))
+            .ok();
+
+        world
+            .run("sort @in/ @other/ --include *.dat")
+            .fails(1, &["in/old/", "has not finished"]);
+        world
+            .run("sort @in/ @other/ --include in/*")
+            .fails(1, &["none of the files"]);
+        world
+            .run("sort @in/ @other/ --include [")
+            .fails(2, &["'['", "--include"]);
+        world
+            .run("verify @out/ --include *.dat")
+            .fails(2, &["--input"]);
+    }
+}

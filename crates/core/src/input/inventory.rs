@@ -1,5 +1,6 @@
 //! Deciding what becomes of each file under an INPUT: it is sorted, skipped, or the reason for a refusal.
 //!
+//! - A file that the user's patterns leave out does not count at all.
 //! - A file is skipped if a name in its path starts with `_` or `.`, or if it is a folder marker.
 //! - A folder at any depth that holds a result must hold exactly the parts that its manifest lists. The manifest and the
 //!   job's records are skysort's own, and are not reported as skipped.
@@ -9,10 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{InputFile, Refusal, StorageClass, is_hidden};
+use super::{InputFile, Matcher, Refusal, Roster, StorageClass, is_hidden};
 use crate::formats::manifest::Manifest;
 use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK};
 use crate::records::Layout;
+
+/// Stands for the name of any part.
+const ANY_PART: &str = "part-000000000000-00000000.dat";
 
 /// The files under an INPUT that hold bytes and are not sorted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +31,7 @@ impl Skipped {
     /// Some writers leave a hidden file beside each of a million, so not all can be named.
     pub const MOST_NAMES: usize = 1000;
 
-    fn add(&mut self, name: String) {
+    pub(super) fn add(&mut self, name: String) {
         self.count += 1;
         if self.names.len() < Self::MOST_NAMES {
             self.names.push(name);
@@ -37,11 +41,12 @@ impl Skipped {
 
 /// All the files under an INPUT.
 #[derive(Debug)]
-pub struct Inventory {
+pub struct Inventory<'a> {
     /// The URL of their folder.
     folder: String,
     /// In bytewise order.
     all: Vec<InputFile>,
+    matcher: &'a Matcher,
     /// The folders whose manifests have been checked.
     results: BTreeSet<String>,
 }
@@ -57,25 +62,31 @@ pub struct Traces {
     pub part: bool,
 }
 
-impl Inventory {
+impl<'a> Inventory<'a> {
     /// `all` the files under `folder`, in bytewise order.
-    pub fn new(folder: String, all: Vec<InputFile>) -> Self {
+    pub fn new(folder: String, all: Vec<InputFile>, matcher: &'a Matcher) -> Self {
         Self {
             folder,
             all,
+            matcher,
             results: BTreeSet::new(),
         }
     }
 
-    /// The folders, at any depth, that have a manifest or the record of a job.
+    /// The folders, at any depth, that have a manifest or the record of a job, unless the patterns leave out
+    /// all their parts.
     pub fn possible_results(&self) -> BTreeMap<String, Traces> {
         let mut found = BTreeMap::<&str, Traces>::new();
+        let mut wanted = BTreeSet::new();
         for file in &self.all {
             let (folder, name) = split_name(&file.path);
             if name == MANIFEST {
                 found.entry(folder).or_default().manifest = true;
             } else if is_part(name) {
                 found.entry(folder).or_default().part = true;
+                if self.matcher.selects(&file.path) {
+                    wanted.insert(folder);
+                }
             } else if let Some(output) = job_folder(&file.path) {
                 found.entry(output).or_default().job = true;
             }
@@ -83,6 +94,10 @@ impl Inventory {
         found
             .into_iter()
             .filter(|(folder, traces)| (traces.manifest || traces.job) && !is_hidden(folder))
+            // Its parts may be the very thing that is missing.
+            .filter(|(folder, _)| {
+                wanted.contains(folder) || self.matcher.selects(&format!("{folder}{ANY_PART}"))
+            })
             .map(|(folder, traces)| (folder.to_owned(), traces))
             .collect()
     }
@@ -126,8 +141,11 @@ impl Inventory {
     }
 
     /// The files to sort, in order, and the others. Every result must have been added.
-    pub fn divide(self) -> Result<(Vec<InputFile>, Skipped), Refusal> {
+    pub fn divide(self) -> Result<Roster, Refusal> {
         let mut files = self.all;
+        let listed = files.len();
+        files.retain(|file| self.matcher.selects(&file.path));
+        let is_filtered = files.len() < listed;
         let mut skipped = Skipped::default();
         let mut example = None;
         files.retain(|file| {
@@ -141,7 +159,7 @@ impl Inventory {
             is_input
         });
         // The result of an empty input has no files, and is an empty input itself.
-        if files.is_empty() && self.results.is_empty() {
+        if files.is_empty() && self.results.is_empty() && !is_filtered {
             return Err(match example {
                 Some(example) => Refusal::OnlySkipped {
                     folder: self.folder,
@@ -150,7 +168,11 @@ impl Inventory {
                 None => Refusal::Absent(self.folder),
             });
         }
-        Ok((files, skipped))
+        Ok(Roster {
+            folder: self.folder,
+            files,
+            skipped,
+        })
     }
 }
 

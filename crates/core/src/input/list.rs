@@ -229,23 +229,29 @@ pub fn is_list(name: &str) -> bool {
         .is_some_and(|name| name.starts_with("input-") && name.ends_with(".list"))
 }
 
-/// The first way in which the `files` now in `folder` are not those that a job has `pinned`. Both are in order.
+/// The first way in which the `files` now in `folder` are not those that a job has `pinned`.
 pub fn difference(folder: &str, pinned: &[InputFile], files: &[InputFile]) -> Option<String> {
     let is_same = |(then, now): &(&InputFile, &InputFile)| {
         then.path == now.path && then.bytes == now.bytes && then.etag == now.etag
     };
     let same = pinned.iter().zip(files).take_while(is_same).count();
-    let gone = |file: &InputFile| format!("its input also has {folder}{}", file.path);
-    let added = |file: &InputFile| format!("{folder}{} is not part of its input", file.path);
-    Some(match (pinned.get(same), files.get(same)) {
-        (None, None) => return None,
-        (Some(then), None) => gone(then),
-        (Some(then), Some(now)) if then.path < now.path => gone(then),
-        (Some(then), Some(now)) if then.path == now.path => {
-            format!("{folder}{} has changed since it began", now.path)
-        }
-        (_, Some(now)) => added(now),
-    })
+    let then = pinned.get(same);
+    let now = files.get(same);
+    let lacks = |files: &[InputFile], file: &InputFile| {
+        files[same..].iter().all(|other| other.path != file.path)
+    };
+    if let Some(then) = then.filter(|then| lacks(files, then)) {
+        return Some(format!("its input also has {folder}{}", then.path));
+    }
+    let now = now?;
+    let problem = if lacks(pinned, now) {
+        "is not part of its input"
+    } else if then.is_some_and(|then| then.path == now.path) {
+        "has changed since it began"
+    } else {
+        "comes later in its input"
+    };
+    Some(format!("{folder}{} {problem}", now.path))
 }
 
 fn payload(files: &[InputFile]) -> Vec<u8> {

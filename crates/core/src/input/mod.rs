@@ -1,7 +1,7 @@
 //! The input: which files it is, how it is divided into splits, and how it is checked.
 //!
-//! - An [`Inventory`] decides what becomes of each file under an INPUT, and [`Foreign`] recognises other formats. A
-//!   [`Survey`] is the outcome, unless there is a [`Refusal`].
+//! - An [`Inventory`] decides what becomes of each file under an INPUT, a [`Roster`] joins several, and [`Foreign`]
+//!   recognises other formats. A [`Survey`] is the outcome, unless there is a [`Refusal`].
 //! - [`Files`] is what a job pins: the files themselves if they are few, and otherwise a [`StoredList`].
 //! - [`Input`] is what the planner sees. It divides into [`Splits`], and a task names some by a [`Selection`].
 //! - A worker reads [`Piece`]s of files, and checks them by [`crc`]. What it cannot check alone is its [`Evidence`].
@@ -9,11 +9,13 @@
 pub mod crc;
 mod evidence;
 mod file;
+mod filter;
 mod foreign;
 mod inventory;
 mod key_range;
 mod list;
 mod refusal;
+mod roster;
 mod sequence;
 mod splits;
 mod survey;
@@ -23,11 +25,13 @@ use std::iter::Sum;
 
 pub use evidence::{Evidence, Rereads, Verdict};
 pub use file::{CrcKind, InputFile, Piece, StorageClass, is_hidden};
+pub use filter::{Filter, Glob, Matcher};
 pub use foreign::{Foreign, HEAD_BYTES};
 pub use inventory::{Inventory, Skipped, Traces, check_readable, listed_parts};
 pub use key_range::KeyRange;
 pub use list::{Files, StoredList, difference, is_list};
 pub use refusal::Refusal;
+pub use roster::Roster;
 pub use sequence::MAX_TASK_WEIGHT;
 use serde::{Deserialize, Serialize};
 pub use splits::{Input, Selection, Splits};

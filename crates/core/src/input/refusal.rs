@@ -15,6 +15,14 @@ pub enum Refusal {
         "{folder} holds no input: folder markers and names that start with _ or . do not count, such as {example}"
     )]
     OnlySkipped { folder: String, example: String },
+    #[error("the patterns leave none of the files under {0}")]
+    NoMatch(String),
+    #[error("the patterns cannot be used: {0}")]
+    Pattern(String),
+    #[error("{0} is named twice, by two INPUTs")]
+    NamedTwice(String),
+    #[error("{0} cannot be read: permission denied")]
+    Unreadable(String),
     #[error("{0} is the OUTPUT of a job that has not finished, so it cannot be input")]
     Unfinished(String),
     #[error("{manifest} says that its records have {found} bytes, not {wanted}")]

@@ -65,21 +65,6 @@ impl Input {
         }
     }
 
-    /// The old form of [`splits`](Self::splits), for inline files only.
-    pub fn stretches(&self, layout: &Layout, count: u32) -> Vec<Range<u64>> {
-        let splits = self.splits(layout, count);
-        let offsets = |number| splits.bytes(0..number)..splits.bytes(0..number + 1);
-        (0..splits.count()).map(offsets).collect()
-    }
-
-    /// The old form of [`Splits::select`], for inline files only.
-    pub fn pieces(&self, stretch: &Range<u64>) -> Vec<Piece> {
-        match &self.0 {
-            Source::Inline(sequence) => sequence.pieces(stretch),
-            Source::Stored(_) => unreachable!("a stored list is divided by `splits`"),
-        }
-    }
-
     fn extent(&self) -> Extent {
         match &self.0 {
             Source::Inline(sequence) => sequence.extent(),

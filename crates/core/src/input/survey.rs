@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Files, Refusal, Skipped, StoredList};
+use super::{Files, Filter, Refusal, Skipped, StoredList};
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
 use crate::records::{Layout, Sorter};
@@ -10,11 +10,13 @@ use crate::records::{Layout, Sorter};
 /// How many keys a [`Sample`] shows.
 const KEYS: usize = 3;
 
-/// The work of surveying a folder with more files than the driver should list over its own link.
+/// The work of surveying an input with more files than the driver should list over its own link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SurveyTask {
-    /// The folder's URL.
-    pub folder: String,
+    /// The URL of each INPUT.
+    pub inputs: Vec<String>,
+    /// Which of their files count.
+    pub filter: Filter,
     /// The list that an existing job has pinned, to compare with.
     pub pinned: Option<StoredList>,
     /// Whether to store the list under the job's OUTPUT. Nothing else is ever written.
@@ -36,6 +38,8 @@ pub enum Finding {
 /// An input that can be sorted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Survey {
+    /// The URL that its paths are relative to.
+    pub folder: String,
     /// Its files. If they are those that a job has pinned, they are in that job's form.
     pub files: Files,
     /// How they differ from those that a job has pinned.

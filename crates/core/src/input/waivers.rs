@@ -10,3 +10,11 @@ pub struct Waivers {
     /// Files that have no checksum may be read over a connection that has no TLS.
     pub unchecked_input: bool,
 }
+
+impl Waivers {
+    /// For records that are only compared with others, so that nothing wrong in them can go unnoticed.
+    pub const ALL: Self = Self {
+        fixed_format: true,
+        unchecked_input: true,
+    };
+}

@@ -110,6 +110,10 @@ fn a_difference_names_its_file() {
     let pinned = [file(1, 100), file(3, 100)];
     for (now, expected) in [
         (&pinned[..], None),
+        (
+            &[file(3, 100), file(1, 100)],
+            Some("in/0000003 comes later in its input"),
+        ),
         (&pinned[..1], Some("its input also has in/0000003")),
         (&pinned[1..], Some("its input also has in/0000001")),
         (

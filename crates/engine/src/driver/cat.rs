@@ -30,7 +30,7 @@ impl Client {
     /// each time that it is read is an error, and none of it is written.
     pub async fn cat(&self, output: &Location, mut out: impl AsyncWrite + Unpin) -> Result<()> {
         self.interruptible(async {
-            let folder = self.access(output, None).await?.output();
+            let folder = self.access(output, &[]).await?.output();
             let (manifest, _) = committed(&folder).await?;
             let dollars = download_dollars(manifest.bytes);
             if output.is_s3() && dollars >= NOTABLE_DOLLARS {

@@ -72,7 +72,7 @@ impl Client {
                 layout.record_size()
             )));
         }
-        let access = self.access(&request.output, None).await?;
+        let access = self.access(&request.output, &[]).await?;
         let fleet = self.fleet(&access).await?;
         let workers = self.most_workers(&fleet.platform);
         let files = file_count(

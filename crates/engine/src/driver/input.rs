@@ -6,7 +6,7 @@
 
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
-    Files, Finding, InputFile, Refusal, Survey, SurveyTask, Waivers, listed_parts,
+    Files, Finding, InputFile, Refusal, StoredList, Survey, SurveyTask, Waivers, listed_parts,
 };
 use skysort_core::records::Layout;
 use skysort_core::report::Report;
@@ -19,15 +19,15 @@ use super::workflow::Workflow;
 use super::{Client, Fleet};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Location, Store, Stores};
-use crate::worker::list::{Capacity, Examined, SurveyError, list_all};
+use crate::worker::list::{Capacity, Examined, Inputs, SurveyError};
 
 /// How many skipped files are named to the user. The manifest names more.
 const MOST_NOTICES: usize = 20;
 
 /// What the driver finds out about an input without knowing of any job or worker.
 pub(super) struct Listing {
-    /// The folder of its files.
-    pub store: Store,
+    stores: Stores,
+    inputs: Inputs,
     layout: Layout,
     waivers: Waivers,
     /// Nothing if they are many.
@@ -44,64 +44,59 @@ pub(super) struct Pinning<'a> {
 }
 
 impl Listing {
-    /// Looks at `input`, and if its files are few, checks that they are records of `layout`.
+    /// Looks at `inputs`, and if their files are few or local, checks that they are records of `layout`.
     pub async fn read(
         stores: &Stores,
-        input: &Location,
+        inputs: &Inputs,
         layout: Layout,
         waivers: Waivers,
     ) -> Result<Self> {
-        let listing = |store, examined| Self {
-            store,
-            layout,
-            waivers,
-            examined,
-        };
-        if let Some((folder, name)) = input.as_file() {
-            let store = stores.open(&folder);
-            if let Some(head) = store.head(name).await? {
-                let file = InputFile {
-                    class: head.class,
-                    crc: head
-                        .crc
-                        .or(head.composite.map(|parts| parts.crc))
-                        .map(|crc| crc.kind),
-                    ..InputFile::new(name, head.bytes, head.etag)
-                };
-                let examined = Examined::files(&store, vec![file], &layout, waivers).await?;
-                return Ok(listing(store, Some(examined)));
-            }
+        if inputs.locations.is_empty() {
+            return Err(ErrorKind::Usage.error("no INPUT is named"));
         }
-        let mut listing = listing(stores.open(input), None);
-        let capacity = if input.is_s3() {
+        let is_remote = inputs.locations.iter().any(Location::is_s3);
+        let capacity = if is_remote {
             Capacity::FEW
         } else {
             Capacity::ANY
         };
-        listing.examined = listing.examine(capacity).await?;
-        Ok(listing)
+        Ok(Self {
+            stores: stores.clone(),
+            inputs: inputs.clone(),
+            layout,
+            waivers,
+            examined: Examined::find(stores, inputs, &layout, waivers, capacity).await?,
+        })
     }
 
-    /// All the files to sort, listed by the driver however many they are.
-    pub async fn files_here(self) -> Result<Vec<InputFile>> {
-        Ok(self.examine_here().await?.files)
-    }
-
+    /// The files, listed by the driver however many they are.
     async fn examine_here(self) -> Result<Examined> {
         if let Some(examined) = self.examined {
             return Ok(examined);
         }
-        let examined = self.examine(Capacity::ANY).await?;
-        Ok(examined.expect("there is no limit to exceed"))
+        let examined = Examined::find(
+            &self.stores,
+            &self.inputs,
+            &self.layout,
+            self.waivers,
+            Capacity::ANY,
+        );
+        Ok(examined.await?.expect("there is no limit to exceed"))
     }
 
-    async fn examine(&self, capacity: Capacity) -> Result<Option<Examined>> {
-        let Some(all) = list_all(&self.store, capacity).await? else {
-            return Ok(None);
-        };
-        Ok(Some(
-            Examined::folder(&self.store, all, &self.layout, self.waivers).await?,
-        ))
+    /// What to tell a worker, unless the driver has the answer already.
+    fn task(&self, pinned: Option<&StoredList>, keep: bool) -> Option<SurveyTask> {
+        self.examined.is_none().then(|| SurveyTask {
+            inputs: self
+                .inputs
+                .locations
+                .iter()
+                .map(Location::to_string)
+                .collect(),
+            filter: self.inputs.filter.clone(),
+            pinned: pinned.cloned(),
+            keep,
+        })
     }
 }
 
@@ -114,39 +109,55 @@ impl Client {
         fleet: &Fleet,
         ledger: &mut Ledger,
     ) -> Result<Survey> {
-        // Files that a job has inline would not fit in a task. They are few, or the job is of an earlier version.
-        let pinned = match pinning.pinned {
-            Some(Files::Inline(_)) => None,
-            Some(Files::Stored(list)) => Some(Some(list.clone())),
-            None => Some(None),
-        };
-        if let (None, Some(pinned)) = (&listing.examined, pinned) {
-            let task = SurveyTask {
-                folder: listing.store.url(""),
-                pinned,
-                keep: pinning.keep,
-            };
-            match self.send_surveyor(&listing, task, pinning.output, fleet, ledger).await? {
-                Finding::Sound(survey) => return Ok(survey),
-                Finding::Refused(refusal) => return Err(refusal.into()),
-                Finding::TooMany => self.notice(format!(
-                    "{} has more files than a worker has memory to list, so they are listed from here",
-                    listing.store.url("")
-                )),
-            }
-        }
-        let folder = listing.store.url("");
-        let examined = listing.examine_here().await?;
         let Pinning {
             output,
             pinned,
             keep,
         } = pinning;
-        Ok(examined.pin(&folder, output, pinned, keep).await?)
+        let task = match pinned {
+            // These were few until now, or the job is of an earlier version and they may not fit in a task.
+            Some(Files::Inline(_)) => None,
+            Some(Files::Stored(list)) => listing.task(Some(list), keep),
+            None => listing.task(None, keep),
+        };
+        if let Some(task) = task
+            && let Some(survey) = self
+                .send_surveyor(&listing, task, output, fleet, ledger)
+                .await?
+        {
+            return Ok(survey);
+        }
+        let examined = listing.examine_here().await?;
+        Ok(examined.pin(output, pinned, keep).await?)
     }
 
-    /// Tells the user which files in `folder` are not sorted.
-    pub(super) fn announce_skipped(&self, folder: &str, survey: &Survey) {
+    /// The folder and the files of `listing`, in a form that workers can read although nothing is written: the list
+    /// that the job at `output` has `pinned` if it is still true, and otherwise inline.
+    pub(super) async fn files_to_scan(
+        &self,
+        listing: Listing,
+        output: &Store,
+        pinned: Option<&Files>,
+        fleet: &Fleet,
+        ledger: &mut Ledger,
+    ) -> Result<(String, Files)> {
+        if let Some(Files::Stored(list)) = pinned
+            && let Some(task) = listing.task(Some(list), false)
+            && output.head(&list.name).await?.is_some()
+            && let Some(survey) = self
+                .send_surveyor(&listing, task, output, fleet, ledger)
+                .await?
+            && survey.difference.is_none()
+        {
+            return Ok((survey.folder, survey.files));
+        }
+        let roster = listing.examine_here().await?.roster;
+        Ok((roster.folder, Files::Inline(roster.files)))
+    }
+
+    /// Tells the user which files are not sorted.
+    pub(super) fn announce_skipped(&self, survey: &Survey) {
+        let folder = &survey.folder;
         const REASON: &str = "not sorted, because a name in its path starts with _ or .";
         let named = &survey.skipped.names[..survey.skipped.names.len().min(MOST_NOTICES)];
         for path in named {
@@ -157,6 +168,7 @@ impl Client {
         }
     }
 
+    /// Nothing if the files are too many for a worker.
     async fn send_surveyor(
         &self,
         listing: &Listing,
@@ -164,7 +176,7 @@ impl Client {
         output: &Store,
         fleet: &Fleet,
         ledger: &mut Ledger,
-    ) -> Result<Finding> {
+    ) -> Result<Option<Survey>> {
         let mut workflow = Surveying {
             task,
             finding: None,
@@ -184,9 +196,18 @@ impl Client {
             workflow: &mut workflow,
         };
         self.run_once(fleet, run, ledger).await?;
-        workflow.finding.ok_or_else(|| {
-            ErrorKind::Worker.error("the worker that listed the input did not report on it")
-        })
+        match workflow.finding {
+            Some(Finding::Sound(survey)) => Ok(Some(survey)),
+            Some(Finding::Refused(refusal)) => Err(refusal.into()),
+            Some(Finding::TooMany) => {
+                self.notice("the input has more files than a worker has memory to list, so they are listed from here".to_owned());
+                Ok(None)
+            }
+            None => {
+                Err(ErrorKind::Worker
+                    .error("the worker that listed the input did not report on it"))
+            }
+        }
     }
 }
 

@@ -163,7 +163,7 @@ impl JobHandle<'_> {
         work: impl AsyncFnOnce(&Output, &StoredJob) -> Result<T>,
     ) -> Result<T> {
         let work = async {
-            let output = self.client.access(&self.location, None).await?.output();
+            let output = self.client.access(&self.location, &[]).await?.output();
             let stored = output.existing().await?;
             work(&output.of(&stored), &stored).await
         };

@@ -224,8 +224,8 @@ impl Client {
             .unwrap_or(Err(Error::interrupted()))
     }
 
-    async fn access(&self, output: &Location, input: Option<&Location>) -> Result<Access> {
-        if let Some(input) = input.filter(|input| input.is_s3() != output.is_s3()) {
+    async fn access(&self, output: &Location, inputs: &[Location]) -> Result<Access> {
+        if let Some(input) = inputs.iter().find(|input| input.is_s3() != output.is_s3()) {
             return Err(mixed_locations(input, output));
         }
         let observer = self.observer.clone();

@@ -33,8 +33,6 @@ pub(super) struct OpenJob {
 
 /// What a command has found out about its input.
 pub(super) struct FoundInput {
-    /// The folder of its files.
-    folder: String,
     pub survey: Survey,
     /// The job whose files the survey says how it differs from.
     was_compared_with: Option<JobId>,
@@ -64,17 +62,21 @@ impl Client {
         intent: Intent,
     ) -> Result<(OpenJob, Ledger)> {
         let started = Instant::now();
-        let SortRequest { input, layout, .. } = request;
-        if input.contains(&request.output) {
+        let SortRequest { inputs, layout, .. } = request;
+        if let Some(input) = inputs
+            .locations
+            .iter()
+            .find(|it| it.contains(&request.output))
+        {
             return Err(ErrorKind::Usage.error(format!(
                 "OUTPUT {} is inside INPUT {input}, where it would become input",
                 request.output
             )));
         }
-        let access = self.access(&request.output, Some(input)).await?;
+        let access = self.access(&request.output, &inputs.locations).await?;
         let output = access.output();
         let (listing, latest, fleet) = tokio::join!(
-            Listing::read(&access.stores, input, *layout, request.waivers),
+            Listing::read(&access.stores, inputs, *layout, request.waivers),
             occupant(&output),
             self.fleet(&access)
         );
@@ -82,12 +84,11 @@ impl Client {
         let latest = latest?;
         let fleet = fleet?;
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
-        let folder = listing.store.url("");
         let resumed = latest
             .as_ref()
             .filter(|latest| !request.restart || latest.is_committed());
         let resumed_job = resumed.map(StoredJob::job).transpose()?;
-        let same_job = resumed_job.filter(|job| job.difference(layout, &folder).is_none());
+        let same_job = resumed_job.filter(|job| job.layout == *layout);
         let pinning = Pinning {
             output: &output.store,
             pinned: same_job.map(|job| &job.files),
@@ -95,7 +96,7 @@ impl Client {
                 && resumed.is_none_or(|it| same_job.is_some() && it.outcome.is_none()),
         };
         let survey = self.survey(listing, pinning, &fleet, &mut ledger).await?;
-        self.announce_skipped(&folder, &survey);
+        self.announce_skipped(&survey);
         let problem = Problem {
             ratios: Ratios {
                 lz4: survey.sample.lz4_ratio,
@@ -108,7 +109,6 @@ impl Client {
             ..Problem::new(request.layout, &Input::from(&survey.files))
         };
         let input = FoundInput {
-            folder,
             survey,
             was_compared_with: same_job.map(|job| job.id),
             problem,
@@ -197,7 +197,7 @@ impl Client {
             id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
             started_at: self.unix_time(),
-            input: input.folder.clone(),
+            input: input.survey.folder.clone(),
             files: input.survey.files.clone(),
             skipped: input.survey.skipped.names.clone(),
             layout: request.layout,
@@ -222,7 +222,8 @@ impl OpenJob {
     /// Fails unless the job is the sort that was requested.
     fn check_same(&self, request: &SortRequest) -> Result<()> {
         let job = self.stored.job()?;
-        let FoundInput { folder, survey, .. } = &self.input;
+        let survey = &self.input.survey;
+        let folder = &survey.folder;
         // The survey was compared with no job if another driver claimed OUTPUT after it.
         let other_files = || {
             let named = input::difference(folder, job.files.inline(), survey.files.inline());

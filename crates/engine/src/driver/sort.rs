@@ -20,12 +20,13 @@ use super::output::files_of;
 use super::{Client, Event};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
+use crate::worker::list::Inputs;
 
 /// What to sort.
 #[derive(Clone, Debug)]
 pub struct SortRequest {
-    /// A file or a folder.
-    pub input: Location,
+    /// Files and folders.
+    pub inputs: Inputs,
     /// A folder.
     pub output: Location,
     /// How the input divides into records.
@@ -45,10 +46,10 @@ pub struct SortRequest {
 }
 
 impl SortRequest {
-    /// The sort of `input` into `output`, with the default layout and no limits.
-    pub fn new(input: Location, output: Location) -> Self {
+    /// The sort of `inputs` into `output`, with the default layout and no limits.
+    pub fn new(inputs: impl Into<Inputs>, output: Location) -> Self {
         Self {
-            input,
+            inputs: inputs.into(),
             output,
             layout: Layout::default(),
             passes: None,

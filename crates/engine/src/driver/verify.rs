@@ -1,5 +1,7 @@
 //! `verify`: reading a committed result back, on the workers.
 
+use std::ops::Range;
+
 use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
 use skysort_core::formats::manifest::{File, Manifest};
@@ -19,6 +21,7 @@ use super::run::Run;
 use super::{Check, Client, Fleet};
 use crate::error::{ErrorKind, Result};
 use crate::store::{Location, Store};
+use crate::worker::list::Inputs;
 
 /// A result that has been read and found sound.
 #[derive(Clone, Debug)]
@@ -31,39 +34,53 @@ pub struct Verified {
     pub bill: Bill,
 }
 
+/// Records to read and summarize.
+struct Scan<'a> {
+    cells: u32,
+    /// Of all the cells.
+    weight: u64,
+    select: &'a (dyn Fn(Range<u32>) -> Selection + Sync),
+}
+
 impl Client {
     /// Reads every record of a result on the workers, and compares with its manifest and, if given, with its `input`.
-    pub async fn verify(&self, output: &Location, input: Option<&Location>) -> Result<Verified> {
+    pub async fn verify(&self, output: &Location, input: Option<&Inputs>) -> Result<Verified> {
         self.interruptible(async {
             let started = Instant::now();
-            let access = self.access(output, input).await?;
+            let locations = input.map_or(&[][..], |input| &input.locations);
+            let access = self.access(output, locations).await?;
             let output = access.output();
             let (result, fleet) = tokio::join!(committed(&output), self.fleet(&access));
             let (manifest, parts) = result?;
             let fleet = fleet?;
             let layout = manifest.layout;
+            let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
             let input = match input {
                 Some(input) => {
-                    // What is read is only compared, so nothing wrong in it can go unnoticed.
-                    let waivers = Waivers {
-                        fixed_format: true,
-                        unchecked_input: true,
-                    };
-                    let listing = Listing::read(&access.stores, input, layout, waivers).await?;
-                    Some((listing.store.clone(), listing.files_here().await?))
+                    let listing =
+                        Listing::read(&access.stores, input, layout, Waivers::ALL).await?;
+                    // The job's list only saves listing from here, so a damaged record is no obstacle.
+                    let latest = output.latest().await?;
+                    let pinned = latest.as_ref().and_then(|it| Some(&it.job().ok()?.files));
+                    let files =
+                        self.files_to_scan(listing, &output.store, pinned, &fleet, &mut ledger);
+                    Some(files.await?)
                 }
                 None => None,
             };
-            let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
             ledger.check = Some(Check::Result);
 
             let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
-            let (cells, weight) = (
-                parts.iter().map(whole).collect(),
-                Input::new(&parts).weight(),
-            );
+            let scan = Scan {
+                cells: parts.len() as u32,
+                weight: Input::new(&parts).weight(),
+                select: &|cells| {
+                    let parts = &parts[cells.start as usize..cells.end as usize];
+                    Selection::new(output.url(), parts.iter().map(whole).collect())
+                },
+            };
             let found = self
-                .scan(&fleet, &output.store, layout, cells, weight, &mut ledger)
+                .scan(&fleet, &output.store, layout, scan, &mut ledger)
                 .await?;
             manifest
                 .files
@@ -71,27 +88,24 @@ impl Client {
                 .zip(&found)
                 .try_for_each(|(file, found)| compare(&output.store, file, found))?;
 
-            if let Some((store, files)) = input {
+            if let Some((folder, files)) = input {
                 ledger.check = Some(Check::Input);
                 ledger.reset_progress();
-                ledger.set_prices(
-                    ledger
-                        .prices()
-                        .with_input(files.iter().map(|it| (it.class, it.bytes))),
-                );
-                let input = Input::new(&files);
+                ledger.set_prices(ledger.prices().with_input(files.class_bytes()));
+                let input = Input::from(&files);
                 let platform = Platform {
                     concurrency: self.most_workers(&fleet.platform),
                     ..fleet.platform
                 };
-                let stretches =
-                    input.stretches(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
-                let cells = stretches
-                    .iter()
-                    .map(|stretch| input.pieces(stretch))
-                    .collect();
+                let splits =
+                    input.splits(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
+                let scan = Scan {
+                    cells: splits.count(),
+                    weight: input.weight(),
+                    select: &|cells| splits.select(&folder, cells),
+                };
                 let found = self
-                    .scan(&fleet, &store, layout, cells, input.weight(), &mut ledger)
+                    .scan(&fleet, &output.store, layout, scan, &mut ledger)
                     .await?;
                 let read: Totals = found.iter().map(|summary| summary.totals).sum();
                 if read != manifest.totals() {
@@ -110,14 +124,13 @@ impl Client {
         .await
     }
 
-    /// The summary of each of the `cells`, which weigh `weight` in all.
+    /// The summary of each cell of `scan`.
     async fn scan(
         &self,
         fleet: &Fleet,
         store: &Store,
         layout: Layout,
-        cells: Vec<Vec<Piece>>,
-        weight: u64,
+        scan: Scan<'_>,
         ledger: &mut Ledger,
     ) -> Result<Vec<Summary>> {
         let memory_bytes = fleet.platform.memory_bytes;
@@ -128,16 +141,13 @@ impl Client {
             }
             .into());
         }
-        let step = Step::new(
-            Kind::Scan,
-            cells.len() as u32,
-            weight / (cells.len() as u64).max(1),
-        )
-        .naming_input();
-        let work = |span: &Span| {
-            let pieces = cells[span.cells.start as usize..span.cells.end as usize].to_vec();
-            Work::Scan(Selection::new(store.url(""), pieces))
-        };
+        let Scan {
+            cells,
+            weight,
+            select,
+        } = scan;
+        let step = Step::new(Kind::Scan, cells, weight / u64::from(cells.max(1))).naming_input();
+        let work = |span: &Span| Work::Scan(select(span.cells.clone()));
         let workers = self.most_workers(&fleet.platform);
         let (job, steps, stored) = (self.new_job_id(), &[step], Vec::new());
         let run = Run {
@@ -155,7 +165,7 @@ impl Client {
             workflow: &mut &work,
         };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
-        if summaries.len() != cells.len() {
+        if summaries.len() != cells as usize {
             return Err(
                 ErrorKind::Worker.error("the workers did not report on all that they were given")
             );

@@ -1,4 +1,4 @@
-//! Listing a folder over many connections at once.
+//! Listing folders over many connections at once.
 
 use std::collections::VecDeque;
 
@@ -19,14 +19,14 @@ const FILE_BYTES: u64 = 2 * size_of::<InputFile>() as u64 + 32;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Capacity {
     connections: usize,
-    files: usize,
+    pub(super) files: usize,
     bytes: u64,
 }
 
 impl Capacity {
-    /// One page's worth.
+    /// One page's worth, which may be in several small folders.
     pub const FEW: Self = Self {
-        connections: 1,
+        connections: 4,
         files: Files::MOST_INLINE,
         bytes: u64::MAX,
     };
@@ -48,51 +48,74 @@ impl Capacity {
     }
 }
 
-/// Every file in `store`, in bytewise order, unless they exceed the `capacity`.
-pub(crate) async fn list_all(
-    store: &Store,
+/// Files of one folder, in bytewise order.
+#[derive(Clone, Default)]
+pub(super) struct Listed {
+    pub files: Vec<InputFile>,
+    /// The paths of those local files that this user may not read.
+    pub unreadable: Vec<String>,
+}
+
+/// Every file in each of the `folders`, unless they exceed the `capacity`.
+pub(super) async fn list_all(
+    folders: &[Store],
     capacity: Capacity,
-) -> Result<Option<Vec<InputFile>>, StoreError> {
-    let mut waiting = VecDeque::from([KeyRange::default()]);
+) -> Result<Option<Vec<Listed>>, StoreError> {
+    let mut waiting: VecDeque<_> = (0..folders.len())
+        .map(|folder| (folder, KeyRange::default()))
+        .collect();
     let mut running = FuturesUnordered::new();
-    let mut files = Vec::new();
+    let mut listings = vec![Listed::default(); folders.len()];
+    let mut files = 0;
     let mut bytes = 0;
     let mut pages = 0;
     loop {
         while running.len() < capacity.connections
-            && let Some(range) = waiting.pop_front()
+            && let Some((folder, range)) = waiting.pop_front()
         {
-            running.push(async move { (page(store, &range.after).await, range) });
+            running
+                .push(async move { (page(&folders[folder], &range.after).await, folder, range) });
         }
-        let Some((page, range)) = running.next().await else {
-            debug!(files = files.len(), pages, "listed the input");
-            files.sort_unstable_by(|a: &InputFile, b| a.path.cmp(&b.path));
-            return Ok(Some(files));
+        let Some((page, folder, range)) = running.next().await else {
+            debug!(files, pages, "listed the input");
+            for listing in &mut listings {
+                listing.files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+            }
+            return Ok(Some(listings));
         };
-        let (page, has_more) = page?;
+        let (
+            Listed {
+                files: page,
+                unreadable,
+            },
+            has_more,
+        ) = page?;
+        listings[folder].unreadable.extend(unreadable);
         pages += 1;
         let own = page.partition_point(|file| range.includes(&file.path));
         if has_more {
             let busy = running.len() + waiting.len();
-            waiting.extend(range.rest(&page, busy, capacity.connections));
+            let rest = range.rest(&page, busy, capacity.connections);
+            waiting.extend(rest.into_iter().map(|range| (folder, range)));
         }
         for file in page.into_iter().take(own) {
             bytes += (file.path.len() + file.etag.len()) as u64 + FILE_BYTES;
-            files.push(file);
+            listings[folder].files.push(file);
         }
-        if files.len() + usize::from(has_more) > capacity.files || bytes > capacity.bytes {
+        files += own;
+        if files + usize::from(has_more) > capacity.files || bytes > capacity.bytes {
             return Ok(None);
         }
     }
 }
 
 /// Some of the files that follow the name `after`, and whether there are more. If there are, it has come further.
-async fn page(store: &Store, after: &str) -> Result<(Vec<InputFile>, bool), StoreError> {
+async fn page(store: &Store, after: &str) -> Result<(Listed, bool), StoreError> {
     let query = Query {
         after: (!after.is_empty()).then(|| after.to_owned()),
         ..Query::default()
     };
-    let mut files = Vec::new();
+    let mut listed = Listed::default();
     let mut token = None;
     loop {
         let page = store.list_page(&query, token.as_deref()).await?;
@@ -101,10 +124,15 @@ async fn page(store: &Store, after: &str) -> Result<(Vec<InputFile>, bool), Stor
             .objects
             .into_iter()
             .filter(|object| after.is_empty() || *object.path > *after);
-        files.extend(objects.map(InputFile::from));
+        for object in objects {
+            if object.unreadable {
+                listed.unreadable.push(object.path.clone());
+            }
+            listed.files.push(object.into());
+        }
         token = page.next;
-        if token.is_none() || files.last().is_some_and(|last| *last.path > *after) {
-            return Ok((files, token.is_some()));
+        if token.is_none() || listed.files.last().is_some_and(|last| *last.path > *after) {
+            return Ok((listed, token.is_some()));
         }
     }
 }

@@ -9,8 +9,8 @@ use skysort_core::input::{Foreign, HEAD_BYTES, InputFile, Piece, Refusal, Sample
 use skysort_core::records::Layout;
 
 use super::SurveyError;
-use crate::store::{Store, StoreError};
-use crate::worker::pieces::{check_protected, has_checksum, judge, read_range};
+use crate::store::StoreError;
+use crate::worker::pieces::{Origin, check_protected, has_checksum, judge};
 
 /// How many files are judged that are spread over the input, and how many more whose names are suspect.
 const HEADS: usize = 4;
@@ -19,7 +19,7 @@ const BLOCKS: u64 = 3;
 
 /// Refuses `files` if their sizes or a few of their heads show that they are not records.
 pub(super) async fn examine(
-    store: &Store,
+    origin: &Origin,
     files: &[InputFile],
     layout: &Layout,
     waivers: Waivers,
@@ -30,9 +30,9 @@ pub(super) async fn examine(
         .find(|file| layout.floor(file.bytes) != file.bytes)
     {
         // That it is compressed, or CSV, says more than its size does.
-        check_format(store, file, layout, waivers).await?;
+        check_format(origin, file, layout, waivers).await?;
         return Err(Refusal::Ragged {
-            file: store.url(&file.path),
+            file: origin.url(&file.path),
             bytes: file.bytes,
             record_size: layout.record_size(),
         }
@@ -46,14 +46,14 @@ pub(super) async fn examine(
     let chosen: BTreeSet<_> = spread.chain(suspects.take(HEADS)).collect();
     let formats = chosen
         .into_iter()
-        .map(|at| check_format(store, files[at], layout, waivers));
+        .map(|at| check_format(origin, files[at], layout, waivers));
     let blocks = blocks(&files, layout);
     let blocks = blocks
         .iter()
-        .map(|block| read_range(store, block, block.range.clone()));
+        .map(|block| origin.read(block, block.range.clone()));
     let (formats, guarded, blocks) = futures::join!(
         join_all(formats),
-        check_guarded(store, first, waivers),
+        check_guarded(origin, first, waivers),
         try_join_all(blocks)
     );
     formats
@@ -64,7 +64,7 @@ pub(super) async fn examine(
 }
 
 async fn check_format(
-    store: &Store,
+    origin: &Origin,
     file: &InputFile,
     layout: &Layout,
     waivers: Waivers,
@@ -73,8 +73,8 @@ async fn check_format(
         return Ok(());
     }
     let piece = Piece::new(file, 0..file.bytes.min(HEAD_BYTES as u64));
-    let head = read_range(store, &piece, piece.range.clone()).await?;
-    match judge(store, layout, &piece, &head).await? {
+    let head = origin.read(&piece, piece.range.clone()).await?;
+    match judge(origin, layout, &piece, &head).await? {
         Some(refusal) => Err(refusal.into()),
         None => Ok(()),
     }
@@ -82,17 +82,17 @@ async fn check_format(
 
 /// Refuses `file` if neither a checksum nor the connection would guard it on its way.
 async fn check_guarded(
-    store: &Store,
+    origin: &Origin,
     file: &InputFile,
     waivers: Waivers,
 ) -> Result<(), SurveyError> {
-    let Err(refusal) = check_protected(store, waivers, &file.path) else {
+    let Err(refusal) = check_protected(origin, waivers, &file.path) else {
         return Ok(());
     };
-    match store.head(&file.path).await? {
+    match origin.head(&file.path).await? {
         Some(head) if has_checksum(&head) => Ok(()),
         Some(_) => Err(refusal.into()),
-        None => Err(StoreError::Missing(store.url(&file.path)).into()),
+        None => Err(StoreError::Missing(origin.url(&file.path)).into()),
     }
 }
 

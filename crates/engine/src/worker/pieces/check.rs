@@ -13,8 +13,9 @@ use skysort_core::input::crc::Hasher;
 use skysort_core::input::{CrcKind, Piece};
 use tracing::debug;
 
+use super::origin::Origin;
 use super::stream::Source;
-use crate::store::{Crc, Head, Reader, Store, StoreError};
+use crate::store::{Crc, Head, Reader, StoreError};
 
 /// What boto3 and the AWS CLI upload in, unless they are told otherwise.
 pub(super) const USUAL_PART_BYTES: u64 = 8 << 20;
@@ -115,7 +116,7 @@ impl Check {
 
     /// The piece's [residue](skysort_core::input::Evidence), or nothing if it is known to have been misread.
     pub async fn finish(self, source: &Source, piece: &Piece) -> Result<Option<u64>, StoreError> {
-        let read_again = |range| read_again(&source.store, piece, self.kind, range);
+        let read_again = |range| read_again(&source.origin, piece, self.kind, range);
         let file_crc = match self.against {
             Reference::PieceAgain => {
                 let again = read_again(piece.range.clone()).await?;
@@ -149,7 +150,7 @@ async fn crc_from_parts(
     piece: &Piece,
     kind: CrcKind,
 ) -> Result<Option<u64>, StoreError> {
-    let parts = source.store.parts(&piece.path, &piece.etag).await?;
+    let parts = source.origin.parts(piece).await?;
     let bytes: u64 = parts.iter().map(|part| part.bytes).sum();
     if bytes != piece.file_bytes || parts.iter().any(|part| part.crc.kind != kind) {
         return Ok(None);
@@ -164,17 +165,17 @@ async fn crc_from_parts(
 
 /// The CRC of `range` of the file of `piece`, as another read gives it.
 async fn read_again(
-    store: &Store,
+    origin: &Origin,
     piece: &Piece,
     kind: CrcKind,
     range: Range<u64>,
 ) -> Result<u64, StoreError> {
     debug!(
-        file = store.url(&piece.path),
+        file = origin.url(&piece.path),
         ?range,
         "reading again, for want of a CRC"
     );
-    let mut reader = store.open(&piece.path, range, Some(&piece.etag)).await?;
+    let mut reader = origin.open(piece, range).await?;
     let mut hasher = Hasher::new(kind);
     let mut buffer = vec![0; SECOND_READ_BYTES as usize];
     while let bytes @ 1.. = reader.remaining().min(SECOND_READ_BYTES) as usize {

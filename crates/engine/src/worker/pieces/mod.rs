@@ -6,6 +6,7 @@
 
 mod check;
 mod judge;
+mod origin;
 mod schedule;
 mod stream;
 
@@ -13,7 +14,8 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 pub(crate) use check::has_checksum;
-pub(crate) use judge::{check_protected, judge, read_range};
+pub(crate) use judge::{check_protected, judge};
+pub(crate) use origin::Origin;
 use schedule::{Limits, Schedule};
 use skysort_core::input::{Evidence, Piece, Selection, Waivers};
 use skysort_core::task::{Stop, Work};
@@ -23,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::invocation::Invocation;
+use super::memory::own_mapping;
 use super::outbox::Outbox;
 use super::store_stop;
 use crate::store::{READS_AT_ONCE, StoreError};
@@ -131,17 +134,11 @@ pub(super) async fn read(
 
 fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
     let waivers = match invocation.task.work {
-        // What a scan reads is only compared, so nothing wrong in it can go unnoticed.
-        Work::Scan(_) => Waivers {
-            fixed_format: true,
-            unchecked_input: true,
-        },
+        Work::Scan(_) => Waivers::ALL,
         _ => invocation.task.context.waivers,
     };
-    let store = invocation
-        .stores
-        .open(&folder.parse().map_err(Stop::Abort)?);
-    Ok(Arc::new(Source::new(store, invocation.layout, waivers)))
+    let origin = Origin::new(&invocation.stores, folder).map_err(store_stop)?;
+    Ok(Arc::new(Source::new(origin, invocation.layout, waivers)))
 }
 
 fn start(
@@ -182,10 +179,6 @@ fn start(
         }
     });
     (AbortOnDropHandle::new(task), Chunks { arrivals, free })
-}
-
-fn own_mapping(bytes: usize) -> BytesMut {
-    BytesMut::zeroed(bytes.max(33 << 20))
 }
 
 /// Gives each chunk a buffer as soon as one is free, and each stream its slots in that buffer.

@@ -13,13 +13,14 @@ use tracing::warn;
 
 use super::check::{Check, Checksums, USUAL_PART_BYTES};
 use super::judge::{check_protected, judge};
+use super::origin::Origin;
 use super::schedule::Stream;
-use crate::store::{END, READS_OF_DAMAGE, Reader, Store, StoreError};
+use crate::store::{END, READS_OF_DAMAGE, Reader, StoreError};
 use crate::worker::input_stop;
 
 /// What all the streams of a download share.
 pub(super) struct Source {
-    pub store: Store,
+    pub origin: Origin,
     layout: Layout,
     waivers: Waivers,
     /// The size of the parts of the last file that was found to have some. The next is likely to have the same.
@@ -43,9 +44,9 @@ pub(super) struct Filled {
 }
 
 impl Source {
-    pub fn new(store: Store, layout: Layout, waivers: Waivers) -> Self {
+    pub fn new(origin: Origin, layout: Layout, waivers: Waivers) -> Self {
         Self {
-            store,
+            origin,
             layout,
             waivers,
             part_bytes: USUAL_PART_BYTES.into(),
@@ -55,7 +56,7 @@ impl Source {
     }
 
     pub fn misread(&self, piece: &Piece) -> Stop {
-        let url = self.store.url(&piece.path);
+        let url = self.origin.url(&piece.path);
         Stop::Retry(format!("{url} does not match the store's checksum of it"))
     }
 }
@@ -103,7 +104,7 @@ async fn read_until_right(source: &Source, piece: &Piece, slots: &mut [Slot]) ->
             return Ok(residue);
         }
         warn!(
-            file = source.store.url(&piece.path),
+            file = source.origin.url(&piece.path),
             "misread; reading it again"
         );
     }
@@ -154,19 +155,19 @@ impl<'a> Reading<'a> {
         } else {
             0
         };
-        let (mut reader, checksums) = request(&source.store, piece, head_bytes)
+        let (mut reader, checksums) = request(&source.origin, piece, head_bytes)
             .await
             .map_err(input_stop)?;
         source.answered.cancel();
         let check = Check::new(source, piece, checksums);
         if check.is_none() {
-            check_protected(&source.store, source.waivers, &piece.path)
+            check_protected(&source.origin, source.waivers, &piece.path)
                 .map_err(|refusal| Stop::Halt(refusal.to_string()))?;
         }
         let mut head = BytesMut::zeroed(head_bytes as usize);
         reader.read_exact(&mut head).await.map_err(input_stop)?;
         if is_judged
-            && let Some(refusal) = judge(&source.store, &source.layout, piece, &head)
+            && let Some(refusal) = judge(&source.origin, &source.layout, piece, &head)
                 .await
                 .map_err(input_stop)?
         {
@@ -207,11 +208,11 @@ impl<'a> Reading<'a> {
 /// Opens `piece`, and at least the first `head_bytes` of its file. S3 gives checksums only with a whole object, so the
 /// rest takes a second request, unless the listing has said enough.
 async fn request(
-    store: &Store,
+    origin: &Origin,
     piece: &Piece,
     head_bytes: u64,
 ) -> Result<(Reader, Checksums), StoreError> {
-    let open = |range| store.open(&piece.path, range, Some(&piece.etag));
+    let open = |range| origin.open(piece, range);
     // To ask for all of a file and hang up early costs a connection, where a HEAD would cost the whole fleet a read.
     if piece.is_whole() || piece.range.start == 0 && piece.crc.is_some() {
         let reader = open(0..END).await?;
@@ -222,9 +223,9 @@ async fn request(
     if piece.crc.is_some() {
         return Ok((open(range).await?, Checksums::default()));
     }
-    let (reader, head) = futures::future::try_join(open(range), store.head(&piece.path)).await?;
+    let (reader, head) = futures::future::try_join(open(range), origin.head(&piece.path)).await?;
     match head.filter(|head| head.etag == piece.etag) {
         Some(head) => Ok((reader, Checksums::of_head(&head))),
-        None => Err(StoreError::Changed(store.url(&piece.path))),
+        None => Err(StoreError::Changed(origin.url(&piece.path))),
     }
 }

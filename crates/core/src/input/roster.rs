@@ -1,0 +1,109 @@
+//! Putting the files of several INPUTs end to end.
+
+use std::collections::BTreeSet;
+
+use super::{InputFile, Refusal, Skipped};
+
+/// The files to sort, in order, and those beside them that are not.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster {
+    /// The URL that their paths are relative to. It ends with a slash.
+    pub folder: String,
+    /// The files to sort.
+    pub files: Vec<InputFile>,
+    /// The others.
+    pub skipped: Skipped,
+}
+
+impl Roster {
+    /// The files of each of `rosters` in turn, relative to the deepest folder that holds them all.
+    pub fn join(rosters: Vec<Self>) -> Result<Self, Refusal> {
+        let mut rosters = match <[Self; 1]>::try_from(rosters) {
+            Ok([only]) => return Ok(only),
+            Err(rosters) => rosters,
+        };
+        let folders = rosters.iter().map(|roster| roster.folder.as_str());
+        let mut joined = Self {
+            folder: folders.reduce(common_folder).unwrap_or_default().to_owned(),
+            ..Self::default()
+        };
+        for roster in &mut rosters {
+            let prefix = &roster.folder[joined.folder.len()..];
+            roster
+                .files
+                .iter_mut()
+                .for_each(|file| file.path.insert_str(0, prefix));
+            joined.files.append(&mut roster.files);
+            for name in &roster.skipped.names {
+                joined.skipped.add(format!("{prefix}{name}"));
+            }
+            joined.skipped.count += roster.skipped.count - roster.skipped.names.len() as u64;
+        }
+        let mut seen = BTreeSet::new();
+        if let Some(twice) = joined.files.iter().find(|file| !seen.insert(&file.path)) {
+            return Err(Refusal::NamedTwice(format!(
+                "{}{}",
+                joined.folder, twice.path
+            )));
+        }
+        // A hidden file may be an INPUT of its own.
+        let named = joined.skipped.names.len();
+        joined.skipped.names.retain(|name| !seen.contains(name));
+        joined.skipped.count -= (named - joined.skipped.names.len()) as u64;
+        Ok(joined)
+    }
+}
+
+fn common_folder<'a>(a: &'a str, b: &'a str) -> &'a str {
+    let folders = a.rmatch_indices('/').map(|(slash, _)| &a[..=slash]);
+    folders
+        .into_iter()
+        .find(|folder| b.starts_with(folder))
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn join(inputs: &[(&str, &str)]) -> Result<(String, Vec<String>), Refusal> {
+        let roster = |&(folder, path): &(&str, &str)| Roster {
+            folder: folder.to_owned(),
+            files: vec![InputFile::new(path, 100, "e")],
+            ..Roster::default()
+        };
+        let joined = Roster::join(inputs.iter().map(roster).collect())?;
+        Ok((
+            joined.folder,
+            joined.files.into_iter().map(|file| file.path).collect(),
+        ))
+    }
+
+    #[test]
+    fn paths_keep_the_order_of_their_inputs_under_a_common_folder() {
+        for (inputs, folder, paths) in [
+            ([("/d/z/", "1"), ("/d/a/", "2")], "/d/", ["z/1", "a/2"]),
+            ([("/d/", "2"), ("/d/", "1")], "/d/", ["2", "1"]),
+            (
+                [("s3://b/ab/", "1"), ("s3://b/a/", "1")],
+                "s3://b/",
+                ["ab/1", "a/1"],
+            ),
+            (
+                [("s3://b/", "1"), ("s3://bb/", "1")],
+                "s3://",
+                ["b/1", "bb/1"],
+            ),
+        ] {
+            let (found_folder, found_paths) = join(&inputs).unwrap();
+            assert_eq!(found_folder, folder);
+            assert_eq!(found_paths, paths);
+        }
+    }
+
+    #[test]
+    fn a_file_may_not_be_named_twice() {
+        let refusal = join(&[("/d/", "a/1"), ("/d/a/", "1")]).unwrap_err();
+        assert_eq!(refusal, Refusal::NamedTwice("/d/a/1".to_owned()));
+    }
+}

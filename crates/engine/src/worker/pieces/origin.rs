@@ -1,0 +1,81 @@
+//! The folder that an input's paths are relative to.
+
+use std::ops::Range;
+
+use skysort_core::input::Piece;
+
+use crate::store::{Head, Part, Reader, Store, StoreError, Stores};
+
+/// The only folder that INPUTs in different buckets have in common. Their paths then start with their buckets.
+const ALL_BUCKETS: &str = "s3://";
+
+/// Reads the files of an input.
+#[derive(Clone)]
+pub(crate) enum Origin {
+    Folder(Store),
+    Buckets(Stores),
+}
+
+impl Origin {
+    pub fn new(stores: &Stores, folder: &str) -> Result<Self, StoreError> {
+        if folder == ALL_BUCKETS {
+            return Ok(Self::Buckets(stores.clone()));
+        }
+        open_folder(stores, folder).map(Self::Folder)
+    }
+
+    pub fn url(&self, path: &str) -> String {
+        match self {
+            Self::Folder(store) => store.url(path),
+            Self::Buckets(_) => format!("{ALL_BUCKETS}{path}"),
+        }
+    }
+
+    /// Whether the way from `path` guards bytes against change.
+    pub fn is_protected(&self, path: &str) -> bool {
+        self.locate(path)
+            .is_ok_and(|(store, _)| store.is_protected())
+    }
+
+    pub async fn head(&self, path: &str) -> Result<Option<Head>, StoreError> {
+        let (store, name) = self.locate(path)?;
+        store.head(name).await
+    }
+
+    /// Starts to read `range` of the file of `piece`.
+    pub async fn open(&self, piece: &Piece, range: Range<u64>) -> Result<Reader, StoreError> {
+        let (store, name) = self.locate(&piece.path)?;
+        store.open(name, range, Some(&piece.etag)).await
+    }
+
+    /// The bytes in `range` of the file of `piece`.
+    pub async fn read(&self, piece: &Piece, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        self.open(piece, range).await?.read_to_end().await
+    }
+
+    /// The parts that the file of `piece` was uploaded in.
+    pub async fn parts(&self, piece: &Piece) -> Result<Vec<Part>, StoreError> {
+        let (store, name) = self.locate(&piece.path)?;
+        store.parts(name, &piece.etag).await
+    }
+
+    fn locate<'a>(&self, path: &'a str) -> Result<(Store, &'a str), StoreError> {
+        match self {
+            Self::Folder(store) => Ok((store.clone(), path)),
+            Self::Buckets(stores) => {
+                let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+                Ok((
+                    open_folder(stores, &format!("{ALL_BUCKETS}{bucket}/"))?,
+                    key,
+                ))
+            }
+        }
+    }
+}
+
+fn open_folder(stores: &Stores, url: &str) -> Result<Store, StoreError> {
+    match url.parse() {
+        Ok(location) => Ok(stores.open(&location)),
+        Err(error) => Err(StoreError::Refused(url.to_owned(), error)),
+    }
+}
