@@ -147,6 +147,13 @@ pub struct StageId {
     pub batch: u32,
 }
 
+impl StageId {
+    /// The stage that merges the runs of `batch`.
+    pub fn of_batch(batch: u32) -> Self {
+        Self { pass: 1, batch }
+    }
+}
+
 impl Series {
     /// What the names of its objects start with.
     pub fn prefix(self, job: JobId) -> String {

@@ -51,6 +51,8 @@ pub struct Platform {
     pub billed_memory_bytes: u64,
     /// The function's other sizes.
     pub smaller_sizes: MemorySizes,
+    /// The memory that comes with one whole processor.
+    pub processor_bytes: u64,
     /// The function's processor, which sets its price.
     pub architecture: Architecture,
     /// How many buckets there are for intermediates, each with the request rates below.
@@ -94,6 +96,7 @@ impl Platform {
             smaller_sizes: MemorySizes::default(),
             architecture: Architecture::default(),
             scratch_buckets: 0,
+            processor_bytes: PROCESSOR_BYTES,
             // Of 1,024 descriptors, the rest are for uploads, hedged reads and the runtime.
             streams: 880,
             timeout_s,
@@ -156,7 +159,16 @@ impl Platform {
     pub fn processors(&self, memory_bytes: u64) -> f64 {
         match self.billed_bytes(memory_bytes) {
             0 => 1.0,
-            billed_bytes => billed_bytes as f64 / PROCESSOR_BYTES as f64,
+            billed_bytes => billed_bytes as f64 / self.processor_bytes as f64,
+        }
+    }
+
+    /// This platform, if its largest worker had this many `processors`.
+    pub fn with_processors(self, processors: f64) -> Self {
+        let processor_bytes = (self.billed_bytes(self.memory_bytes) as f64 / processors) as u64;
+        Self {
+            processor_bytes,
+            ..self
         }
     }
 

@@ -221,10 +221,7 @@ impl Shape {
     }
 
     fn stage_of_batch(&self, step: StepId) -> Option<&Stage> {
-        self.stages.get(&StageId {
-            pass: 1,
-            batch: step as u32,
-        })
+        self.stages.get(&StageId::of_batch(step as u32))
     }
 
     fn last_stage(&self) -> Option<&Stage> {
@@ -242,11 +239,7 @@ impl Shape {
             .map(ExactSizeIterator::len);
         let has_sources = |group: &Group| match &group.sources {
             Sources::Runs { batch, cells, .. } => {
-                stage.id
-                    == StageId {
-                        pass: 1,
-                        batch: *batch,
-                    }
+                stage.id == StageId::of_batch(*batch)
                     && splits == Some(stage.splits.len())
                     && cells.end as usize <= stage.splits.len()
             }

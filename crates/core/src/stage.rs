@@ -76,7 +76,7 @@ struct Inflow {
 impl StagePlanner<'_> {
     /// The stage that merges the runs of `batch`, whose splits showed these `facts`.
     pub fn after_batch(&self, batch: u32, facts: &[SplitFacts]) -> Stage {
-        let id = StageId { pass: 1, batch };
+        let id = StageId::of_batch(batch);
         let block_bytes = self.expected(1).blocks.bytes;
         let runs: Vec<_> = facts.iter().map(|split| 1 + split.spills).collect();
         let inflow = |cells: Range<usize>| {

@@ -15,6 +15,8 @@ pub type StepId = usize;
 pub enum Kind {
     /// List the input.
     List,
+    /// Measure a worker's share of a processor.
+    Probe,
     /// Sort stretches of the input.
     Sort,
     /// Place a merge's cuts.
@@ -34,7 +36,10 @@ pub enum Kind {
 impl Kind {
     /// Whether the work moves records. The other kinds are brief, and hold up the work that does.
     pub fn is_bulk(self) -> bool {
-        !matches!(self, Self::List | Self::Cut | Self::Digest | Self::Tally)
+        !matches!(
+            self,
+            Self::List | Self::Probe | Self::Cut | Self::Digest | Self::Tally
+        )
     }
 }
 

@@ -13,6 +13,9 @@ use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
 use crate::records::{Checksum, Generator, Layout};
 
+/// Long enough for a worker to be stopped many times, if it has only a share of a processor.
+pub const PROBE_TIME: Duration = Duration::from_millis(300);
+
 /// The payload of an invocation. It is all that the worker needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
@@ -74,6 +77,8 @@ pub struct Context {
 pub enum Work {
     /// The one cell is the survey of an input with many files.
     List(SurveyTask),
+    /// The one cell is to keep the processor busy for [`PROBE_TIME`].
+    Probe,
     /// Each cell is a split of input, sorted.
     Sort {
         /// What to read.
@@ -113,7 +118,7 @@ impl Work {
             Self::Cut(group) => Some(Series::Cuts(group.id)),
             Self::Digest(group) => Some(Series::Digest(group.id)),
             Self::Generate { .. } => Some(Series::Generated),
-            Self::List(_) | Self::Commit(_) | Self::Scan(_) => None,
+            Self::List(_) | Self::Probe | Self::Commit(_) | Self::Scan(_) => None,
         }
     }
 }

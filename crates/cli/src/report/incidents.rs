@@ -102,6 +102,7 @@ fn circumstances(invocation: &Invocation) -> String {
     let attempt = invocation.attempt;
     let work = match attempt.kind {
         Kind::List => "listing the input",
+        Kind::Probe => "measuring a worker",
         Kind::Sort => "sorting",
         Kind::Merge => "merging",
         Kind::Cut => "dividing the keys into ranges",

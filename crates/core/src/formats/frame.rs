@@ -63,7 +63,7 @@ impl Header {
             .first_chunk()
             .ok_or_else(|| Damage::new("a frame is cut short"))?;
         let [a, b, c, d, kind, format, ..] = bytes;
-        Damage::check_format(format.into())?;
+        Damage::check_format(format.into(), FORMAT)?;
         let kind = match kind {
             0 => FrameKind::Meta,
             1 => FrameKind::Plain,

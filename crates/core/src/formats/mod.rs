@@ -11,8 +11,10 @@ pub mod rows;
 pub mod sealed;
 pub mod session;
 
-/// The version of every stored format.
+/// The version of intermediates.
 pub const FORMAT: u8 = 1;
+/// The version of the [`sealed`] records. Format 2 added stages, and fields that have defaults.
+pub const RECORD_FORMAT: u8 = 2;
 
 /// Stored bytes that are not what was written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,12 +36,13 @@ impl Damage {
         }
     }
 
-    fn check_format(format: u64) -> Result<(), Self> {
-        if format == u64::from(FORMAT) {
+    /// Fails unless `format` is the `newest` that there is, or one before it.
+    fn check_format(format: u64, newest: u8) -> Result<(), Self> {
+        if (1..=newest.into()).contains(&format) {
             return Ok(());
         }
         Err(Self(format!(
-            "it has format {format}, and this version of skysort reads format {FORMAT}"
+            "it has format {format}, and this version of skysort reads format {newest}"
         )))
     }
 }

@@ -4,7 +4,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::{Damage, FORMAT};
+use super::{Damage, RECORD_FORMAT};
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<'a> {
@@ -18,7 +18,7 @@ struct Envelope<'a> {
 pub fn seal(record: &impl Serialize) -> Vec<u8> {
     let record = serde_json::value::to_raw_value(record).expect("stored types serialize");
     let envelope = Envelope {
-        format: FORMAT.into(),
+        format: RECORD_FORMAT.into(),
         crc32: crc32fast::hash(record.get().as_bytes()),
         record: &record,
     };
@@ -32,7 +32,7 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
         crc32,
         record,
     } = serde_json::from_slice(bytes).map_err(Damage::new)?;
-    Damage::check_format(format)?;
+    Damage::check_format(format, RECORD_FORMAT)?;
     Damage::unless(
         crc32fast::hash(record.get().as_bytes()) == crc32,
         "it fails its checksum",

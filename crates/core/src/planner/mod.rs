@@ -128,6 +128,22 @@ pub fn with_scratch_buckets(
     (with.seconds < 0.9 * without.seconds).then_some(with)
 }
 
+/// Whether `problem` would be compressed otherwise if the largest worker had a whole processor.
+pub fn is_short_of_processor(problem: &Problem, platform: &Platform) -> bool {
+    let codec = |platform: &Platform| {
+        Some(
+            search::best(problem, platform)?
+                .merges
+                .first()?
+                .blocks
+                .codec,
+        )
+    };
+    problem.ratios.zstd >= Ratios::WORTHWHILE
+        && platform.processors(platform.memory_bytes) < 1.0
+        && codec(platform) != codec(&platform.with_processors(1.0))
+}
+
 /// Which of the user's choices leaves no plan, and what would do in its place.
 fn obstacle(problem: &Problem, platform: &Platform) -> PlanError {
     let has_plan = |problem: Problem| search::best(&problem, platform).is_some();

@@ -103,22 +103,28 @@ fn cells_with_blocks_of_a_real_size_are_written_as_before() {
 
 #[test]
 fn a_later_format_is_refused_by_its_number() {
-    let later = |name| {
-        String::from_utf8(golden(name))
-            .unwrap()
-            .replace(r#""format":1"#, r#""format":2"#)
+    let later = |name, format: u8| {
+        let text = String::from_utf8(golden(name)).unwrap();
+        text.replace(r#""format":1"#, &format!(r#""format":{format}"#))
     };
     let mut index = golden("index.bin");
     index[5] = 2;
     let errors = [
-        parsers::job(later("job.json").as_bytes()).unwrap_err(),
-        Manifest::decode(later("manifest.json").as_bytes()).unwrap_err(),
-        parsers::index(&index).unwrap_err(),
+        (
+            parsers::job(later("job.json", 3).as_bytes()).unwrap_err(),
+            2,
+        ),
+        (
+            Manifest::decode(later("manifest.json", 2).as_bytes()).unwrap_err(),
+            1,
+        ),
+        (parsers::index(&index).unwrap_err(), 1),
     ];
-    for error in errors {
+    for (error, newest) in errors {
+        let later = newest + 1;
         assert_eq!(
             error.to_string(),
-            "it has format 2, and this version of skysort reads format 1"
+            format!("it has format {later}, and this version of skysort reads format {newest}")
         );
     }
 }

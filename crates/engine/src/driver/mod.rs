@@ -16,6 +16,7 @@ mod ledger;
 mod manage;
 mod opening;
 mod output;
+mod probe;
 mod run;
 mod sort;
 mod stages;

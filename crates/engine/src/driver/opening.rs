@@ -82,7 +82,7 @@ impl Client {
         );
         let listing = listing?;
         let latest = latest?;
-        let fleet = fleet?;
+        let mut fleet = fleet?;
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         let resumed = latest
             .as_ref()
@@ -117,6 +117,8 @@ impl Client {
             Some(latest) if !request.restart || latest.is_committed() => (latest, false, None),
             previous => {
                 let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
+                self.probe_processor(&input.problem, &output.store, &mut fleet, &mut ledger)
+                    .await?;
                 let job = self.design(request, &input, &fleet, ledger.prices())?;
                 (StoredJob::new(Generation(number), job), true, previous)
             }

@@ -9,7 +9,7 @@ use skysort_core::facts::SplitFacts;
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::input::{Evidence, Input, Verdict};
+use skysort_core::input::{Evidence, Input, Rereads, Verdict};
 use skysort_core::names::{Generation, StageId};
 use skysort_core::report::Report;
 use skysort_core::shape::Shape;
@@ -34,6 +34,8 @@ pub(super) struct Stages<'a> {
     /// Splits that have been read again. A report could be of either reading, so only the label of
     /// the stored object counts.
     reread: BTreeSet<u32>,
+    /// What their earlier readings showed.
+    rereads: Rereads,
     /// The batches whose cells are all stored, and that have no stage yet.
     sorted: BTreeSet<StepId>,
     /// Stages that are being stored.
@@ -60,6 +62,7 @@ impl<'a> Stages<'a> {
             shape: Shape::new(job.layout, Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
+            rereads: Rereads::default(),
             sorted: BTreeSet::new(),
             offered: BTreeSet::new(),
             requests: FuturesUnordered::new(),
@@ -128,9 +131,15 @@ impl<'a> Stages<'a> {
                 Verdict::ReadAgain(suspects) => {
                     let error =
                         "the input as it was read does not match the store's checksum of it";
-                    suspects
+                    let open = suspects
                         .into_iter()
-                        .for_each(|split| self.read_again(split, error));
+                        .filter(|&split| self.may_read_again(split));
+                    let open: Vec<_> = open
+                        .filter_map(|split| Some((split, evidence(split)?)))
+                        .collect();
+                    for split in self.rereads.choose(&open) {
+                        self.read_again(split, error);
+                    }
                 }
             }
         }
@@ -167,15 +176,21 @@ impl<'a> Stages<'a> {
     }
 
     /// A split whose batch has been offered a stage was shown to be right, and is left as it is.
+    fn may_read_again(&self, split: u32) -> bool {
+        let (step, _) = self.shape.cell_of(split);
+        self.is_undecided(step)
+    }
+
+    /// Whether `step` sorts a batch that has not been offered a stage.
+    fn is_undecided(&self, step: StepId) -> bool {
+        self.shape.awaits_stage(step) && !self.offered.contains(&StageId::of_batch(step as u32))
+    }
+
     fn read_again(&mut self, split: u32, error: &str) {
-        let (step, cell) = self.shape.cell_of(split);
-        let stage = StageId {
-            pass: 1,
-            batch: step as u32,
-        };
-        if !self.shape.awaits_stage(step) || self.offered.contains(&stage) {
+        if !self.may_read_again(split) {
             return;
         }
+        let (step, cell) = self.shape.cell_of(split);
         tracing::warn!(split, error, "reading a split again");
         self.facts.remove(&split);
         self.reread.insert(split);
@@ -192,10 +207,7 @@ impl<'a> Stages<'a> {
         let (step, cell) = self.shape.cell_of(split);
         let series = self.shape.steps()[step].series.expect("runs are stored");
         let name = series.name(self.job.id, cell);
-        let stage_name = self.name(StageId {
-            pass: 1,
-            batch: step as u32,
-        });
+        let stage_name = self.name(StageId::of_batch(step as u32));
         let store = self.store.clone();
         let request = async move {
             let label = store.head(&name).await?.and_then(|head| head.label);
@@ -263,11 +275,7 @@ impl Workflow for Stages<'_> {
     }
 
     fn handle_complete(&mut self, step: StepId) {
-        let is_offered = self.offered.contains(&StageId {
-            pass: 1,
-            batch: step as u32,
-        });
-        if self.shape.awaits_stage(step) && !is_offered {
+        if self.is_undecided(step) {
             self.sorted.insert(step);
             for split in self.shape.batch(step).into_iter().flatten() {
                 if self.reread.contains(&split) {

@@ -16,6 +16,7 @@ mod merge;
 mod outbox;
 mod pieces;
 mod pool;
+mod probe;
 mod serve;
 mod sort;
 mod stop;

@@ -133,6 +133,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
             expected,
         } => sort::run(invocation, splits, *target, *run_bytes, expected, outbox).await,
         Work::List(task) => super::list::run(invocation, task, outbox).await,
+        Work::Probe => super::probe::run(outbox).await,
         Work::Cut(group) => cut::run(invocation, group, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
         Work::Digest(group) => digest::run(invocation, group, outbox).await,

@@ -23,7 +23,7 @@ use skysort_core::group::Target;
 use skysort_core::input::Piece;
 use skysort_core::records::{Summary, Totals};
 use skysort_core::report::Report;
-use skysort_core::task::{Stop, Task, Work};
+use skysort_core::task::{PROBE_TIME, Stop, Task, Work};
 use skysort_engine::store::READS_AT_ONCE;
 use skysort_engine::worker::{Cell, Invocation, Outbox, produce};
 use skysort_local_cloud::Conditions;
@@ -138,6 +138,15 @@ impl Worker<'_> {
             Work::Merge(group) => self.merge(group).await,
             Work::Cut(group) => self.cut(group).await,
             Work::Digest(group) => self.digest(group).await,
+            Work::Probe => {
+                tokio::time::sleep(PROBE_TIME).await;
+                self.invocation.report().cpu = PROBE_TIME.mul_f64(self.vcpus.min(1.0));
+                self.outbox.send(Cell {
+                    number: 0,
+                    object: None,
+                    summary: None,
+                })
+            }
             // These touch no records, so the engine's own code can do them.
             Work::List(_) | Work::Commit(_) => produce(self.invocation, self.outbox).await,
             Work::Generate { .. } | Work::Scan(_) => {

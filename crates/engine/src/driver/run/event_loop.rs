@@ -70,8 +70,11 @@ impl<'a> EventLoop<'a> {
             patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),
         };
         // The input is listed before there is a job to keep records in.
-        let is_listing = run.steps.iter().any(|step| step.kind == Kind::List);
-        let session = ledger.session().filter(|_| !is_listing);
+        let precedes_job = run
+            .steps
+            .iter()
+            .any(|step| matches!(step.kind, Kind::List | Kind::Probe));
+        let session = ledger.session().filter(|_| !precedes_job);
         let config = Config {
             workers: run.workers,
             patience,

@@ -1,0 +1,73 @@
+//! Measuring how much of a processor a worker has, where the plan hangs on it.
+//!
+//! By Lambda's rule a small function has too little to compress records as fast as its link moves
+//! them. Other hosts of the same protocol give each worker a whole core. The first pass cannot
+//! learn which from earlier stages, so one brief invocation finds out.
+
+use skysort_core::planner::{self, Problem};
+use skysort_core::report::Report;
+use skysort_core::step::{Kind, Span, Step, StepId};
+use skysort_core::task::Work;
+
+use super::ledger::Ledger;
+use super::run::Run;
+use super::workflow::Workflow;
+use super::{Client, Fleet};
+use crate::error::Result;
+use crate::store::Store;
+
+impl Client {
+    /// Corrects the platform of `fleet`, if a whole processor would change the codec for `problem`.
+    pub(super) async fn probe_processor(
+        &self,
+        problem: &Problem,
+        output: &Store,
+        fleet: &mut Fleet,
+        ledger: &mut Ledger,
+    ) -> Result<()> {
+        if !planner::is_short_of_processor(problem, &fleet.platform) {
+            return Ok(());
+        }
+        let mut probe = Probe::default();
+        let run = Run {
+            output,
+            job: self.new_job_id(),
+            scratch: Default::default(),
+            damaged: Vec::new(),
+            generation: None,
+            layout: problem.layout,
+            waivers: Default::default(),
+            memory_bytes: fleet.platform.memory_bytes,
+            workers: 1,
+            steps: &[Step::new(Kind::Probe, 1, 1)],
+            stored: Vec::new(),
+            workflow: &mut probe,
+        };
+        self.run_once(fleet, run, ledger).await?;
+        tracing::info!(
+            processors = probe.processors,
+            "measured a worker's share of a processor"
+        );
+        if let Some(processors) = probe.processors {
+            fleet.platform = fleet.platform.with_processors(processors);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Probe {
+    processors: Option<f64>,
+}
+
+impl Workflow for Probe {
+    fn work(&self, _: &Span) -> Work {
+        Work::Probe
+    }
+
+    fn handle_report(&mut self, _: StepId, report: &Report) {
+        if !report.done.is_empty() && !report.cpu.is_zero() {
+            self.processors = Some(report.cpu.div_duration_f64(report.elapsed).min(1.0));
+        }
+    }
+}
