@@ -34,6 +34,8 @@ pub(super) struct Run<'a> {
     pub stored: Vec<(StepId, u32)>,
     /// Those among them that must be made again.
     pub damaged: Vec<(Series, u32)>,
+    /// The ETags of the damaged parts that exist, as they were found.
+    pub damaged_etags: BTreeMap<u32, String>,
     pub workflow: &'a mut dyn Workflow,
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::conduct::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
 use skysort_core::formats::sealed::unseal;
+use skysort_core::names::Series;
 use skysort_core::report::Report;
 use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
@@ -39,6 +40,7 @@ pub(super) struct EventLoop<'a> {
     answers: JoinSet<Answer>,
     /// Deletions, which nothing waits for. What stays is deleted when the job ends.
     chores: JoinSet<()>,
+    damaged_etags: BTreeMap<u32, String>,
     harvest: Harvest,
     /// Whether its progress is worth showing.
     moves_records: bool,
@@ -105,6 +107,7 @@ impl<'a> EventLoop<'a> {
             invocations: BTreeMap::new(),
             answers: JoinSet::new(),
             chores: JoinSet::new(),
+            damaged_etags: run.damaged_etags,
             harvest: Harvest::default(),
             moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
@@ -187,8 +190,10 @@ impl<'a> EventLoop<'a> {
         let launch = self
             .ledger
             .start(ticket, step, &span, reason, memory_bytes, lease_period)?;
+        let damaged = self.damaged_etags.range(span.cells.clone());
+        let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
-            damaged: Default::default(),
+            damaged: damaged.map(|(&cell, etag)| (cell, etag.clone())).collect(),
             context: Context {
                 memory_bytes,
                 ..self.context.clone()

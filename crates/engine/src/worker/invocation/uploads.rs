@@ -56,7 +56,7 @@ impl Invocation {
             } => {
                 let series = self.task.work.series().expect("only stored cells spill");
                 let name = series.spill_name(self.task.context.job, cell, spill);
-                self.write(name, object).await.map(drop)
+                self.write(name, cell, object).await.map(drop)
             }
         }
     }
@@ -70,7 +70,10 @@ impl Invocation {
         let mut beaten_in = None;
         let mut etag = String::new();
         if let Some((series, payload)) = self.task.work.series().zip(object) {
-            match self.write(self.name(series, number), payload).await? {
+            match self
+                .write(self.name(series, number), number, payload)
+                .await?
+            {
                 Written::Stored { etag: stored } => etag = stored,
                 // Whoever got there first wrote the same bytes, so the cell is done either way.
                 Written::Conflict | Written::Missing => beaten_in = Some(series),
@@ -109,14 +112,21 @@ impl Invocation {
         }
     }
 
-    async fn write(&self, name: String, mut payload: Payload) -> Result<Written, Stop> {
+    /// Stores an object of `cell`.
+    async fn write(&self, name: String, cell: u32, mut payload: Payload) -> Result<Written, Stop> {
         payload.abandon = self.halted.clone();
-        let mut condition = Condition::Absent;
-        if self.task.replace
-            && let Some(damaged) = self.output.head(&name).await.map_err(store_stop)?
-        {
-            condition = Condition::Matches(damaged.etag);
-        }
+        let damaged = match self.task.work.series() {
+            // Another driver may have repaired and committed this part meanwhile.
+            Some(Series::Parts) => self.task.damaged.get(&cell).cloned(),
+            _ if self.task.replace => self
+                .output
+                .head(&name)
+                .await
+                .map_err(store_stop)?
+                .map(|head| head.etag),
+            _ => None,
+        };
+        let condition = damaged.map_or(Condition::Absent, Condition::Matches);
         self.written().push(name.clone());
         let written = self.output.write(&name, &payload, &condition).await;
         written.map_err(store_stop)
