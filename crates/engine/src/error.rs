@@ -140,18 +140,6 @@ impl Error {
     }
 }
 
-// Callers are moving to `ErrorKind::error`.
-#[allow(non_snake_case, missing_docs)]
-impl Error {
-    pub fn Usage(message: String) -> Self {
-        ErrorKind::Usage.error(message)
-    }
-
-    pub fn Failed(message: String) -> Self {
-        ErrorKind::Input.error(message)
-    }
-}
-
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         let kind = match error {

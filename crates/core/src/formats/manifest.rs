@@ -131,11 +131,6 @@ impl File {
 }
 
 impl Manifest {
-    /// The manifest of `job`, as [`Expected::prove`] gives it.
-    pub fn prove(job: &Job, read: Totals, parts: Vec<Summary>) -> Result<Self, Damage> {
-        Expected::new(job, parts.len() as u32, Some(read)).prove(parts)
-    }
-
     /// What all the files add up to.
     pub fn totals(&self) -> Totals {
         Totals {

@@ -24,6 +24,9 @@ pub struct Session {
     pub usage: Usage,
     /// Its invocations. As stored, those that are in no page.
     pub attempts: Vec<Attempt>,
+    /// When it saw the manifest stored, in seconds from its start.
+    #[serde(skip_serializing_if = "is_default")]
+    pub committed_s: Option<f32>,
     /// How many running invocations are left out of `attempts`, because there are many.
     pub unlisted: u32,
     /// How much of `usage` is the driver's own requests.

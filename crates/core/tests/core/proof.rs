@@ -1,7 +1,7 @@
 //! The proof before commit passes a whole result, and refuses each way of being wrong.
 
 use skysort_core::formats::job::Job;
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::records::Totals;
 
 use crate::samples::{self, summary};
@@ -10,8 +10,9 @@ use crate::samples::{self, summary};
 fn refusal(read: Totals, fault: impl FnOnce(&mut Vec<Vec<u8>>)) -> String {
     let mut files: Vec<_> = samples::records().chunks(400).map(Vec::from).collect();
     fault(&mut files);
-    let parts = files.iter().map(|file| summary(file)).collect();
-    Manifest::prove(&samples::job(), read, parts)
+    let parts: Vec<_> = files.iter().map(|file| summary(file)).collect();
+    Expected::new(&samples::job(), parts.len() as u32, Some(read))
+        .prove(parts)
         .unwrap_err()
         .to_string()
 }
@@ -30,7 +31,8 @@ fn a_whole_result_is_proved() {
         ..samples::job()
     };
     assert_eq!(
-        Manifest::prove(&empty, Totals::default(), Vec::new())
+        Expected::new(&empty, 0, Some(Totals::default()))
+            .prove(Vec::new())
             .unwrap()
             .files,
         []

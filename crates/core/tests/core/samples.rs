@@ -7,7 +7,7 @@ use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::frame::{Codec, Framer};
 use skysort_core::formats::index::{self, Index};
 use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{Attempt, Fate, Launch, Session};
@@ -128,12 +128,10 @@ pub fn intake() -> Intake {
 }
 
 pub fn manifest() -> Manifest {
-    Manifest::prove(
-        &job(),
-        totals(),
-        records().chunks(400).map(summary).collect(),
-    )
-    .unwrap()
+    let parts: Vec<_> = records().chunks(400).map(summary).collect();
+    Expected::new(&job(), parts.len() as u32, Some(totals()))
+        .prove(parts)
+        .unwrap()
 }
 
 /// The indexes of two objects, which each hold half the records in blocks of two.

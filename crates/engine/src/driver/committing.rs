@@ -42,6 +42,10 @@ const INSPECTED_PART_BYTES: f64 = 1500.0;
 /// records of the last pass.
 const DELEGATION_S: f64 = 1.0;
 
+/// What the error of a job starts with if its parts are not its input. Any other job that has
+/// failed has done so because of its input.
+pub(super) const PROOF_FAILED: &str = "the proof failed";
+
 /// How a job has ended.
 pub(super) struct Ending {
     pub outcome: Outcome,
@@ -144,7 +148,7 @@ impl<'a> Committer<'a> {
                     Finding::Damaged { cells, error } => {
                         return self.plan_repair(cells, error).await;
                     }
-                    Finding::Disproved(damage) => format!("the proof failed: {damage}"),
+                    Finding::Disproved(damage) => format!("{PROOF_FAILED}: {damage}"),
                 }
             }
             Err(Stop::Abort(error)) => error,
@@ -254,6 +258,7 @@ impl<'a> Committer<'a> {
             generation: (!is_committed).then_some(self.stored.generation),
             stored,
             damaged,
+            damaged_etags: std::mem::take(&mut self.damaged_etags),
             ..self.run_of(&steps, &mut stages)
         };
         let harvest = self.client.run(self.fleet, run, self.ledger).await?;
@@ -353,6 +358,7 @@ impl<'a> Committer<'a> {
             steps,
             stored: Vec::new(),
             damaged: Vec::new(),
+            damaged_etags: BTreeMap::new(),
             workflow,
         }
     }

@@ -42,7 +42,7 @@ pub struct GenerateRequest {
 }
 
 /// Data that has been made.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize)]
 pub struct Generated {
     /// Its number of files.
     pub files: u32,
@@ -114,6 +114,7 @@ impl Client {
             steps: &[step],
             stored: Vec::new(),
             damaged: Vec::new(),
+            damaged_etags: Default::default(),
             scratch: Default::default(),
             workflow: &mut |_: &Span| Work::Generate { generator, files },
         };

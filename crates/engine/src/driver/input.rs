@@ -186,6 +186,7 @@ impl Client {
             job: self.new_job_id(),
             scratch: Default::default(),
             damaged: Vec::new(),
+            damaged_etags: Default::default(),
             generation: None,
             layout: listing.layout,
             waivers: listing.waivers,

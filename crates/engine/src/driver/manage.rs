@@ -46,7 +46,7 @@ pub enum State {
 }
 
 /// A job, as the store has it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// What it is.
     pub job: Job,

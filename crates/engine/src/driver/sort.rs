@@ -1,5 +1,6 @@
 //! `sort`: see a job to its end.
 
+use serde::Serialize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
@@ -13,7 +14,7 @@ use skysort_core::records::Layout;
 use skysort_core::shape::Shape;
 use skysort_units as units;
 
-use super::committing::{Committer, Ending};
+use super::committing::{Committer, Ending, PROOF_FAILED};
 use super::ledger::{Account, CostLimit, History, Ledger};
 use super::opening::{Estimate, Intent, OpenJob, with_retrieval};
 use super::output::files_of;
@@ -63,7 +64,7 @@ impl SortRequest {
 }
 
 /// A sort that has not been started.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Preview {
     /// How it would be done.
     pub plan: Plan,
@@ -86,7 +87,7 @@ pub struct Preview {
 }
 
 /// A committed sort.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Sorted {
     /// Where its manifest is.
     pub manifest_path: String,
@@ -170,6 +171,9 @@ impl Client {
             None => error,
         })?;
         let seconds = ledger.seconds();
+        if matches!(outcome, Outcome::Committed { .. }) {
+            ledger.note_commit();
+        }
         let manifest = async {
             match (manifest, &outcome) {
                 (None, Outcome::Committed { manifest_crc32 }) => {
@@ -210,7 +214,11 @@ impl Client {
                 ErrorKind::Cancelled.error(format!("the job at {url} was cancelled"))
             }
             Outcome::Failed { error } => {
-                ErrorKind::Input.error(format!("the job at {url} failed: {error}"))
+                let kind = match error.starts_with(PROOF_FAILED) {
+                    true => ErrorKind::Damaged,
+                    false => ErrorKind::Input,
+                };
+                kind.error(format!("the job at {url} failed: {error}"))
             }
         };
         Err(error.with_remedy(Remedy::Restart))

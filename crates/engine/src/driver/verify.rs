@@ -24,7 +24,7 @@ use crate::store::{Location, Store};
 use crate::worker::list::Inputs;
 
 /// A result that has been read and found sound.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize)]
 pub struct Verified {
     /// Its manifest.
     pub manifest: Manifest,
@@ -161,6 +161,7 @@ impl Client {
             steps,
             stored,
             damaged: Vec::new(),
+            damaged_etags: Default::default(),
             scratch: Default::default(),
             workflow: &mut &work,
         };

@@ -16,7 +16,7 @@ use super::invocation::Invocation;
 use super::outbox::Outbox;
 use super::{cut, digest, memory, merge, sort, sweep};
 use crate::aws::{self, SdkConfig};
-use crate::error::{Error, Result, describe};
+use crate::error::{ErrorKind, Result, describe};
 use crate::http::Tuning;
 use crate::store::{Location, READS_AT_ONCE, Stores};
 
@@ -34,7 +34,7 @@ pub fn serve_lambda() -> Result<()> {
     });
     runtime()?
         .block_on(lambda_runtime::run(handler))
-        .map_err(|error| Error::Failed(describe(&*error)))
+        .map_err(|error| ErrorKind::Io.error(describe(&*error)))
 }
 
 /// Serves a driver on this machine. It sends its [`aws::Settings`] and then tasks, a line each, and gets a line back

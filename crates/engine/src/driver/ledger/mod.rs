@@ -327,6 +327,11 @@ impl Ledger {
         }
     }
 
+    /// Notes that the manifest is stored, so that what follows is clean-up.
+    pub fn note_commit(&mut self) {
+        self.session.committed_s = Some(self.seconds() as f32);
+    }
+
     /// Forgets the progress of one run, before another with other passes.
     pub fn reset_progress(&mut self) {
         self.session.progress.clear();
