@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs benchmarks on real processes, each on fresh data, and verifies every result. It prints a line for each.
 
-A 10 GB benchmark needs 30 GB in --dir. `duckdb` and `one-worker` need the packages in benches/requirements.txt.
+A 10 GB benchmark needs 30 GB in --dir. `duckdb` and `worker-*` need the packages in benches/requirements.txt.
 """
 
 import argparse
@@ -21,10 +21,17 @@ DATA = {keys: f"--keys {keys}" for keys in KEYS} | {
     "small-files": "--file-size 500KB",
     "tiny-files": "--file-size 25KB",
 }
+MISSION_FAULTS = "--kill 1% --slow 1%"
+WORKER_SIZES_MIB = [384, 512, 640, 768, 1024, 1280, 1536, 2048]
+WORKER_DATA = {"uniform": ("uniform", "lz4"), "lz4": ("clickstream", "lz4"), "zstd": ("clickstream", "zstd")}
 
 
 def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json]]:
-    cases = {name: (data, "") for name, data in DATA.items()} | {"faults": ("", "--kill 5% --slow 5%")}
+    cases = {name: (data, "") for name, data in DATA.items()} | {
+        "faults": ("", "--kill 5% --slow 5%"),
+        "uniform-mission": ("", MISSION_FAULTS),
+        "clickstream-mission": (DATA["clickstream"], MISSION_FAULTS),
+    }
     table: dict[str, Callable[[Skysort, int], Json]] = {}
     for passes in (2, 3):
         for case, (data, faults) in cases.items():
@@ -35,9 +42,13 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
         table[f"files-{name}"] = partial(
             files.sort, gigabytes=gigabytes, data=data, limits="--workers 16 --memory 250MB"
         )
+    for memory_mib in WORKER_SIZES_MIB:
+        for name, (keys, codec) in WORKER_DATA.items():
+            table[f"worker-{memory_mib}-{name}"] = partial(
+                one_worker.run, gigabytes=gigabytes / 2, memory_mib=memory_mib, keys=keys, codec=codec
+            )
     return table | {
         "duckdb": files.against_duckdb,
-        "one-worker": one_worker.run,
         "sweeps": links.sweeps,
         "10MB-files": partial(files.sort, gigabytes=0.01, data="", limits=""),
         "100MB-cloud": links.small,
@@ -49,7 +60,7 @@ def main() -> None:
     parser.add_argument("names", nargs="+", choices=benchmarks(), metavar="NAME", help="one of %(choices)s")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
-    parser.add_argument("--gigabytes", type=float, default=10, help="size of 2-*, 3-* and files-* [default: 10]")
+    parser.add_argument("--gigabytes", type=float, default=10, help="the input; worker-* take half [default: 10]")
     parser.add_argument("--seed", type=int, help="for data and faults [default: a new one for each run]")
     parser.add_argument("--together", type=int, default=1, help="how many to run at once, if links are their limit")
     parser.add_argument("--timeline", action="store_true", help="also print when each step's invocations ran")

@@ -3,15 +3,13 @@
 import time
 from collections import Counter
 
-from .product import Json, Skysort
+from .product import QUICKLY, Json, Skysort
 from .timeline import timeline
 
 WORKERS = 32
 LINK_MIB = 10
 PASS_S_PER_GB = 1e9 / WORKERS / (LINK_MIB * 2**20)
 CLOUD = f"--memory 128MiB --concurrency {WORKERS} --link {LINK_MIB}MiB"
-# Processes beside the driver have no link limit, so they make and check the data in a few seconds.
-QUICKLY = "--local --workers 4 --memory 512MiB"
 
 
 def sort(skysort: Skysort, seed: int, gigabytes: float, passes: int, data: str, faults: str) -> Json:

@@ -1,107 +1,168 @@
-"""One worker at the real size: 2 GiB, one core, 5 GB a stage, a fan-in of 160, TLS.
+"""One worker in the part that it plays in a 10 TB job: TLS, a link of 75 MiB/s, a fan-in of 160, and the memory and
+the share of a processor that Lambda gives its size.
 
-No job of 5 GB has such a plan, so this writes tasks like those of a 10 TB job, and gives them to worker processes.
+No small job has such a plan, so this writes the tasks itself. One warm worker does all three passes.
 """
 
 import json
-import os
 import subprocess
 import time
-from pathlib import Path
+from dataclasses import dataclass
+from typing import Any
 
-from .product import Json, Skysort
+from .product import QUICKLY, Json, Skysort
 
-BYTES = 5 * 10**9
 FAN_IN = 160
-RUNS = 8
-CELLS = 24
-BLOCKS = {"bytes": 100_000, "compress": True}
+BLOCK_BYTES = 100_000
+CELL_BYTES = 100_000_000
+# A run's share of memory: a little less than two plain runs allow, or than one and its compressed form do.
+RUN_SHARE = {"uniform": 0.36, "clickstream": 0.5}
+JOB = "000000000000"
 
 
-def run(skysort: Skysort, seed: int) -> Json:
-    # The worker under test is the cloud's only client, so the clients' link is its own.
-    with skysort.cloud(f"--tls --link unlimited --client-link 75MiB --seed {seed}") as client:
-        made = client.run(f"gen s3://bench/in/ --size {BYTES} --file-size {BYTES // FAN_IN} --seed {seed}")
-        pieces = list_pieces(client)
+def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: str, codec: str) -> Json:
+    size = round(gigabytes * 1e9)
+    cloud = f"--tls --link 75MiB --memory {memory_mib}MiB --limit-cpu --concurrency 1 --seed {seed}"
+    with skysort.cloud(cloud) as client:
+        data = f"--size {size} --file-size {size // FAN_IN} --keys {keys} --seed {seed}"
+        made = client.run(f"gen s3://bench/in/ {data} {QUICKLY}")
+        rig = Rig(client, memory_mib << 20, {"bytes": BLOCK_BYTES, "codec": codec})
+        pieces = rig.input_pieces()
 
-        def sort(group: int, runs: int) -> Json:
-            size = FAN_IN // runs
-            stretches = {
-                "folder": "s3://bench/in/",
-                "pieces": [pieces[at : at + size] for at in range(0, FAN_IN, size)],
-            }
-            return {"sort": {"stretches": stretches, "target": {"series": {"runs": group}, "blocks": BLOCKS}}}
+        files_in_run = int(RUN_SHARE[keys] * rig.memory_bytes * FAN_IN / size)
+        splits = [pieces[at : at + files_in_run] for at in range(0, FAN_IN, files_in_run)]
+        _, sorting = rig.invoke(rig.sort(splits, batch=1), len(splits), size)
+        rig.delete(f"out/_work/{JOB}/runs-1/")
+        rig.prepare(rig.sort([[piece] for piece in pieces], batch=0), FAN_IN)
+        rig.delete("in/")
 
+        cells = size // CELL_BYTES
         group = {
             "id": {"pass": 1, "number": 0},
-            "sources": {"start": 0, "end": FAN_IN},
-            "block_bytes": BLOCKS["bytes"],
-            "source_index_bytes": 8192,
-            "bytes": BYTES,
-            "cells": CELLS,
-            "cuts_per_shard": CELLS + 1,
-            "target": {"series": "parts", "blocks": None},
+            "sources": {"runs": {"batch": 0, "cells": {"start": 0, "end": FAN_IN}, "spills": []}},
+            "block_bytes": BLOCK_BYTES,
+            "source_index_bytes": 16384,
+            "totals": {"records": made["records"], "checksum": made["checksum"]},
+            "bytes": size,
+            "cells": cells,
+            "cuts_per_shard": cells + 1,
         }
-        _, sorting = work(client, sort(1, RUNS), RUNS)
-        work(client, sort(0, FAN_IN), FAN_IN)
-        work(client, {"cut": group}, 1)
-        report, merging = work(client, {"merge": group}, CELLS)
+        middle = group | {"target": {"series": {"merged": group["id"]}, "blocks": rig.blocks}}
+        last = group | {"target": {"series": "parts", "blocks": None}}
+        rig.prepare({"cut": middle}, 1)
+        _, merging = rig.invoke({"merge": middle}, cells, size)
+        rig.prepare({"digest": middle}, 1)
+        rig.delete(f"out/_work/{JOB}/merged-1-0/")
+        report, finishing = rig.invoke({"merge": last}, cells, size)
 
+    check(report, made["checksum"])
+    passes = {"sort": sorting, "middle": merging, "last": finishing}
+    return {f"{name}_{figure}": value for name, used in passes.items() for figure, value in used.items()}
+
+
+def check(report: Json, checksum: str) -> None:
     summaries = [summary.split("-") for _, summary in sorted(zip(report["done"], report["summaries"], strict=True))]
     keys = [key for summary in summaries for key in summary[2:]]
-    in_order = keys == sorted(keys) and len(keys) == 2 * CELLS
-    if not in_order or sum(int(summary[1], 16) for summary in summaries) != int(made["checksum"], 16):
+    in_order = keys == sorted(keys) and len(keys) == 2 * len(summaries)
+    if not in_order or sum(int(summary[1], 16) for summary in summaries) != int(checksum, 16):
         raise RuntimeError("the merged cells do not hold the input in order")
-    stages = (("sort", sorting, RUNS), ("merge", merging, CELLS))
-    # A link is busy each way for all but one cell: the first upload waits for it, and the last download precedes it.
-    busy = {f"{name}_mib_s": BYTES / 2**20 / used["s"] * (cells + 1) / cells for name, used, cells in stages}
-    return busy | {f"{name}_{figure}": value for name, used, _ in stages for figure, value in used.items()}
 
 
-def list_pieces(client: Skysort) -> list[Json]:
-    import boto3
+@dataclass
+class Rig:
+    client: Skysort
+    memory_bytes: int
+    blocks: Json
 
-    env = client.env
-    keys = {"aws_access_key_id": env["AWS_ACCESS_KEY_ID"], "aws_secret_access_key": env["AWS_SECRET_ACCESS_KEY"]}
-    s3 = boto3.client(
-        "s3", env["AWS_REGION"], endpoint_url=env["AWS_ENDPOINT_URL"], verify=env["AWS_CA_BUNDLE"], **keys
-    )
-    return [
-        {
-            "path": file["Key"].removeprefix("in/"),
-            "etag": file["ETag"],
-            "file_bytes": file["Size"],
-            "range": {"start": 0, "end": file["Size"]},
+    def sort(self, splits: list[list[Json]], batch: int) -> Json:
+        return {
+            "sort": {
+                "splits": {"folder": "s3://bench/in/", "chosen": {"pieces": splits}},
+                "target": {"series": {"runs": batch}, "blocks": self.blocks},
+                "run_bytes": max(sum(piece["file_bytes"] for piece in split) for split in splits),
+                "expected": [],
+            }
         }
-        for file in s3.list_objects_v2(Bucket="bench", Prefix="in/")["Contents"]
-    ]
+
+    def invoke(self, work: Json, cells: int, size: int) -> tuple[Json, Json]:
+        """Has the function do `cells` cells that hold `size` bytes, and returns its report and its figures."""
+        start = time.time()
+        function = self.client.env["SKYSORT_FUNCTION"]
+        reply = self.service("lambda").invoke(FunctionName=function, Payload=self.task(work, cells))
+        seconds = time.time() - start
+        report = succeeded(json.load(reply["Payload"]))
+        (invocation,) = self.client.invocations(start)
+        # Nothing can go up before the first cell has come down, and nothing comes down while the last goes up.
+        down, up = report["read_bytes"], report["written_bytes"]
+        floor_s = (max(down, up) + min(down, up) / cells) / (75 * 2**20)
+        return report, {
+            "s": seconds,
+            "link_busy": floor_s / seconds,
+            "cpu_s_per_gb": invocation["cpu_seconds"] / (size / 1e9),
+            "peak_mib": invocation["peak_memory_bytes"] / 2**20,
+        }
+
+    def prepare(self, work: Json, cells: int) -> None:
+        """Has a process with no limits do `cells` cells."""
+        command = [str(self.client.binary), "worker"]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, env=self.client.env, stdin=pipe, stdout=pipe, text=True) as worker:
+            assert worker.stdin and worker.stdout
+            print("{}", self.task(work, cells), sep="\n", file=worker.stdin, flush=True)
+            succeeded(json.loads(worker.stdout.readline()))
+
+    def task(self, work: Json, cells: int) -> str:
+        task = {
+            "engine": subprocess.check_output([self.client.binary, "--version"], text=True).split()[1],
+            "output": "s3://bench/out/",
+            "scratch": {"prefix": "", "count": 0},
+            "job": JOB,
+            "layout": {"record_size": 100, "key_offset": 0, "key_size": 10},
+            "waivers": {"fixed_format": False, "unchecked_input": False},
+            "memory_bytes": self.memory_bytes,
+            "patience_s": 60,
+            "cells": {"start": 0, "end": cells},
+            "replace": False,
+            "work": work,
+        }
+        return json.dumps(task)
+
+    def input_pieces(self) -> list[Json]:
+        return [
+            {
+                "path": file["Key"].removeprefix("in/"),
+                "etag": file["ETag"],
+                "file_bytes": file["Size"],
+                "range": {"start": 0, "end": file["Size"]},
+            }
+            for file in self.objects("in/")
+        ]
+
+    def objects(self, prefix: str) -> list[Json]:
+        found: list[Json] = self.service("s3").list_objects_v2(Bucket="bench", Prefix=prefix)["Contents"]
+        return found
+
+    def delete(self, prefix: str) -> None:
+        keys = [{"Key": found["Key"]} for found in self.objects(prefix)]
+        self.service("s3").delete_objects(Bucket="bench", Delete={"Objects": keys})
+
+    def service(self, name: str) -> Any:
+        import boto3
+        from botocore.config import Config
+
+        env = self.client.env
+        return boto3.client(
+            name,
+            env["AWS_REGION"],
+            endpoint_url=env["AWS_ENDPOINT_URL"],
+            verify=env["AWS_CA_BUNDLE"],
+            aws_access_key_id=env["AWS_ACCESS_KEY_ID"],
+            aws_secret_access_key=env["AWS_SECRET_ACCESS_KEY"],
+            config=Config(read_timeout=900, retries={"total_max_attempts": 1}),
+        )
 
 
-def work(client: Skysort, what: Json, cells: int) -> tuple[Json, Json]:
-    """Has a new worker on one core do `cells` cells, and returns its report and what it used."""
-    task = {
-        "engine": subprocess.check_output([client.binary, "--version"], text=True).split()[1],
-        "output": "s3://bench/out/",
-        "job": "000000000000",
-        "generation": 1,
-        "layout": {"record_size": 100, "key_offset": 0, "key_size": 10},
-        "memory_bytes": 2**31,
-        "patience_s": 60,
-        "cells": {"start": 0, "end": cells},
-        "replace": False,
-        "due_s": 100,
-        "work": what,
-    }
-    command = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0))), str(client.binary), "worker"]
-    with subprocess.Popen(command, env=client.env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as worker:
-        assert worker.stdin and worker.stdout
-        start = time.monotonic()
-        print("{}", json.dumps(task), sep="\n", file=worker.stdin, flush=True)
-        report = json.loads(worker.stdout.readline())
-        seconds = time.monotonic() - start
-        ticks = sum(map(int, Path(f"/proc/{worker.pid}/stat").read_text().split()[13:15]))
-        peak_kib = int(Path(f"/proc/{worker.pid}/status").read_text().split("VmHWM:")[1].split()[0])
-    if report["stop"]:
-        raise RuntimeError(report["stop"])
-    cpu_s_per_gb = ticks / os.sysconf("SC_CLK_TCK") / (BYTES / 1e9)
-    return report, {"s": seconds, "cpu_s_per_gb": cpu_s_per_gb, "peak_mib": peak_kib / 1024}
+def succeeded(report: Json) -> Json:
+    if report.get("stop") or "done" not in report:
+        raise RuntimeError(f"the worker failed: {report}")
+    return report

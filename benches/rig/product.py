@@ -11,6 +11,9 @@ from typing import Any
 
 Json = dict[str, Any]
 
+# Processes beside the driver have no link limit, so they make and check the data in a few seconds.
+QUICKLY = "--local --workers 4 --memory 512MiB"
+
 
 @dataclass
 class Skysort:
