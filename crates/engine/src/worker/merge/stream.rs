@@ -159,3 +159,122 @@ impl Stream {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::ops::Range;
+    use std::time::Duration;
+
+    use async_trait::async_trait;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::store::{
+        self, Backend, Body, Condition, Download, END, Fault, Head, Payload, Query, Stores,
+    };
+
+    const OBJECT_BYTES: u64 = 10_000;
+    const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+    /// Every object's bytes count upwards. A stream that sits unread is closed.
+    struct Impatient;
+
+    struct Counting {
+        position: u64,
+        last_read: Instant,
+    }
+
+    #[async_trait]
+    impl Body for Counting {
+        async fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            if self.last_read.elapsed() >= IDLE_TIMEOUT {
+                return Err(io::ErrorKind::ConnectionReset.into());
+            }
+            self.last_read = Instant::now();
+            for byte in &mut *buffer {
+                *byte = (self.position % 251) as u8;
+                self.position += 1;
+            }
+            Ok(buffer.len())
+        }
+    }
+
+    #[async_trait]
+    impl Backend for Impatient {
+        async fn get(
+            &self,
+            _: &str,
+            range: Range<u64>,
+            _: Option<&str>,
+        ) -> Result<Download, Fault> {
+            let body = Counting {
+                position: range.start,
+                last_read: Instant::now(),
+            };
+            Ok(Download::new(OBJECT_BYTES, body))
+        }
+
+        async fn head(&self, _: &str) -> Result<Head, Fault> {
+            Err(Fault::Missing)
+        }
+
+        async fn put(&self, _: &str, _: &Payload, _: &Condition) -> Result<String, Fault> {
+            Err(Fault::NoBucket)
+        }
+
+        async fn list(&self, _: &Query, _: Option<&str>) -> Result<store::Page, Fault> {
+            Err(Fault::NoBucket)
+        }
+
+        async fn delete(&self, _: &[String]) -> Result<Vec<String>, Fault> {
+            Err(Fault::NoBucket)
+        }
+    }
+
+    /// Reads an object in four parts with a `pause` before each, and returns how many requests that took.
+    async fn requests(pause: Duration, spare_bytes: u64) -> u64 {
+        let patience = Duration::from_secs(60);
+        let stores = Stores::with_backends(|_| Arc::new(Impatient), patience, Box::new(drop), 0);
+        let folder = stores.open(&"s3://bucket/".parse().unwrap());
+        let spare = Arc::new(Spare::new(Pool::new(64, 1000), 64, 128));
+        spare.limit(spare_bytes);
+        let reader = folder.open("run", 0..END, None).await.unwrap();
+        let mut stream = Stream::new(reader, spare.clone());
+
+        let mut bytes = vec![0; OBJECT_BYTES as usize];
+        for part in bytes.chunks_mut(2500) {
+            stream.keep_open_until(sleep(pause)).await.unwrap();
+            assert!(spare.lent_pages.load(Relaxed) * 64 <= spare_bytes);
+            for piece in part.chunks_mut(100) {
+                stream.read_exact(piece).await.unwrap();
+            }
+        }
+        assert!(
+            bytes
+                .iter()
+                .zip(0..)
+                .all(|(&byte, at)| u64::from(byte) == at % 251)
+        );
+        assert_eq!(stream.remaining(), 0);
+        assert_eq!(spare.lent_pages.load(Relaxed), 0);
+        stores.usage().requests.get
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sips_keep_a_waiting_stream_open() {
+        assert_eq!(requests(Duration::from_secs(13), 1000).await, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_may_be_drained_to_its_end() {
+        assert_eq!(requests(Duration::from_secs(600), 20_000).await, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn without_enough_memory_each_wait_costs_one_request() {
+        for spare_bytes in [0, 300] {
+            assert_eq!(requests(Duration::from_secs(60), spare_bytes).await, 5);
+        }
+    }
+}

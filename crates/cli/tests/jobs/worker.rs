@@ -1,0 +1,99 @@
+//! What workers do with splits that are larger than a run, and with blocks that are not whole records.
+
+use skysort_core::formats::blocks::BlockEncoder;
+use skysort_core::formats::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header};
+use skysort_core::formats::job::Job;
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::input::Intake;
+use skysort_core::names::Generation;
+use skysort_core::records::{Layout, Totals};
+
+use crate::data::{Data, KeyShape};
+use crate::world::{DATA, SMALL_CELLS, World};
+
+/// Many records share each key, so a spill that is merged out of turn shows.
+const FEW_KEYS: Data = Data {
+    keys: KeyShape::Hot,
+    ..DATA
+};
+
+/// Begins a job whose splits are each several runs, and stops it before its first cut. Returns its command and its
+/// input.
+fn spill(world: &mut World, passes: u8) -> (String, Vec<u8>) {
+    let input = FEW_KEYS.records(30_000);
+    world.put("in/records", &input);
+    let line = format!("sort @in/ @out/ {SMALL_CELLS} --passes {passes}");
+    world.run_until_upload(&line, "/runs-");
+    // The planner knows the size of fixed-width input, and so makes no split larger than a run.
+    world.edit(&format!("out/{}", Generation(1).job()), |bytes| {
+        let mut job: Job = unseal(bytes).unwrap();
+        job.plan.run_bytes = Some(input.len() as u64 / u64::from(job.plan.runs) / 250 * 100);
+        *bytes = seal(&job);
+    });
+    world.run_until_upload(&line, "/cuts-");
+    (line, input)
+}
+
+fn spills(world: &World) -> Vec<String> {
+    let is_spill = |name: &String| name.rsplit('/').next().unwrap().contains('-');
+    world.names("/runs-").into_iter().filter(is_spill).collect()
+}
+
+#[test]
+fn splits_that_spill_are_sorted_stably_and_leave_nothing() {
+    for passes in [2, 3] {
+        let mut world = World::cloud("");
+        let (line, input) = spill(&mut world, passes);
+        assert!(spills(&world).len() >= 2);
+        world.run(&line).ok();
+        world.assert_result("out", &FEW_KEYS.sorted(&input));
+        world.assert_tidy();
+    }
+}
+
+/// A worker spills a run, finds that it has misread the input, and stops. The next one finds the spill in the store.
+#[test]
+fn a_spill_of_misread_input_is_made_again() {
+    let mut world = World::cloud("");
+    let (line, input) = spill(&mut world, 2);
+    let name = &spills(&world)[0];
+
+    let layout = Layout::default();
+    let mut misread: &[u8] = &[7; 1000];
+    let mut totals = Totals::default();
+    totals.absorb(&layout, misread);
+    let mut frames = Vec::new();
+    let head = BlockEncoder::new(layout, 1000, Codec::None)
+        .encode(
+            name.strip_prefix("out/").unwrap(),
+            |out| std::io::Read::read(&mut misread, out),
+            |bytes| std::io::Write::write_all(&mut frames, bytes),
+        )
+        .unwrap()
+        .finish(Some(Intake {
+            totals,
+            ..Intake::default()
+        }))
+        .unwrap();
+    world.put(name, &[head.index_frame, frames].concat());
+
+    world.run(&line).ok();
+    world.assert_result("out", &FEW_KEYS.sorted(&input));
+}
+
+#[test]
+fn a_run_with_a_block_of_one_and_a_half_records_is_made_again() {
+    let mut world = World::cloud("");
+    let input = world.input(30_000);
+    let line = format!("sort @in/ @out/ {SMALL_CELLS} --passes 2");
+    world.run_until_upload(&line, "/part-");
+    let name = &world.names("/runs-")[0];
+    world.edit(name, |bytes| {
+        let start = HEADER_BYTES + Header::parse(bytes).unwrap().payload_bytes;
+        let framer = Framer::new(name.strip_prefix("out/").unwrap());
+        let frame = [&framer.header(FrameKind::Plain, &[0; 150])[..], &[0; 150]].concat();
+        bytes[start..start + frame.len()].copy_from_slice(&frame);
+    });
+    world.run(&line).ok();
+    world.assert_result("out", &DATA.sorted(&input));
+}
