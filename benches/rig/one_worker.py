@@ -87,8 +87,7 @@ class Rig:
     def invoke(self, work: Json, cells: int, size: int) -> tuple[Json, Json]:
         """Has the function do `cells` cells that hold `size` bytes, and returns its report and its figures."""
         start = time.time()
-        function = self.client.env["SKYSORT_FUNCTION"]
-        reply = self.service("lambda").invoke(FunctionName=function, Payload=self.task(work, cells))
+        reply = self.service("lambda").invoke(FunctionName="skysort", Payload=self.task(work, cells))
         seconds = time.time() - start
         report = succeeded(json.load(reply["Payload"]))
         (invocation,) = self.client.invocations(start)
