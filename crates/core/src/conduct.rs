@@ -7,14 +7,8 @@ use crate::step::{Span, Step};
 
 /// How many of a client's reads wait for their first byte at once. More would only queue, and take descriptors.
 pub const READS_AT_ONCE: usize = 64;
-/// How many pages of one listing are fetched side by side. They share a link, and must each end within a timeout.
-pub const PAGES_AT_ONCE: usize = 8;
 /// More than one, so that the wait for an acknowledgement does not leave the link idle.
 pub const UPLOADS_AT_ONCE: usize = 3;
-/// How many times bytes that fail their checksum are read, before the damage is taken to be in the store.
-pub const READS_OF_DAMAGE: u32 = 6;
-/// The first and the longest pause between tries. Long waits make stragglers, and refusals are free.
-pub const BACK_OFF_S: (f64, f64) = (0.05, 1.0);
 /// A worker is paid while it waits for the store, so it gives up before the driver does.
 pub const WORKER_PATIENCE_S: f64 = 75.0;
 /// The share of its time after which a worker stops, so as to report before it is killed.

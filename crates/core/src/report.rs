@@ -52,6 +52,8 @@ pub struct Report {
     pub stop: Option<Stop>,
     /// Its requests.
     pub usage: Usage,
+    /// How many of those that the store refused were writes.
+    pub refused_writes: u64,
 }
 
 impl Report {

@@ -1,10 +1,9 @@
 //! Jobs end, and keep to their limits, when workers or their replies go missing.
 
-use std::fs;
-
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::world::{SMALL_CELLS, World};
+use crate::world::{SMALL_CELLS, World, until};
 
 /// Keeps each worker of the first pass running for some seconds.
 const SLOW_RUNS: &str = "--slow-ack 100% --stall-time 3s --fault-keys /runs-";
@@ -14,22 +13,11 @@ fn sort(options: &str) -> String {
     format!("sort @in/ @out/ {SMALL_CELLS} {options}")
 }
 
-/// The invocations that have ended, by the cloud's own log.
-fn invocations(world: &World) -> Vec<Value> {
-    let log = fs::read_to_string(world.path("invocations")).unwrap();
-    let lines = log
-        .split_inclusive('\n')
-        .filter(|line| line.ends_with('\n'));
-    lines
-        .map(|line| serde_json::from_str(line).unwrap())
-        .collect()
-}
-
 fn most_at_once(world: &World) -> usize {
     let times = |invocation: &Value| {
         invocation["start"].as_f64().unwrap()..invocation["end"].as_f64().unwrap()
     };
-    let all: Vec<_> = invocations(world).iter().map(times).collect();
+    let all: Vec<_> = world.invocations().iter().map(times).collect();
     let running_at = |time: f64| all.iter().filter(|other| other.contains(&time)).count();
     all.iter().map(|one| running_at(one.start)).max().unwrap()
 }
@@ -77,6 +65,19 @@ fn workers_keep_their_slots_when_their_connections_are_cut() {
     let world = World::cloud(&format!("{LOG} {SLOW_RUNS} --cut-invoke 100%"));
     let expected = world.input(10_000);
     world.run(&sort("--passes 2")).ok();
+    world.assert_result("out", &expected);
+    assert!(most_at_once(&world) <= 4, "{}", most_at_once(&world));
+}
+
+#[test]
+fn the_workers_of_a_dead_driver_keep_their_slots() {
+    let world = World::cloud(&format!("{LOG} {SLOW_RUNS}"));
+    let expected = world.input(10_000);
+    let driver = world.start(&sort("--passes 2"));
+    until(|| world.names("/attempts/").len() >= 4);
+    driver.signal(Signal::KILL);
+    driver.wait();
+    world.run(&sort("--passes 2")).fails(0, &["resuming"]);
     world.assert_result("out", &expected);
     assert!(most_at_once(&world) <= 4, "{}", most_at_once(&world));
 }

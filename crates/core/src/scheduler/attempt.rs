@@ -25,6 +25,8 @@ pub(super) struct Attempt {
     pub report: Report,
     /// When that was first seen, or else when it was invoked.
     pub heard: Duration,
+    /// When the first record was written that showed it to have read as far as the latest does.
+    pub advanced: Duration,
     /// Why its reply will not come, if that is known.
     pub lost: Option<String>,
 }
@@ -70,12 +72,22 @@ impl Attempt {
         renewal_pause(self.lease_period, self.report.elapsed)
     }
 
-    /// When it will end, if it goes on from its latest record at the usual speed.
+    /// Takes in a `report` that is first seen `now`.
+    pub fn update(&mut self, now: Duration, report: Report) {
+        if report.record_bytes > self.report.record_bytes || self.report.phase == Phase::Opening {
+            self.advanced = self.started + report.elapsed;
+        }
+        self.heard = now;
+        self.report = report;
+    }
+
+    /// When it will end, if it has gone on at the usual speed since it was last seen to advance.
     pub fn estimated_end(&self, step: &Step, speeds: &Speeds) -> Duration {
         if self.report.phase == Phase::Opening {
-            return self.reported_at() + speeds.span_time(step, self.span.count());
+            return self.advanced + speeds.span_time(step, self.span.count());
         }
-        let left = work_bytes(step, self.span.count()).saturating_sub(self.report.record_bytes);
-        self.reported_at() + speeds.time_for(step, left)
+        let read = step.overread_bytes + self.report.record_bytes;
+        let left = work_bytes(step, self.span.count()).saturating_sub(read);
+        self.advanced + speeds.time_for(step, left)
     }
 }

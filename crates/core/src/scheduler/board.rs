@@ -153,10 +153,11 @@ impl Board {
         self.cells[step].wanted
     }
 
-    /// The step to hand out cells of next, and whether it holds up other work.
-    pub fn most_urgent(&self) -> Option<(StepId, bool)> {
-        let &(urgency, _, step) = self.ready.first()?;
-        Some((step, urgency != Urgency::Usual))
+    /// The steps with cells to hand out now, most urgent first, and whether each holds up other work.
+    pub fn ready(&self) -> impl Iterator<Item = (StepId, bool)> {
+        self.ready
+            .iter()
+            .map(|&(urgency, _, step)| (step, urgency != Urgency::Usual))
     }
 
     /// The wanted steps, and how many cells of each have yet to be handed out.

@@ -107,3 +107,45 @@ impl Concurrency {
         self.paused_until = now + PROBE_PERIOD;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn concurrency(quota: u32, workers: u32) -> Concurrency {
+        Concurrency::new(&Platform::lambda(quota, 2 << 30, 900.0), workers)
+    }
+
+    /// How many workers it lets start at `now`.
+    fn filled(concurrency: &mut Concurrency, now: Duration) -> u32 {
+        (0..)
+            .find(|&running| !concurrency.has_room(now, running))
+            .unwrap()
+    }
+
+    #[test]
+    fn it_keeps_to_the_lesser_of_the_quota_and_the_users_limit() {
+        assert_eq!(filled(&mut concurrency(100, 8), Duration::ZERO), 8);
+        assert_eq!(filled(&mut concurrency(8, 100), Duration::ZERO), 8);
+    }
+
+    #[test]
+    fn it_grows_no_faster_than_the_function_scales_up() {
+        let mut concurrency = concurrency(2000, 2000);
+        assert_eq!(filled(&mut concurrency, Duration::ZERO), 1000);
+        assert_eq!(filled(&mut concurrency, Duration::from_secs(5)), 1500);
+    }
+
+    #[test]
+    fn it_backs_off_at_a_refusal_and_then_probes_ever_faster() {
+        let mut concurrency = concurrency(100, 100);
+        let refused = Duration::from_secs(1);
+        concurrency.on_refusal(refused, 25);
+        assert!(concurrency.is_limiting(refused));
+        assert_eq!(concurrency.share(refused), 0.25);
+        let limits =
+            [0, 1, 2, 3].map(|probes| filled(&mut concurrency, refused + PROBE_PERIOD * probes));
+        assert_eq!(limits, [25, 26, 28, 32]);
+        assert_eq!(concurrency.share(refused + RECLAIM), 1.0);
+    }
+}

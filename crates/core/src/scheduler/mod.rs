@@ -24,6 +24,7 @@ mod board;
 mod concurrency;
 mod congestion;
 mod dispatch;
+mod idle;
 mod monitor;
 mod patience;
 mod protocol;
@@ -31,6 +32,10 @@ mod recovery;
 mod sizing;
 mod speculation;
 mod speeds;
+#[cfg(test)]
+mod testing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -55,6 +60,8 @@ use crate::task::Stop;
 
 /// The longest that a caller may go without polling.
 pub const TICK: Duration = Duration::from_millis(50);
+/// A longer gap means that the laptop slept, which says nothing of the services or the workers.
+const LONGEST_TICK: Duration = Duration::from_secs(5);
 
 /// What a run is allowed.
 #[derive(Clone, Copy, Debug)]
@@ -89,7 +96,7 @@ pub struct Scheduler {
     actions: VecDeque<Action>,
     tickets: u64,
     now: Duration,
-    next_steal: Duration,
+    next_search: Duration,
     /// Whether any worker has died, fallen silent or been slow.
     has_faults: bool,
     /// What each pass is expected to be, for as long as steps are still to be added.
@@ -124,7 +131,7 @@ impl Scheduler {
             actions: VecDeque::new(),
             tickets: config.first_ticket.0,
             now: Duration::ZERO,
-            next_steal: Duration::ZERO,
+            next_search: Duration::ZERO,
             has_faults: false,
             outlook: Vec::new(),
         }
@@ -209,7 +216,14 @@ impl Scheduler {
     }
 
     fn advance(&mut self, now: Duration) {
-        self.patience.on_tick(now.saturating_sub(self.now));
+        let passed = now.saturating_sub(self.now);
+        if passed < LONGEST_TICK {
+            self.patience.on_tick(passed);
+        } else {
+            self.attempts
+                .values_mut()
+                .for_each(|attempt| attempt.heard += passed);
+        }
         self.now = now;
     }
 

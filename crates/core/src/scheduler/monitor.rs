@@ -9,21 +9,23 @@ use std::time::Duration;
 use tracing::{debug, info};
 
 use super::attempt::{Attempt, Role};
-use super::congestion::Sample;
+use super::congestion::{Outcomes, Sample};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
 use crate::report::{Phase, Report};
 use crate::task::Stop;
 
 /// The most records that are read at once.
 const MOST_CHECKS: usize = 96;
+/// The share of the store's reads that routine checks may take.
+const CHECK_SHARE: f64 = 0.05;
 /// The least time between two looks at a record.
 const LEAST_GAP: Duration = Duration::from_millis(50);
 /// A check that takes longer met a store in trouble, which may have held up the worker too.
 const SLOW_CHECK: Duration = Duration::from_secs(1);
 /// A frozen worker cannot be told from one that has vanished, so a slot is held for this long.
 const VANISHED: Duration = Duration::from_secs(60);
-/// An invocation that failed, and has no record this long after it was due, started no worker.
-const NEVER_STARTED: Duration = Duration::from_secs(3);
+/// A worker that has been copied may still win the race for this many cells.
+const RACED_CELLS: u32 = 2;
 /// How long a worker may run on after its last record.
 const EXIT: Duration = Duration::from_secs(1);
 
@@ -87,8 +89,12 @@ impl Scheduler {
                 self.take_report(ticket, record);
                 self.judge(ticket);
             }
-            None if now > asked + SLOW_CHECK => attempt.heard += now - asked,
-            None => self.handle_silence(ticket, asked),
+            None => {
+                if now > asked + SLOW_CHECK {
+                    attempt.heard += now - asked;
+                }
+                self.handle_silence(ticket, asked);
+            }
         }
         self.schedule_check(ticket);
     }
@@ -125,6 +131,7 @@ impl Scheduler {
         } else {
             let renewed =
                 attempt.reported_at() + attempt.renewal_pause() + self.admission.overhead();
+            let renewed = renewed.max(self.next_routine_check(attempt));
             let silent = self.silent_at(attempt);
             match (self.now < renewed, self.now < silent) {
                 (true, _) => renewed,
@@ -137,6 +144,14 @@ impl Scheduler {
             .insert((due.max(self.now + LEAST_GAP), ticket));
     }
 
+    /// Checks take the store's reads too, so on a busy store some records are skipped.
+    fn next_routine_check(&self, attempt: &Attempt) -> Duration {
+        let checks_per_s = CHECK_SHARE * self.admission.reads_per_s();
+        let turn =
+            attempt.heard + Duration::from_secs_f64(f64::from(self.running()) / checks_per_s);
+        turn.min(attempt.estimated_end(&self.board.steps()[attempt.span.step], &self.speeds))
+    }
+
     /// Learns what a new record or a reply has to tell.
     fn take_report(&mut self, ticket: Ticket, report: Report) {
         let Some(attempt) = self.attempts.get_mut(&ticket) else {
@@ -145,25 +160,20 @@ impl Scheduler {
         if attempt.has_ended() {
             return;
         }
-        let sample = Sample {
-            since: attempt.reported_at(),
-            served: served(&report).saturating_sub(served(&attempt.report)),
-            refused: report
-                .usage
-                .throttled
-                .saturating_sub(attempt.report.usage.throttled),
-        };
-        self.admission.on_sample(self.now, sample);
+        self.admission.on_sample(self.now, sample(attempt, &report));
         if report.phase != Phase::Opening && attempt.demand.opening > 0.0 {
             let reads = std::mem::take(&mut attempt.demand.opening);
             let took = report.opened_after.unwrap_or(report.elapsed);
-            self.admission.on_opened(self.now, reads, took);
+            self.admission.on_opened(
+                reads,
+                took,
+                !report.held_up_opening.is_zero() || report.usage.throttled > 0,
+            );
         }
         if let Some(error) = &report.trouble {
             self.patience.on_trouble(error);
         }
-        attempt.heard = self.now;
-        attempt.report = report.clone();
+        attempt.update(self.now, report.clone());
         let span = attempt.span.clone();
         let has_replaced = attempt.replace;
         self.speeds
@@ -187,9 +197,16 @@ impl Scheduler {
             return;
         }
         let step = &self.board.steps()[attempt.span.step];
-        if attempt.role == Role::Dismissed || self.board.first_undone(&attempt.span).is_none() {
+        let is_refusing = self.admission.is_refusing(self.now);
+        let left = attempt.span.count() - self.board.count_done(&attempt.span);
+        if attempt.role == Role::Dismissed && (1..=RACED_CELLS).contains(&left) {
+            return;
+        }
+        if attempt.role == Role::Dismissed || left == 0 {
             self.revoke(ticket, Reason::Speculation);
-        } else if self.speculation.is_slow(attempt, step, &self.speeds)
+        } else if self
+            .speculation
+            .is_slow(attempt, step, &self.speeds, is_refusing)
             && self.speculation.take_budget(self.now)
         {
             info!(ticket = ticket.0, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
@@ -204,13 +221,7 @@ impl Scheduler {
         let Some(silence) = asked.checked_sub(self.silent_at(attempt)) else {
             return;
         };
-        let may_not_exist = attempt.lost.is_some() && !attempt.is_heard();
-        let is_gone = silence
-            >= if may_not_exist {
-                NEVER_STARTED
-            } else {
-                VANISHED
-            };
+        let is_gone = silence >= VANISHED;
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
         if has_cells && (is_gone || self.speculation.take_budget(self.now)) {
             info!(ticket = ticket.0, span = ?attempt.span, "replacing a silent worker");
@@ -226,7 +237,7 @@ impl Scheduler {
     fn silent_at(&self, attempt: &Attempt) -> Duration {
         if self.config.has_records {
             self.speculation
-                .silent_at(attempt, self.admission.refused_share())
+                .silent_at(attempt, self.admission.background())
         } else {
             let step = &self.board.steps()[attempt.span.step];
             self.speculation.overdue_at(attempt, step, &self.speeds)
@@ -261,8 +272,8 @@ impl Scheduler {
     }
 
     fn forget(&mut self, ticket: Ticket) {
-        debug!(ticket = ticket.0, "freeing a slot without a reply");
-        self.remove(ticket);
+        let phase = self.remove(ticket).map(|attempt| attempt.report.phase);
+        debug!(ticket = ticket.0, ?phase, "freeing a slot without a reply");
         self.actions.push_back(Action::Forget(ticket));
     }
 
@@ -273,6 +284,19 @@ impl Scheduler {
     }
 }
 
-fn served(report: &Report) -> u64 {
-    report.usage.requests.total()
+/// The requests that `attempt` has made between its latest record and `report`.
+fn sample(attempt: &Attempt, report: &Report) -> Sample {
+    let added =
+        |count: fn(&Report) -> u64| count(report).saturating_sub(count(&attempt.report)) as f64;
+    Sample {
+        since: attempt.reported_at(),
+        reads: Outcomes {
+            served: added(|report| report.usage.requests.get + report.usage.requests.list),
+            refused: added(|report| report.usage.throttled.saturating_sub(report.refused_writes)),
+        },
+        writes: Outcomes {
+            served: added(|report| report.usage.requests.put),
+            refused: added(|report| report.refused_writes),
+        },
+    }
 }

@@ -13,8 +13,6 @@ const MAX_FAILURES: u32 = 16;
 const MAX_REPAIRS: u32 = 5;
 /// A quota that other jobs are using up is worth this many times the wait for a service.
 const QUOTA_PATIENCE: u32 = 6;
-/// A longer gap between polls means that the laptop slept, which says nothing about the services.
-const LONGEST_TICK: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Patience {
@@ -49,7 +47,7 @@ impl Patience {
 
     pub fn on_tick(&mut self, passed: Duration) {
         if let Some(outage) = &mut self.outage {
-            outage.lasted += passed.min(LONGEST_TICK);
+            outage.lasted += passed;
         }
     }
 
@@ -119,4 +117,64 @@ fn count(counts: &mut BTreeMap<(StepId, u32), u32>, step: StepId, cell: u32) -> 
     let count = counts.entry((step, cell)).or_default();
     *count += 1;
     *count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn patience() -> Patience {
+        Patience::new(10 * SECOND, 60 * SECOND)
+    }
+
+    fn wait(patience: &mut Patience, seconds: u32) {
+        (0..seconds).for_each(|_| patience.on_tick(SECOND));
+    }
+
+    #[test]
+    fn it_runs_from_the_first_trouble_and_ends_with_the_real_error() {
+        let mut patience = patience();
+        patience.on_trouble("RequestTimeout");
+        wait(&mut patience, 10);
+        assert_eq!(patience.exhausted(), None, "a worker is still trying");
+        patience.on_outage(None);
+        let expected = "no work could be done for 10 s: RequestTimeout";
+        assert_eq!(patience.exhausted(), Some(Stop::Wait(expected.to_owned())));
+    }
+
+    #[test]
+    fn a_stored_cell_renews_it() {
+        let mut patience = patience();
+        patience.on_outage(None);
+        wait(&mut patience, 9);
+        patience.on_progress();
+        patience.on_outage(None);
+        wait(&mut patience, 9);
+        assert_eq!(patience.exhausted(), None);
+    }
+
+    #[test]
+    fn a_full_quota_is_waited_for_until_its_holders_must_have_timed_out() {
+        let mut patience = patience();
+        assert_eq!(patience.on_starved(), Ok(()));
+        wait(&mut patience, 119);
+        assert_eq!(
+            (patience.on_starved(), patience.exhausted()),
+            (Ok(()), None)
+        );
+        wait(&mut patience, 1);
+        assert!(patience.on_starved().is_err());
+    }
+
+    #[test]
+    fn failures_are_counted_for_each_cell() {
+        let mut patience = patience();
+        for cell in 0..100 {
+            assert_eq!(patience.on_failure(0, cell, "killed"), Ok(()));
+        }
+        let last = (2..).find(|_| patience.on_failure(0, 7, "killed").is_err());
+        assert_eq!(last, Some(MAX_FAILURES));
+    }
 }

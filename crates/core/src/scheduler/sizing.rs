@@ -236,3 +236,32 @@ fn water_fill(
     }
     level
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn level(free_s: &[u64], work_s: u64, opening_ms: u64) -> f64 {
+        let free_at: Vec<_> = free_s.iter().copied().map(Duration::from_secs).collect();
+        let opening = Duration::from_millis(opening_ms);
+        water_fill(
+            &free_at,
+            Duration::from_secs(work_s),
+            opening,
+            Duration::ZERO,
+        )
+        .as_secs_f64()
+    }
+
+    #[test]
+    fn slots_that_are_free_later_get_less_or_nothing() {
+        assert_eq!(level(&[0, 0, 10], 50, 0), 20.0);
+        assert_eq!(level(&[0, 0, 30], 50, 0), 25.0);
+    }
+
+    #[test]
+    fn on_a_busy_store_the_horizon_is_the_root_of_twice_the_work_times_the_opening() {
+        let level = level(&[0; 2000], 100_000, 200);
+        assert!((level - 200.0).abs() < 0.2, "{level}");
+    }
+}

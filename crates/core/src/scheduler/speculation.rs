@@ -48,7 +48,14 @@ impl Speculation {
     }
 
     /// Whether the latest record of `attempt` shows it to be slow, and a copy would finish first.
-    pub fn is_slow(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> bool {
+    /// While the store `is_refusing` others too, the time that it held this one up does not count.
+    pub fn is_slow(
+        &self,
+        attempt: &Attempt,
+        step: &Step,
+        speeds: &Speeds,
+        is_refusing: bool,
+    ) -> bool {
         let report = &attempt.report;
         let cells = attempt.span.count();
         let all_bytes = work_bytes(step, cells);
@@ -62,9 +69,12 @@ impl Speculation {
         if report.phase == Phase::Opening {
             usual += speeds.lead_time(step);
         }
-        let taken = report
-            .working_time()
-            .saturating_sub(report.held_up_working());
+        let excused = if is_refusing {
+            report.held_up_working()
+        } else {
+            Duration::ZERO
+        };
+        let taken = report.working_time().saturating_sub(excused);
         let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
         if report.trouble.is_some() || taken <= self.extended(allowed, attempt) {
             return false;
@@ -75,6 +85,20 @@ impl Speculation {
             false => taken,
         };
         left > speeds.span_time(step, cells.saturating_sub(report.done.len() as u32))
+    }
+
+    /// Whether `attempt` should have ended some time before `now`.
+    pub fn is_overdue(
+        &self,
+        now: Duration,
+        attempt: &Attempt,
+        step: &Step,
+        speeds: &Speeds,
+    ) -> bool {
+        let end = attempt.estimated_end(step, speeds);
+        let unseen = end.saturating_sub(attempt.advanced);
+        let slack = JITTER + speeds.cell_time(step) / 4 + unseen / 8;
+        attempt.report.trouble.is_none() && now > end + self.extended(slack, attempt)
     }
 
     /// When `attempt` counts as silent, unless it has a newer record by then. The store has lately
@@ -122,5 +146,76 @@ fn tolerance(basis: Basis) -> f64 {
         Basis::Peers => TOLERANCE_OF_PEERS,
         Basis::Others => TOLERANCE_OF_OTHERS,
         Basis::Guess => TOLERANCE_OF_GUESS,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Ticket;
+    use super::super::testing::{attempt, merge, platform, working};
+    use super::*;
+    use crate::report::Report;
+
+    /// Whether a worker with 10 cells and this `report` is slow, among peers that take a second a cell.
+    fn is_slow(report: Report, tries: u32) -> bool {
+        let mut speeds = Speeds::new(&platform());
+        let attempt = Attempt {
+            report,
+            tries,
+            ..attempt(0..10)
+        };
+        for ticket in 0..3 {
+            speeds.on_report(
+                Ticket(ticket),
+                &merge(10),
+                &attempt.span,
+                &working(2.0, 2.0),
+            );
+        }
+        Speculation::new(&platform(), 32).is_slow(&attempt, &merge(10), &speeds, true)
+    }
+
+    #[test]
+    fn a_worker_is_slow_beside_its_peers() {
+        assert!(is_slow(working(2.0, 10.0), 0));
+        assert!(!is_slow(working(2.0, 3.0), 0));
+    }
+
+    #[test]
+    fn one_that_would_beat_its_copy_is_left_alone() {
+        assert!(!is_slow(working(9.5, 20.0), 0));
+    }
+
+    #[test]
+    fn one_that_waits_for_the_store_is_left_alone() {
+        let held_up = Duration::from_secs(8);
+        assert!(!is_slow(
+            Report {
+                held_up,
+                ..working(2.0, 10.0)
+            },
+            0
+        ));
+        let trouble = Some("503".to_owned());
+        assert!(!is_slow(
+            Report {
+                trouble,
+                ..working(2.0, 10.0)
+            },
+            0
+        ));
+    }
+
+    #[test]
+    fn cells_that_were_slow_for_others_get_longer() {
+        assert!(!is_slow(working(2.0, 10.0), 3));
+    }
+
+    #[test]
+    fn copies_are_capped() {
+        let mut speculation = Speculation::new(&platform(), 80);
+        let mut taken = |now| (0..100).filter(|_| speculation.take_budget(now)).count();
+        assert_eq!(taken(Duration::ZERO), 10);
+        assert_eq!(taken(BUDGET_PERIOD / 2), 5);
     }
 }

@@ -135,3 +135,45 @@ fn speed(step: &Step, cells: u32, report: &Report) -> Option<f64> {
 pub(super) fn reading_bytes(step: &Step, cells: u32) -> u64 {
     u64::from(cells) * step.cell_bytes - step.cell_bytes / 8
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::testing::{CELL_BYTES, merge, platform, working};
+    use super::*;
+
+    fn hear(speeds: &mut Speeds, ticket: u64, cells_read: f64, seconds: f64) {
+        let span = Span {
+            step: 0,
+            cells: 0..10,
+        };
+        speeds.on_report(
+            Ticket(ticket),
+            &merge(10),
+            &span,
+            &working(cells_read, seconds),
+        );
+    }
+
+    #[test]
+    fn the_guess_gives_way_to_the_median_of_the_peers() {
+        let mut speeds = Speeds::new(&platform());
+        assert_eq!(speeds.basis(&merge(10)), Basis::Guess);
+        for (ticket, seconds) in [(0, 8.0), (1, 40.0), (2, 8.0)] {
+            hear(&mut speeds, ticket, 2.0, seconds);
+        }
+        assert_eq!(speeds.basis(&merge(10)), Basis::Peers);
+        assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 4);
+
+        let sort = Step::new(Kind::Sort, 10, CELL_BYTES);
+        assert_eq!(speeds.basis(&sort), Basis::Others);
+        assert_eq!(speeds.cell_time(&sort).as_secs(), 4);
+    }
+
+    #[test]
+    fn a_slow_worker_counts_once_however_often_it_reports() {
+        let mut speeds = Speeds::new(&platform());
+        (0..3).for_each(|ticket| hear(&mut speeds, ticket, 2.0, 2.0));
+        (1..9).for_each(|cells| hear(&mut speeds, 9, cells.into(), 5.0 * f64::from(cells)));
+        assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 1);
+    }
+}

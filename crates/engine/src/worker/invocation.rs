@@ -127,6 +127,7 @@ impl Invocation {
             elapsed: self.started.elapsed(),
             record_bytes: self.meter.record_bytes(),
             trouble: self.stores.trouble(),
+            refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,
             read_bytes: traffic.read_bytes,
             written_bytes: traffic.written_bytes,

@@ -1,0 +1,141 @@
+//! Uses for a slot that no waiting work needs.
+//!
+//! A pass ends with its last worker. So when slots and the store are idle, they are spent on
+//! whichever running attempt is likely to hold up the rest.
+
+use std::time::Duration;
+
+use tracing::{debug, info};
+
+use super::attempt::{Attempt, Role};
+use super::board::Claim;
+use super::speeds::Basis;
+use super::{Action, Reason, Scheduler, Ticket};
+use crate::report::Phase;
+use crate::step::Span;
+
+/// The longest span that is worth a backup.
+const MOST_BACKUP_CELLS: u32 = 4;
+/// The least that is worth taking from a running worker, which learns of it only about two cells
+/// later, when its write is refused.
+const LEAST_STOLEN_CELLS: u32 = 2;
+const LEAST_STOLEN_TIME: Duration = Duration::from_secs(2);
+/// How often all the running attempts are searched.
+const SEARCH_PERIOD: Duration = Duration::from_millis(100);
+
+impl Scheduler {
+    pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
+        if !self.admission.is_idle(self.now) {
+            return None;
+        }
+        if let Some(backup) = self.start_backup() {
+            return Some(backup);
+        }
+        if self.now < self.next_search {
+            return None;
+        }
+        self.copy_overdue();
+        let theft = self.steal();
+        if theft.is_none() {
+            self.next_search = self.now + SEARCH_PERIOD;
+        }
+        theft
+    }
+
+    /// Once workers have been seen to fail, a short span that has just started is given to a second
+    /// worker too. That saves the time to notice a failure.
+    fn start_backup(&mut self) -> Option<Action> {
+        if !self.has_faults {
+            return None;
+        }
+        let is_young = |attempt: &&mut Attempt| {
+            let step = &self.board.steps()[attempt.span.step];
+            self.now < attempt.started + self.speeds.span_time(step, 0)
+        };
+        let mut young = self.attempts.values_mut().rev().take_while(is_young);
+        let owner = young.find(|attempt| {
+            attempt.role == Role::Owner { has_backup: false }
+                && attempt.span.count() <= MOST_BACKUP_CELLS
+                && !attempt.replace
+        })?;
+        owner.role = Role::Owner { has_backup: true };
+        let claim = Claim {
+            span: owner.span.clone(),
+            tries: owner.tries + 1,
+            reason: Reason::Speculation,
+            replace: false,
+        };
+        Some(self.start(claim, Role::Backup))
+    }
+
+    /// Hands out again what is left of attempts that should have ended. They race their copies.
+    fn copy_overdue(&mut self) {
+        let is_overdue = |attempt: &Attempt| {
+            let step = &self.board.steps()[attempt.span.step];
+            self.speculation
+                .is_overdue(self.now, attempt, step, &self.speeds)
+        };
+        let overdue = self.comparable().filter(|(_, attempt)| is_overdue(attempt));
+        for ticket in Vec::from_iter(overdue.map(|(ticket, _)| ticket)) {
+            if self.speculation.take_budget(self.now) {
+                info!(ticket = ticket.0, "copying an overdue worker");
+                self.dismiss(ticket, Reason::Speculation, None);
+            }
+        }
+    }
+
+    /// Takes half of what is left from the attempt that will end last. Spans are cut to estimates,
+    /// and this corrects them when the store or a worker turns out otherwise.
+    fn steal(&mut self) -> Option<Action> {
+        if self.concurrency.only_spares_left(self.running()) {
+            return None;
+        }
+        let step_of = |attempt: &Attempt| &self.board.steps()[attempt.span.step];
+        let (end, ticket) = self
+            .comparable()
+            .filter(|(_, attempt)| attempt.report.phase == Phase::Working)
+            .map(|(ticket, attempt)| {
+                (
+                    attempt.estimated_end(step_of(attempt), &self.speeds),
+                    ticket,
+                )
+            })
+            .max()?;
+        let victim = &self.attempts[&ticket];
+        let step = step_of(victim);
+        // The thief would need this long for no cells at all, and the two share the rest.
+        let overhead = self.speeds.span_time(step, 0) + self.admission.round_trip();
+        let shared = end.saturating_sub(self.now + overhead);
+        let cell = self.speeds.cell_time(step);
+        let cells = ((shared / 2).div_duration_f64(cell) as u32).min(victim.span.count() - 1);
+        if cells < LEAST_STOLEN_CELLS || cell * cells < LEAST_STOLEN_TIME {
+            return None;
+        }
+        let span = &mut self.attempts.get_mut(&ticket)?.span;
+        let stolen = Span {
+            step: span.step,
+            cells: span.cells.end - cells..span.cells.end,
+        };
+        span.cells.end -= cells;
+        debug!(ticket = ticket.0, ?stolen, "shortening a span");
+        let claim = Claim {
+            span: stolen,
+            tries: 0,
+            reason: Reason::Continuation,
+            replace: false,
+        };
+        Some(self.start(claim, Role::Owner { has_backup: false }))
+    }
+
+    /// The attempts that are alone with their cells, and whose peers' speed is known.
+    fn comparable(&self) -> impl Iterator<Item = (Ticket, &Attempt)> {
+        let attempts = self
+            .attempts
+            .iter()
+            .map(|(&ticket, attempt)| (ticket, attempt));
+        attempts.filter(|(_, attempt)| {
+            attempt.role == Role::Owner { has_backup: false }
+                && self.speeds.basis(&self.board.steps()[attempt.span.step]) == Basis::Peers
+        })
+    }
+}
