@@ -37,6 +37,8 @@ pub struct Run<'a> {
 /// An invocation, on the history's clock.
 pub struct Invocation<'a> {
     pub attempt: &'a Attempt,
+    /// The index of the run that started it.
+    pub run: usize,
     pub start_s: f64,
     pub end_s: f64,
     /// What was out of the ordinary about it, if anything.
@@ -49,13 +51,14 @@ impl<'a> History<'a> {
         let runs = lay_out(sessions);
         let seconds = runs.iter().map(|run| run.end_s).fold(0.0, f64::max);
         let mut invocations = Vec::new();
-        for run in &runs {
+        for (index, run) in runs.iter().enumerate() {
             let reached_commit = committed && run.end_s >= seconds;
             let attempts = &run.session.attempts;
             let setbacks = incident::find(attempts, reached_commit);
             invocations.extend(attempts.iter().zip(setbacks).map(|(attempt, setback)| {
                 Invocation {
                     attempt,
+                    run: index,
                     start_s: run.at(attempt.start_s),
                     end_s: run.at(attempt.end_s.max(attempt.start_s)),
                     setback,

@@ -1,5 +1,7 @@
 //! Each pass's time, the least that it could have taken, and what held it back.
 
+use std::collections::BTreeMap;
+
 use skysort_core::formats::session::Limit;
 use skysort_core::formats::session::{Attempt, Fate, Limits};
 use skysort_core::step::Kind;
@@ -62,7 +64,7 @@ pub struct Diagnosis {
     pub floor_s: f64,
     /// What the driver took the platform to allow.
     pub limits: Limits,
-    /// How fast the median worker moved bytes, in its busier direction.
+    /// How fast the median worker's link ran.
     pub link_bytes_per_s: f64,
     /// The share of its processor time that the median worker used.
     pub processor_share: f64,
@@ -94,11 +96,13 @@ impl Pass {
         };
         let invocations: Vec<_> = history.invocations.iter().filter(own).collect();
         // A worker that was overtaken can run on for long after its pass is complete.
-        let mattered = invocations.iter().filter(|it| match it.attempt.fate {
-            Fate::Finished => true,
-            _ => it.setback.is_none(),
-        });
-        let ends = mattered.map(|it| it.end_s).reduce(f64::max);
+        let finished = finish_times(&invocations).into_iter();
+        let unfinished = invocations
+            .iter()
+            .filter(|it| it.attempt.fate == Fate::Outlived && it.setback.is_none());
+        let ends = finished
+            .chain(unfinished.map(|it| it.end_s))
+            .reduce(f64::max);
         let refused = total(&invocations, |it| it.throttled.into());
         let served = total(&invocations, |it| it.requests.total() as f64);
         let mut pass = Self {
@@ -126,18 +130,19 @@ impl Pass {
         let median = |value: &dyn Fn(&Attempt) -> f64| {
             quantile(bulk.iter().map(|it| value(it.attempt)), 0.5)
         };
+        let bulk_end_s = quantile(finish_times(&bulk).into_iter(), BULK);
         let waiting_s = total(&bulk, |it| store_wait_s(it, &limits));
         let mut diagnosis = Diagnosis {
             bottleneck: Bottleneck::Links,
             floor_s: floor_s(&bulk, stored_bytes, &limits, history.most_workers()),
             limits,
-            link_bytes_per_s: median(&|it| link_bytes(it) / working_s(it))?,
+            link_bytes_per_s: median(&|it| serial_bytes(it) / working_s(it))?,
             processor_share: median(&|it| processor_s(it, &limits) / working_s(it))?,
             quota_s: self.held_back_s(history, Limit::Quota),
             store_s: self
                 .held_back_s(history, Limit::Store)
                 .max(self.seconds() * waiting_s / total(&bulk, seconds).max(1e-3)),
-            tail_s: (self.end_s - bulk_stored_at(&bulk).unwrap_or(self.end_s)).max(0.0),
+            tail_s: (self.end_s - bulk_end_s.unwrap_or(self.end_s)).max(0.0),
         };
         let waits = [
             (diagnosis.quota_s, Bottleneck::Quota),
@@ -186,17 +191,27 @@ fn floor_s(bulk: &[&Invocation], stored_bytes: f64, limits: &Limits, most_worker
     needed * links_s.max(processors_s).max(store_s)
 }
 
-/// When the pass had stored the [`BULK`] of its cells.
-fn bulk_stored_at(bulk: &[&Invocation]) -> Option<f64> {
-    let finished = bulk.iter().filter(|it| it.attempt.fate == Fate::Finished);
-    let cells = finished.flat_map(|it| std::iter::repeat_n(it.end_s, it.attempt.done as usize));
-    quantile(cells, BULK)
+/// For each cell, the end of the first invocation that finished with it.
+fn finish_times(invocations: &[&Invocation]) -> Vec<f64> {
+    let mut times = BTreeMap::new();
+    for it in invocations
+        .iter()
+        .filter(|it| it.attempt.fate == Fate::Finished)
+    {
+        for cell in it.attempt.first_cell..it.attempt.first_cell + it.attempt.cells {
+            let time = times
+                .entry((it.run, it.attempt.step, cell))
+                .or_insert(it.end_s);
+            *time = it.end_s.min(*time);
+        }
+    }
+    times.into_values().collect()
 }
 
 /// The time that an invocation spent opening its sources, and pausing after refusals. The pauses
 /// are not timed, so they are bounded by their number, and by the time that its link was not needed.
 fn store_wait_s(attempt: &Attempt, limits: &Limits) -> f64 {
-    let spare_s = working_s(attempt) - link_bytes(attempt) / limits.link_bytes_per_s;
+    let spare_s = working_s(attempt) - serial_bytes(attempt) / limits.link_bytes_per_s;
     let pauses_s = f64::from(attempt.throttled) * LONGEST_BACK_OFF_S;
     f64::from(attempt.opened_s) + spare_s.clamp(0.0, pauses_s)
 }
@@ -217,6 +232,11 @@ fn link_bytes(attempt: &Attempt) -> f64 {
     attempt.read_bytes.max(attempt.written_bytes) as f64
 }
 
+/// The bytes that had to cross the link one after another. Uploads overlap downloads, but for the last.
+fn serial_bytes(attempt: &Attempt) -> f64 {
+    link_bytes(attempt) + attempt.written_bytes as f64 / f64::from(attempt.done.max(1))
+}
+
 fn working_s(attempt: &Attempt) -> f64 {
     (seconds(attempt) - f64::from(attempt.opened_s)).max(1e-3)
 }
@@ -235,7 +255,10 @@ mod tests {
     /// Twenty workers whose links need 10 s for their share, and that take `end_s`.
     fn job(end_s: f32, change: impl Fn(&mut Attempt)) -> Session {
         let mut attempts = vec![attempt(0, 0.0, end_s); 20];
-        attempts.iter_mut().for_each(change);
+        for (attempt, number) in attempts.iter_mut().zip(0..) {
+            attempt.first_cell = 5 * number;
+            change(attempt);
+        }
         session(attempts)
     }
 
@@ -291,16 +314,12 @@ mod tests {
 
     #[test]
     fn one_late_worker_is_a_tail_unless_it_was_overtaken() {
-        let with = |fate| {
-            let mut attempts = vec![attempt(0, 0.0, 12.0); 19];
-            attempts.push(Attempt {
-                fate,
-                ..attempt(0, 0.0, 60.0)
-            });
-            diagnose(&session(attempts)).bottleneck
-        };
-        assert_eq!(with(Fate::Finished), Bottleneck::LastWorkers);
-        assert_eq!(with(Fate::Yielded), Bottleneck::Links);
+        let mut session = job(12.0, |_| {});
+        session.attempts[0].end_s = 60.0;
+        session.seconds = 60.0;
+        assert_eq!(diagnose(&session).bottleneck, Bottleneck::LastWorkers);
+        session.attempts.push(attempt(0, 2.0, 14.0));
+        assert_eq!(diagnose(&session).bottleneck, Bottleneck::Links);
     }
 
     #[test]

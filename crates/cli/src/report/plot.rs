@@ -131,7 +131,7 @@ pub fn legend(entries: impl IntoIterator<Item = (String, String)>) -> Markup {
 
 /// The class that gives a pass its colour.
 pub fn pass_class(pass: u8) -> String {
-    format!("pass{}", pass % 3)
+    format!("pass{}", pass % 4)
 }
 
 #[cfg(test)]

@@ -73,8 +73,8 @@ fn evidence(diagnosis: &Diagnosis, on_s3: bool) -> String {
         [diagnosis.quota_s, diagnosis.store_s, diagnosis.tail_s].map(human::seconds);
     match diagnosis.bottleneck {
         Bottleneck::Quota => format!(
-            "For {quota}, Lambda refused to start more workers. \
-             Other functions in the account share its quota."
+            "For {quota}, Lambda would start no more workers. It adds them gradually, within a \
+             quota that the account's other functions share."
         ),
         Bottleneck::Store if on_s3 => format!(
             "Workers waited about {store} for the store. \
@@ -102,11 +102,11 @@ fn facts(pass: &Pass, on_s3: bool) -> String {
             diagnosis.limits.link_bytes_per_s,
         ]
         .map(|bytes_per_s| human::rate(bytes_per_s as u64, 1.0));
-        facts += &format!(
-            " A typical one moved {moved} (the plan assumed {assumed}), \
-             and used {:.0}% of its processor.",
-            100.0 * diagnosis.processor_share
-        );
+        facts += &format!(" A typical one transferred at {moved} (the plan assumed {assumed})");
+        if let percent @ 1.0.. = (100.0 * diagnosis.processor_share).round() {
+            facts += &format!(", and used {percent}% of its processor");
+        }
+        facts += ".";
     }
     if on_s3 && pass.refused_share > 0.0 {
         let percent = skysort_units::digits(100.0 * pass.refused_share, 1).max(0.1);

@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::world::{World, until};
 
 /// Sixteen workers with about three seconds of downloading in each pass.
-const CLOUD: &str = "--concurrency 64 --memory 64MiB --link 512KiB";
+const CLOUD: &str = "--invocation-log invocations --concurrency 64 --memory 64MiB --link 512KiB";
 const SORT: &str = "sort @in @out --workers 16 --worker-link 512KiB --passes 2";
 const RECORDS: usize = 250_000;
 
