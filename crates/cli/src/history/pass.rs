@@ -51,7 +51,7 @@ pub struct Pass {
     pub most_workers: usize,
     /// The share of its requests that the store answered with 503.
     pub refused_share: f64,
-    /// Missing if the job's version recorded too little.
+    /// Missing until it has stored something, and if the job's version recorded too little.
     pub diagnosis: Option<Diagnosis>,
 }
 
@@ -113,7 +113,9 @@ impl Pass {
             refused_share: refused / (refused + served).max(1.0),
             diagnosis: None,
         };
-        pass.diagnosis = pass.diagnose(history, &invocations, stored_bytes);
+        if stored_bytes > 0.0 {
+            pass.diagnosis = pass.diagnose(history, &invocations, stored_bytes);
+        }
         Some(pass)
     }
 

@@ -10,17 +10,19 @@ const CLOUD: &str = "--invocation-log invocations --concurrency 64 --memory 64Mi
 const SORT: &str = "sort @in @out --workers 16 --worker-link 512KiB --passes 2";
 const RECORDS: usize = 250_000;
 
+/// The body of a report.
 struct Page(String);
 
 impl Page {
     fn of(world: &World) -> Self {
-        Self(String::from_utf8(world.run("report @out").ok().out).unwrap())
+        let page = String::from_utf8(world.run("report @out").ok().out).unwrap();
+        Self(page.split_once("<body>").unwrap().1.to_owned())
     }
 
     /// The first number on the page that `unit` follows.
     #[track_caller]
     fn figure(&self, unit: &str) -> f64 {
-        let (_, body) = self.0.split_once("<body>").unwrap();
+        let body = &self.0;
         let mut numbers = body.match_indices(unit).filter_map(|(at, _)| {
             let number = body[..at].rsplit([' ', '>']).next()?;
             number.replace(',', "").parse().ok()
@@ -137,7 +139,7 @@ fn a_quota_is_named_and_the_workers_tile_shows_what_ran_not_what_was_planned() {
 fn a_busy_store_is_told_from_busy_links() {
     for (option, limit) in [
         ("", "the workers' links"),
-        ("--reads-per-second 30", "the store"),
+        ("--reads-per-second 100", "the store"),
     ] {
         let world = World::cloud(&format!("{CLOUD} {option}"));
         world.input(RECORDS / 2);
@@ -154,11 +156,14 @@ fn an_interrupted_run_shows_its_requests_its_progress_and_how_to_resume() {
     driver.signal(Signal::INT);
     driver.wait().fails(130, &[]);
     let page = Page::of(&world);
-    assert!(page.0.contains("unfinished, abandoned") && page.0.contains("sort: 100% stored"));
-    assert!(
-        page.0
-            .contains("skysort sort s3://bucket/in/ s3://bucket/out")
-    );
+    for words in [
+        "unfinished, abandoned",
+        "sort: 100% stored",
+        "merge: 0% stored",
+        "skysort sort s3://bucket/in/ s3://bucket/out",
+    ] {
+        assert!(page.0.contains(words), "no {words:?} in {}", page.0);
+    }
     assert!(page.figure(" served") > 0.0);
 }
 
