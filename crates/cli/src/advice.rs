@@ -39,7 +39,7 @@ impl<'a> Adviser<'a> {
             (false, false) => "run the command again with that change",
             (false, true) => "run the command again with that change, and without --restart",
         };
-        let cancel = self.command(&["cancel", self.value("output").unwrap_or("OUTPUT")]);
+        let cancel = self.command(&["cancel", self.output().unwrap_or("OUTPUT")]);
         format!("To resume, {again}. To give the job up, run {cancel}.")
     }
 
@@ -65,7 +65,7 @@ impl<'a> Adviser<'a> {
                 format!("lower --file-size to {}", size(*bytes, u64::div_euclid))
             }
             Remedy::Passes(passes) => format!("use --passes auto or {passes}"),
-            Remedy::RecordSize(bytes) => format!("pass --record-size {bytes}"),
+            Remedy::RecordSize(bytes) => self.record_size(*bytes),
             Remedy::AllowUnchecked => {
                 "use an https:// endpoint, or pass --allow-unchecked-input".to_owned()
             }
@@ -75,16 +75,35 @@ impl<'a> Adviser<'a> {
         }
     }
 
+    /// A record size alone is refused if the key then lies outside the record.
+    fn record_size(&self, bytes: usize) -> String {
+        let number = |name| {
+            self.value(name)
+                .and_then(|value| value.parse::<usize>().ok())
+        };
+        let key_end = ["key_offset", "key_size"]
+            .into_iter()
+            .filter_map(number)
+            .sum::<usize>();
+        match key_end <= bytes {
+            true => format!("pass --record-size {bytes}"),
+            false => {
+                format!("pass --record-size {bytes} and a --key-offset and --key-size within it")
+            }
+        }
+    }
+
     /// The `deploy` that lets this command's function reach its input and output.
     fn deploy(&self) -> String {
         let mut words = vec!["deploy"];
-        for (name, flag) in [
-            ("input", "--input"),
-            ("output", "--output"),
-            ("function", "--function"),
-        ] {
-            words.extend(self.values(name).flat_map(|value| [flag, value]));
-        }
+        let mut paths: Vec<_> = self.values("input").chain(self.values("output")).collect();
+        let output = paths.pop();
+        words.extend(paths.into_iter().flat_map(|input| ["--input", input]));
+        words.extend(output.into_iter().flat_map(|output| ["--output", output]));
+        words.extend(
+            self.values("function")
+                .flat_map(|name| ["--function", name]),
+        );
         self.command(&words)
     }
 
@@ -97,6 +116,11 @@ impl<'a> Adviser<'a> {
             }
         }
         format!("`skysort {}`", line.join(" "))
+    }
+
+    /// The OUTPUT, which in `sort` is the last of a list of paths.
+    fn output(&self) -> Option<&'a str> {
+        self.values("output").last()
     }
 
     /// An argument as it was typed, if this command has it.
@@ -151,12 +175,12 @@ mod tests {
 
     #[test]
     fn a_suggested_command_is_quoted_and_reaches_the_same_account() {
-        let line = "skysort sort s3://b/in/ 's3://b/week 1/' --function f --profile work";
+        let line = "skysort sort s3://b/in/ s3://c/ 's3://b/week 1/' --function f --profile work";
         let (deploy, resume) = advise(line, Remedy::Deploy);
         assert_eq!(
             deploy,
-            "no; run `skysort deploy --input s3://b/in/ --output 's3://b/week 1/' --function f \
-             --profile work`"
+            "no; run `skysort deploy --input s3://b/in/ --input s3://c/ \
+             --output 's3://b/week 1/' --function f --profile work`"
         );
         assert!(resume.ends_with("`skysort cancel 's3://b/week 1/' --profile work`."));
     }
@@ -168,6 +192,8 @@ mod tests {
             (Remedy::FileSizeAtLeast(20_001), "--file-size to 21kB"),
             (Remedy::MemoryAtLeast(64 * MIB + 1), "--memory to 65MiB"),
             (Remedy::MemoryAtMost(64 * MIB + 1), "--memory to 64MiB"),
+            (Remedy::RecordSize(10), "pass --record-size 10"),
+            (Remedy::RecordSize(9), "--key-size within it"),
             (Remedy::CostLimit(0.0012), "--max-cost 0.01"),
         ] {
             let (said, _) = advise("skysort sort in out", remedy);

@@ -216,7 +216,7 @@ pub fn keys(keys: &[Vec<u8>]) -> String {
             false => format!("0x{}{rest}", hex::encode(start)),
         }
     };
-    keys.iter().map(show).collect::<Vec<_>>().join(", ")
+    keys.iter().map(show).collect::<Vec<_>>().join(", ") + ", …"
 }
 
 #[cfg(test)]
@@ -227,11 +227,11 @@ mod tests {
     fn keys_show_a_line_ending_that_is_out_of_place_and_cannot_command_the_terminal() {
         assert_eq!(
             keys(&[b"ab\r\n".into(), b"c d".into()]),
-            r#""ab\r\n", "c d""#
+            r#""ab\r\n", "c d", …"#
         );
         assert_eq!(
             keys(&[b"\x1b[2J".into(), b"ab".into()]),
-            "0x1b5b324a, 0x6162"
+            "0x1b5b324a, 0x6162, …"
         );
     }
 }

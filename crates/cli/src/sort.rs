@@ -6,7 +6,7 @@ use serde::Serialize;
 use skysort_core::plan::Plan;
 use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::Checksum;
-use skysort_engine::{Location, Preview, SortRequest, Sorted};
+use skysort_engine::{Error, ErrorKind, Location, Preview, SortRequest, Sorted};
 
 use crate::advice::Adviser;
 use crate::exit::Unfinished;
@@ -29,15 +29,17 @@ Examples:
 The result is the files that OUTPUT/_manifest.json lists. Equal keys keep their input order.
 After Ctrl-C or a crash, run the same command again to resume.";
 
+// clap can fill a list before a last argument only if no flag stands between them. So the list
+// comes last here, and `locations` takes OUTPUT from its end.
 #[derive(Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, override_usage = "skysort sort [OPTIONS] <INPUT>... <OUTPUT>")]
 pub struct Sort {
     /// A file, a folder, s3://bucket/key or s3://bucket/prefix/; several are taken in turn
+    #[arg(value_hint = ValueHint::AnyPath)]
+    input: String,
+    /// The last path: an empty or new folder or prefix, outside INPUT
     #[arg(required = true, value_hint = ValueHint::AnyPath)]
-    input: Vec<Location>,
-    /// An empty or new folder or prefix, outside INPUT
-    #[arg(value_hint = ValueHint::DirPath, value_parser = Location::parse_output)]
-    output: Location,
+    output: Vec<String>,
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
     dry_run: bool,
@@ -73,7 +75,8 @@ pub struct Sort {
 
 impl Sort {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
-        let mut request = SortRequest::new(self.filter.select(self.input), self.output);
+        let (inputs, output) = self.locations()?;
+        let mut request = SortRequest::new(self.filter.select(inputs), output);
         request.layout = self.layout.layout()?;
         request.passes = self.passes.0;
         request.file_bytes = self.file_size;
@@ -102,6 +105,18 @@ impl Sort {
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// The INPUTs and the OUTPUT.
+    fn locations(&self) -> Result<(Vec<Location>, Location), Error> {
+        let (output, more_inputs) = self.output.split_last().expect("clap requires one");
+        let inputs = [&self.input].into_iter().chain(more_inputs);
+        let inputs: Result<_, String> = inputs.map(|input| input.parse()).collect();
+        Ok((
+            inputs.map_err(|why| ErrorKind::Usage.error(format!("INPUT {why}")))?,
+            Location::parse_output(output)
+                .map_err(|why| ErrorKind::Usage.error(format!("OUTPUT {why}")))?,
+        ))
     }
 }
 
@@ -175,7 +190,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     println!("Input   {data} in {}", human::count(preview.files, "file"));
     println!("Layout  {}", figures::layout(&request.layout));
     if !preview.keys.is_empty() {
-        println!("Keys    {}, …", figures::keys(&preview.keys));
+        println!("Keys    {}", figures::keys(&preview.keys));
     }
     println!("Plan    {}", figures::plan_headline(plan));
     for (pass, number) in figures::plan_passes(plan, preview.bytes).iter().zip(1..) {

@@ -110,7 +110,7 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
         "Time",
         format!(
             "{}, in {runs} of `skysort sort`",
-            human::seconds(history.seconds)
+            human::seconds(history.job_s())
         ),
     );
     row("Cost", Bill::new(&status.bill, output.is_s3()).to_string());
@@ -156,7 +156,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
             records: job.layout.count(job.bytes()),
             bytes: job.bytes(),
             passes: job.plan.passes(),
-            seconds: history.seconds,
+            seconds: history.job_s(),
             bill: Bill::new(&status.bill, output.is_s3()),
         },
         progress: status.passes.iter().map(figures::share_done).collect(),

@@ -66,6 +66,7 @@ fn wrong_usage_exits_2_and_repeats_the_bad_value() {
             "sort raw out --local --function f",
             ["--local", "--function"],
         ),
+        ("sort raw gs://b/out", ["gs://b/out", "s3://bucket/prefix/"]),
         ("sort raw out*", ["\"out*\"", "wildcard"]),
         ("sort raw -", ["\"-\"", "standard output"]),
         ("sort raw ~/out", ["\"~/out\"", "shell"]),
@@ -132,6 +133,18 @@ fn every_command_gives_the_same_count_and_checksum() {
             .is_file()
     );
     assert!(ok(&dir, "sort raw out").starts_with("Already sorted: 10,000 records (1 MB)"));
+}
+
+#[test]
+fn flags_may_stand_between_input_and_output_and_a_sort_shows_its_keys() {
+    let dir = with_input();
+    let ran = run(&dir, "sort raw --key-size 4 --json out");
+    assert_eq!(ran.code, 0, "{}", ran.err);
+    assert!(
+        ran.err.contains("key of 4 bytes") && ran.err.contains("Keys: 0x"),
+        "{}",
+        ran.err
+    );
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct History<'a> {
     pub invocations: Vec<Invocation<'a>>,
     /// The end of the clock.
     pub seconds: f64,
+    /// When the manifest was stored, if it was. Drivers go on for a while, to clean up.
+    pub committed_s: Option<f64>,
 }
 
 /// One driver's session, on the history's clock.
@@ -50,9 +52,15 @@ impl<'a> History<'a> {
     pub fn new(sessions: &'a [Session], committed: bool) -> Self {
         let runs = lay_out(sessions);
         let seconds = runs.iter().map(|run| run.end_s).fold(0.0, f64::max);
+        let commits = runs
+            .iter()
+            .filter_map(|run| Some(run.at(run.session.committed_s?)));
+        // Version 0.1 did not record the moment.
+        let committed_s = committed.then(|| commits.fold(seconds, f64::min));
         let mut invocations = Vec::new();
         for (index, run) in runs.iter().enumerate() {
-            let reached_commit = committed && run.end_s >= seconds;
+            let reached_commit =
+                committed_s.is_some_and(|at| (run.start_s..=run.end_s).contains(&at));
             let attempts = &run.session.attempts;
             let setbacks = incident::find(attempts, reached_commit);
             invocations.extend(attempts.iter().zip(setbacks).map(|(attempt, setback)| {
@@ -70,7 +78,13 @@ impl<'a> History<'a> {
             runs,
             invocations,
             seconds,
+            committed_s,
         }
+    }
+
+    /// The time to the manifest, or so far.
+    pub fn job_s(&self) -> f64 {
+        self.committed_s.unwrap_or(self.seconds)
     }
 
     /// How many invocations had this incident.
@@ -171,5 +185,16 @@ mod tests {
         assert_eq!(starts, [0.0, 1.0, 5.0, 20.0]);
         assert_eq!(history.seconds, 25.0);
         assert_eq!(history.most_workers(), 3);
+    }
+
+    #[test]
+    fn cleaning_up_is_not_part_of_the_time_to_the_manifest() {
+        let sessions = [Session {
+            seconds: 30.0,
+            committed_s: Some(13.0),
+            ..session(vec![attempt(0, 0.0, 12.0)])
+        }];
+        assert_eq!(History::new(&sessions, true).job_s(), 13.0);
+        assert_eq!(History::new(&sessions, false).job_s(), 30.0);
     }
 }

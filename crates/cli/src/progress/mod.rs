@@ -71,12 +71,19 @@ impl Display {
                 plan,
                 forecast,
                 bill,
-                ..
+                layout,
+                keys,
             } => {
                 let price = figures::Bill::new(&bill, screen.on_s3).price_clause();
                 let time = human::seconds(forecast.seconds);
                 let plan = figures::plan_headline(&plan);
-                TERMINAL.suspend(|| eprintln!("Plan: {plan}, in about {time}{price}."));
+                TERMINAL.suspend(|| {
+                    eprintln!("Layout: {}.", figures::layout(&layout));
+                    if !keys.is_empty() {
+                        eprintln!("Keys: {}", figures::keys(&keys));
+                    }
+                    eprintln!("Plan: {plan}, in about {time}{price}.");
+                });
                 screen.pace.forecast_s = Some(forecast.seconds);
             }
             Event::Progress(progress) => screen.update(&progress),

@@ -41,7 +41,7 @@ pub fn render(output: &Location, status: &Status) -> Markup {
                 (headline(output, status, &history))
                 (gaps(&history))
                 @if !passes.is_empty() {
-                    (stages::section(&history, &passes, state == State::Committed, output.is_s3()))
+                    (stages::section(&history, &passes, output.is_s3()))
                     (workers(&history, &costly[..costly.len().min(incidents::SHOWN)]))
                     @if !costly.is_empty() { (incidents::section(&costly)) }
                     (charts::requests(&history))
@@ -85,7 +85,7 @@ fn headline(output: &Location, status: &Status, history: &History) -> Markup {
     let job = &status.job;
     let usage = &status.bill.usage;
     let pace = match status.state {
-        State::Committed => human::rate(job.bytes(), history.seconds),
+        State::Committed => human::rate(job.bytes(), history.job_s()),
         _ => "of work so far".to_owned(),
     };
     let records = human::count(job.layout.count(job.bytes()), "record");
@@ -95,7 +95,7 @@ fn headline(output: &Location, status: &Status, history: &History) -> Markup {
     html! {
         div.tiles {
             div { b { (human::bytes(job.bytes())) } (records) }
-            div { b { (human::seconds(history.seconds)) } (pace) }
+            div { b { (human::seconds(history.job_s())) } (pace) }
             div { b { (workers) } "at most, in " (invocations) }
             @if output.is_s3() { div { b { (human::dollars(status.bill.dollars())) } (requests) } }
         }

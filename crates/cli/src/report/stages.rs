@@ -7,7 +7,7 @@ use crate::history::{Bottleneck, Diagnosis, History, Pass};
 use crate::{figures, human};
 
 /// The stages of a job that has begun at least one of its `passes`.
-pub fn section(history: &History, passes: &[Pass], committed: bool, on_s3: bool) -> Markup {
+pub fn section(history: &History, passes: &[Pass], on_s3: bool) -> Markup {
     let clock = Axis::seconds(history.seconds);
     let first_s = passes.first().map_or(0.0, |pass| pass.start_s);
     let last_s = passes.iter().map(|pass| pass.end_s).fold(0.0, f64::max);
@@ -45,7 +45,12 @@ pub fn section(history: &History, passes: &[Pass], committed: bool, on_s3: bool)
                     (facts(pass, on_s3))
                 }
             } }
-            @if committed { (aside("checking and committing the result", last_s, history.seconds)) }
+            @if let Some(committed_s) = history.committed_s {
+                (aside("checking and committing the result", last_s.min(committed_s), committed_s))
+                @if history.seconds > committed_s {
+                    (aside("deleting temporary files, afterwards", committed_s, history.seconds))
+                }
+            }
         }
         p.note {
             "A pass's floor, the dark line, is the least time in which the workers' links and "

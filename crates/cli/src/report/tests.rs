@@ -13,7 +13,7 @@ fn render(attempts: Vec<Attempt>) -> String {
     let passes = Pass::all(&history, [1e9; 3]);
     let costly = incidents::ranked(&history);
     let sections = [
-        stages::section(&history, &passes, true, true),
+        stages::section(&history, &passes, true),
         timeline::draw(&history, &costly[..costly.len().min(incidents::SHOWN)]),
         incidents::section(&costly),
         charts::requests(&history),
