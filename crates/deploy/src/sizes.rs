@@ -37,15 +37,22 @@ impl Function {
         settings: &Settings,
         sizes_mib: &[i32],
     ) -> Result<(), Error> {
+        let mut replaced = Vec::new();
         for &mib in sizes_mib {
             self.begin_update(role_arn, settings, mib).await?;
-            if let Err(error) = self.publish(mib).await {
-                // The function can still work with its own size alone, and the first error is the one to tell.
-                let _ = self
-                    .begin_update(role_arn, settings, settings.memory_mib)
-                    .await;
-                return Err(error);
+            match self.publish(mib).await {
+                Ok(earlier) => replaced.extend(earlier),
+                Err(error) => {
+                    // The function can still work with its own size alone, and the first error is the one to tell.
+                    let _ = self
+                        .begin_update(role_arn, settings, settings.memory_mib)
+                        .await;
+                    return Err(error);
+                }
             }
+        }
+        for version in replaced {
+            self.delete_version(&version).await?;
         }
         Ok(())
     }
@@ -66,8 +73,8 @@ impl Function {
         self.delete_version(&version).await
     }
 
-    /// Publishes the function as it stands, in the place of the version that had `mib`.
-    async fn publish(&self, mib: i32) -> Result<(), Error> {
+    /// Publishes the function as it stands, as the version with `mib`. Returns the one that it replaces.
+    async fn publish(&self, mib: i32) -> Result<Option<String>, Error> {
         let request = self.lambda.publish_version().function_name(self.name());
         let published = patiently("lambda:PublishVersion", || request.clone().send()).await?;
         let version = published.version.unwrap_or_default();
@@ -78,19 +85,21 @@ impl Function {
                 .function_name(self.name())
                 .name(alias(mib));
             let created = request.function_version(version).send().await;
-            return created.map(drop).map_err(Error::of("lambda:CreateAlias"));
+            return created
+                .map(|_| None)
+                .map_err(Error::of("lambda:CreateAlias"));
         };
-        if earlier != version {
-            let request = self
-                .lambda
-                .update_alias()
-                .function_name(self.name())
-                .name(alias(mib));
-            let updated = request.function_version(version).send().await;
-            updated.map_err(Error::of("lambda:UpdateAlias"))?;
-            self.delete_version(&earlier).await?;
+        if earlier == version {
+            return Ok(None);
         }
-        Ok(())
+        let request = self
+            .lambda
+            .update_alias()
+            .function_name(self.name())
+            .name(alias(mib));
+        let updated = request.function_version(version).send().await;
+        updated.map_err(Error::of("lambda:UpdateAlias"))?;
+        Ok(Some(earlier))
     }
 
     async fn version_of(&self, mib: i32) -> Result<Option<String>, Error> {

@@ -27,7 +27,7 @@ const CREDENTIALS_TIMEOUT: Duration = Duration::from_secs(120);
 /// For the SDK's own clients (SSO, STS, IAM), which otherwise wait for ever.
 const CONTROL_READ_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Choices made on the command line. Each one overrides the environment and the shared configuration files.
+/// The user's own choices. Each one overrides the environment and the shared configuration files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Settings {
     /// The profile in the shared configuration files.
@@ -42,11 +42,11 @@ pub struct Settings {
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     /// Nothing names a region.
-    #[error("no AWS region is set: pass --region, set AWS_REGION, or run `aws configure`")]
+    #[error("no AWS region is set: name one, set AWS_REGION, or run `aws configure`")]
     NoRegion,
     /// Nothing names a source of credentials.
     #[error(
-        "no AWS credentials were found: pass --profile, set AWS_ACCESS_KEY_ID, or run `aws configure`"
+        "no AWS credentials were found: name a profile, set AWS_ACCESS_KEY_ID, or run `aws configure`"
     )]
     NoCredentials,
     /// The chosen profile names no source of credentials.

@@ -67,14 +67,14 @@ where
 pub(super) fn denied(permission: &str, answer: &str) -> Fault {
     Fault::Refused(format!(
         "access is denied ({answer}): the credentials are wrong, or lack the permission {permission}. Workers on Lambda \
-         get theirs from `skysort deploy --input INPUT --output OUTPUT`"
+         have it only for the inputs and outputs that their function was deployed with"
     ))
 }
 
 fn elsewhere(region: &str) -> Fault {
     Fault::Refused(format!(
         "the bucket is in another region, {region}. Data that crosses regions costs about $20 a TB each time it is read \
-         or written, many times the price of sorting it; deploy and sort with --region {region}"
+         or written, many times the price of sorting it; deploy and sort in the region {region}"
     ))
 }
 

@@ -1,0 +1,101 @@
+//! Writing a file so that it appears whole or not at all.
+//!
+//! A write is: temporary file, fsync, rename, fsync of the folder.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use tempfile::NamedTempFile;
+
+use super::{beside, etag_of};
+use crate::store::{Condition, Payload};
+
+/// Stores an object and its label, and returns its ETag.
+pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::Result<String> {
+    let folder = path.parent().expect("an object is in a folder");
+    match condition {
+        Condition::Matches(etag) if *etag != etag_of(&fs::metadata(path)?) => {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        Condition::Matches(_) => {}
+        Condition::Absent | Condition::Any => create_folder(folder)?,
+    }
+    if let Some(label) = &payload.label {
+        write_temporary(path, &[label.clone().into()], payload.durable)?
+            .persist(beside(path, "label"))?;
+    }
+    let file = write_temporary(path, &payload.chunks, payload.durable)?;
+    let stored = match condition {
+        Condition::Absent => file.persist_noclobber(path).map_err(io::Error::from),
+        Condition::Matches(_) => replace(file, path),
+        Condition::Any => file.persist(path).map_err(io::Error::from),
+    };
+    // The caller relies on the object even if it was there already, and its writer may not have got this far.
+    if payload.durable {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(etag_of(&stored?.metadata()?))
+}
+
+/// Puts `file` in the place of `path`, unless that has been deleted. Two writers that replace one version can both
+/// succeed, which does no harm: a lease has one writer, and every repair of an object gives it the same bytes.
+fn replace(file: NamedTempFile, path: &Path) -> io::Result<File> {
+    match renameat_with(CWD, file.path(), CWD, path, RenameFlags::EXCHANGE) {
+        // The temporary name now leads to the old version, and is removed.
+        Ok(()) => Ok(file.into_file()),
+        // Network file systems cannot exchange names.
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+            fs::metadata(path)?;
+            Ok(file.persist(path)?)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Writes a temporary file that is named after `object`.
+fn write_temporary(object: &Path, chunks: &[Bytes], durable: bool) -> io::Result<NamedTempFile> {
+    let stem = beside(object, "");
+    let mut builder = tempfile::Builder::new();
+    builder
+        .prefix(stem.file_name().expect("it was just named"))
+        .permissions(Permissions::from_mode(0o666));
+    let mut file = builder.tempfile_in(stem.parent().expect("an object is in a folder"))?;
+    let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        let written = file.as_file_mut().write_vectored(rest)?;
+        IoSlice::advance_slices(&mut rest, written);
+    }
+    if durable {
+        file.as_file().sync_all()?;
+    }
+    Ok(file)
+}
+
+/// A file system that cannot be written, such as one that OUTPUT's is mounted on, has nothing to sync.
+pub(super) fn sync_folder(folder: &File) -> io::Result<()> {
+    let is_moot = |error: &io::Error| {
+        matches!(
+            error.kind(),
+            ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
+        )
+    };
+    folder
+        .sync_all()
+        .or_else(|error| if is_moot(&error) { Ok(()) } else { Err(error) })
+}
+
+/// Creates a folder and those above it, durably.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
+        return Ok(());
+    };
+    create_folder(parent)?;
+    fs::create_dir_all(folder).map_err(io::Error::other)?;
+    File::open(parent)?.sync_all()
+}
