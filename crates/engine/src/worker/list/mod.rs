@@ -6,6 +6,8 @@
 mod names;
 mod roster;
 mod sample;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use names::Capacity;
 pub use roster::Inputs;

@@ -1,0 +1,131 @@
+//! Surveys of a store that answers in ways the stand-in cloud cannot.
+
+use std::collections::BTreeMap;
+use std::io::Cursor;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+
+use super::*;
+use crate::store::{
+    Backend, Download, Fault, Head, Location, Object, Page, Payload, Query, ReadBody,
+};
+
+/// The sizes of pages, in turn.
+const PAGE_SIZES: [usize; 5] = [1, 0, 300, 7, 0];
+
+/// Files of zeros, without checksums.
+struct Folder {
+    sizes: BTreeMap<String, u64>,
+    is_protected: bool,
+    pages: AtomicUsize,
+}
+
+#[async_trait]
+impl Backend for Folder {
+    async fn get(&self, name: &str, range: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
+        let end = range.end.min(self.sizes[name]);
+        let zeros = vec![0; (end - range.start) as usize];
+        Ok(Download::new(end, ReadBody(Cursor::new(zeros))))
+    }
+
+    async fn head(&self, _: &str) -> Result<Head, Fault> {
+        Ok(Head::default())
+    }
+
+    async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
+        let start = match (token, query.after.as_deref()) {
+            (Some(first), _) => Bound::Included(first),
+            (None, Some(after)) => Bound::Excluded(after),
+            (None, None) => Bound::Unbounded,
+        };
+        let mut rest = self.sizes.range::<str, _>((start, Bound::Unbounded));
+        let size = PAGE_SIZES[self.pages.fetch_add(1, Relaxed) % PAGE_SIZES.len()];
+        let objects = rest.by_ref().take(size).map(|(path, &bytes)| Object {
+            path: path.clone(),
+            bytes,
+            ..Object::default()
+        });
+        Ok(Page {
+            objects: objects.collect(),
+            next: rest.next().map(|(path, _)| path.clone()),
+            ..Page::default()
+        })
+    }
+
+    async fn put(&self, _: &str, _: &Payload, _: &Condition) -> Result<String, Fault> {
+        unreachable!("input is never written")
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<Vec<String>, Fault> {
+        unreachable!("input is never deleted")
+    }
+
+    fn is_protected(&self) -> bool {
+        self.is_protected
+    }
+}
+
+fn names(count: usize) -> Vec<String> {
+    (0..count)
+        .map(|number| format!("data-{number:05}"))
+        .collect()
+}
+
+/// Surveys a folder that has a marker and `files` files of one record.
+async fn find(
+    files: usize,
+    is_protected: bool,
+    waivers: Waivers,
+    capacity: Capacity,
+) -> Result<Option<Examined>, SurveyError> {
+    let files = names(files).into_iter().map(|name| (name, 100));
+    let folder = Arc::new(Folder {
+        sizes: files.chain([(String::new(), 0)]).collect(),
+        is_protected,
+        pages: AtomicUsize::new(0),
+    });
+    let backends = move |_: &Location| folder.clone() as Arc<dyn Backend>;
+    let stores = Stores::with_backends(backends, Duration::from_secs(1), Box::new(drop), 0);
+    let inputs = Inputs::from("s3://bucket/in/".parse::<Location>().unwrap());
+    Examined::find(&stores, &inputs, &Layout::default(), waivers, capacity).await
+}
+
+#[tokio::test]
+async fn short_and_empty_pages_lose_no_file() {
+    for capacity in [Capacity::ANY, Capacity::of_memory(1 << 30)] {
+        let examined = find(5000, true, Waivers::default(), capacity).await;
+        let files = examined.unwrap().unwrap().roster.files;
+        assert!(files.into_iter().map(|file| file.path).eq(names(5000)));
+    }
+}
+
+#[tokio::test]
+async fn a_listing_stops_at_its_capacity() {
+    for (files, capacity, fits) in [
+        (900, Capacity::FEW, true),
+        (1100, Capacity::FEW, false),
+        (1100, Capacity::of_memory(1 << 20), true),
+        (5000, Capacity::of_memory(1 << 20), false),
+    ] {
+        let examined = find(files, true, Waivers::default(), capacity).await;
+        assert_eq!(examined.unwrap().is_some(), fits, "{files} files");
+    }
+}
+
+#[tokio::test]
+async fn input_without_a_checksum_needs_a_protected_connection_or_a_waiver() {
+    let refused = find(1, false, Waivers::default(), Capacity::FEW).await;
+    assert!(matches!(
+        refused,
+        Err(SurveyError::Refused(Refusal::Unchecked(file))) if file == "s3://bucket/in/data-00000"
+    ));
+    let waivers = Waivers {
+        unchecked_input: true,
+        ..Waivers::default()
+    };
+    assert!(find(1, false, waivers, Capacity::FEW).await.is_ok());
+}
