@@ -117,6 +117,22 @@ const SIGNATURES: &[Signature] = &[
         magic: b"ARROW1",
         confirm: |head| head.get(6..8) == Some(b"\0\0"),
     },
+    Signature {
+        description: "a NumPy file",
+        extensions: &["npy"],
+        magic: b"\x93NUMPY",
+        confirm: |_| true,
+    },
+    Signature {
+        description: "UTF-16 text",
+        extensions: TEXT_EXTENSIONS,
+        magic: b"\xff\xfe",
+        // It starts with sixteen ASCII characters.
+        confirm: |head| {
+            head.get(2..34)
+                .is_some_and(|text| text.chunks(2).all(|unit| matches!(unit, [b'\t'..=b'~', 0])))
+        },
+    },
 ];
 
 impl Foreign {
@@ -313,6 +329,10 @@ mod tests {
             (b"\x28\xb5\x2f\xfd\x04\x58\x31\0\0hello\n", "Zstandard"),
             (b"\x04\x22\x4d\x18\x64\x40\xa7\x06\0\0\x80", "LZ4"),
             (b"PAR1\x15\x04\x15\x30\x15\x2e\x4c", "Parquet"),
+            (
+                b"\xff\xfei\0d\0,\0n\0a\0m\0e\0\r\0\n\x001\0,\0a\0n\0n\0e\0\r\0",
+                "UTF-16",
+            ),
             (b"PK\x03\x04\x14\0\0\0\x08\0", "zip"),
             (json_lines().as_bytes(), "JSON text whose line 1 has 21"),
             (json_lines().replace('\n', "").as_bytes(), "JSON text"),

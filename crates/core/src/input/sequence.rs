@@ -16,7 +16,15 @@ pub const MAX_TASK_WEIGHT: u64 = 5_000_000 * WEIGHT_PER_TASK_BYTE;
 
 /// The work of reading `file`, in bytes: its size, or more if it is small.
 pub(super) fn weight(file: &InputFile) -> u64 {
-    let quoted = |text: &str| serde_json::to_string(text).map_or(0, |json| json.len() as u64);
+    // JSON takes up to six bytes for a character that it escapes.
+    let in_json = |byte: u8| {
+        if byte < b' ' {
+            6
+        } else {
+            1 + u64::from(matches!(byte, b'"' | b'\\'))
+        }
+    };
+    let quoted = |text: &str| 2 + text.bytes().map(in_json).sum::<u64>();
     match file.bytes {
         0 => 0,
         bytes => bytes

@@ -117,13 +117,7 @@ pub(super) async fn read(
 ) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
     let splits = resolve(invocation, selection).await?;
     let source = source(invocation, &selection.folder)?;
-    let (task, chunks) = start(
-        invocation,
-        source.clone(),
-        splits,
-        window_bytes,
-        schedule::LANES,
-    );
+    let (task, chunks) = start(invocation, source.clone(), splits, window_bytes);
     tokio::select! {
         biased;
         () = source.answered.cancelled() => outbox.advance(0),
@@ -146,13 +140,11 @@ fn start(
     source: Arc<Source>,
     splits: Vec<Vec<Piece>>,
     window_bytes: u64,
-    lanes: u64,
 ) -> (AbortOnDropHandle<()>, Chunks) {
     let limits = Limits {
         chunk_bytes: invocation.budget.chunk_bytes(),
         buffers: invocation.budget.chunks_ahead() + 1,
         window_bytes,
-        lanes,
     };
     let (free, buffers) = mpsc::unbounded_channel();
     let mut memory = own_mapping((limits.chunk_bytes * limits.buffers) as usize);

@@ -21,7 +21,6 @@ pub(super) struct Limits {
     pub buffers: u64,
     /// Chunks are out of order only within a window of this size.
     pub window_bytes: u64,
-    pub lanes: u64,
 }
 
 /// How one split is read.
@@ -61,14 +60,14 @@ impl Schedule {
         }
         let bytes = starts[pieces.len()];
         let memory_bytes = limits.buffers * limits.chunk_bytes;
-        let overlaps = bytes / (pieces.len() as u64).max(1) * limits.lanes <= memory_bytes;
+        let overlaps = bytes / (pieces.len() as u64).max(1) * LANES <= memory_bytes;
         let mut schedule = Self::default();
         for window in cut(0..bytes, limits.window_bytes) {
             let chunks = (window.end - window.start).div_ceil(limits.chunk_bytes);
             let lanes = if overlaps {
                 1
             } else {
-                (chunks / FEWEST_CHUNKS_IN_LANE).clamp(1, limits.lanes)
+                (chunks / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES)
             };
             let mut lanes: Vec<_> = cut(window, chunks.div_ceil(lanes) * limits.chunk_bytes)
                 .map(|lane| schedule.add_lane(pieces, &starts, lane, limits).into_iter())
@@ -153,7 +152,6 @@ mod tests {
         chunk_bytes: 10,
         buffers: 12,
         window_bytes: u64::MAX,
-        lanes: LANES,
     };
 
     fn pieces(sizes: &[u64]) -> Vec<Piece> {
