@@ -16,6 +16,7 @@ use skysort_core::names::{MANIFEST, Series};
 use skysort_core::records::Summary;
 use skysort_core::report::Report;
 use skysort_core::task::Stop;
+use tokio::time::Instant;
 
 use crate::store::{Condition, END, Object, Payload, READS_AT_ONCE, Store, StoreError, optional};
 use crate::worker::{Cell, Invocation, Outbox, store_stop};
@@ -32,6 +33,8 @@ pub(crate) struct Parts {
     pub receipts: BTreeMap<u32, Receipt>,
     /// As of the last [`tally`](Self::tally), if that found them sound.
     pub manifest: Option<Manifest>,
+    /// When [`publish`](Self::publish) last stored it.
+    pub published_at: Option<Instant>,
 }
 
 impl Parts {
@@ -41,6 +44,7 @@ impl Parts {
             expected,
             receipts: BTreeMap::new(),
             manifest: None,
+            published_at: None,
         }
     }
 
@@ -105,6 +109,7 @@ impl Parts {
         let prefix = Series::Parts.prefix(self.expected.job);
         let payload = bytes.into();
         store.put(MANIFEST, &payload, &Condition::Absent).await?;
+        self.published_at = Some(Instant::now());
         let ((), finding) = tokio::try_join!(read_back(&store, &payload, &prefix), self.tally())?;
         Ok(finding)
     }

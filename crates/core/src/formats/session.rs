@@ -80,7 +80,7 @@ pub struct Hold {
     pub end_s: f32,
 }
 
-/// Attempts of one session. An attempt that appears again replaces an estimated one.
+/// Attempts of one session. One that appears again may [supersede](Attempt::supersedes) the first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPage {
     /// The attempts.
@@ -264,6 +264,11 @@ impl Attempt {
         };
         usage.add_time(self.memory_bytes, self.billed_s.into());
         usage
+    }
+
+    /// Whether these figures are better than those that were `known` of the same attempt.
+    pub fn supersedes(&self, known: &Self) -> bool {
+        known.estimated || (!self.estimated && self.billed_s > known.billed_s)
     }
 
     /// What it read of the input.

@@ -51,6 +51,18 @@ pub(super) struct Ending {
     pub outcome: Outcome,
     /// Its manifest, if it has committed and the driver has that at hand.
     pub manifest: Option<Manifest>,
+    /// When this driver knew the job to have ended, and its manifest to be stored.
+    pub at: Instant,
+}
+
+impl Ending {
+    pub fn now(outcome: Outcome, manifest: Option<Manifest>) -> Self {
+        Self {
+            outcome,
+            manifest,
+            at: Instant::now(),
+        }
+    }
 }
 
 /// One driver's work on one job.
@@ -113,22 +125,21 @@ impl<'a> Committer<'a> {
                     if !self.has_tallied
                         && let Some(manifest) = self.adopt(manifest_crc32).await?
                     {
-                        let manifest = Some(manifest);
-                        return Ok(Ending { outcome, manifest });
+                        return Ok(Ending::now(outcome, Some(manifest)));
                     }
                     match self.publish(manifest_crc32).await? {
                         Finding::Sound { .. } => {
-                            let manifest = self.parts.manifest;
-                            return Ok(Ending { outcome, manifest });
+                            return Ok(Ending {
+                                outcome,
+                                manifest: self.parts.manifest,
+                                at: self.parts.published_at.unwrap_or_else(Instant::now),
+                            });
                         }
                         Finding::Damaged { cells, error } => self.plan_repair(cells, error).await?,
                         finding => return Err(self.output.incomplete(&finding)),
                     }
                 }
-                Some(outcome) => {
-                    let manifest = None;
-                    return Ok(Ending { outcome, manifest });
-                }
+                Some(outcome) => return Ok(Ending::now(outcome, None)),
             };
         }
     }
@@ -317,6 +328,7 @@ impl<'a> Committer<'a> {
 
     async fn delegate(&mut self, publish: Option<u32>) -> Result<Finding> {
         self.parts.manifest = None;
+        self.parts.published_at = None;
         let pass = self.passes as u8 - 1;
         let wrote_parts = |it: &Attempt| it.pass == pass && it.kind.is_bulk();
         let task = CommitTask {

@@ -166,13 +166,17 @@ impl Client {
         let job = open.stored.job()?;
         let ending = self.interruptible(self.work(open, request, ledger)).await;
         // Whatever stops a job short of its outcome and its manifest leaves it to be taken up again.
-        let Ending { outcome, manifest } = ending.map_err(|error| match ledger.session() {
+        let Ending {
+            outcome,
+            manifest,
+            at,
+        } = ending.map_err(|error| match ledger.session() {
             Some(_) => error.resumable(),
             None => error,
         })?;
-        let seconds = ledger.seconds();
+        let seconds = ledger.seconds() - at.elapsed().as_secs_f64();
         if matches!(outcome, Outcome::Committed { .. }) {
-            ledger.note_commit();
+            ledger.note_commit(seconds);
         }
         let manifest = async {
             match (manifest, &outcome) {
@@ -243,13 +247,12 @@ impl Client {
         let resumable = check_resumable(job, platform);
         if let Some(outcome) = stored.outcome.clone() {
             let Outcome::Committed { manifest_crc32 } = outcome else {
-                let manifest = None;
-                return Ok(Ending { outcome, manifest });
+                return Ok(Ending::now(outcome, None));
             };
             // Only a commit that has not been seen through can call for workers.
             if resumable.is_err() || output.is_clean(job.id).await? {
-                let manifest = Some(output.result(stored, manifest_crc32).await?);
-                return Ok(Ending { outcome, manifest });
+                let manifest = output.result(stored, manifest_crc32).await?;
+                return Ok(Ending::now(outcome, Some(manifest)));
             }
         }
         resumable?;

@@ -69,10 +69,10 @@ impl Account {
         }
         for attempt in paged {
             let id = (attempt.ticket, attempt.copy);
-            let is_newer = |known: &Attempt| {
-                known.estimated || (!attempt.estimated && attempt.billed_s > known.billed_s)
-            };
-            if attempts.get(&id).is_none_or(is_newer) {
+            if attempts
+                .get(&id)
+                .is_none_or(|known| attempt.supersedes(known))
+            {
                 attempts.insert(id, attempt.clone());
             }
         }

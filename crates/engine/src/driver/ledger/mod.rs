@@ -3,30 +3,31 @@
 //! An attempt is settled from its worker's reply, or failing that from the record that the worker
 //! keeps in the store. Only the last moments of a worker that is killed are an [`estimate`].
 //!
-//! - [`Ledger`] keeps the session of this command, and [`writer`] saves it.
+//! - [`Ledger`] keeps the session of this command and its [`attempts`], and [`writer`] saves it.
 //! - [`history`] reads all the job's sessions, and [`account`] settles each from its records.
 
 mod account;
+mod attempts;
 mod estimate;
 mod history;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) use account::Account;
-use account::{AttemptId, Purpose};
-use estimate::{Course, Peers, pause_s, reported, shorten, silence_s};
+use account::Purpose;
+use attempts::{Attempts, Running};
+use estimate::Course;
 use futures::FutureExt;
 pub(super) use history::History;
 use skysort_core::conduct::{SESSION_PERIOD_S, transfer_s};
 use skysort_core::cost::{Bill, Prices};
 use skysort_core::formats::session::{
-    Attempt, Fate, Hold, JobFiles, Launch, Limit, Limits, Reason, Session,
+    Attempt, Hold, JobFiles, Launch, Limit, Limits, Reason, Session,
 };
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
-use skysort_core::report::{Phase, Report};
+use skysort_core::report::Report;
 use skysort_core::scheduler::{PassProgress, Reply, Ticket};
 use skysort_core::step::{Span, Step};
 use tokio::time::Instant;
@@ -40,8 +41,6 @@ use crate::store::{Store, Stores};
 /// A look at the other sessions waits this many times as long as the last one took, so that it
 /// takes a twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
-/// The most that an invocation and its reply spend on the way, queued on the driver's link.
-const LONGEST_TRANSIT_S: f32 = 10.0;
 /// How far a forecast may be under the true cost, with some to spare.
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 
@@ -64,31 +63,12 @@ pub(super) struct Ledger {
     pub limit: Option<CostLimit>,
     /// What `verify` is reading.
     pub check: Option<Check>,
-    /// When the driver was last seen to be running, in seconds from the start.
-    awake_s: f64,
-    /// When it last woke from a sleep. Its clock says nothing of workers that it started before.
-    woke_s: f64,
     next_ticket: u64,
-    running: BTreeMap<Ticket, Running>,
-    settled: BTreeMap<AttemptId, Attempt>,
-    /// The sum over `settled`.
-    settled_bill: Bill,
-    peers: Peers,
+    attempts: Attempts,
     /// The job's other sessions.
     others: Vec<Account>,
     /// Only a sort keeps records.
     job: Option<JobBooks>,
-}
-
-struct Running {
-    /// As its last record left it.
-    known: Attempt,
-    /// How often it rewrites its record, if it keeps one.
-    lease_s: Option<f64>,
-    /// What the plan expects of it, for as long as it has no peers.
-    planned: Course,
-    /// Whether the request to start it failed, so that only a record shows that it ever ran.
-    is_doubtful: bool,
 }
 
 struct JobBooks {
@@ -128,19 +108,13 @@ impl Ledger {
             platform: *platform,
             session: Session {
                 started_at: client.unix_time() - started.elapsed().as_secs_f64(),
-                prices: Some(prices),
                 limits: Some(limits),
                 ..Session::default()
             },
             limit: None,
             check: None,
-            awake_s: 0.0,
-            woke_s: 0.0,
             next_ticket: 0,
-            running: BTreeMap::new(),
-            settled: BTreeMap::new(),
-            settled_bill: Bill::default(),
-            peers: Peers::default(),
+            attempts: Attempts::new(prices, platform.timeout_s),
             others: Vec::new(),
             job: None,
         }
@@ -169,12 +143,12 @@ impl Ledger {
     }
 
     pub fn prices(&self) -> Prices {
-        self.session.prices.unwrap_or_default()
+        self.attempts.prices
     }
 
     /// For all that follows. Nothing may have read the input yet.
     pub fn set_prices(&mut self, prices: Prices) {
-        self.session.prices = Some(prices);
+        self.attempts.prices = prices;
     }
 
     /// The number of this session, if the command keeps records.
@@ -206,7 +180,7 @@ impl Ledger {
         memory_bytes: u64,
         lease_period: Duration,
     ) -> Result<Launch> {
-        self.notice_sleep();
+        self.advance();
         let cells = span.cells.len() as u32;
         let launch = Launch {
             ticket: ticket.0,
@@ -220,76 +194,32 @@ impl Ledger {
             start_s: self.seconds() as f32,
             lease_s: lease_period.as_secs_f32(),
         };
-        let running = Running {
-            known: launch.into(),
-            lease_s: self.job.as_ref().map(|_| lease_period.as_secs_f64()),
-            planned: Course {
-                seconds: transfer_s(step, span, &self.platform),
-                gets: step.opens.into(),
-                puts: step.series.map_or(0.0, |_| cells.into()),
-                read_bytes: f64::from(cells) * step.cell_bytes as f64,
-            },
-            is_doubtful: false,
+        let planned = Course {
+            seconds: transfer_s(step, span, &self.platform),
+            gets: step.opens.into(),
+            puts: step.series.map_or(0.0, |_| cells.into()),
+            read_bytes: f64::from(cells) * step.cell_bytes as f64,
         };
+        let running = Running::new(launch, self.job.is_some(), planned);
         self.check_limit(&running)?;
         self.next_ticket = self.next_ticket.max(ticket.0 + 1);
-        self.running.insert(ticket, running);
+        self.attempts.start(running);
         Ok(launch)
     }
 
     /// Takes in a worker's record.
     pub fn record(&mut self, ticket: Ticket, report: &Report) {
-        if report.phase == Phase::Ended {
-            return self.settle_exactly(ticket, report, None);
-        }
-        if let Some(running) = self.running.get_mut(&ticket) {
-            running.known = reported(&running.known, report);
-            running.is_doubtful = false;
-        }
+        self.advance().record(ticket.0, report);
     }
 
     /// Takes in the answer to an invocation.
     pub fn reply(&mut self, ticket: Ticket, reply: &Reply) {
-        self.notice_sleep();
-        match reply {
-            Reply::Reported(report) => self.settle_exactly(ticket, report, Some(self.seconds())),
-            Reply::Refused | Reply::NotStarted(_) => drop(self.running.remove(&ticket)),
-            Reply::Died(error) => {
-                if let Some(running) = self.running.remove(&ticket) {
-                    let attempt = match self.has_slept_through(&running) {
-                        true => self.at_last_record(&running),
-                        false => self
-                            .course(&running)
-                            .extend(&running.known, self.age_s(&running)),
-                    };
-                    self.settle(Attempt {
-                        fate: Fate::Lost,
-                        error: Some(shorten(error)),
-                        ..attempt
-                    });
-                }
-            }
-            Reply::Lost(error) => {
-                if let Some(running) = self.running.get_mut(&ticket) {
-                    running.is_doubtful =
-                        running.lease_s.is_some() && running.known.billed_s == 0.0;
-                    running.known.error = Some(shorten(error));
-                }
-            }
-        }
+        self.advance().reply(ticket.0, reply);
     }
 
     /// Takes in that a worker has stopped renewing its record, and is taken to be dead.
     pub fn expire(&mut self, ticket: Ticket) {
-        let Some(running) = self.running.remove(&ticket) else {
-            return;
-        };
-        if !running.is_doubtful {
-            self.settle(Attempt {
-                fate: Fate::Lost,
-                ..self.at_last_record(&running)
-            });
-        }
+        self.advance().expire(ticket.0);
     }
 
     /// Notes how far the work has come and what holds it back, and gives that with the bill.
@@ -316,10 +246,11 @@ impl Ledger {
                 end_s,
             }),
         }
+        self.advance();
         let bill = self.bill();
         Progress {
             passes,
-            running: self.running.len() as u32,
+            running: self.attempts.running_count() as u32,
             seconds: self.session.seconds,
             bill,
             limit,
@@ -327,9 +258,9 @@ impl Ledger {
         }
     }
 
-    /// Notes that the manifest is stored, so that what follows is clean-up.
-    pub fn note_commit(&mut self) {
-        self.session.committed_s = Some(self.seconds() as f32);
+    /// Notes that the manifest was stored after so many `seconds`. What follows is clean-up.
+    pub fn note_commit(&mut self, seconds: f64) {
+        self.session.committed_s = Some(seconds as f32);
     }
 
     /// Forgets the progress of one run, before another with other passes.
@@ -346,11 +277,12 @@ impl Ledger {
 
     /// Saves the session and looks at the others, both in the background.
     pub fn checkpoint(&mut self) {
-        self.notice_sleep();
+        self.advance();
         let Some(mut job) = self.job.take() else {
             return;
         };
         if job.writer.is_idle() {
+            job.writer.extend(self.attempts.take_unsaved());
             job.writer.start(self.snapshot(false, ATTEMPTS_PER_PAGE));
         }
         let look = take_finished(&mut job.looking).flatten();
@@ -374,6 +306,7 @@ impl Ledger {
 
     /// Settles all the job's sessions from the workers' records, so that those can be deleted.
     pub async fn archive(&mut self) -> Result<()> {
+        self.advance();
         let own = self.account(usize::MAX);
         let Some(job) = &mut self.job else {
             return Ok(());
@@ -383,6 +316,7 @@ impl Ledger {
         self.adopt(accounts, Purpose::Archive);
         let session = self.snapshot(false, usize::MAX);
         let job = self.job.as_mut().expect("it was there above");
+        job.writer.extend(self.attempts.take_unsaved());
         let amend = job.history.save_amendments(&self.others, self.id);
         tokio::join!(amend, job.writer.save(session)).0?;
         Ok(())
@@ -390,9 +324,11 @@ impl Ledger {
 
     /// Saves the session for the last time.
     pub async fn close(&mut self) {
+        self.advance();
         let session = self.snapshot(true, usize::MAX);
         if let Some(job) = &mut self.job {
             job.looking = None;
+            job.writer.extend(self.attempts.take_unsaved());
             job.writer.save(session).await;
         }
     }
@@ -417,54 +353,16 @@ impl Ledger {
     fn adopt(&mut self, accounts: Vec<Account>, purpose: Purpose) {
         let (own, others): (Vec<_>, _) = accounts.into_iter().partition(|it| it.id == self.id);
         for attempt in own.into_iter().flat_map(|own| own.amended) {
-            let ticket = Ticket(attempt.ticket);
-            if attempt.copy == 0 && self.running.contains_key(&ticket) {
-                if purpose == Purpose::Look {
-                    continue;
-                }
-                self.running.remove(&ticket);
+            if purpose == Purpose::Archive || !self.attempts.is_running(&attempt) {
+                self.attempts.settle(attempt);
             }
-            self.settle(attempt);
         }
         self.others = others;
     }
 
-    /// The worker's last word also replaces an estimate, if it was wrongly taken for dead.
-    fn settle_exactly(&mut self, ticket: Ticket, report: &Report, end_s: Option<f64>) {
-        let running = self.running.remove(&ticket).map(|running| running.known);
-        let Some(known) = running.or_else(|| self.settled.get(&(ticket.0, 0)).cloned()) else {
-            return;
-        };
-        let known = Attempt {
-            fate: Fate::Outlived,
-            end_s: end_s.map_or(known.end_s, |end_s| end_s as f32),
-            ..known
-        };
-        let mut attempt = reported(&known, report);
-        // A worker cannot count the time for which it is frozen after its last report.
-        let observed_s = attempt.end_s - attempt.start_s;
-        if attempt.start_s >= self.woke_s as f32
-            && observed_s > attempt.billed_s + LONGEST_TRANSIT_S
-        {
-            attempt.billed_s = observed_s;
-        }
-        self.settle(attempt);
-    }
-
-    fn settle(&mut self, attempt: Attempt) {
-        let id = (attempt.ticket, attempt.copy);
-        match self.settled.get(&id) {
-            Some(known) if !known.estimated && known.billed_s >= attempt.billed_s => return,
-            Some(known) if !known.estimated => {}
-            _ => self.peers.add(&attempt),
-        }
-        self.settled_bill += self.price(&attempt);
-        if self.settled.insert(id, attempt.clone()).is_some() {
-            self.settled_bill = self.settled.values().map(|it| self.price(it)).sum();
-        }
-        if let Some(job) = &mut self.job {
-            job.writer.push(attempt);
-        }
+    fn advance(&mut self) -> &mut Attempts {
+        self.attempts.advance(self.seconds());
+        &mut self.attempts
     }
 
     /// Running workers cannot be called back, so they count in full.
@@ -472,16 +370,9 @@ impl Ledger {
         let Some(limit) = self.limit else {
             return Ok(());
         };
-        let rest = |running: &Running| {
-            let so_far = self.so_far(running);
-            let whole = self.course(running).complete(&so_far);
-            self.price(&whole).dollars() - self.price(&so_far).dollars()
-        };
-        let committed = self.bill().dollars()
-            + self.running.values().map(rest).sum::<f64>()
-            + self.others.iter().map(|it| it.pending_dollars).sum::<f64>();
-        let next = self.price(&self.course(next).complete(&next.known));
-        if committed + next.dollars() <= limit.dollars {
+        let others_pending: f64 = self.others.iter().map(|it| it.pending_dollars).sum();
+        let committed = self.bill().dollars() + self.attempts.pending_dollars() + others_pending;
+        if committed + self.attempts.expected_dollars(next) <= limit.dollars {
             return Ok(());
         }
         tracing::warn!(
@@ -498,84 +389,28 @@ impl Ledger {
             .with_remedy(Remedy::CostLimit(enough)))
     }
 
-    fn course(&self, running: &Running) -> Course {
-        self.peers.course(&running.known).unwrap_or(running.planned)
-    }
-
-    /// A worker that has not been seen to end. One that has gone silent may have vanished, and is
-    /// billed for its silence only if it speaks again.
-    fn so_far(&self, running: &Running) -> Attempt {
-        let age_s = self.age_s(running);
-        let unheard_s = age_s - f64::from(running.known.billed_s);
-        if running
-            .lease_s
-            .is_some_and(|lease_s| unheard_s > silence_s(&running.known, lease_s))
-        {
-            return self.at_last_record(running);
-        }
-        self.course(running).extend(&running.known, age_s)
-    }
-
-    fn age_s(&self, running: &Running) -> f64 {
-        let age_s = self.seconds() - f64::from(running.known.start_s);
-        age_s.min(self.platform.timeout_s)
-    }
-
-    /// A worker that died at some time between its last known record and the next.
-    fn at_last_record(&self, running: &Running) -> Attempt {
-        let seconds = match running.lease_s {
-            Some(lease_s) => {
-                f64::from(running.known.billed_s) + pause_s(&running.known, lease_s) / 2.0
-            }
-            None => self.age_s(running),
-        };
-        let course = self.course(running);
-        course.extend(&running.known, seconds.min(course.seconds))
-    }
-
-    fn notice_sleep(&mut self) {
-        let now_s = self.seconds();
-        if now_s - self.awake_s > 2.0 * SESSION_PERIOD_S {
-            self.woke_s = now_s;
-        }
-        self.awake_s = now_s;
-    }
-
-    fn has_slept_through(&self, running: &Running) -> bool {
-        running.known.start_s < self.woke_s as f32
-    }
-
-    fn price(&self, attempt: &Attempt) -> Bill {
-        self.prices().bill(attempt.usage(), attempt.input())
-    }
-
-    fn unsettled(&self) -> impl Iterator<Item = Attempt> {
-        let running = self.running.values().filter(|it| !it.is_doubtful);
-        running.map(|running| self.so_far(running))
-    }
-
     fn own_bill(&self) -> Bill {
         let mut bill = self.prices().bill(self.stores.usage(), Default::default());
-        bill += self.settled_bill;
-        bill += self.unsettled().map(|it| self.price(&it)).sum();
+        bill += self.attempts.bill();
         bill
     }
 
     /// The session without its settled attempts. It lists the running ones if they are `most` or fewer.
     fn snapshot(&self, ended: bool, most: usize) -> Session {
         let bill = self.own_bill();
-        let is_listed = self.running.len() <= most;
+        let is_listed = self.attempts.running_count() <= most;
         Session {
             seconds: self.seconds(),
             ended,
+            prices: Some(self.prices()),
             usage: bill.usage,
             input: bill.input,
             driver_usage: Some(self.stores.usage()),
-            attempts: self.unsettled().filter(|_| is_listed).collect(),
+            attempts: self.attempts.running().filter(|_| is_listed).collect(),
             unlisted: if is_listed {
                 0
             } else {
-                self.running.len() as u32
+                self.attempts.running_count() as u32
             },
             ..self.session.clone()
         }
@@ -583,7 +418,7 @@ impl Ledger {
 
     fn account(&self, most_running: usize) -> Account {
         let session = self.snapshot(false, most_running);
-        Account::new(self.id, session, Duration::ZERO, self.settled.values())
+        Account::new(self.id, session, Duration::ZERO, self.attempts.settled())
     }
 }
 

@@ -40,9 +40,9 @@ impl SessionWriter {
         }
     }
 
-    /// Includes a settled attempt in the next save.
-    pub fn push(&mut self, attempt: Attempt) {
-        self.unpaged.push(attempt);
+    /// Includes settled attempts in the next save.
+    pub fn extend(&mut self, attempts: Vec<Attempt>) {
+        self.unpaged.extend(attempts);
     }
 
     /// Whether no save is under way, which could land after the next one.

@@ -1,0 +1,360 @@
+//! This driver's own invocations, from their start to their line of the bill.
+
+use std::collections::BTreeMap;
+
+use skysort_core::conduct::SESSION_PERIOD_S;
+use skysort_core::cost::{Bill, Prices};
+use skysort_core::formats::session::{Attempt, Fate, Launch};
+use skysort_core::report::{Phase, Report};
+use skysort_core::scheduler::Reply;
+
+use super::account::AttemptId;
+use super::estimate::{Course, Peers, pause_s, reported, shorten, silence_s};
+
+/// The most that an invocation and its reply spend on the way, queued on the driver's link.
+const LONGEST_TRANSIT_S: f32 = 10.0;
+
+/// The attempts of one session. Times are seconds from its start.
+#[derive(Debug, Default)]
+pub(super) struct Attempts {
+    pub prices: Prices,
+    /// How long a worker may run.
+    timeout_s: f64,
+    now_s: f64,
+    /// When the driver last woke from a sleep. Its clock says nothing of workers started before.
+    woke_s: f64,
+    running: BTreeMap<u64, Running>,
+    settled: BTreeMap<AttemptId, Attempt>,
+    /// The sum over `settled`.
+    settled_bill: Bill,
+    /// Those among them that have not been taken to be saved.
+    unsaved: Vec<Attempt>,
+    peers: Peers,
+    silences: Silences,
+}
+
+/// An attempt that has not been seen to end.
+#[derive(Debug)]
+pub(super) struct Running {
+    /// As its last record left it.
+    known: Attempt,
+    /// How often it rewrites its record, if it keeps one.
+    lease_s: Option<f64>,
+    /// What the plan expects of it, for as long as it has no peers.
+    planned: Course,
+    /// Whether the request to start it failed, so that only a record shows that it ever ran.
+    is_doubtful: bool,
+}
+
+/// What became of the workers that went silent. One that is frozen is billed and one that has
+/// vanished is not, and only time tells them apart.
+#[derive(Debug, Default)]
+struct Silences {
+    count: u32,
+    /// How long those that spoke again had been silent, in all.
+    billed_s: f64,
+}
+
+impl Running {
+    pub fn new(launch: Launch, keeps_record: bool, planned: Course) -> Self {
+        Self {
+            known: launch.into(),
+            lease_s: keeps_record.then_some(launch.lease_s.into()),
+            planned,
+            is_doubtful: false,
+        }
+    }
+
+    /// How long it has been silent at the age of `age_s`, if that is longer than its lease allows.
+    fn silence_s(&self, age_s: f64) -> Option<f64> {
+        let unheard_s = age_s - f64::from(self.known.billed_s);
+        (unheard_s > silence_s(&self.known, self.lease_s?)).then_some(unheard_s)
+    }
+}
+
+impl Attempts {
+    pub fn new(prices: Prices, timeout_s: f64) -> Self {
+        Self {
+            prices,
+            timeout_s,
+            ..Self::default()
+        }
+    }
+
+    /// Moves the clock on. A driver that is awake does so at least once in a session period.
+    pub fn advance(&mut self, now_s: f64) {
+        if now_s - self.now_s > 2.0 * SESSION_PERIOD_S {
+            self.woke_s = now_s;
+        }
+        self.now_s = now_s;
+    }
+
+    pub fn start(&mut self, running: Running) {
+        self.running.insert(running.known.ticket, running);
+    }
+
+    /// Takes in a worker's record.
+    pub fn record(&mut self, ticket: u64, report: &Report) {
+        if report.phase == Phase::Ended {
+            return self.end(ticket, report, None);
+        }
+        self.hear(ticket, report.elapsed.as_secs_f64());
+        if let Some(running) = self.running.get_mut(&ticket) {
+            running.known = reported(&running.known, report);
+            running.is_doubtful = false;
+        }
+    }
+
+    /// Takes in the answer to an invocation.
+    pub fn reply(&mut self, ticket: u64, reply: &Reply) {
+        match reply {
+            Reply::Reported(report) => self.end(ticket, report, Some(self.now_s)),
+            Reply::Refused | Reply::NotStarted(_) => drop(self.running.remove(&ticket)),
+            Reply::Died(error) => self.die(ticket, error),
+            Reply::Lost(error) => {
+                if let Some(running) = self.running.get_mut(&ticket) {
+                    running.is_doubtful =
+                        running.lease_s.is_some() && running.known.billed_s == 0.0;
+                    running.known.error = Some(shorten(error));
+                }
+            }
+        }
+    }
+
+    /// Takes in that a worker has been silent for so long that it is taken to have vanished.
+    pub fn expire(&mut self, ticket: u64) {
+        if let Some(running) = self.running.remove(&ticket).filter(|it| !it.is_doubtful) {
+            self.silences.count += 1;
+            self.settle(self.lost(&running));
+        }
+    }
+
+    pub fn is_running(&self, attempt: &Attempt) -> bool {
+        attempt.copy == 0 && self.running.contains_key(&attempt.ticket)
+    }
+
+    /// Takes `attempt` as ended. That can replace an estimate, or a count that stopped short.
+    pub fn settle(&mut self, attempt: Attempt) {
+        if attempt.copy == 0 {
+            self.running.remove(&attempt.ticket);
+        }
+        let id = (attempt.ticket, attempt.copy);
+        match self.settled.get(&id) {
+            Some(known) if !attempt.supersedes(known) => return,
+            Some(known) if !known.estimated => {}
+            _ => self.peers.add(&attempt),
+        }
+        self.settled_bill += self.price(&attempt);
+        if self.settled.insert(id, attempt.clone()).is_some() {
+            self.settled_bill = self.settled.values().map(|it| self.price(it)).sum();
+        }
+        self.unsaved.push(attempt);
+    }
+
+    pub fn settled(&self) -> impl Iterator<Item = &Attempt> {
+        self.settled.values()
+    }
+
+    /// The attempts that have been settled since the last call.
+    pub fn take_unsaved(&mut self) -> Vec<Attempt> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    pub fn running_count(&self) -> usize {
+        self.running.len()
+    }
+
+    /// The running attempts, with what they have probably used so far.
+    pub fn running(&self) -> impl Iterator<Item = Attempt> {
+        let running = self.running.values().filter(|it| !it.is_doubtful);
+        running.map(|running| self.so_far(running))
+    }
+
+    /// What they have all cost so far.
+    pub fn bill(&self) -> Bill {
+        let mut bill = self.settled_bill;
+        bill += self.running().map(|it| self.price(&it)).sum();
+        bill
+    }
+
+    /// What the running attempts have yet to cost.
+    pub fn pending_dollars(&self) -> f64 {
+        self.running.values().map(|it| self.rest_dollars(it)).sum()
+    }
+
+    /// What all of an attempt that has not been started will cost.
+    pub fn expected_dollars(&self, next: &Running) -> f64 {
+        self.price(&self.course(next).complete(&next.known))
+            .dollars()
+    }
+
+    fn rest_dollars(&self, running: &Running) -> f64 {
+        let so_far = self.so_far(running);
+        let whole = self.course(running).complete(&so_far);
+        self.price(&whole).dollars() - self.price(&so_far).dollars()
+    }
+
+    /// Takes in a worker's last report, even if it had been given up.
+    fn end(&mut self, ticket: u64, report: &Report, replied_s: Option<f64>) {
+        let running = self.running.get(&ticket).map(|running| &running.known);
+        let Some(known) = running.or_else(|| self.settled.get(&(ticket, 0))) else {
+            return;
+        };
+        let known = Attempt {
+            fate: Fate::Outlived,
+            end_s: replied_s.map_or(known.start_s, |end_s| end_s as f32),
+            ..known.clone()
+        };
+        let mut attempt = reported(&known, report);
+        // A worker cannot count the time for which it is frozen after its last report.
+        let observed_s = attempt.end_s - attempt.start_s;
+        if !self.has_slept_since(&attempt) && observed_s > attempt.billed_s + LONGEST_TRANSIT_S {
+            attempt.billed_s = observed_s;
+        }
+        self.hear(ticket, attempt.billed_s.into());
+        self.settle(attempt);
+    }
+
+    fn die(&mut self, ticket: u64, error: &str) {
+        let Some(running) = self.running.get(&ticket) else {
+            return;
+        };
+        let attempt = match self.has_slept_since(&running.known) {
+            true => self.lost(running),
+            false => self
+                .course(running)
+                .extend(&running.known, self.age_s(running)),
+        };
+        self.settle(Attempt {
+            fate: Fate::Lost,
+            error: Some(shorten(error)),
+            ..attempt
+        });
+    }
+
+    /// Notes that a worker has spoken at the age of `age_s`.
+    fn hear(&mut self, ticket: u64, age_s: f64) {
+        let running = self
+            .running
+            .get(&ticket)
+            .filter(|it| !self.has_slept_since(&it.known));
+        if let Some(silence_s) = running.and_then(|running| running.silence_s(age_s)) {
+            self.silences.count += 1;
+            self.silences.billed_s += silence_s;
+        }
+    }
+
+    /// A silent worker is billed for as long as silent workers have been on average.
+    fn so_far(&self, running: &Running) -> Attempt {
+        let age_s = self.age_s(running);
+        let course = self.course(running);
+        if running.silence_s(age_s).is_none() {
+            return course.extend(&running.known, age_s);
+        }
+        let mut attempt = self.lost(running);
+        if !self.has_slept_since(&attempt) {
+            attempt.billed_s +=
+                (self.silences.billed_s / f64::from(self.silences.count.max(1))) as f32;
+        }
+        attempt
+    }
+
+    /// A worker that died at some time between its last known record and the next.
+    fn lost(&self, running: &Running) -> Attempt {
+        let known = &running.known;
+        let seconds = match running.lease_s {
+            Some(lease_s) => f64::from(known.billed_s) + pause_s(known, lease_s) / 2.0,
+            None => self.age_s(running),
+        };
+        let course = self.course(running);
+        Attempt {
+            fate: Fate::Lost,
+            ..course.extend(known, seconds.min(course.seconds))
+        }
+    }
+
+    fn age_s(&self, running: &Running) -> f64 {
+        (self.now_s - f64::from(running.known.start_s)).min(self.timeout_s)
+    }
+
+    fn has_slept_since(&self, attempt: &Attempt) -> bool {
+        attempt.start_s < self.woke_s as f32
+    }
+
+    fn course(&self, running: &Running) -> Course {
+        self.peers.course(&running.known).unwrap_or(running.planned)
+    }
+
+    fn price(&self, attempt: &Attempt) -> Bill {
+        self.prices.bill(attempt.usage(), attempt.input())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::estimate::tests::{launch, report};
+    use super::*;
+
+    /// `count` workers of 1 GiB that are planned to take 10 s. They start at 1 s, and are at 4 s
+    /// of their time at the last record.
+    fn at_work(count: u64) -> Attempts {
+        let mut attempts = Attempts::new(Prices::default(), 900.0);
+        let planned = Course {
+            seconds: 10.0,
+            ..Course::default()
+        };
+        for ticket in 0..count {
+            attempts.start(Running::new(launch(ticket, 4), true, planned));
+        }
+        stay_awake_until(&mut attempts, 5);
+        (0..count).for_each(|ticket| attempts.record(ticket, &report(Phase::Working, 4, 1, 9)));
+        attempts
+    }
+
+    fn stay_awake_until(attempts: &mut Attempts, end_s: u32) {
+        (attempts.now_s as u32..=end_s).for_each(|now_s| attempts.advance(now_s.into()));
+    }
+
+    fn gb_seconds(attempts: &Attempts) -> f64 {
+        attempts.bill().usage.gb_seconds
+    }
+
+    #[test]
+    fn a_death_is_timed_by_the_driver_unless_it_slept() {
+        let died = Reply::Died("killed".to_owned());
+        let mut awake = at_work(1);
+        stay_awake_until(&mut awake, 8);
+        awake.reply(0, &died);
+        assert_eq!(gb_seconds(&awake), 7.0);
+
+        let mut asleep = at_work(1);
+        asleep.advance(3600.0);
+        asleep.reply(0, &died);
+        assert_eq!(gb_seconds(&asleep), 5.0);
+    }
+
+    #[test]
+    fn a_lost_reply_costs_what_the_record_says_and_nothing_without_one() {
+        let mut attempts = at_work(1);
+        attempts.start(Running::new(launch(1, 4), true, Course::default()));
+        for ticket in [0, 1] {
+            attempts.reply(ticket, &Reply::Lost("cut".to_owned()));
+        }
+        stay_awake_until(&mut attempts, 60);
+        attempts.record(0, &report(Phase::Ended, 9, 4, 12));
+        attempts.expire(1);
+        assert_eq!(gb_seconds(&attempts), 9.0);
+        assert_eq!(attempts.bill().usage.invocations, 1);
+    }
+
+    #[test]
+    fn silence_is_billed_as_earlier_silences_turned_out() {
+        let mut attempts = at_work(3);
+        stay_awake_until(&mut attempts, 35);
+        assert_eq!(gb_seconds(&attempts), 3.0 * 5.0);
+        attempts.record(0, &report(Phase::Ended, 34, 1, 9));
+        assert_eq!(gb_seconds(&attempts), 34.0 + 2.0 * (5.0 + 30.0));
+        attempts.expire(1);
+        assert_eq!(gb_seconds(&attempts), 34.0 + 5.0 + (5.0 + 15.0));
+    }
+}
