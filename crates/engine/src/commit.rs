@@ -54,13 +54,8 @@ impl Parts {
         let Expected { job, parts, .. } = self.expected;
         let listed = self.store.cells(job, Series::Parts, 0..parts).await?;
         let listed = BTreeMap::from_iter(listed);
-        let checks: Vec<_> = (0..parts)
-            .map(|cell| self.check(cell, listed.get(&cell)))
-            .collect();
-        let checks: Vec<_> = stream::iter(checks)
-            .buffered(READS_AT_ONCE)
-            .try_collect()
-            .await?;
+        let checks = stream::iter(0..parts).map(|cell| self.check(cell, listed.get(&cell)));
+        let checks: Vec<_> = checks.buffered(READS_AT_ONCE).try_collect().await?;
         let mut damaged = BTreeMap::new();
         for (check, cell) in checks.into_iter().zip(0..) {
             match check {

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::cost::{InputReads, Prices, Requests, Usage};
+use crate::input::Waivers;
 use crate::names::{JobId, Scratch};
 use crate::step::Kind;
 
@@ -23,7 +24,7 @@ pub struct Session {
     /// What it and its workers have used.
     pub usage: Usage,
     /// Its invocations. As stored, those that are in no page.
-    pub attempts: Vec<Attempt>,
+    pub attempts: Vec<AttemptEntry>,
     /// When it saw the manifest stored, in seconds from its start.
     #[serde(skip_serializing_if = "is_default")]
     pub committed_s: Option<f32>,
@@ -37,12 +38,33 @@ pub struct Session {
     pub prices: Option<Prices>,
     /// Where the job's files are, so that they can be found even if the job's record is damaged.
     pub files: Option<JobFiles>,
+    /// What it was asked to sort, so that the command that resumes the job can be given.
+    #[serde(skip_serializing_if = "is_default")]
+    pub request: Option<Request>,
     /// What it took the platform to allow.
     pub limits: Option<Limits>,
     /// When it could not start the workers that it wanted.
     pub held_back: Vec<Hold>,
     /// The bytes that are done and the bytes in all, for each pass.
     pub progress: Vec<(u64, u64)>,
+}
+
+/// The parts of a request to sort that the job's record does not show.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Request {
+    /// The files and folders.
+    pub inputs: Vec<String>,
+    /// The patterns that their files must match one of.
+    pub include: Vec<String>,
+    /// The patterns that they must match none of.
+    pub exclude: Vec<String>,
+    /// The checks of the input that were not to be made.
+    pub waivers: Waivers,
+    /// The function, if one was named.
+    pub function: Option<String>,
+    /// The most that the job was to cost.
+    pub max_dollars: Option<f64>,
 }
 
 /// All that is needed to find the files that a job has made.
@@ -80,11 +102,11 @@ pub struct Hold {
     pub end_s: f32,
 }
 
-/// Attempts of one session. One that appears again may [supersede](Attempt::supersedes) the first.
+/// Attempts of one session. One that appears again may [supersede](AttemptEntry::supersedes) the first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPage {
     /// The attempts.
-    pub page: Vec<Attempt>,
+    pub page: Vec<AttemptEntry>,
 }
 
 /// What the driver knows of an invocation when it starts it. The worker repeats this in its
@@ -113,9 +135,12 @@ pub struct Launch {
     pub lease_s: f32,
 }
 
-/// One invocation. The fields that it shares with [`Launch`] have the same meaning.
+/// The earlier name of [`AttemptEntry`].
+pub type Attempt = AttemptEntry;
+
+/// One invocation, as a line of the bill and of the report. The fields that it shares with [`Launch`] have the same meaning.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Attempt {
+pub struct AttemptEntry {
     /// Its number in the session.
     #[serde(default)]
     pub ticket: u64,
@@ -222,7 +247,7 @@ pub enum Limit {
     Quota,
 }
 
-impl From<Launch> for Attempt {
+impl From<Launch> for AttemptEntry {
     /// An invocation of which nothing has been heard.
     fn from(launch: Launch) -> Self {
         Self {
@@ -253,7 +278,7 @@ impl From<Launch> for Attempt {
     }
 }
 
-impl Attempt {
+impl AttemptEntry {
     /// What it used.
     pub fn usage(&self) -> Usage {
         let mut usage = Usage {

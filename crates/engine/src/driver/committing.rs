@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use skysort_core::commit::{CommitTask, Finding, Receipt};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
-use skysort_core::formats::session::Attempt;
+use skysort_core::formats::session::AttemptEntry;
 use skysort_core::input::Waivers;
 use skysort_core::names::Series;
 use skysort_core::shape::Shape;
@@ -38,6 +38,9 @@ const MAX_REPAIRS: u32 = 5;
 const LISTED_PART_BYTES: f64 = 500.0;
 /// What a part without a receipt adds to that: a HEAD and its answer.
 const INSPECTED_PART_BYTES: f64 = 1500.0;
+/// A generous bound on what a part takes of a worker's memory: its line of the listing, its
+/// receipt, and its entry in the manifest, each both parsed and as text.
+const PART_MEMORY_BYTES: u64 = 4000;
 /// About what it costs to have workers tally and publish: two invocations, one of which reads the
 /// records of the last pass.
 const DELEGATION_S: f64 = 1.0;
@@ -330,17 +333,18 @@ impl<'a> Committer<'a> {
         self.parts.manifest = None;
         self.parts.published_at = None;
         let pass = self.passes as u8 - 1;
-        let wrote_parts = |it: &Attempt| it.pass == pass && it.kind.is_bulk();
+        let wrote_parts = |it: &AttemptEntry| it.pass == pass && it.kind.is_bulk();
         let task = CommitTask {
             expected: self.parts.expected.clone(),
             records: self.ledger.record_names(wrote_parts),
             publish,
         };
         let bytes = f64::from(task.expected.parts) * LISTED_PART_BYTES;
+        let warm_bytes = self.job.plan.memory_of(pass.into());
+        let needed_bytes = u64::from(task.expected.parts) * PART_MEMORY_BYTES;
         let steps = [Step {
             pass,
-            // Workers of this size are warm.
-            memory_bytes: Some(self.job.plan.memory_of(pass.into())),
+            memory_bytes: Some(warm_bytes.max(needed_bytes.min(self.fleet.platform.memory_bytes))),
             opens: task.records.len().max(1) as u32,
             ..Step::new(Kind::Tally, 1, bytes as u64)
         }];

@@ -5,6 +5,7 @@ use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::session::Request;
 use skysort_core::input::{Input, Waivers};
 use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
@@ -281,10 +282,30 @@ impl Client {
             dollars,
             forecast_dollars: bill.dollars(),
         });
-        ledger.join(&output.store, stored.generation, files_of(job), history);
+        ledger.join(
+            &output.store,
+            stored.generation,
+            files_of(job),
+            self.record_of(request),
+            history,
+        );
         Committer::new(self, open, request.waivers, ledger)?
             .run()
             .await
+    }
+
+    fn record_of(&self, request: &SortRequest) -> Request {
+        fn texts(values: &[impl ToString]) -> Vec<String> {
+            values.iter().map(ToString::to_string).collect()
+        }
+        Request {
+            inputs: texts(&request.inputs.locations),
+            include: texts(&request.inputs.filter.include),
+            exclude: texts(&request.inputs.filter.exclude),
+            waivers: request.waivers,
+            function: self.settings.function.clone(),
+            max_dollars: request.max_dollars,
+        }
     }
 }
 

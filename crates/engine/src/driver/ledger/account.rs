@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skysort_core::cost::{Bill, InputReads, Usage};
-use skysort_core::formats::session::{Attempt, Fate, Session};
+use skysort_core::formats::session::{AttemptEntry, Fate, Session};
 use skysort_core::names::DUPLICATE_SUFFIX;
 use skysort_core::report::Report;
 
@@ -44,9 +44,9 @@ pub(in crate::driver) struct Account {
     session: Session,
     /// How long ago the session was saved.
     age: Duration,
-    attempts: BTreeMap<AttemptId, Attempt>,
+    attempts: BTreeMap<AttemptId, AttemptEntry>,
     /// The attempts that records have added or corrected.
-    pub amended: Vec<Attempt>,
+    pub amended: Vec<AttemptEntry>,
     /// How many of its workers are still running.
     pub running: u32,
     /// What those have yet to cost.
@@ -58,7 +58,7 @@ impl Account {
         id: u32,
         mut session: Session,
         age: Duration,
-        paged: impl Iterator<Item = &'a Attempt>,
+        paged: impl Iterator<Item = &'a AttemptEntry>,
     ) -> Self {
         let mut attempts = BTreeMap::new();
         // Version 0.1 did not number its attempts.
@@ -110,8 +110,8 @@ impl Account {
     }
 
     /// The names of the records of its attempts that are `wanted`, within their folder.
-    pub fn record_names(&self, wanted: impl Fn(&Attempt) -> bool) -> Vec<String> {
-        let name = |attempt: &Attempt| {
+    pub fn record_names(&self, wanted: impl Fn(&AttemptEntry) -> bool) -> Vec<String> {
+        let name = |attempt: &AttemptEntry| {
             let suffix = DUPLICATE_SUFFIX.repeat(attempt.copy.into());
             format!("{:08x}-{:08}{suffix}", self.id, attempt.ticket)
         };
@@ -144,7 +144,7 @@ impl Account {
                 continue;
             };
             let known = self.attempts.get(&record.id).cloned();
-            let known = known.unwrap_or_else(|| Attempt {
+            let known = known.unwrap_or_else(|| AttemptEntry {
                 copy: record.id.1,
                 ..launch.into()
             });
@@ -205,7 +205,7 @@ impl Account {
             self.running = self.session.unlisted;
         }
         let prices = self.session.prices.unwrap_or_default();
-        let dollars = |it: &Attempt| prices.bill(it.usage(), it.input()).dollars();
+        let dollars = |it: &AttemptEntry| prices.bill(it.usage(), it.input()).dollars();
         for attempt in running.map(|id| &self.attempts[id]) {
             let course = peers.course(attempt).unwrap_or_default();
             self.running += 1;
@@ -232,7 +232,7 @@ mod tests {
 
     const LONG_AGO: Duration = Duration::from_secs(60);
 
-    fn account(age: Duration, unlisted: u32, attempts: Vec<Attempt>) -> Account {
+    fn account(age: Duration, unlisted: u32, attempts: Vec<AttemptEntry>) -> Account {
         let session = Session {
             driver_usage: Some(Usage::default()),
             unlisted,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use skysort_core::conduct::SESSION_PERIOD_S;
 use skysort_core::cost::{Bill, Prices};
-use skysort_core::formats::session::{Attempt, Fate, Launch};
+use skysort_core::formats::session::{AttemptEntry, Fate, Launch};
 use skysort_core::report::{Phase, Report};
 use skysort_core::scheduler::Reply;
 
@@ -24,11 +24,11 @@ pub(super) struct Attempts {
     /// When the driver last woke from a sleep. Its clock says nothing of workers started before.
     woke_s: f64,
     running: BTreeMap<u64, Running>,
-    settled: BTreeMap<AttemptId, Attempt>,
+    settled: BTreeMap<AttemptId, AttemptEntry>,
     /// The sum over `settled`.
     settled_bill: Bill,
     /// Those among them that have not been taken to be saved.
-    unsaved: Vec<Attempt>,
+    unsaved: Vec<AttemptEntry>,
     peers: Peers,
     silences: Silences,
 }
@@ -37,7 +37,7 @@ pub(super) struct Attempts {
 #[derive(Debug)]
 pub(super) struct Running {
     /// As its last record left it.
-    known: Attempt,
+    known: AttemptEntry,
     /// How often it rewrites its record, if it keeps one.
     lease_s: Option<f64>,
     /// What the plan expects of it, for as long as it has no peers.
@@ -129,12 +129,12 @@ impl Attempts {
         }
     }
 
-    pub fn is_running(&self, attempt: &Attempt) -> bool {
+    pub fn is_running(&self, attempt: &AttemptEntry) -> bool {
         attempt.copy == 0 && self.running.contains_key(&attempt.ticket)
     }
 
     /// Takes `attempt` as ended. That can replace an estimate, or a count that stopped short.
-    pub fn settle(&mut self, attempt: Attempt) {
+    pub fn settle(&mut self, attempt: AttemptEntry) {
         if attempt.copy == 0 {
             self.running.remove(&attempt.ticket);
         }
@@ -151,12 +151,12 @@ impl Attempts {
         self.unsaved.push(attempt);
     }
 
-    pub fn settled(&self) -> impl Iterator<Item = &Attempt> {
+    pub fn settled(&self) -> impl Iterator<Item = &AttemptEntry> {
         self.settled.values()
     }
 
     /// The attempts that have been settled since the last call.
-    pub fn take_unsaved(&mut self) -> Vec<Attempt> {
+    pub fn take_unsaved(&mut self) -> Vec<AttemptEntry> {
         std::mem::take(&mut self.unsaved)
     }
 
@@ -165,7 +165,7 @@ impl Attempts {
     }
 
     /// The running attempts, with what they have probably used so far.
-    pub fn running(&self) -> impl Iterator<Item = Attempt> {
+    pub fn running(&self) -> impl Iterator<Item = AttemptEntry> {
         let running = self.running.values().filter(|it| !it.is_doubtful);
         running.map(|running| self.so_far(running))
     }
@@ -200,7 +200,7 @@ impl Attempts {
         let Some(known) = running.or_else(|| self.settled.get(&(ticket, 0))) else {
             return;
         };
-        let known = Attempt {
+        let known = AttemptEntry {
             fate: Fate::Outlived,
             end_s: replied_s.map_or(known.start_s, |end_s| end_s as f32),
             ..known.clone()
@@ -225,7 +225,7 @@ impl Attempts {
                 .course(running)
                 .extend(&running.known, self.age_s(running)),
         };
-        self.settle(Attempt {
+        self.settle(AttemptEntry {
             fate: Fate::Lost,
             error: Some(shorten(error)),
             ..attempt
@@ -245,7 +245,7 @@ impl Attempts {
     }
 
     /// A silent worker is billed for as long as silent workers have been on average.
-    fn so_far(&self, running: &Running) -> Attempt {
+    fn so_far(&self, running: &Running) -> AttemptEntry {
         let age_s = self.age_s(running);
         let course = self.course(running);
         if running.silence_s(age_s).is_none() {
@@ -260,14 +260,14 @@ impl Attempts {
     }
 
     /// A worker that died at some time between its last known record and the next.
-    fn lost(&self, running: &Running) -> Attempt {
+    fn lost(&self, running: &Running) -> AttemptEntry {
         let known = &running.known;
         let seconds = match running.lease_s {
             Some(lease_s) => f64::from(known.billed_s) + pause_s(known, lease_s) / 2.0,
             None => self.age_s(running),
         };
         let course = self.course(running);
-        Attempt {
+        AttemptEntry {
             fate: Fate::Lost,
             ..course.extend(known, seconds.min(course.seconds))
         }
@@ -277,7 +277,7 @@ impl Attempts {
         (self.now_s - f64::from(running.known.start_s)).min(self.timeout_s)
     }
 
-    fn has_slept_since(&self, attempt: &Attempt) -> bool {
+    fn has_slept_since(&self, attempt: &AttemptEntry) -> bool {
         attempt.start_s < self.woke_s as f32
     }
 
@@ -285,7 +285,7 @@ impl Attempts {
         self.peers.course(&running.known).unwrap_or(running.planned)
     }
 
-    fn price(&self, attempt: &Attempt) -> Bill {
+    fn price(&self, attempt: &AttemptEntry) -> Bill {
         self.prices.bill(attempt.usage(), attempt.input())
     }
 }

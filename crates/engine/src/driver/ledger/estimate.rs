@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use skysort_core::conduct::renewal_pause;
 use skysort_core::cost::Requests;
-use skysort_core::formats::session::{Attempt, Fate};
+use skysort_core::formats::session::{AttemptEntry, Fate};
 use skysort_core::report::{Phase, Report};
 use skysort_core::step::Kind;
 use skysort_core::task::Stop;
@@ -14,7 +14,7 @@ use skysort_core::task::Stop;
 const LONGEST_ERROR_CHARS: usize = 400;
 
 /// `attempt`, brought up to what its worker says in `report`.
-pub(super) fn reported(attempt: &Attempt, report: &Report) -> Attempt {
+pub(super) fn reported(attempt: &AttemptEntry, report: &Report) -> AttemptEntry {
     let billed_s = report.elapsed.as_secs_f32();
     let has_ended = report.phase == Phase::Ended;
     let fate = match &report.stop {
@@ -28,7 +28,7 @@ pub(super) fn reported(attempt: &Attempt, report: &Report) -> Attempt {
         .map(Stop::to_string)
         .or_else(|| attempt.error.clone())
         .or_else(|| report.trouble.clone());
-    Attempt {
+    AttemptEntry {
         end_s: attempt.end_s.max(attempt.start_s + billed_s),
         billed_s,
         done: report.done.len() as u32,
@@ -47,14 +47,14 @@ pub(super) fn reported(attempt: &Attempt, report: &Report) -> Attempt {
 }
 
 /// How long after the record that left it as `known` a worker writes its next.
-pub(super) fn pause_s(known: &Attempt, lease_s: f64) -> f64 {
+pub(super) fn pause_s(known: &AttemptEntry, lease_s: f64) -> f64 {
     let duration = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default();
     renewal_pause(duration(lease_s), duration(known.billed_s.into())).as_secs_f64()
 }
 
 /// How old that record can grow while its worker runs: it may miss one renewal, and the store's
 /// clock tells only whole seconds.
-pub(super) fn silence_s(known: &Attempt, lease_s: f64) -> f64 {
+pub(super) fn silence_s(known: &AttemptEntry, lease_s: f64) -> f64 {
     2.0 * pause_s(known, lease_s) + 1.5
 }
 
@@ -75,7 +75,7 @@ impl Course {
     /// `known`, which is as its last report left it, after it has run for `seconds` in all.
     ///
     /// It is taken to have gone on evenly from there towards the end of this course.
-    pub fn extend(&self, known: &Attempt, seconds: f64) -> Attempt {
+    pub fn extend(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
         let known_s = f64::from(known.billed_s);
         if seconds <= known_s {
             return known.clone();
@@ -83,7 +83,7 @@ impl Course {
         let share = (seconds - known_s) / (self.seconds.max(seconds) - known_s);
         let towards =
             |known: u64, end: f64| known + ((end - known as f64).max(0.0) * share).round() as u64;
-        Attempt {
+        AttemptEntry {
             end_s: known.end_s.max(known.start_s + seconds as f32),
             billed_s: seconds as f32,
             requests: Requests {
@@ -97,7 +97,7 @@ impl Course {
     }
 
     /// `known`, once it has run to the end of this course.
-    pub fn complete(&self, known: &Attempt) -> Attempt {
+    pub fn complete(&self, known: &AttemptEntry) -> AttemptEntry {
         self.extend(known, self.seconds)
     }
 }
@@ -114,7 +114,7 @@ struct Sums {
 }
 
 impl Peers {
-    pub fn add(&mut self, attempt: &Attempt) {
+    pub fn add(&mut self, attempt: &AttemptEntry) {
         if attempt.estimated || attempt.done < attempt.cells {
             return;
         }
@@ -129,7 +129,7 @@ impl Peers {
 
     /// `known`, after it has run for `seconds` in all. Unless that time `is_measured`, it is taken
     /// to be no longer than its peers needed.
-    pub fn after(&self, known: &Attempt, seconds: f64, is_measured: bool) -> Attempt {
+    pub fn after(&self, known: &AttemptEntry, seconds: f64, is_measured: bool) -> AttemptEntry {
         match self.course(known) {
             Some(course) if !is_measured => course.extend(known, seconds.min(course.seconds)),
             course => course.unwrap_or_default().extend(known, seconds),
@@ -137,7 +137,7 @@ impl Peers {
     }
 
     /// The course that `attempt` would take if it went like its peers.
-    pub fn course(&self, attempt: &Attempt) -> Option<Course> {
+    pub fn course(&self, attempt: &AttemptEntry) -> Option<Course> {
         let sums = self.0.get(&(attempt.kind, attempt.pass))?;
         let cells = f64::from(attempt.cells);
         let mean_cells = sums.cells / sums.attempts;

@@ -23,7 +23,7 @@ pub(super) use history::History;
 use skysort_core::conduct::{SESSION_PERIOD_S, transfer_s};
 use skysort_core::cost::{Bill, Prices};
 use skysort_core::formats::session::{
-    Attempt, Hold, JobFiles, Launch, Limit, Limits, Reason, Session,
+    AttemptEntry, Hold, JobFiles, Launch, Limit, Limits, Reason, Request, Session,
 };
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
@@ -126,9 +126,11 @@ impl Ledger {
         output: &Store,
         generation: Generation,
         files: JobFiles,
+        request: Request,
         history: History,
     ) {
         self.session.files = Some(files);
+        self.session.request = Some(request);
         self.job = Some(JobBooks {
             writer: SessionWriter::new(output, generation, self.id),
             history,
@@ -334,7 +336,7 @@ impl Ledger {
     }
 
     /// The names of the records of the job's attempts that are `wanted`, within their folder.
-    pub fn record_names(&self, wanted: impl Fn(&Attempt) -> bool) -> Vec<String> {
+    pub fn record_names(&self, wanted: impl Fn(&AttemptEntry) -> bool) -> Vec<String> {
         let own = [self.account(usize::MAX)];
         let accounts = own.iter().chain(&self.others);
         accounts.flat_map(|it| it.record_names(&wanted)).collect()

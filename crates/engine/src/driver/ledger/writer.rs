@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::{Attempt, AttemptPage, Session};
+use skysort_core::formats::session::{AttemptEntry, AttemptPage, Session};
 use skysort_core::names::Generation;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,9 +23,9 @@ pub(super) struct SessionWriter {
     id: u32,
     pages: u32,
     /// Settled attempts that are in no stored page.
-    unpaged: Vec<Attempt>,
+    unpaged: Vec<AttemptEntry>,
     /// The save that is under way. It gives back the attempts of a page that it could not store.
-    saving: Option<AbortOnDropHandle<Vec<Attempt>>>,
+    saving: Option<AbortOnDropHandle<Vec<AttemptEntry>>>,
 }
 
 impl SessionWriter {
@@ -41,7 +41,7 @@ impl SessionWriter {
     }
 
     /// Includes settled attempts in the next save.
-    pub fn extend(&mut self, attempts: Vec<Attempt>) {
+    pub fn extend(&mut self, attempts: Vec<AttemptEntry>) {
         self.unpaged.extend(attempts);
     }
 
