@@ -11,12 +11,16 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from . import scenarios  # noqa: F401 (registers them)
+from .cloud import Programs
 from .trial import SCENARIOS, Result, Scenario, run_trial
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description="Checks skysort's promises under faults.")
+    parser = argparse.ArgumentParser(
+        prog="python3 -m tests.promises", description="Checks skysort's promises under faults."
+    )
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
+    parser.add_argument("--stand-in", type=Path, metavar="BINARY", help="take the stand-in cloud from another build")
     parser.add_argument("--quick", action="store_true", help="one trial each of a few scenarios")
     parser.add_argument("--only", action="append", metavar="NAME", help="a scenario, or a pattern such as 'store-*'")
     parser.add_argument("--seed", type=int, default=0, help="the first trial's seed; further trials count up")
@@ -28,11 +32,12 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def report(result: Result, binary: Path) -> None:
+def report(result: Result, options: argparse.Namespace) -> None:
     word = "FAIL" if result.findings else "skip" if result.skipped else "ok"
     print(f"{word:4} {result.name} seed {result.seed} ({result.skipped or f'{result.seconds:.0f} s'})", flush=True)
     if result.findings:
-        again = f"again: python3 -m tests.promises --binary {binary} --only {result.name} --seed {result.seed} --repeats 1"
+        programs = f"--binary {options.binary}" + (f" --stand-in {options.stand_in}" if options.stand_in else "")
+        again = f"again: python3 -m tests.promises {programs} --only {result.name} --seed {result.seed} --repeats 1"
         print(
             *(f"       {line}" for line in (*result.findings, again, f"record: {result.folder}")), sep="\n", flush=True
         )
@@ -70,12 +75,12 @@ def main() -> int:
     )
     began, results = time.monotonic(), []
     with ProcessPoolExecutor(options.jobs) as pool:
-        binary = options.binary.resolve()
+        programs = Programs(options.binary.resolve(), (options.stand_in or options.binary).resolve())
         for done in as_completed(
-            pool.submit(run_trial, binary, folder, name, seed, options.keep) for seed, name in trials
+            pool.submit(run_trial, programs, folder, name, seed, options.keep) for seed, name in trials
         ):
             results.append(done.result())
-            report(results[-1], options.binary)
+            report(results[-1], options)
     if not any(folder.iterdir()):
         folder.rmdir()
 

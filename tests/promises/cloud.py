@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections.abc import Mapping
+from dataclasses import dataclass
 from pathlib import Path
 
 from .processes import children, wait_until
@@ -19,8 +20,16 @@ DEFAULTS = {
 }
 
 
+@dataclass(frozen=True)
+class Programs:
+    """The program that is checked, and the one whose stand-in it runs on. They are usually the same."""
+
+    product: Path
+    stand_in: Path
+
+
 class Cloud:
-    def __init__(self, binary: Path, folder: Path, seed: int, options: str) -> None:
+    def __init__(self, programs: Programs, folder: Path, seed: int, options: str) -> None:
         self.folder = folder
         self.request_log = folder / "requests.jsonl"
         self.invocation_log = folder / "invocations.jsonl"
@@ -28,10 +37,12 @@ class Cloud:
         arguments = [word for pair in DEFAULTS.items() if pair[0] not in given for word in pair] + given
         arguments += ["--dir", str(folder / "objects"), "--seed", str(seed)]
         arguments += ["--request-log", str(self.request_log), "--invocation-log", str(self.invocation_log)]
+        if programs.product != programs.stand_in:
+            arguments += ["--other-version", "100%", "--other-worker", str(programs.product)]
         with (folder / "cloud.log").open("w") as log:
             print("local-cloud", *arguments, file=log, flush=True)
             self.process = subprocess.Popen(
-                [binary, "local-cloud", *arguments],
+                [programs.stand_in, "local-cloud", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=log,

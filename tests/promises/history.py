@@ -7,10 +7,11 @@ from dataclasses import dataclass
 
 from .record import Json, Record
 
-READS = ("get", "head", "list", "GET", "HEAD")
+READS = ("get", "head", "get-attributes", "list", "list-versions", "GET", "HEAD")
 CELL = re.compile(r"_work/[^/]+/[^/]+/\d+$|part-[^/]*\.dat$")
 PART = re.compile(r"/part-[^/]*\.dat$")
 SESSION = re.compile(r"/_job/\d+\.session-")
+ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,9 @@ class History:
         self, record: Record, requests: list[Json], invocations: list[Json], complete: bool, skew_seconds: float
     ) -> None:
         self.record, self.complete, self.skew_seconds = record, complete, skew_seconds
-        self.requests = sorted(filter(self._is_products, requests), key=lambda request: request["at"])
+        own = filter(self._is_products, map(self._under_output, requests))
+        self.requests = sorted(own, key=lambda request: request["at"])
+        self.invocations = [it for it in invocations if f"{record.bucket}/{record.output}" in str(it.get("request"))]
         self.changes = [
             Change(key, request)
             for request in self.requests
@@ -44,11 +47,21 @@ class History:
             for key in request.get("keys", [request["key"]])
             if key
         ]
+        self._attempt_writes = self.stored(ATTEMPT)
         self._by_worker: dict[str, list[Json]] = defaultdict(list)
         self._asked_for: dict[str, float] = {}
         for invocation in sorted(invocations, key=lambda invocation: invocation["start"]):
             self._asked_for.setdefault(invocation["request_id"], invocation["start"])
             self._by_worker[invocation["worker"]].append(invocation)
+
+    def _under_output(self, request: Json) -> Json:
+        """A request to a scratch bucket, as it would be without one."""
+        if request.get("bucket") not in self.record.scratch:
+            return request
+        moved = request | {"bucket": self.record.bucket, "key": self.record.output + (request["key"] or "")}
+        if "keys" in request:
+            moved["keys"] = [self.record.output + key for key in request["keys"]]
+        return moved
 
     def _is_products(self, request: Json) -> bool:
         key = request.get("key") or ""
@@ -83,6 +96,20 @@ class History:
         """Whether the request's invocation dates from after that moment. A duplicate dates from its original."""
         invocation = self.invocation_of(request)
         return invocation is not None and self.before(moment, self._asked_for[invocation["request_id"]])
+
+    def invocations_asked_for(self) -> list[Json]:
+        """Those that a driver started, and not the function service or the checker."""
+        return [invocation for invocation in self.invocations if invocation["trigger"] == "synchronous"]
+
+    def known_end(self, invocation: Json) -> float:
+        """When it ended or, if it ran to its end, said so in its last record.
+
+        A worker that is frozen after that cannot be told from one whose reply was swallowed.
+        """
+        if invocation["fate"] != "ok":
+            return float(invocation["end"])
+        records = (c.request for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
+        return float(max((request["began"] for request in records), default=invocation["end"]))
 
     def input_reads(self) -> list[Json]:
         gets = (request for request in self.requests if request["op"] == "get" and request["worker"])

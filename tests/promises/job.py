@@ -34,7 +34,7 @@ class Run:
             env["AWS_ENDPOINT_URL"] = self.gate.url
         self.signalled = False
         self.command: Command | None = None
-        self.start = time.time()
+        self.start = self.woken = time.time()
         with (self.home / "stdout").open("wb") as stdout, (self.home / "stderr").open("wb") as stderr:
             self.process = subprocess.Popen(
                 [*job.wrapper, job.binary, *arguments],
@@ -58,6 +58,8 @@ class Run:
 
     def signal(self, number: signal.Signals, group: bool = False) -> None:
         self.signalled |= number in (signal.SIGKILL, signal.SIGINT, signal.SIGTERM)
+        if number == signal.SIGCONT:
+            self.woken = time.time()
         if group:
             signal_session(self.process.pid, self.home, number)
         elif not self.ended():
@@ -75,6 +77,7 @@ class Run:
         if self.command:
             return self.command
         if self.trap:
+            self.woken = time.time()
             self.trap.release()
         hung = not wait_until(self.ended, self.job.patience_seconds, every=0.005)
         if hung:
@@ -87,6 +90,7 @@ class Run:
         self.command = Command(
             arguments=self.arguments,
             start=self.start,
+            woken=self.woken,
             end=end,
             exit=status,
             stdout=hashlib.sha256(stdout).hexdigest() if self.arguments[0] == "cat" else stdout.decode(),

@@ -7,15 +7,20 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import CELL, PART, SESSION, Change, History
+from .history import ATTEMPT, CELL, PART, SESSION, Change, History
 from .job import ending, leftovers
-from .record import Command, Json, Record
+from .meter import metered, reported
+from .record import Json, Record
 
 Rule = Callable[[Record, History], Iterator[str]]
 RULES: list[Rule] = []
 
 #: A driver may look at the first bytes of input files, to refuse those that are plainly something else.
 DRIVER_PEEK_BYTES = 128 * 1024
+#: How far a reported bill may be from the true one.
+BILL_TOLERANCE = 0.05
+#: How long after its patience a command may end, for its last request and its tidying up.
+GRACE_SECONDS = 10.0
 
 
 def rule(function: Rule) -> Rule:
@@ -32,10 +37,6 @@ def verdict(record: Record, history: History) -> list[str]:
     return findings
 
 
-def _sorts(record: Record) -> list[Command]:
-    return [c for c in record.commands if c.arguments[0] == "sort" and "--dry-run" not in c.arguments]
-
-
 def _differences(claimed: Json, actual: Json, names: tuple[str, ...]) -> list[str]:
     return [f"{name} is {claimed.get(name)}, not {actual[name]}" for name in names if claimed.get(name) != actual[name]]
 
@@ -45,7 +46,7 @@ def success_means_manifest(record: Record, history: History) -> Iterator[str]:
     if any(snapshot.moment == "success" and snapshot.manifest is None for snapshot in record.snapshots):
         yield "a sort exited 0 and there is no manifest"
     written = history.earliest_write(r"/_manifest\.json$")
-    for command in _sorts(record):
+    for command in record.sorts:
         if command.exit == 0 and history.complete and written and history.before(command.end, written):
             yield "a sort exited 0 before the manifest was written"
 
@@ -89,7 +90,7 @@ def manifest_is_true(record: Record, history: History) -> Iterator[str]:
 def report_is_true(record: Record, history: History) -> Iterator[str]:
     fields = ("manifest", "records", "bytes", "checksum", "passes", "seconds", "requests", "gb_seconds", "dollars")
     successes = (snapshot for snapshot in record.snapshots if snapshot.moment == "success")
-    for command, snapshot in zip((c for c in _sorts(record) if c.exit == 0), successes, strict=False):
+    for command, snapshot in zip((c for c in record.sorts if c.exit == 0), successes, strict=False):
         report = json.loads(command.stdout.splitlines()[-1])
         yield from (f"--json lacks {name}" for name in fields if name not in report)
         yield from _differences(report, snapshot.expected, ("records", "bytes", "checksum"))
@@ -106,11 +107,10 @@ def committed_result_never_changes(record: Record, history: History) -> Iterator
             yield f"{key} changed after the commit"
     manifests = history.stored(r"/_manifest\.json$")
     for change in history.changes if manifests else ():
-        if (
-            change.landed
-            and change.key in result
-            and history.before(manifests[0].request["at"], change.request["began"])
-        ):
+        # A file that the checker spoils while the manifest is on its way must be made again, before any success.
+        repairs = record.intervened(change.key) and not change.deletes and change.request["at"] < committed[0].at
+        late = history.before(manifests[0].request["at"], change.request["began"])
+        if change.landed and change.key in result and late and not repairs:
             yield f"{change.request['op']} of {change.key} by {change.request['worker']} after the commit"
 
 
@@ -142,7 +142,7 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     """An object is created only where there is none, replaced only with If-Match, and always has the same bytes."""
     writes: dict[str, list[Json]] = defaultdict(list)
     for change in history.stored(""):
-        if not SESSION.search(change.key):
+        if not SESSION.search(change.key) and not ATTEMPT.search(change.key):
             writes[change.key].append(change.request)
     deletes = [change for change in history.changes if change.deletes]
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
@@ -158,15 +158,31 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
 
 
 @rule
+def attempt_records_have_one_writer(record: Record, history: History) -> Iterator[str]:
+    """A worker creates its record where there is none, and replaces only what it wrote itself."""
+    writes = history.stored(ATTEMPT)
+    written = {(change.key, change.request["etag"].strip('"')): change.request["worker"] for change in writes}
+    for change in writes:
+        worker = change.request["worker"]
+        if replaced := change.request.get("if_match"):
+            if written.get((change.key, replaced.strip('"')), worker) != worker:
+                yield f"{worker} wrote over another worker's {change.key}"
+        elif change.request.get("if_none_match") != "*":
+            yield f"{change.key} was written unconditionally"
+
+
+@rule
 def one_outcome(record: Record, history: History) -> Iterator[str]:
     """The outcome is written before the manifest and before any result file is deleted, and records stay."""
     seen: dict[str, str] = {}
     for snapshot in record.snapshots:
         committed = list(snapshot.outcomes.values()).count("committed")
-        if committed > 1 or (snapshot.manifest and not committed):
+        removed = any(key.endswith(".outcome.json") and record.intervened(key) for key in seen)
+        if committed > 1 or (snapshot.manifest and not committed and not removed):
             yield f"the manifest does not have exactly one committed outcome: {snapshot.outcomes}"
         if history.complete:
-            yield from (f"{key} was changed or deleted" for key in seen if snapshot.objects.get(key) != seen[key])
+            changed = (key for key in seen if snapshot.objects.get(key) != seen[key] and not record.intervened(key))
+            yield from (f"{key} was changed or deleted" for key in changed)
         seen |= {key: tag for key, tag in snapshot.objects.items() if key.endswith((".job.json", ".outcome.json"))}
     decided = history.earliest_write(r"\.outcome\.json$")
 
@@ -186,7 +202,7 @@ def resume_redoes_nothing(record: Record, history: History) -> Iterator[str]:
     if record.damaged or not history.complete:
         return
 
-    cells, sorts = history.stored(CELL), _sorts(record)
+    cells, sorts = history.stored(CELL), record.sorts
     for number, command in enumerate(sorts):
         # An earlier driver that is still alive may hand out work on older knowledge.
         if any(other.start < command.start < other.end for other in sorts):
@@ -227,6 +243,52 @@ def failures_are_explicit(record: Record, history: History) -> Iterator[str]:
 
 
 @rule
+def commands_end_within_their_patience(record: Record, history: History) -> Iterator[str]:
+    """Patience runs from the last new cell. Without the option, `failures_are_explicit` sets the limit."""
+    progress = [change.request["at"] for change in history.stored(CELL)]
+    for command in record.commands:
+        patience = re.fullmatch(r"(\d+)s", command.option("--patience") or "")
+        if patience and command.exit and history.complete and not command.signalled:
+            waited = command.end - max([command.woken, *(at for at in progress if at < command.end)])
+            if waited > int(patience[1]) + GRACE_SECONDS:
+                yield f"{command.arguments[0]} --patience {patience[0]} went on for {waited:.0f} s with no progress"
+
+
+@rule
+def bill_is_true(record: Record, history: History) -> Iterator[str]:
+    for number, command in enumerate(record.commands if record.tariff else ()):
+        if command.exit or "--json" not in command.arguments or "--dry-run" in command.arguments:
+            continue
+        name = f"command {number + 1}, {command.arguments[0]},"
+        true = metered(history, command.end)
+        for figure, value in reported(json.loads(command.stdout)).items():
+            if abs(value - true[figure]) > BILL_TOLERANCE * true[figure]:
+                yield f"{name} reported {value:.4g} {figure}, {value / true[figure]:.0%} of the true {true[figure]:.4g}"
+        if (limit := command.option("--max-cost")) and true["dollars"] > (1 + BILL_TOLERANCE) * float(limit):
+            yield f"{name} succeeded at {true['dollars'] / float(limit):.0%} of its --max-cost"
+
+
+@rule
+def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[str]:
+    """A driver counts the workers that its job's dead drivers left. Live ones each have a limit of their own."""
+    lives = [(it["request"]["job"], it["start"], history.known_end(it)) for it in history.invocations_asked_for()]
+    excesses = []
+    for job, moment, _ in lives:
+        drivers = [command for command in record.sorts if command.start < moment]
+        limits = [int(command.option("--workers") or 0) for command in drivers]
+        if limits and all(limits):
+            together = any(one.start <= other.start < one.end for one, other in itertools.permutations(drivers, 2))
+            limit = sum(limits) if together else max(limits)
+            running = sum(
+                other == job and start <= moment and history.before(moment, end) for other, start, end in lives
+            )
+            if running > limit:
+                excesses.append((running, limit, moment - record.commands[0].start))
+    if excesses:
+        yield "{} workers ran at once, where {} were allowed, at {:.2f} s".format(*max(excesses))
+
+
+@rule
 def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
     """A zombie that is killed cannot remove its own late write, so that may stay until `clean`."""
     decided = history.earliest_write(r"\.outcome\.json$") or 0.0
@@ -247,7 +309,7 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
 @rule
 def records_bypass_the_driver(record: Record, history: History) -> Iterator[str]:
     # With --local the workers share their driver's gate.
-    drivers = (command for command in _sorts(record) if "--local" not in command.arguments)
+    drivers = (command for command in record.sorts if "--local" not in command.arguments)
     for entry in (entry for driver in drivers for entry in driver.traffic):
         key = entry["key"]
         holds_records = key.startswith(record.input) or PART.search(key) or re.search(r"/(runs|merged)-", key)

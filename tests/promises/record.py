@@ -28,12 +28,24 @@ class Contents:
     sha256: str
 
 
+@dataclass(frozen=True)
+class Tariff:
+    """What sets a job's prices: its function's processor, and its input's storage class."""
+
+    architecture: str
+    storage_class: str
+
+
 @dataclass
 class Command:
-    """One run of the binary. `exit` is negative after a signal, and `traffic` is what its gate saw."""
+    """One run of the binary.
+
+    `exit` is negative after a signal, `traffic` is what its gate saw, and `woken` is when it was last let go on.
+    """
 
     arguments: list[str]
     start: float
+    woken: float
     end: float
     exit: int
     stdout: str
@@ -41,6 +53,9 @@ class Command:
     signalled: bool
     hung: bool
     traffic: list[Json]
+
+    def option(self, name: str) -> str | None:
+        return self.arguments[self.arguments.index(name) + 1] if name in self.arguments else None
 
 
 @dataclass
@@ -78,6 +93,10 @@ class Record:
     neighbours: list[str] = field(default_factory=list)
     #: Whether stored cells were lost or altered, so that the job has cause to compute some again.
     damaged: bool = False
+    #: The job's scratch buckets. What they hold is judged as if it lay under OUTPUT.
+    scratch: list[str] = field(default_factory=list)
+    #: Given if the bill is to be checked.
+    tariff: Tariff | None = None
     #: Expectations of the scenario itself that did not hold.
     unmet: list[str] = field(default_factory=list)
 
@@ -89,6 +108,14 @@ class Record:
     def output(self) -> str:
         return f"{self.root}out/"
 
+    @property
+    def sorts(self) -> list[Command]:
+        return [c for c in self.commands if c.arguments[0] == "sort" and "--dry-run" not in c.arguments]
+
+    def intervened(self, key: str) -> bool:
+        """Whether the checker itself wrote or deleted that key."""
+        return any(own["key"] == key for own in self.interventions)
+
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self), indent=1))
 
@@ -97,6 +124,7 @@ class Record:
         fields = json.loads(path.read_text())
         fields["commands"] = [Command(**command) for command in fields["commands"]]
         fields["snapshots"] = [Snapshot(**snapshot) for snapshot in fields["snapshots"]]
+        fields["tariff"] = fields["tariff"] and Tariff(**fields["tariff"])
         return Record(**fields)
 
 

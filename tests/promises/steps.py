@@ -7,6 +7,7 @@ from .gate import Exchange, Matcher, Trap
 from .history import SESSION
 from .job import Job, Run
 from .processes import wait_until
+from .trial import Trial
 
 
 def writing(pattern: str) -> Matcher:
@@ -57,3 +58,24 @@ def reaches(job: Job, run: Run, pattern: str, count: int = 1) -> bool:
 
     wait_until(lambda: run.ended() or stored() >= count, every=0.03 if job.cloud else 0.001)
     return not run.ended()
+
+
+def stop_at(trial: Trial, job: Job, pattern: str) -> None:
+    """Leaves a job with no driver and no workers, soon after a matching object is stored."""
+    run = job.start("sort")
+    reaches(job, run, pattern)
+    run.kill()
+    trial.cloud.wait_for_workers()
+
+
+def alter(trial: Trial, job: Job, key: str, contents: bytes | None, metadata_of: str | None = None) -> None:
+    """Deletes an object, or replaces its bytes and keeps its metadata."""
+    job.record.damaged = True
+    bucket = trial.cloud.bucket
+    with job.intervening(key):
+        if contents is None:
+            bucket.delete(key)
+        else:
+            metadata = bucket.metadata(metadata_of or key)
+            bucket.client.put_object(Bucket=bucket.bucket, Key=key, Body=contents, Metadata=metadata)
+    trial.struck["altered"] += 1

@@ -64,11 +64,28 @@ class Bucket:
         self.client.delete_object(Bucket=self.bucket, Key=key)
 
     def versions(self, prefix: str) -> dict[str, str]:
-        pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=self.bucket, Prefix=prefix)
+        return self._list(self.bucket, prefix)
+
+    def _list(self, bucket: str, prefix: str) -> dict[str, str]:
+        pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix=prefix)
         return {item["Key"]: item["ETag"] for page in pages for item in page.get("Contents", [])}
 
     def metadata(self, key: str) -> dict[str, str]:
         return dict(self.client.head_object(Bucket=self.bucket, Key=key)["Metadata"])
+
+
+class BucketWithScratch(Bucket):
+    """Lists what the scratch buckets hold as if it lay under `output`."""
+
+    def __init__(self, env: Mapping[str, str], bucket: str, output: str, scratch: list[str]) -> None:
+        super().__init__(env, bucket)
+        self.output, self.scratch = output, scratch
+
+    def versions(self, prefix: str) -> dict[str, str]:
+        found = super().versions(prefix)
+        for bucket in self.scratch:
+            found |= {self.output + key: tag for key, tag in self._list(bucket, "").items()}
+        return {key: tag for key, tag in found.items() if key.startswith(prefix)}
 
 
 class Folder:

@@ -12,13 +12,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from . import data
-from .cloud import Cloud
+from .cloud import Cloud, Programs
 from .history import History
 from .job import Job
 from .judge import verdict
 from .processes import signal_session
 from .record import Layout
-from .stores import Folder
+from .stores import BucketWithScratch, Folder
 
 MB = 1_000_000
 Script = Callable[["Trial"], None]
@@ -66,8 +66,8 @@ class Result:
 
 
 class Trial:
-    def __init__(self, binary: Path, folder: Path, name: str, seed: int) -> None:
-        self.binary, self.folder, self.seed = binary, folder, seed
+    def __init__(self, programs: Programs, folder: Path, name: str, seed: int) -> None:
+        self.programs, self.binary, self.folder, self.seed = programs, programs.product, folder, seed
         self.rng = random.Random(f"{name} {seed}")
         self.jobs: list[Job] = []
         self.struck: Counter[str] = Counter()
@@ -79,7 +79,7 @@ class Trial:
         return self._cloud or self.start_cloud("")
 
     def start_cloud(self, options: str) -> Cloud:
-        self._cloud = Cloud(self.binary, self.folder, self.seed, options)
+        self._cloud = Cloud(self.programs, self.folder, self.seed, options)
         self.cleanup.callback(self._cloud.stop)
         return self._cloud
 
@@ -101,6 +101,15 @@ class Trial:
         """A job that is sure to have intermediates and several result files."""
         dataset = self.dataset(self.rng.uniform(30, 45), data.STANDARD)
         return self.job(dataset, self.options(passes or self.rng.choice("23")))
+
+    def job_with_scratch(self, cloud_options: str) -> Job:
+        """A staged job, alone in a stand-in that has scratch buckets."""
+        scratch = [f"skysort-scratch-{number}" for number in range(self.rng.randint(1, 4))]
+        cloud = self.start_cloud(f"--scratch-buckets {len(scratch)} {cloud_options}")
+        job = self.staged_job()
+        job.store = BucketWithScratch(cloud.env, cloud.bucket.bucket, job.output, scratch)
+        job.record.scratch = scratch
+        return job
 
     def local_job(self, dataset: data.Dataset | None = None, passes: str = "", disk: Folder | None = None) -> Job:
         options, root = f"{self.options(passes)} --memory 64MiB", f"job-{len(self.jobs)}/"
@@ -136,12 +145,12 @@ class Trial:
         return findings
 
 
-def run_trial(binary: Path, folder: Path, name: str, seed: int, keep: bool) -> Result:
+def run_trial(programs: Programs, folder: Path, name: str, seed: int, keep: bool) -> Result:
     """Plays and judges one trial. Its folder stays, less the stored objects, if it failed or `keep` is set."""
     began, result = time.monotonic(), Result(name, seed, folder / f"{name}-{seed}")
     shutil.rmtree(result.folder, ignore_errors=True)
     result.folder.mkdir(parents=True)
-    trial = Trial(binary, result.folder, name, seed)
+    trial = Trial(programs, result.folder, name, seed)
     try:
         trial.play(SCENARIOS[name].script)
     except Unavailable as reason:

@@ -1,5 +1,18 @@
 """Importing this package registers every scenario."""
 
-from . import damage, driver, load, local, races, sanity, store, usage, workers
+from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, usage, workers
 
-__all__ = ["damage", "driver", "load", "local", "races", "sanity", "store", "usage", "workers"]
+__all__ = [
+    "bill",
+    "commit",
+    "damage",
+    "driver",
+    "load",
+    "local",
+    "patience",
+    "races",
+    "sanity",
+    "store",
+    "usage",
+    "workers",
+]

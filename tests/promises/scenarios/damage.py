@@ -4,9 +4,10 @@ import re
 from dataclasses import replace
 
 from ..gate import Exchange, Trap
+from ..history import PART
 from ..job import Job
 from ..processes import wait_until
-from ..steps import before_commit, invoking, reaches
+from ..steps import alter, before_commit, invoking, reaches, stop_at
 from ..trial import Trial, scenario
 from .store import MILD_MIX
 
@@ -24,36 +25,17 @@ _struck_at_random("lose-object")
 _struck_at_random("corrupt-object")
 
 
-def _stop_at(trial: Trial, job: Job, pattern: str) -> None:
-    """Leaves a job with no driver and no workers, soon after a matching object is stored."""
-    run = job.start("sort")
-    reaches(job, run, pattern)
-    run.kill()
-    trial.cloud.wait_for_workers()
-
-
-def _alter(trial: Trial, job: Job, key: str, contents: bytes | None, metadata_of: str | None = None) -> None:
-    job.record.damaged = True
-    bucket = trial.cloud.bucket
-    with job.intervening(key):
-        if contents is None:
-            bucket.delete(key)
-        else:
-            metadata = bucket.metadata(metadata_of or key)
-            bucket.client.put_object(Bucket=bucket.bucket, Key=key, Body=contents, Metadata=metadata)
-    trial.struck["altered"] += 1
-
-
 @scenario(repeats=14, quick=True, needs="altered")
 def intermediates_damaged_between_drivers(trial: Trial) -> None:
     job = trial.staged_job()
-    _stop_at(trial, job, trial.rng.choice(("runs-", "cuts-", "(merged-|part-)", "(digest-|part-)")))
-    keys = job.keys("_work/")
-    for key in trial.rng.sample(keys, min(len(keys), trial.rng.choice((1, 2, 1000)))):
+    stop_at(trial, job, trial.rng.choice(("runs-", "cuts-", "(merged-|part-)", "(digest-|part-)")))
+    cells = job.keys("_work/[^/]+/(?!attempts/)")
+    victims = trial.rng.sample(cells, min(len(cells), trial.rng.choice((1, 2, 1000))))
+    for key in victims + job.keys("/attempts/")[: len(victims)]:
         contents = bytearray(job.store.get(key) or b"")
         at = trial.rng.randrange(len(contents))
         contents[at] ^= 1 << trial.rng.randrange(8)
-        _alter(trial, job, key, trial.rng.choice((None, bytes(contents), bytes(contents), bytes(contents[:at]))))
+        alter(trial, job, key, trial.rng.choice((None, bytes(contents), bytes(contents), bytes(contents[:at]))))
     job.finish()
 
 
@@ -64,7 +46,7 @@ def result_file_lost_before_the_commit(trial: Trial) -> None:
     run.trapped()
     run.kill()
     trial.cloud.wait_for_workers()
-    _alter(trial, job, trial.rng.choice(job.keys("part-")), None)
+    alter(trial, job, trial.rng.choice(job.keys("part-")), None)
     job.finish()
 
 
@@ -108,9 +90,9 @@ def input_flipped_on_the_way(trial: Trial) -> None:
 def input_flipped_during_a_repair(trial: Trial) -> None:
     """The input was read soundly once. Then intermediates are lost, and it is read again with flips."""
     job = trial.staged_job()
-    _stop_at(trial, job, trial.rng.choice(("cuts-", "(merged-|part-)", "(digest-|part-)")))
+    stop_at(trial, job, trial.rng.choice(("cuts-", "(merged-|part-)", "(digest-|part-)")))
     for key in job.keys(trial.rng.choice(("runs-|merged-", "runs-|merged-|cuts-", "_work/"))):
-        _alter(trial, job, key, None)
+        alter(trial, job, key, None)
     trial.cloud.set_faults(f"--flip-byte 30% --fault-keys {job.input}")
     _right_or_refused(job)
 
@@ -119,7 +101,7 @@ def input_flipped_during_a_repair(trial: Trial) -> None:
 def job_record_corrupted(trial: Trial) -> None:
     job = trial.staged_job()
     trial.cloud.set_faults("--corrupt-object 100% --damage-keys .job.json")
-    _stop_at(trial, job, "runs-")
+    stop_at(trial, job, "runs-")
     _right_or_refused(job)
 
 
@@ -149,7 +131,7 @@ def result_file_holds_another(trial: Trial) -> None:
     run.kill()
     trial.cloud.wait_for_workers()
     victim, source = trial.rng.sample(job.keys("part-"), 2)
-    _alter(trial, job, victim, job.store.get(source), metadata_of=source)
+    alter(trial, job, victim, job.store.get(source), metadata_of=source)
     _right_or_refused(job)
 
 
@@ -158,10 +140,10 @@ def run_holds_another(trial: Trial) -> None:
     """One run is a sound copy of another, so every block's checksum holds."""
     trial.start_cloud("--link 4MiB")
     job = trial.staged_job()
-    _stop_at(trial, job, "runs-")
+    stop_at(trial, job, "runs-")
     if len(runs := job.keys("runs-")) > 1:
         victim, source = trial.rng.sample(runs, 2)
-        _alter(trial, job, victim, job.store.get(source), metadata_of=source)
+        alter(trial, job, victim, job.store.get(source), metadata_of=source)
     _right_or_refused(job)
 
 
@@ -182,8 +164,12 @@ def worker_misreports_a_result_file(trial: Trial) -> None:
             exchange.reply = exchange.reply.replace(summary[0], b'"%s"' % b"-".join(fields), 1)
             trial.struck["misreport"] += 1
 
+    job.record.damaged = True
     job.start("sort", rewrite=misreport).wait()
     job.snapshot()
+    puts = (request for request in trial.cloud.requests() if request["op"] == "put" and request["status"] == 200)
+    parts = [put["key"] for put in puts if PART.search(put["key"])]
+    job.expect(len(parts) <= len(set(parts)) + 1, "no file but the misreported one should be made again")
 
 
 @scenario(repeats=8, quick=True)

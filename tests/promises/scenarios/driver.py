@@ -4,6 +4,7 @@ import signal
 import time
 
 from ..gate import Trap
+from ..processes import wait_until
 from ..steps import STEPS, changing, reaches
 from ..trial import Trial, scenario
 
@@ -37,7 +38,7 @@ def driver_killed_at_every_step(trial: Trial) -> None:
             return
         run.kill()
         trial.struck["driver-killed"] += 1
-        stored = job.keys("^(?!.*session)")
+        stored = job.keys("^(?!.*(session|/attempts/))")
         steps, known = steps + 1 if stored == known else 1, stored
     job.expect(False, "300 drivers should have finished the job between them")
 
@@ -53,6 +54,23 @@ def driver_killed_at_random(trial: Trial) -> None:
         run.kill()
         job.snapshot()
     job.finish()
+
+
+@scenario(repeats=8, quick=True, needs="scratch-write")
+def drivers_die_with_scratch_buckets(trial: Trial) -> None:
+    """The job is then finished, cancelled or restarted, and must leave the scratch buckets empty."""
+    job = trial.job_with_scratch("--kill 5% --invoke-twice 10%")
+    for pattern in ("runs-", "(merged-|part-)"):
+        run = job.start("sort")
+        wait_until(lambda: run.ended() or job.keys(pattern), every=0.1)  # noqa: B023 (called at once)
+        run.kill()
+    if trial.seed % 3 == 1:
+        job.run("cancel")
+        job.settle()
+    else:
+        job.finish(job.start("sort", "--restart" if trial.seed % 3 else ""))
+    writes = (request for request in trial.cloud.requests() if request["op"] == "put")
+    trial.struck["scratch-write"] += sum(write["bucket"] in job.record.scratch for write in writes)
 
 
 @scenario(repeats=4)

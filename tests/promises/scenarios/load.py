@@ -12,10 +12,6 @@ def invocations(trial: Trial, job: Job) -> list[Json]:
     return [invocation for invocation in trial.cloud.invocations() if job.record.root in str(invocation["request"])]
 
 
-def most_at_once(started: list[Json]) -> int:
-    return max((sum(other["start"] <= one["start"] < other["end"] for other in started) for one in started), default=0)
-
-
 def _no_storm(trial: Trial, throttle: str) -> None:
     """Sorts the same data twice, and compares the throttled job's work with the calm one's."""
     dataset, options = trial.dataset(40), f"--workers 12 --passes {trial.rng.choice('23')} --file-size 1MB"
@@ -52,6 +48,12 @@ def rate_cut_to_a_tenth(trial: Trial) -> None:
 @scenario(repeats=4, needs="slow-down")
 def half_of_all_requests_refused(trial: Trial) -> None:
     _no_storm(trial, "--slow-down 50%")
+
+
+@scenario(repeats=4, needs="status-503")
+def rival_takes_most_reads(trial: Trial) -> None:
+    trial.start_cloud("--reads-per-second 400 --rival-reads 360 --rival-off 3s --rival-on 10s")
+    trial.job(trial.dataset(40), f"--workers 12 --passes {trial.rng.choice('23')} --file-size 1MB").finish()
 
 
 @scenario(repeats=4, quick=True)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from ..history import History
 from ..judge import RULES
-from ..record import Json, Record
+from ..record import Json, Record, Tariff
 from ..steps import before_commit
 from ..trial import Trial, scenario
 
@@ -31,6 +31,18 @@ def _part(evidence: Evidence) -> Json:
     return evidence.request("put", "part-")
 
 
+def _outstay_patience(evidence: Evidence) -> None:
+    command = evidence.record.commands[-1]
+    command.arguments += ["--patience", "1s"]
+    command.exit = 1
+    command.end += 12
+
+
+def _bill_twice(evidence: Evidence) -> None:
+    evidence.record.tariff = Tariff("x86_64", "STANDARD")
+    evidence.invocations += evidence.invocations
+
+
 FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "success_means_manifest": lambda e: setattr(e.record.snapshots[1], "manifest", None),
     "result_is_the_stable_sort": lambda e: setattr(e.record.snapshots[-1], "sha256", "0"),
@@ -40,10 +52,16 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "only_output_is_touched": lambda e: e.replay(e.request("get", "/in/"), op="put", status=200),
     "input_is_pinned": lambda e: e.request("get", "/in/").pop("if_match"),
     "objects_are_written_once": lambda e: e.replay(_part(e), status=200),
+    "attempt_records_have_one_writer": lambda e: e.replay(
+        record := e.request("put", "/attempts/"), if_match=record["etag"], etag="forged"
+    ),
     "one_outcome": lambda e: e.replay(_part(e), op="delete", status=204, began=0),
     "resume_redoes_nothing": lambda e: e.replay(_part(e), status=412),
     "finished_files_are_kept": lambda e: e.record.snapshots[0].objects.update({_part(e)["key"]: "older"}),
     "failures_are_explicit": lambda e: setattr(e.record.commands[-1], "exit", 101),
+    "commands_end_within_their_patience": _outstay_patience,
+    "bill_is_true": _bill_twice,
+    "workers_stay_within_the_limit": lambda e: e.invocations.extend(e.invocations[:1] * 8),
     "nothing_is_left_behind": lambda e: e.record.snapshots[-1].objects.update({e.record.output + "_work/x": ""}),
     "records_bypass_the_driver": lambda e: e.record.commands[0].traffic.append(_part(e) | {"sent": 10**6}),
 }

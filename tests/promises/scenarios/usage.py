@@ -9,7 +9,7 @@ from ..job import Job
 from ..record import Layout
 from ..steps import STEPS, reaches
 from ..trial import Trial, scenario
-from .load import invocations, most_at_once
+from .load import invocations
 
 
 @scenario(repeats=18, quick=True)
@@ -17,8 +17,7 @@ def plain(trial: Trial) -> None:
     trial.start_cloud("--link 30MiB")
     job = trial.job(trial.dataset(trial.rng.uniform(1, 90), keys=data.KEY_SHAPES[trial.seed % len(data.KEY_SHAPES)]))
     job.finish()
-    started, workers = invocations(trial, job), int(job.options[job.options.index("--workers") + 1])
-    job.expect(most_at_once(started) <= workers, f"{most_at_once(started)} ran at once, over --workers {workers}")
+    started = invocations(trial, job)
     job.expect({i["fate"] for i in started} == {"ok"}, f"no worker should fail: {[i['fate'] for i in started]}")
     job.expect(job.run("cat").stdout == job.expected["sha256"], "cat should give the sorted records")
     job.succeeds(job.run("verify", f"--input {job.store.address(job.input)}"))

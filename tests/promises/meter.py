@@ -1,0 +1,43 @@
+"""What a job really used and cost, worked out from the stand-in's logs and AWS's list prices."""
+
+from .history import History
+from .record import Json
+
+GIB = 2**30
+GB_SECOND = {"x86_64": 0.0000166667, "arm64": 0.0000133334}
+INVOCATION = 0.20 / 1e6
+READ = 0.0004 / 1e3
+WRITE = 0.005 / 1e3
+#: For each storage class of the input: the fee for a GiB that is retrieved, and the price of a read.
+RETRIEVAL = {"STANDARD": (0.0, READ), "STANDARD_IA": (0.01, 0.001 / 1e3), "GLACIER_IR": (0.03, 0.01 / 1e3)}
+
+
+def reported(report: Json) -> dict[str, float]:
+    """The figures of a command's `--json`. Deletes are free, so they are left out."""
+    requests = sum(report["requests"][op] for op in ("get", "put", "list"))
+    return {"GB-seconds": report["gb_seconds"], "requests": requests, "dollars": report["dollars"]}
+
+
+def metered(history: History, until: float) -> dict[str, float]:
+    """The same figures, for all that the job's sorts and their workers had done by then."""
+    record = history.record
+    assert record.tariff
+    invocations = [invocation for invocation in history.invocations if invocation["start"] < until]
+    gb_seconds = sum((min(it["end"], until) - it["start"]) * it["memory_bytes"] / GIB for it in invocations)
+    # The request log cannot tell a driver from the checker, but a driver's gate can.
+    sent = [entry for command in record.sorts for entry in command.traffic]
+    sent += [request for request in history.requests if request["worker"]]
+    served = [request for request in sent if request["began"] < until and _is_billed(request)]
+    reads = [request for request in served if request["op"] in ("get", "head", "get-attributes")]
+    writes = [request for request in served if request["op"] in ("put", "list", "list-versions")]
+
+    per_gib, per_read = RETRIEVAL[record.tariff.storage_class]
+    retrievals = [request for request in history.input_reads() if request["began"] < until]
+    dollars = gb_seconds * GB_SECOND[record.tariff.architecture] + len(invocations) * INVOCATION
+    dollars += len(reads) * READ + len(writes) * WRITE
+    dollars += sum(request["bytes"] / GIB * per_gib + per_read - READ for request in retrievals)
+    return {"GB-seconds": gb_seconds, "requests": len(reads) + len(writes), "dollars": dollars}
+
+
+def _is_billed(request: Json) -> bool:
+    return bool(200 <= request["status"] < 500)
