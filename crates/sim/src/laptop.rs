@@ -173,11 +173,6 @@ impl Environment for Laptop {
 
 #[async_trait]
 impl Invoker for Laptop {
-    async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
-        let largest = self.machine.world().conditions().functions.memory_bytes;
-        self.invoke_sized(largest, task).await
-    }
-
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let patience = self.machine.world().conditions().functions.timeout + REPLY_GRACE;
         let never = || Ok(Reply::Died("the worker never replied".to_owned()));

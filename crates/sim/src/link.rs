@@ -13,6 +13,9 @@ const PACKET_BYTES: u64 = 2 << 10;
 /// How long one message holds a link before others get a turn.
 const TURN: Duration = Duration::from_millis(100);
 
+/// A transfer that is shorter than this is not queued. On a worker's link, that is most headers.
+const NEGLIGIBLE: Duration = Duration::from_micros(50);
+
 /// Something that does one piece of work after another.
 pub struct Queue {
     clear_at: Instant,
@@ -78,8 +81,11 @@ impl Link {
 
     /// Likewise, for a short transfer, which gets its share of the link at once.
     pub fn book_ahead(&self, bytes: u64) -> Duration {
-        let now = Instant::now();
         let work = self.time_for(bytes);
+        if work < NEGLIGIBLE {
+            return Duration::ZERO;
+        }
+        let now = Instant::now();
         let mut queues = self.queues.lock();
         queues.all.book(now, work);
         queues.ahead.book(now, work)

@@ -191,7 +191,7 @@ impl Backend for Folder {
     ) -> Result<Download, Fault> {
         let request = self.request(name);
         request.admit(Op::Get).await?;
-        sleep(self.machine.world().latency()).await;
+        request.first_byte().await;
         let object = self.look_up(&request).await?;
         if etag.is_some_and(|etag| !object.has_etag(etag)) {
             return Err(Fault::Condition);

@@ -16,6 +16,9 @@ const REQUEST_BYTES: u64 = 1500;
 /// The headers of a reply. Assumed.
 const REPLY_BYTES: u64 = 400;
 
+/// The grid of [`Request::first_byte`] has this many steps in the median latency.
+const STEPS_PER_LATENCY: u32 = 2;
+
 /// The kinds of request, as they are limited and billed.
 #[derive(Clone, Copy, Debug)]
 pub enum Op {
@@ -70,10 +73,23 @@ impl Request {
         self.machine.up.pass(REQUEST_BYTES).await;
         let verdict = self.judge(op);
         if verdict.is_err() {
-            sleep(self.machine.world().latency()).await;
+            self.first_byte().await;
             self.reply(0).await;
         }
         verdict
+    }
+
+    /// Waits for the store's first byte.
+    ///
+    /// The moment is moved at random to one of the two nearest on a grid, which keeps its mean. A
+    /// worker's many requests are then answered in batches, and that is much faster to simulate.
+    pub async fn first_byte(&self) {
+        let world = self.machine.world();
+        let step = (world.conditions().latency / STEPS_PER_LATENCY).as_millis().max(1) as u64;
+        let now = world.elapsed();
+        let latest = now + world.latency() + world.up_to(Duration::from_millis(step));
+        let moment = Duration::from_millis(latest.as_millis() as u64 / step * step);
+        sleep(moment.saturating_sub(now)).await;
     }
 
     /// Draws the time that the store takes over a request with no body to send.
