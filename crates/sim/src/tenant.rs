@@ -27,6 +27,8 @@ pub struct Tenant {
     pub objects: Mutex<Objects>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
+    /// What the pauses of the workers that are frozen now will add to it, in GB-seconds.
+    pub frozen: Mutex<f64>,
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
@@ -85,6 +87,7 @@ impl Tenant {
             number,
             objects: Mutex::default(),
             bill: Mutex::default(),
+            frozen: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
             commands: AtomicUsize::new(0),

@@ -33,8 +33,15 @@ pub struct Play<'a> {
     pub tenant: Arc<Tenant>,
     input_version: AtomicU8,
     /// What the command that finished the job said it had used.
-    reported: OnceLock<Usage>,
+    reported: OnceLock<Reported>,
     broken: Mutex<BTreeSet<String>>,
+}
+
+/// A bill, as a command gave it.
+struct Reported {
+    usage: Usage,
+    /// The pauses of the workers that were still frozen. No driver can know when those will wake.
+    unknowable_gb_seconds: f64,
 }
 
 impl<'a> Play<'a> {
@@ -165,28 +172,31 @@ impl<'a> Play<'a> {
             Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(
                 "a job failed for good, after faults that it should survive: {error}"
             )),
-            Ok(sorted) => drop(self.reported.get_or_init(|| sorted.bill.usage)),
+            Ok(sorted) => drop(self.reported.get_or_init(|| Reported {
+                usage: sorted.bill.usage,
+                unknowable_gb_seconds: *self.tenant.frozen.lock(),
+            })),
             Err(_) => {}
         }
     }
 
-    fn check_bill(&self, reported: &Usage) {
-        let items = |usage: &Usage| {
-            let requests = usage.requests;
-            [
-                ("GB-seconds", usage.gb_seconds),
-                ("reads", requests.get as f64),
-                ("writes and listings", (requests.put + requests.list) as f64),
-            ]
-        };
-        let true_items = items(&self.tenant.bill.lock());
-        for ((what, reported), (_, used)) in items(reported).into_iter().zip(true_items) {
-            if (reported - used).abs() > BILL_TOLERANCE * used {
+    fn check_bill(&self, reported: &Reported) {
+        let check = |what, slack: f64, figure: fn(&Usage) -> f64| {
+            let said = figure(&reported.usage);
+            let used = figure(&self.tenant.bill.lock());
+            if (said - used).abs() > BILL_TOLERANCE * used + slack {
                 self.fail(format!(
-                    "{reported:.0} {what} were reported, but {used:.0} were used"
+                    "{said:.0} {what} were reported, but {used:.0} were used"
                 ));
             }
-        }
+        };
+        check("GB-seconds", reported.unknowable_gb_seconds, |usage| {
+            usage.gb_seconds
+        });
+        check("reads", 0.0, |usage| usage.requests.get as f64);
+        check("writes and listings", 0.0, |usage| {
+            (usage.requests.put + usage.requests.list) as f64
+        });
     }
 
     fn may_fail_for_good(&self) -> bool {

@@ -85,7 +85,9 @@ impl Request {
     /// worker's many requests are then answered in batches, and that is much faster to simulate.
     pub async fn first_byte(&self) {
         let world = self.machine.world();
-        let step = (world.conditions().latency / STEPS_PER_LATENCY).as_millis().max(1) as u64;
+        let step = (world.conditions().latency / STEPS_PER_LATENCY)
+            .as_millis()
+            .max(1) as u64;
         let now = world.elapsed();
         let latest = now + world.latency() + world.up_to(Duration::from_millis(step));
         let moment = Duration::from_millis(latest.as_millis() as u64 / step * step);

@@ -14,8 +14,7 @@ mod source;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use skysort_core::commit::Label;
 use skysort_core::formats::index::Index;
@@ -136,8 +135,8 @@ impl Worker<'_> {
                 self.sort(sort).await
             }
             Work::Merge(group) => self.merge(group).await,
-            Work::Cut(group) => self.cut(group).await,
-            Work::Digest(group) => self.digest(group).await,
+            Work::Cut(group) => Box::pin(self.cut(group)).await,
+            Work::Digest(group) => Box::pin(self.digest(group)).await,
             Work::Probe => {
                 tokio::time::sleep(PROBE_TIME).await;
                 self.invocation.report().cpu = PROBE_TIME.mul_f64(self.vcpus.min(1.0));
@@ -148,7 +147,9 @@ impl Worker<'_> {
                 })
             }
             // These touch no records, so the engine's own code can do them.
-            Work::List(_) | Work::Commit(_) => produce(self.invocation, self.outbox).await,
+            Work::List(_) | Work::Commit(_) => {
+                Box::pin(produce(self.invocation, self.outbox)).await
+            }
             Work::Generate { .. } | Work::Scan(_) => {
                 Err(Stop::Abort("only sorts are simulated".to_owned()))
             }
@@ -263,9 +264,11 @@ impl Worker<'_> {
     }
 }
 
-/// Makes all the `requests` at once. The engine's `Store` decides how many go out together.
+/// Makes the `requests` side by side. The engine's `Store` decides how many go out together, and
+/// those beyond its largest window would only wait.
 async fn side_by_side<T>(
-    requests: FuturesUnordered<impl Future<Output = Result<T, Stop>>>,
+    requests: impl Iterator<Item = impl Future<Output = Result<T, Stop>>>,
 ) -> Result<Vec<T>, Stop> {
+    let requests = stream::iter(requests).buffer_unordered(READS_AT_ONCE);
     requests.try_collect().await
 }

@@ -72,6 +72,6 @@ impl Worker<'_> {
             let cell = object.cell;
             Ok((cell, self.finish_read(self.open(object).await?).await?))
         };
-        super::side_by_side(objects.into_iter().map(read).collect()).await
+        super::side_by_side(objects.into_iter().map(read)).await
     }
 }

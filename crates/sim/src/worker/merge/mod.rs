@@ -263,15 +263,14 @@ impl<'a> Merge<'a> {
                 .open(worker.source(group, source as u32, object))
                 .await?;
             let unfinished = if bodies_can_fail {
-                Some(opened)
+                Some(Box::new(opened))
             } else {
                 worker.finish_read(opened).await.map(|_| None)?
             };
             Ok((source, object, unfinished, world.elapsed()))
         };
         let cells_left = self.cell..worker.invocation.task.cells.end;
-        for (number, object, unfinished, at) in
-            side_by_side(openings.into_iter().map(open).collect()).await?
+        for (number, object, unfinished, at) in side_by_side(openings.into_iter().map(open)).await?
         {
             self.streams.pass_time(at);
             self.streams.opened(number, at);
@@ -279,7 +278,7 @@ impl<'a> Merge<'a> {
             source.object = source.object.max(Some(object));
             if let Some(opened) = unfinished {
                 let cell = world.dice().random_range(cells_left.clone());
-                self.unfinished.entry(cell).or_default().push(opened);
+                self.unfinished.entry(cell).or_default().push(*opened);
             }
         }
         Ok(())
