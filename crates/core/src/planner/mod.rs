@@ -6,8 +6,8 @@
 
 mod forecast;
 mod search;
-pub(crate) mod sizing;
-pub(crate) mod speed;
+mod sizing;
+mod speed;
 
 pub use forecast::Forecast;
 use serde::{Deserialize, Serialize};
@@ -203,7 +203,7 @@ fn round_sizes_below(bytes: u64) -> impl Iterator<Item = u64> {
 /// How many cells of at most `most_cell_bytes` to divide one sweep over `bytes` into: how test data
 /// is made, and input is read for `verify`.
 pub fn sweep(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
-    let cell_bytes = sizing::cell_bytes(platform, bytes, platform.concurrency)
+    let cell_bytes = sizing::part_bytes(platform, bytes, platform.concurrency)
         .max(sizing::smallest_cell_bytes(platform));
     bytes.div_ceil(cell_bytes.min(most_cell_bytes).max(1)) as u32
 }

@@ -2,6 +2,7 @@
 
 use super::Problem;
 use super::search::Choice;
+use super::speed::Flow;
 use crate::budget::Budget;
 use crate::formats::index::Index;
 use crate::input::MAX_TASK_WEIGHT;
@@ -13,11 +14,17 @@ use crate::platform::Platform;
 const FEWEST_CELLS_PER_SHARE: u64 = 4;
 /// With more than this, they would overlap no better.
 const MOST_CELLS_PER_SHARE: u64 = 48;
-/// What one more cell costs the whole job, as a share of one read and in bytes of one worker's
-/// link, for each cell's worth of time that a worker loses in a pass. Both are fitted to
-/// simulations (journal/cell-and-run-sizes.md).
-const READS_PER_CELL: f64 = 0.295;
-const LINK_BYTES_PER_CELL: f64 = 40.0;
+/// How many cells' time a worker loses in a pass: one before its first upload, and about one more
+/// while the last fault is made good.
+const LOST_CELLS: f64 = 2.0;
+/// How long the whole job waits for each file of the result, which the commit lists twice, plus
+/// the time that its PUT's price is worth. Simulated (journal/planner.md).
+const PART_S: f64 = 60e-6;
+/// A merged cell is read by its digest and by a stream that runs into it. Other work hides some of
+/// the wait for that, and this many reads' worth is left.
+const READS_PER_MERGED_CELL: f64 = 1.2;
+/// The time that the price of its PUT is worth.
+const MERGED_CELL_S: f64 = 15e-6;
 
 /// The plan in which one worker sorts everything, if there is one.
 pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64) -> Option<Plan> {
@@ -56,16 +63,25 @@ pub(super) fn smallest_cell_bytes(platform: &Platform) -> u64 {
     ((platform.link_bytes_per_s * platform.latency_s.max(0.002)) as u64).max(64 << 10)
 }
 
-/// The size of cell that divides a pass over `bytes` evenly among `workers`.
+/// The size of the result's files, or of other plain cells, in a pass over `bytes` on `workers`.
+pub(super) fn part_bytes(platform: &Platform, bytes: u64, workers: u32) -> u64 {
+    even_cell_bytes(platform, bytes, workers, PART_S * platform.link_bytes_per_s)
+}
+
+/// The size of merged cells, if each of `workers` makes them at `bytes_per_s`.
+fn merged_cell_bytes(platform: &Platform, bytes: u64, workers: u32, bytes_per_s: f64) -> u64 {
+    let fee_s = MERGED_CELL_S + READS_PER_MERGED_CELL / platform.intermediate_reads_per_s();
+    even_cell_bytes(platform, bytes, workers, fee_s * bytes_per_s)
+}
+
+/// A size of cell that divides a pass over `bytes` evenly among `workers`.
 ///
-/// Each worker loses about a cell's time in a pass, before its first upload and at a fault. All of
-/// them wait for the reads and the listing that each cell takes. The best size makes the two equal.
-pub(crate) fn cell_bytes(platform: &Platform, bytes: u64, workers: u32) -> u64 {
+/// Each worker loses time in proportion to a cell's size. And for each cell that there is, all of
+/// them wait as long as `fee_bytes` would take. The best size makes the two losses equal.
+fn even_cell_bytes(platform: &Platform, bytes: u64, workers: u32, fee_bytes: f64) -> u64 {
     let share = bytes.div_ceil(Platform::busy_workers(workers.max(1)).into());
-    let read_s = READS_PER_CELL / platform.intermediate_reads_per_s();
-    let fee_bytes = platform.link_bytes_per_s * read_s + LINK_BYTES_PER_CELL;
-    let best =
-        ((bytes as f64 * fee_bytes).sqrt() as u64).max(5 * smallest_cell_bytes(platform) / 2);
+    let best = (bytes as f64 * fee_bytes / LOST_CELLS).sqrt() as u64;
+    let best = best.max(5 * smallest_cell_bytes(platform) / 2);
     let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
     share.div_ceil(cells.min(share / platform.least_cell_bytes).max(1))
 }
@@ -147,7 +163,20 @@ fn merges(
     fan_ins: &[u32],
 ) -> Option<Vec<MergePass>> {
     let layout = problem.layout;
-    let usual_cell_bytes = cell_bytes(platform, problem.bytes, choice.workers);
+    let encoding = problem.ratios.encoding(choice.codec);
+    let middle = Flow {
+        sorts: false,
+        from: encoding,
+        to: encoding,
+        memory_bytes: choice.middle_memory,
+    };
+    let merged_bytes = merged_cell_bytes(
+        platform,
+        problem.bytes,
+        choice.workers,
+        middle.speed(platform).steady(),
+    );
+    let part_bytes = part_bytes(platform, problem.bytes, choice.workers);
     let mut source_bytes = (problem.weight / u64::from(runs)).min(problem.bytes);
     let mut writer_memory = choice.sort_memory;
     let mut merges = Vec::new();
@@ -162,7 +191,7 @@ fn merges(
             .file_bytes
             .filter(|_| is_last)
             .map(|bytes| layout.fit(bytes));
-        let cell_bytes = file_bytes.unwrap_or(usual_cell_bytes);
+        let cell_bytes = file_bytes.unwrap_or(if is_last { part_bytes } else { merged_bytes });
         let group_bytes = source_bytes
             .saturating_mul(fan_in.into())
             .min(problem.bytes);
