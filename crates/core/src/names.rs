@@ -49,7 +49,9 @@ impl JobId {
 
 impl fmt::Display for JobId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(self.0))
+        let mut bytes = [0; 8];
+        bytes[2..].copy_from_slice(&self.0);
+        write!(f, "{:012x}", u64::from_be_bytes(bytes))
     }
 }
 
@@ -157,11 +159,10 @@ impl StageId {
 impl Series {
     /// What the names of its objects start with.
     pub fn prefix(self, job: JobId) -> String {
-        let folder = |what, GroupId { pass, number }| {
-            format!("{}{what}-{pass}-{number}/", job.work_folder())
-        };
+        let folder =
+            |what, GroupId { pass, number }| format!("{WORK}{job}/{what}-{pass}-{number}/");
         match self {
-            Self::Runs(group) => format!("{}runs-{group}/", job.work_folder()),
+            Self::Runs(group) => format!("{WORK}{job}/runs-{group}/"),
             Self::Cuts(group) => folder("cuts", group),
             Self::Merged(group) => folder("merged", group),
             Self::Digest(group) => folder("digest", group),
