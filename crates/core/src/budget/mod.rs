@@ -5,11 +5,13 @@
 //! | --- | --- |
 //! | all | the program; a block that is being written, and its compressed form |
 //! | sort | chunks that are downloading; a pool of pages, for sorted chunks and for runs |
-//! | merge | two blocks and a connection for each source; a pool of pages, for cells and for [sips](SIP_PERIOD) |
+//! | merge | two blocks and a connection for each source; a pool of pages, for cells, [sips](SIP_PERIOD) and [stripes](Striping) |
 
 mod streams;
+mod striping;
 
 pub use streams::{OPEN_AHEAD, OPENED_AHEAD, SIP_PERIOD, should_open_next};
+pub use striping::{LANES, Striping};
 
 use crate::group::Group;
 use crate::records::Layout;

@@ -3,6 +3,7 @@
 //! The streams stay open from one cell to the next, so a span costs one request for each source, however long it is.
 
 mod source;
+mod spare;
 mod stream;
 
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use skysort_core::records::Merger;
 use skysort_core::task::{Group, Stop};
 use source::Sources;
-use stream::Spare;
+use spare::Spare;
 use tokio::task::JoinSet;
 
 use super::cell::{BlockWriter, write_plain};

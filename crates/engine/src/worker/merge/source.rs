@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use skysort_core::budget::{OPENED_AHEAD, should_open_next};
+use skysort_core::budget::{OPENED_AHEAD, Striping, should_open_next};
 use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
 use skysort_core::names::JobId;
@@ -14,8 +14,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::stream::{Spare, Stream};
-use crate::store::{END, READS_OF_DAMAGE, Reader, Store, StoreError};
+use super::spare::Spare;
+use super::stream::Stream;
+use crate::store::{END, READS_OF_DAMAGE, Store, StoreError};
 use crate::worker::fetch::Intermediate;
 use crate::worker::invocation::Invocation;
 use crate::worker::outbox::Outbox;
@@ -48,6 +49,8 @@ pub(super) struct Sources {
     blocks: Pool,
     spare: Arc<Spare>,
     expander: Mutex<Expander>,
+    striping: Mutex<Striping>,
+    started: Instant,
     /// A permit for each object that may be opened before its stream reaches it.
     ahead: Arc<Semaphore>,
     /// How many sources have yet to answer.
@@ -66,7 +69,7 @@ struct Download {
     stream: Option<Stream>,
     /// The opening of the object after that.
     next: Option<(
-        AbortOnDropHandle<Result<Reader, StoreError>>,
+        AbortOnDropHandle<Result<Stream, StoreError>>,
         OwnedSemaphorePermit,
     )>,
     /// When the first stream was opened.
@@ -85,6 +88,11 @@ impl Sources {
             blocks: Pool::new(group.block_bytes, 2 * u64::from(group.fan_in())),
             spare,
             expander: Mutex::default(),
+            striping: Mutex::new(Striping::new(
+                group.fan_in(),
+                invocation.budget.merge(group).spare_bytes,
+            )),
+            started: Instant::now(),
             ahead: Arc::new(Semaphore::new(OPENED_AHEAD as usize)),
             unopened: AtomicU32::new(group.fan_in()),
             outbox,
@@ -120,6 +128,11 @@ impl Sources {
         }
     }
 
+    fn on_block(&self, source: u32, stored_bytes: u64) -> Option<u64> {
+        let mut striping = self.striping.lock().unwrap_or_else(PoisonError::into_inner);
+        striping.on_block(source, stored_bytes, self.started.elapsed())
+    }
+
     /// The records of the next block of the object called `name`, or nothing at its end.
     async fn block(&self, name: &str, stream: &mut Stream) -> Result<Option<Page>, StoreError> {
         let mut page = self.blocks.page().await;
@@ -136,12 +149,7 @@ impl Sources {
                     return Ok(Some(page));
                 }
                 Ok(Decoded::End) => return Ok(None),
-                Err(damage) => {
-                    return Err(StoreError::Damaged(
-                        self.store.url(name),
-                        damage.to_string(),
-                    ));
-                }
+                Err(damage) => return Err(stream.damaged(damage)),
             }
         }
     }
@@ -187,13 +195,16 @@ impl Download {
             drop(slot);
             if let Some((opening, _permit)) = self.next.take() {
                 // If that failed, the next step tries again, and so blames the right object.
-                let reader = opening.await.ok().and_then(Result::ok);
-                self.stream = reader.map(|reader| Stream::new(reader, self.sources.spare.clone()));
+                self.stream = opening.await.ok().and_then(Result::ok);
             }
             return Ok(());
         };
         slot.send(Ok(Some(Block { place, records })));
-        self.read_bytes += stream.position() - u64::from(place.offset);
+        let stored_bytes = stream.position() - u64::from(place.offset);
+        self.read_bytes += stored_bytes;
+        if let Some(stripe_bytes) = self.sources.on_block(self.source, stored_bytes) {
+            stream.stripe(stripe_bytes);
+        }
         self.range.start.offset = stream.position() as u32;
         self.open_ahead(stream.remaining());
         self.stream = Some(stream);
@@ -201,12 +212,12 @@ impl Download {
     }
 
     async fn open(&mut self) -> Result<Stream, StoreError> {
-        let reader = self.opening(self.range.start).await?;
+        let stream = self.opening(self.range.start).await?;
         if self.opened.is_none() {
             self.opened = Some(Instant::now());
             self.sources.count_opened();
         }
-        Ok(Stream::new(reader, self.sources.spare.clone()))
+        Ok(stream)
     }
 
     /// Starts to open the next object, if the `remaining` bytes of this one will soon have been read.
@@ -227,7 +238,7 @@ impl Download {
     }
 
     /// Opens the part of the range that lies in the object of `place`, from there on.
-    fn opening(&self, place: Place) -> impl Future<Output = Result<Reader, StoreError>> + use<> {
+    fn opening(&self, place: Place) -> impl Future<Output = Result<Stream, StoreError>> + use<> {
         let store = self.sources.store.clone();
         let name = self.object(place.object).name;
         let end = if place.object == self.range.end.object {
@@ -235,7 +246,12 @@ impl Download {
         } else {
             END
         };
-        async move { store.open(&name, place.offset.into()..end, None).await }
+        Stream::open(
+            store,
+            name,
+            place.offset.into()..end,
+            self.sources.spare.clone(),
+        )
     }
 
     fn object(&self, number: u32) -> Intermediate {
