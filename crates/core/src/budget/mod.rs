@@ -82,10 +82,11 @@ impl Budget {
     }
 
     /// The buffers of each of `connections`. Linux starts to drop packets when all of TCP's buffers take a sixteenth
-    /// of the memory, so together they get a twentieth.
+    /// of the memory, so together they get a twentieth. The largest carries 75 MiB/s over a round trip of 3 ms;
+    /// a larger one would make sips larger too.
     pub fn buffers(&self, connections: u32) -> Buffers {
         let share = self.memory_bytes / 20 / u64::from(connections.max(1));
-        let socket_bytes = (share / 2).clamp(16 << 10, 1 << 20);
+        let socket_bytes = (share / 2).clamp(16 << 10, 256 << 10);
         Buffers {
             socket_bytes,
             read_bytes: socket_bytes.min(64 << 10),

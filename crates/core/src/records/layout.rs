@@ -168,8 +168,8 @@ impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "--record-size {} --key-offset {} --key-size {}",
-            self.record_size, self.key_offset, self.key_size
+            "records of {} bytes, with a key of {} bytes at offset {}",
+            self.record_size, self.key_size, self.key_offset
         )
     }
 }

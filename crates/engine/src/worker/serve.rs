@@ -105,7 +105,7 @@ impl Worker {
         let Pinned { engine } = serde_json::from_str(payload).map_err(unreadable)?;
         if engine != ENGINE_VERSION {
             return Err(format!(
-                "the worker is of version {ENGINE_VERSION}, but the job needs version {engine}; run `skysort deploy`"
+                "the worker is of version {ENGINE_VERSION}, but the job needs version {engine}; deploy that version"
             ));
         }
         let task: Task = serde_json::from_str(payload).map_err(unreadable)?;
