@@ -12,6 +12,7 @@ CELL = re.compile(r"_work/[^/]+/[^/]+/\d+$|part-[^/]*\.dat$")
 PART = re.compile(r"/part-[^/]*\.dat$")
 SESSION = re.compile(r"/_job/\d+\.session-")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
+INPUT_LIST = re.compile(r"/_job/input-[0-9a-f]+\.list$")
 
 
 @dataclass(frozen=True)
@@ -39,7 +40,8 @@ class History:
         self.record, self.complete, self.skew_seconds = record, complete, skew_seconds
         own = filter(self._is_products, map(self._under_output, requests))
         self.requests = sorted(own, key=lambda request: request["at"])
-        self.invocations = [it for it in invocations if f"{record.bucket}/{record.output}" in str(it.get("request"))]
+        output = f"s3://{record.bucket}/{record.output}"
+        self.invocations = [it for it in invocations if it.get("request", {}).get("output") == output]
         self.changes = [
             Change(key, request)
             for request in self.requests
@@ -110,6 +112,11 @@ class History:
             return float(invocation["end"])
         records = (c.request for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
         return float(max((request["began"] for request in records), default=invocation["end"]))
+
+    def is_survey(self, request: Json) -> bool:
+        """Whether it comes from a worker that lists the input in the driver's place."""
+        invocation = self.invocation_of(request) or {}
+        return "list" in invocation.get("request", {}).get("work", {})
 
     def input_reads(self) -> list[Json]:
         gets = (request for request in self.requests if request["op"] == "get" and request["worker"])

@@ -7,7 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ATTEMPT, CELL, PART, SESSION, Change, History
+from .history import ATTEMPT, CELL, INPUT_LIST, PART, SESSION, Change, History
 from .job import ending, leftovers
 from .meter import metered, reported
 from .record import Json, Record
@@ -147,11 +147,14 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     deletes = [change for change in history.changes if change.deletes]
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
     for key, requests in writes.items():
-        if any(request.get("if_none_match") != "*" and not request.get("if_match") for request in requests):
-            yield f"{key} was written unconditionally"
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
         if len({request["etag"] for request in requests}) > 1 and not (misread and "/_work/" in key):
             yield f"{key} was written with different contents"
+        # The list is named by its contents, and each resume stores it again in case it was damaged.
+        if INPUT_LIST.search(key):
+            continue
+        if any(request.get("if_none_match") != "*" and not request.get("if_match") for request in requests):
+            yield f"{key} was written unconditionally"
         removed = any(change.key == key or not change.landed for change in deletes)
         if len(requests) > 1 and history.complete and not removed and not record.damaged:
             yield f"{key} was written over"
@@ -218,7 +221,8 @@ def resume_redoes_nothing(record: Record, history: History) -> Iterator[str]:
         verified = min((c.start for c in record.commands if c.arguments[0] == "verify"), default=float("inf"))
         if runs and runs <= finished and record.snapshots and record.snapshots[-1].manifest:
             for request in history.input_reads():
-                if request["began"] < verified and history.asked_for_after(request, took_over):
+                peeks = history.is_survey(request) and request["bytes"] <= DRIVER_PEEK_BYTES
+                if not peeks and request["began"] < verified and history.asked_for_after(request, took_over):
                     yield f"sort {number + 1} read {request['key']} again, though every run was stored"
 
 
@@ -276,7 +280,7 @@ def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[
     for job, moment, _ in lives:
         drivers = [command for command in record.sorts if command.start < moment]
         limits = [int(command.option("--workers") or 0) for command in drivers]
-        if limits and all(limits):
+        if all(limits) and any(moment < driver.end for driver in drivers):
             together = any(one.start <= other.start < one.end for one, other in itertools.permutations(drivers, 2))
             limit = sum(limits) if together else max(limits)
             running = sum(

@@ -50,11 +50,12 @@ def input_is_one_object(trial: Trial) -> None:
 
 @scenario(repeats=3)
 def result_sorted_again_by_another_key(trial: Trial) -> None:
+    """A file that someone has put beside the result is input too."""
     first = trial.staged_job()
     first.finish()
-    result = {key: first.store.get(key) or b"" for key in first.keys("part-")}
     with first.intervening(stray := first.output + "stray.dat"):
         first.store.put(stray, bytes(100))
+    result = {key: first.store.get(key) or b"" for key in first.keys("part-|stray")}
     second = trial.job(data.Dataset(Layout(100, 98, 1), result, "the first job's result"))
     second.source = first.output
     second.finish()
