@@ -23,11 +23,6 @@ pub trait Invoker: Send + Sync {
     /// end. It fails only if no task can be run until a person acts.
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop>;
 
-    /// Like [`invoke_sized`](Self::invoke_sized), on the largest worker.
-    async fn invoke(&self, task: Vec<u8>) -> Result<Reply, Stop> {
-        self.invoke_sized(u64::MAX, task).await
-    }
-
     /// The buckets that its workers have for intermediates.
     fn scratch(&self) -> Scratch {
         Scratch::default()

@@ -38,6 +38,8 @@ const HEDGE_FACTOR: u32 = 5;
 const EARLIEST_HEDGE: Duration = Duration::from_millis(200);
 /// A read is given up when it has taken this many times as long as a hedge waits.
 const GIVE_UP_FACTOR: u32 = 10;
+/// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
+const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
 /// After a few to begin with, one request in this many may be hedged, so that a slow store does not get twice the load.
 const REQUESTS_PER_HEDGE: u64 = 20;
 const FIRST_HEDGES: u64 = 3;
@@ -63,8 +65,8 @@ pub(super) struct Policy {
     pub meter: Meter,
     pub download_silence: SilenceLimit,
     upload_silence: SilenceLimit,
-    /// A page is answered only when all of it has come, which takes long on a slow link.
-    listing_silence: SilenceLimit,
+    /// Listings and deletions are answered only when all their keys have crossed the link, which may be slow.
+    bulk_silence: SilenceLimit,
     patience: Duration,
     notify: Notify,
     /// Whether the user has been told of the present trouble.
@@ -89,7 +91,7 @@ impl Policy {
             meter: Meter::default(),
             download_silence: SilenceLimit::new(),
             upload_silence: SilenceLimit::new(),
-            listing_silence: SilenceLimit::new(),
+            bulk_silence: SilenceLimit::new(),
             patience,
             notify,
             notified: AtomicBool::new(false),
@@ -130,6 +132,7 @@ impl Policy {
                     let (result, took) = self.read(op, limit, &attempt).await;
                     (result, queued + took)
                 }
+                Op::Delete { .. } => self.hedged(op, limit, &attempt).await,
                 _ => self.timed(limit, self.counted(op, attempt())).await,
             };
             match result {
@@ -177,26 +180,37 @@ impl Policy {
         limit: Duration,
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> (Result<T, Fault>, Duration) {
-        let hedged = async {
+        let (result, took) = self.hedged(op, limit, attempt).await;
+        match result {
+            Err(Fault::Throttled) => self.window.refused(),
+            Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
+            _ => self.window.served(),
+        }
+        (result, took)
+    }
+
+    /// One try of a request that does no harm if it is made twice, and the time that it took.
+    async fn hedged<'a, T>(
+        &self,
+        op: Op,
+        limit: Duration,
+        attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+    ) -> (Result<T, Fault>, Duration) {
+        let race = async {
             tokio::select! {
                 biased;
                 result = self.counted(op, attempt()) => result,
                 Some(result) = self.hedge(op, attempt) => result,
             }
         };
-        let (result, took) = self.timed(limit, hedged).await;
-        match result {
-            Err(Fault::Throttled) => self.window.refused(),
-            Err(Fault::Transient(_) | Fault::Unanswered(_)) => {}
-            _ => {
-                self.window.served();
-                if op == Op::Get {
-                    let latency = &mut lock(&self.hedging).latency;
-                    *latency = Some(latency.map_or(took, |usual| (usual * 7 + took) / 8));
-                } else {
-                    self.listing_silence.observe(took);
-                }
+        let (result, took) = self.timed(limit, race).await;
+        match (&result, op) {
+            (Ok(_) | Err(Fault::Missing), Op::Get) => {
+                let latency = &mut lock(&self.hedging).latency;
+                *latency = Some(latency.map_or(took, |usual| (usual * 7 + took) / 8));
             }
+            (Ok(_), _) => self.bulk_silence.observe(took),
+            _ => {}
         }
         (result, took)
     }
@@ -208,8 +222,9 @@ impl Policy {
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Option<Result<T, Fault>> {
         let delay = match op {
-            Op::List => self.listing_silence.get(),
-            _ => self.hedge_delay(),
+            Op::Get => self.hedge_delay(),
+            Op::Delete { keys } => self.bulk_silence.get() + TIME_PER_DELETED_KEY * keys as u32,
+            _ => self.bulk_silence.get(),
         };
         listen(delay).await;
         if !self.take_hedge() {

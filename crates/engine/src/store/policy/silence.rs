@@ -38,9 +38,10 @@ pub(in crate::store) async fn within<T>(
     None
 }
 
-/// Waits for `time`, as [`within`] counts it.
+/// Waits for `time`, with part of it still to come after a suspension. Most requests are answered before it first wakes.
 pub(super) async fn listen(time: Duration) {
-    within(time, std::future::pending::<()>()).await;
+    sleep(time * 3 / 4).await;
+    sleep(time / 4).await;
 }
 
 /// How long a transfer may be silent before a second one is started. It follows the silences that turn out to be

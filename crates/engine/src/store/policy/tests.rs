@@ -322,3 +322,10 @@ async fn a_silent_page_is_asked_for_again_but_slow_ones_are_not() {
     }
     assert_eq!(stores.usage().requests.list, 12);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_deletion_is_made_again() {
+    let (_, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(store.delete(&["a".to_owned()])).await;
+    assert!(result.is_ok() && took < SECOND * 5 / 4, "{took:?}");
+}
