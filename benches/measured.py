@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs benchmarks on real processes, each on fresh data, and verifies every result. It prints a line for each.
 
-A 10 GB benchmark needs 30 GB in --dir. `duckdb` and `worker-*` need the packages in benches/requirements.txt.
+A 10 GB benchmark needs 30 GB in --dir. `duckdb`, `cat-*` and `worker-*` need the packages in benches/requirements.txt.
 """
 
 import argparse
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from rig import files, links, one_worker
+from rig import download, files, links, one_worker
 from rig.product import Json, Skysort
 
 KEYS = ["uniform", "zipf", "hot", "equal", "few", "sorted", "reversed", "clickstream"]
@@ -49,6 +49,8 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
             )
     return table | {
         "duckdb": files.against_duckdb,
+        "cat-small": partial(download.against_boto3, size="200MB", file_size="1MB"),
+        "cat-large": partial(download.against_boto3, size="2GB", file_size="64MB"),
         "sweeps": links.sweeps,
         "10MB-files": partial(files.sort, gigabytes=0.01, data="", limits=""),
         "100MB-cloud": links.small,

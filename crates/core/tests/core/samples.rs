@@ -10,7 +10,7 @@ use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::seal;
-use skysort_core::formats::session::{Attempt, Fate, Launch, Session};
+use skysort_core::formats::session::{AttemptEntry, Fate, Launch, Session};
 use skysort_core::input::{InputFile, Intake};
 use skysort_core::names::JobId;
 use skysort_core::plan::{Blocks, MergePass, Plan};
@@ -99,7 +99,7 @@ pub fn session() -> Session {
         memory_bytes: 0,
         lease_s: 0.0,
     };
-    let attempt = Attempt {
+    let attempt = AttemptEntry {
         done: 3,
         end_s: 2.25,
         fate: Fate::Yielded,
