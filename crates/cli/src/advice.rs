@@ -8,7 +8,11 @@ use skysort_engine::{Error, Remedy};
 
 const MIB: u64 = 1 << 20;
 /// The flags without which another command would not reach the same account.
-const ACCESS_FLAGS: [&str; 3] = ["profile", "region", "endpoint_url"];
+const ACCESS_FLAGS: [(&str, &str); 3] = [
+    ("profile", "--profile"),
+    ("region", "--region"),
+    ("endpoint_url", "--endpoint-url"),
+];
 
 /// Words advice for one command line.
 pub struct Adviser<'a> {
@@ -107,15 +111,13 @@ impl<'a> Adviser<'a> {
         self.command(&words)
     }
 
-    /// Another command for the same account, quoted for a shell.
-    fn command(&self, words: &[&str]) -> String {
-        let mut line: Vec<_> = words.iter().map(|word| quote(word)).collect();
-        for name in ACCESS_FLAGS {
-            if let Some(value) = self.value(name) {
-                line.push(format!("--{} {}", name.replace('_', "-"), quote(value)));
-            }
+    /// Another command for the same account, between backticks.
+    pub fn command(&self, words: &[impl AsRef<str>]) -> String {
+        let mut words: Vec<_> = words.iter().map(AsRef::as_ref).collect();
+        for (name, flag) in ACCESS_FLAGS {
+            words.extend(self.values(name).flat_map(|value| [flag, value]));
         }
-        format!("`skysort {}`", line.join(" "))
+        format!("`{}`", command_line(&words))
     }
 
     /// The OUTPUT, which in `sort` is the last of a list of paths.
@@ -143,9 +145,11 @@ impl<'a> Adviser<'a> {
     }
 }
 
-/// `word`, as a shell must be given it.
-pub fn quote(word: &str) -> String {
-    shlex::try_quote(word).map_or_else(|_| word.to_owned(), Into::into)
+/// This program with these arguments, as a shell must be given it.
+pub fn command_line(words: &[impl AsRef<str>]) -> String {
+    let quoter = shlex::Quoter::new().allow_nul(true);
+    let line = quoter.join(words.iter().map(AsRef::as_ref));
+    format!("skysort {}", line.expect("only a NUL cannot be quoted"))
 }
 
 /// A size to type, of four digits at most. `divide` rounds it to the side on which it still works.

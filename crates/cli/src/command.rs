@@ -91,7 +91,7 @@ impl Cli {
             Command::Gen(generate) => block_on(generate.run()),
             Command::Verify(verify) => block_on(verify.run()),
             Command::Cat(job) => block_on(job.cat()),
-            Command::Status(status) => block_on(status.run()),
+            Command::Status(status) => block_on(status.run(adviser)),
             Command::Report(report) => block_on(report.run()),
             Command::Cancel(job) => block_on(job.cancel()),
             Command::Clean(job) => block_on(job.clean()),

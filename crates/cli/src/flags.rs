@@ -40,16 +40,6 @@ impl LayoutFlags {
     }
 }
 
-/// The flags that ask for `layout`.
-pub fn layout_flags(layout: &Layout) -> String {
-    format!(
-        "--record-size {} --key-offset {} --key-size {}",
-        layout.record_size(),
-        layout.key_offset(),
-        layout.key_size()
-    )
-}
-
 /// Which files under an INPUT count.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Files")]

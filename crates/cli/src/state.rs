@@ -1,10 +1,12 @@
 //! The words for where a job stands, and for what to do about it. `status` and `report` share them.
 
+use std::fmt::Display;
+
 use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::session::Request;
 use skysort_core::records::Layout;
 use skysort_engine::{Location, State, Status};
 
-use crate::advice::quote;
 use crate::human;
 
 /// The `state` of the JSON. Until a job has a manifest, nobody can read its result.
@@ -45,30 +47,87 @@ pub fn explanation(status: &Status) -> Option<String> {
     }
 }
 
-/// What the next command would do, and that command, if the job needs one.
-pub fn next_step(status: &Status, output: &Location) -> Option<(&'static str, String)> {
-    let sort = sort_command(&status.job, output);
-    match status.state {
-        State::Running | State::Committed => None,
-        State::Abandoned | State::Publishing => Some(("To resume", sort)),
-        State::Cancelled | State::Failed => Some(("To start afresh", sort + " --restart")),
+/// The `sort` that a job with no result and no driver needs.
+pub struct NextStep {
+    /// What it does.
+    pub purpose: &'static str,
+    /// Its arguments, unquoted.
+    pub words: Vec<String>,
+    /// A sentence to read before running it.
+    pub caution: Option<String>,
+}
+
+impl NextStep {
+    pub fn of(status: &Status, output: &Location) -> Option<Self> {
+        let last = status.sessions.last();
+        let request = last.and_then(|session| session.request.clone());
+        let request = request.unwrap_or_else(|| guess_request(&status.job));
+        let mut words = sort_words(&request, output, &status.job.layout);
+        let limits = last.and_then(|session| session.limits);
+        if output.is_s3() && limits.is_some_and(|limits| !limits.on_lambda) {
+            words.push("--local".to_owned());
+        }
+        let purpose = match status.state {
+            State::Running | State::Committed => return None,
+            State::Abandoned | State::Publishing => "To resume",
+            State::Cancelled | State::Failed => {
+                words.push("--restart".to_owned());
+                "To start afresh"
+            }
+        };
+        // The old limit may be what stopped the job, and would then stop it again.
+        let caution = request.max_dollars.map(|dollars| {
+            format!("The last run had --max-cost {dollars}. This has no limit unless you add one.")
+        });
+        Some(Self {
+            purpose,
+            words,
+            caution,
+        })
     }
 }
 
-/// A `sort` that asks for this job.
-fn sort_command(job: &Job, output: &Location) -> String {
+fn sort_words(request: &Request, output: &Location, layout: &Layout) -> Vec<String> {
+    let mut words = vec!["sort".to_owned()];
+    words.extend(request.inputs.iter().cloned());
+    words.push(output.to_string());
+    let mut flag =
+        |name: &str, value: &dyn Display| words.extend([name.to_owned(), value.to_string()]);
+    request
+        .include
+        .iter()
+        .for_each(|glob| flag("--include", glob));
+    request
+        .exclude
+        .iter()
+        .for_each(|glob| flag("--exclude", glob));
+    request
+        .function
+        .iter()
+        .for_each(|name| flag("--function", name));
+    if *layout != Layout::default() {
+        flag("--record-size", &layout.record_size());
+        flag("--key-offset", &layout.key_offset());
+        flag("--key-size", &layout.key_size());
+    }
+    if request.waivers.fixed_format {
+        flag("--format", &"fixed");
+    }
+    if request.waivers.unchecked_input {
+        words.push("--allow-unchecked-input".to_owned());
+    }
+    words
+}
+
+/// The request for a job whose drivers did not store theirs.
+fn guess_request(job: &Job) -> Request {
     // A job that was given one file records its folder, which may hold others.
     let input = match job.files.inline() {
         [file] if !file.path.contains('/') => format!("{}{}", job.input, file.path),
         _ => job.input.clone(),
     };
-    let mut command = format!(
-        "skysort sort {} {}",
-        quote(&input),
-        quote(&output.to_string())
-    );
-    if job.layout != Layout::default() {
-        command += &format!(" {}", crate::flags::layout_flags(&job.layout));
+    Request {
+        inputs: vec![input],
+        ..Request::default()
     }
-    command
 }

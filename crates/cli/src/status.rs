@@ -11,11 +11,12 @@ use skysort_core::plan::Plan;
 use skysort_core::records::Checksum;
 use skysort_engine::{Location, State};
 
+use crate::advice::Adviser;
 use crate::figures::{self, Bill, Figures};
 use crate::history::{History, Incident};
 use crate::human;
 use crate::job::Job;
-use crate::state;
+use crate::state::{self, NextStep};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -35,13 +36,20 @@ pub struct Status {
 }
 
 impl Status {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let (client, output) = self.job.open()?;
         let status = client.job(&output).status().await?;
         let history = History::new(&status.sessions, status.state == State::Committed);
         match self.json {
             true => print_json(&output, &status, &history),
             false => print_text(&output, &status, &history),
+        }
+        if let Some(next) = NextStep::of(&status, &output).filter(|_| !self.json) {
+            let command = human::printable(&adviser.command(&next.words));
+            println!("{}, run {command}.", next.purpose);
+            if let Some(caution) = next.caution {
+                println!("{caution}");
+            }
         }
         Ok(())
     }
@@ -114,9 +122,6 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
         ),
     );
     row("Cost", Bill::new(&status.bill, output.is_s3()).to_string());
-    if let Some((purpose, command)) = state::next_step(status, output) {
-        println!("{purpose}, run `{}`.", human::printable(&command));
-    }
 }
 
 fn print_json(output: &Location, status: &skysort_engine::Status, history: &History) {

@@ -6,8 +6,8 @@ use skysort_engine::{Location, State, Status};
 
 use super::{bill, charts, incidents, stages, timeline};
 use crate::history::{History, Invocation, Pass};
-use crate::state;
-use crate::{figures, human};
+use crate::state::{self, NextStep};
+use crate::{advice, figures, human};
 
 /// A list of files stops after this many.
 const MOST_NAMES: usize = 100;
@@ -73,9 +73,10 @@ fn standing(output: &Location, status: &Status) -> Markup {
                     } }
                 }
             }
-            @if let Some((purpose, command)) = state::next_step(status, output) {
-                p { (purpose) ":" }
-                pre { (command) }
+            @if let Some(next) = NextStep::of(status, output) {
+                p { (next.purpose) ":" }
+                pre { (advice::command_line(&next.words)) }
+                @if let Some(caution) = next.caution { p { (caution) } }
             }
         }
     }

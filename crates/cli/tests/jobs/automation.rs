@@ -207,12 +207,18 @@ fn the_commands_that_status_gives_resume_and_restart_the_job() {
     let mut world = World::cloud("");
     world.put("in/one", &DATA.records(1000));
     world.put("in/two", &DATA.records(10));
-    for (output, cancel) in [("@a'b", false), ("@c$d", true)] {
-        world.run_until_parts(&format!("sort @in/one {output} --key-size 4"));
+    world.put("more/two", &DATA.records(1000));
+    for (input, output, cancel) in [
+        ("@in/one", "@a'b", false),
+        ("@in @more --exclude t*o", "@c$d", true),
+    ] {
+        world.run_until_parts(&format!("sort {input} {output} --key-size 4 --max-cost 1"));
         if cancel {
             world.run(&format!("cancel {output}")).ok();
         }
-        follow_command(&world, &text(world.run(&format!("status {output}")))).ok();
+        let said = text(world.run(&format!("status {output}")));
+        assert!(said.contains("had --max-cost 1"), "{said}");
+        follow_command(&world, &said).ok();
         let manifest = world.manifest(&output[1..]);
         assert_eq!((manifest.records, manifest.layout.key_size()), (1000, 4));
     }
