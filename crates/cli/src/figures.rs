@@ -7,7 +7,7 @@ use serde::Serialize;
 use skysort_core::cost::{self, Usage};
 use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Plan;
-use skysort_core::records::{Layout, Totals};
+use skysort_core::records::Totals;
 use skysort_core::scheduler::PassProgress;
 
 use crate::human;
@@ -181,16 +181,6 @@ pub fn share_done(pass: &PassProgress) -> f64 {
         true => pass.done_bytes as f64 / pass.total_bytes as f64,
         false => 1.0,
     }
-}
-
-/// A layout in words.
-pub fn layout(layout: &Layout) -> String {
-    format!(
-        "records of {}, with a key of {} at offset {}",
-        human::count(layout.record_size(), "byte"),
-        human::count(layout.key_size(), "byte"),
-        layout.key_offset()
-    )
 }
 
 /// The first few of the files that are not input, and why.

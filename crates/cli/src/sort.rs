@@ -188,7 +188,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     }
     let data = figures::data(records, preview.bytes);
     println!("Input   {data} in {}", human::count(preview.files, "file"));
-    println!("Layout  {}", figures::layout(&request.layout));
+    println!("Layout  {}", request.layout);
     if !preview.keys.is_empty() {
         println!("Keys    {}", figures::keys(&preview.keys));
     }

@@ -80,7 +80,7 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
     if !job.skipped.is_empty() {
         row("Skipped", figures::skipped(&job.skipped));
     }
-    row("Layout", figures::layout(&job.layout));
+    row("Layout", job.layout.to_string());
     row("Plan", figures::plan_headline(&job.plan));
     for (index, work) in figures::plan_passes(&job.plan, job.bytes())
         .iter()

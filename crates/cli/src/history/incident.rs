@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use skysort_core::formats::session::Reason;
-use skysort_core::formats::session::{Attempt, Fate};
+use skysort_core::formats::session::{AttemptEntry, Fate};
 use skysort_core::step::Kind;
 
 use super::quantile;
@@ -51,7 +51,7 @@ pub struct Setback {
 }
 
 /// The setback of each of one session's `attempts`.
-pub(super) fn find(attempts: &[Attempt], reached_commit: bool) -> Vec<Option<Setback>> {
+pub(super) fn find(attempts: &[AttemptEntry], reached_commit: bool) -> Vec<Option<Setback>> {
     let norms = norms(attempts);
     let mut successors = BTreeMap::<_, Vec<_>>::new();
     for attempt in attempts {
@@ -59,7 +59,7 @@ pub(super) fn find(attempts: &[Attempt], reached_commit: bool) -> Vec<Option<Set
             successors.entry(attempt.step).or_default().push(attempt);
         }
     }
-    let judge = |attempt: &Attempt| {
+    let judge = |attempt: &AttemptEntry| {
         let norm = norms.get(&(attempt.kind, attempt.pass));
         let slowness = norm.map(|norm| seconds(attempt) / norm.usual_s(attempt));
         let slowness = slowness.filter(|slowness| *slowness > SLOW);
@@ -86,7 +86,7 @@ pub(super) fn find(attempts: &[Attempt], reached_commit: bool) -> Vec<Option<Set
     attempts.iter().map(judge).collect()
 }
 
-fn classify(attempt: &Attempt, slow: bool, reached_commit: bool) -> Option<Incident> {
+fn classify(attempt: &AttemptEntry, slow: bool, reached_commit: bool) -> Option<Incident> {
     match attempt.fate {
         Fate::Lost => Some(Incident::Killed),
         Fate::Failed => Some(Incident::Failed),
@@ -99,8 +99,8 @@ fn classify(attempt: &Attempt, slow: bool, reached_commit: bool) -> Option<Incid
 }
 
 /// The time from the start of `attempt` until it, or the last that took over from it, finished.
-fn stored_after_s(attempt: &Attempt, successors: &[&Attempt]) -> f64 {
-    let took_over = |other: &&&Attempt| {
+fn stored_after_s(attempt: &AttemptEntry, successors: &[&AttemptEntry]) -> f64 {
+    let took_over = |other: &&&AttemptEntry| {
         attempt.fate != Fate::Finished
             && other.start_s >= attempt.start_s
             && other.first_cell < attempt.first_cell + attempt.cells
@@ -130,7 +130,7 @@ impl Norm {
     }
 
     /// The usual time to get as far as `attempt` did.
-    fn usual_s(&self, attempt: &Attempt) -> f64 {
+    fn usual_s(&self, attempt: &AttemptEntry) -> f64 {
         // Workers report now and then, so one that stopped early had always begun another cell.
         let taken_in = (attempt.record_bytes as f64 / self.cell_bytes.max(1.0)).max(1.0);
         self.storing_s(attempt.done)
@@ -138,14 +138,14 @@ impl Norm {
     }
 }
 
-fn norms(attempts: &[Attempt]) -> BTreeMap<(Kind, u8), Norm> {
+fn norms(attempts: &[AttemptEntry]) -> BTreeMap<(Kind, u8), Norm> {
     let mut peers = BTreeMap::<_, Vec<_>>::new();
     for attempt in attempts.iter().filter(|it| it.fate == Fate::Finished) {
         let work = (attempt.kind, attempt.pass);
         peers.entry(work).or_default().push(attempt);
     }
-    let norm = |peers: &[&Attempt]| {
-        let median = |value: fn(&Attempt) -> f64| {
+    let norm = |peers: &[&AttemptEntry]| {
+        let median = |value: fn(&AttemptEntry) -> f64| {
             quantile(peers.iter().map(|peer| value(peer)), 0.5).unwrap_or_default()
         };
         Norm {
@@ -158,7 +158,7 @@ fn norms(attempts: &[Attempt]) -> BTreeMap<(Kind, u8), Norm> {
     norms.collect()
 }
 
-pub(super) fn seconds(attempt: &Attempt) -> f64 {
+pub(super) fn seconds(attempt: &AttemptEntry) -> f64 {
     f64::from(attempt.end_s - attempt.start_s).max(0.0)
 }
 
@@ -168,7 +168,7 @@ mod tests {
     use super::*;
 
     /// The setbacks of `odd`, beside invocations that store their five cells in 12 s.
-    fn among_peers(odd: &[Attempt], reached_commit: bool) -> Vec<Option<Setback>> {
+    fn among_peers(odd: &[AttemptEntry], reached_commit: bool) -> Vec<Option<Setback>> {
         let mut attempts = odd.to_vec();
         attempts.extend(vec![attempt(0, 0.0, 12.0); 9]);
         let mut setbacks = find(&attempts, reached_commit);
@@ -176,12 +176,12 @@ mod tests {
         setbacks
     }
 
-    fn incident(odd: Attempt, reached_commit: bool) -> Option<Incident> {
+    fn incident(odd: AttemptEntry, reached_commit: bool) -> Option<Incident> {
         among_peers(&[odd], reached_commit)[0].map(|setback| setback.incident)
     }
 
-    fn stopped(fate: Fate, end_s: f32, done: u32) -> Attempt {
-        Attempt {
+    fn stopped(fate: Fate, end_s: f32, done: u32) -> AttemptEntry {
+        AttemptEntry {
             fate,
             done,
             record_bytes: u64::from(done) * CELL_BYTES,
@@ -197,7 +197,7 @@ mod tests {
                 stopped(Fate::Yielded, 25.0, 1),
                 stopped(Fate::Outlived, 8.0, 0),
             ] {
-                let found = incident(Attempt { reason, ..slow }, false);
+                let found = incident(AttemptEntry { reason, ..slow }, false);
                 assert_eq!(found, Some(Incident::Straggler), "{reason:?}");
             }
         }
@@ -205,7 +205,7 @@ mod tests {
 
     #[test]
     fn a_copy_that_kept_pace_but_lost_is_a_repair_that_delayed_nothing() {
-        let copy = Attempt {
+        let copy = AttemptEntry {
             reason: Reason::Speculation,
             ..stopped(Fate::Yielded, 3.0, 0)
         };
@@ -227,7 +227,7 @@ mod tests {
 
     #[test]
     fn a_kill_is_charged_with_the_wait_for_its_own_successor() {
-        let successor = |first_cell, end_s| Attempt {
+        let successor = |first_cell, end_s| AttemptEntry {
             reason: Reason::Retry,
             first_cell,
             cells: 3,

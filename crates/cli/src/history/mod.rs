@@ -11,7 +11,7 @@ pub mod samples;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use skysort_core::formats::session::{Attempt, Session};
+use skysort_core::formats::session::{AttemptEntry, Session};
 
 pub use self::incident::{Incident, Setback};
 pub use self::pass::{Bottleneck, Diagnosis, Pass};
@@ -38,7 +38,7 @@ pub struct Run<'a> {
 
 /// An invocation, on the history's clock.
 pub struct Invocation<'a> {
-    pub attempt: &'a Attempt,
+    pub attempt: &'a AttemptEntry,
     /// The index of the run that started it.
     pub run: usize,
     pub start_s: f64,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use skysort_core::formats::session::Limit;
-use skysort_core::formats::session::{Attempt, Fate, Limits};
+use skysort_core::formats::session::{AttemptEntry, Fate, Limits};
 use skysort_core::step::Kind;
 
 use super::incident::seconds;
@@ -129,7 +129,7 @@ impl Pass {
         let limits = limits.max_by_key(|limits| limits.workers)?;
         let mut bulk = invocations.to_vec();
         bulk.retain(|it| it.attempt.kind.is_bulk() && it.attempt.record_bytes > 0);
-        let median = |value: &dyn Fn(&Attempt) -> f64| {
+        let median = |value: &dyn Fn(&AttemptEntry) -> f64| {
             quantile(bulk.iter().map(|it| value(it.attempt)), 0.5)
         };
         let bulk_end_s = quantile(finish_times(&bulk).into_iter(), BULK);
@@ -212,14 +212,14 @@ fn finish_times(invocations: &[&Invocation]) -> Vec<f64> {
 
 /// The time that an invocation spent opening its sources, and pausing after refusals. The pauses
 /// are not timed, so they are bounded by their number, and by the time that its link was not needed.
-fn store_wait_s(attempt: &Attempt, limits: &Limits) -> f64 {
+fn store_wait_s(attempt: &AttemptEntry, limits: &Limits) -> f64 {
     let spare_s = working_s(attempt) - serial_bytes(attempt) / limits.link_bytes_per_s;
     let pauses_s = f64::from(attempt.throttled) * LONGEST_BACK_OFF_S;
     f64::from(attempt.opened_s) + spare_s.clamp(0.0, pauses_s)
 }
 
 /// How long an invocation's computing took on the processor share that it had.
-fn processor_s(attempt: &Attempt, limits: &Limits) -> f64 {
+fn processor_s(attempt: &AttemptEntry, limits: &Limits) -> f64 {
     let cpu_s = f64::from(attempt.cpu_s);
     let share = (attempt.memory_bytes as f64 / CORE_BYTES).min(1.0);
     let on_share_s = cpu_s / share;
@@ -230,20 +230,20 @@ fn processor_s(attempt: &Attempt, limits: &Limits) -> f64 {
     }
 }
 
-fn link_bytes(attempt: &Attempt) -> f64 {
+fn link_bytes(attempt: &AttemptEntry) -> f64 {
     attempt.read_bytes.max(attempt.written_bytes) as f64
 }
 
 /// The bytes that had to cross the link one after another. Uploads overlap downloads, but for the last.
-fn serial_bytes(attempt: &Attempt) -> f64 {
+fn serial_bytes(attempt: &AttemptEntry) -> f64 {
     link_bytes(attempt) + attempt.written_bytes as f64 / f64::from(attempt.done.max(1))
 }
 
-fn working_s(attempt: &Attempt) -> f64 {
+fn working_s(attempt: &AttemptEntry) -> f64 {
     (seconds(attempt) - f64::from(attempt.opened_s)).max(1e-3)
 }
 
-fn total(invocations: &[&Invocation], value: impl Fn(&Attempt) -> f64) -> f64 {
+fn total(invocations: &[&Invocation], value: impl Fn(&AttemptEntry) -> f64) -> f64 {
     invocations.iter().map(|it| value(it.attempt)).sum()
 }
 
@@ -255,7 +255,7 @@ mod tests {
     use super::*;
 
     /// Twenty workers whose links need 10 s for their share, and that take `end_s`.
-    fn job(end_s: f32, change: impl Fn(&mut Attempt)) -> Session {
+    fn job(end_s: f32, change: impl Fn(&mut AttemptEntry)) -> Session {
         let mut attempts = vec![attempt(0, 0.0, end_s); 20];
         for (attempt, number) in attempts.iter_mut().zip(0..) {
             attempt.first_cell = 5 * number;

@@ -2,15 +2,15 @@
 
 use skysort_core::cost::Requests;
 use skysort_core::formats::session::Reason;
-use skysort_core::formats::session::{Attempt, Fate, Limits, Session};
+use skysort_core::formats::session::{AttemptEntry, Fate, Limits, Session};
 use skysort_core::step::Kind;
 
 /// A link moves one cell in 2 s.
 pub const CELL_BYTES: u64 = 2_000_000;
 
 /// An invocation that stored its five cells, which takes 12 s if nothing is in its way.
-pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> Attempt {
-    Attempt {
+pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
+    AttemptEntry {
         ticket: 0,
         copy: 0,
         billed_s: end_s - start_s,
@@ -42,7 +42,7 @@ pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> Attempt {
 }
 
 /// A session of up to twenty workers, which ended with the last of its `attempts`.
-pub fn session(attempts: Vec<Attempt>) -> Session {
+pub fn session(attempts: Vec<AttemptEntry>) -> Session {
     let ends = attempts.iter().map(|attempt| attempt.end_s.into());
     Session {
         seconds: ends.fold(0.0, f64::max),

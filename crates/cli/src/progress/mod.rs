@@ -78,7 +78,7 @@ impl Display {
                 let time = human::seconds(forecast.seconds);
                 let plan = figures::plan_headline(&plan);
                 TERMINAL.suspend(|| {
-                    eprintln!("Layout: {}.", figures::layout(&layout));
+                    eprintln!("Layout: {layout}.");
                     if !keys.is_empty() {
                         eprintln!("Keys: {}", figures::keys(&keys));
                     }

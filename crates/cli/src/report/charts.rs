@@ -3,7 +3,7 @@
 use indicatif::HumanCount;
 use maud::{Markup, html};
 use skysort_core::formats::manifest::File;
-use skysort_core::formats::session::Attempt;
+use skysort_core::formats::session::AttemptEntry;
 
 use super::plot::{Axis, Plot, legend};
 use crate::history::History;
@@ -48,7 +48,7 @@ struct Requests {
 }
 
 impl Requests {
-    fn new(name: &'static str, history: &History, count: fn(&Attempt) -> u64) -> Self {
+    fn new(name: &'static str, history: &History, count: fn(&AttemptEntry) -> u64) -> Self {
         let column_s = history.seconds.max(1e-3) / COLUMNS as f64;
         let column = |seconds| ((seconds / column_s) as usize).min(COLUMNS - 1);
         let mut rates = vec![0.0; COLUMNS];

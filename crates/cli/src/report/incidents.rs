@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 use skysort_core::formats::session::Reason;
-use skysort_core::formats::session::{Attempt, Fate};
+use skysort_core::formats::session::{AttemptEntry, Fate};
 use skysort_core::step::Kind;
 
 use crate::history::{History, Incident, Invocation, Setback};
@@ -72,7 +72,7 @@ fn table(invocations: &[&Invocation], first_number: usize) -> Markup {
     }
 }
 
-fn cause(attempt: &Attempt, setback: &Setback) -> String {
+fn cause(attempt: &AttemptEntry, setback: &Setback) -> String {
     let error = attempt.error.as_deref().map(|error| {
         let mut brief: String = error.chars().take(MOST_ERROR_CHARS).collect();
         brief.extend((brief.len() < error.len()).then_some('…'));

@@ -140,7 +140,7 @@ fn workers(history: &History, numbered: &[&Invocation]) -> Markup {
 fn plan(Status { job, manifest, .. }: &Status) -> Markup {
     html! {
         h2 { "Plan" }
-        p { (figures::plan_headline(&job.plan)) ", for " (figures::layout(&job.layout)) "." }
+        p { (figures::plan_headline(&job.plan)) ", for " (job.layout) "." }
         ol { @for pass in figures::plan_passes(&job.plan, job.bytes()) { li { (pass) } } }
         p.note { "A run is a stretch of sorted records, which is stored until the next pass has merged it." }
         @if let Some(manifest) = manifest {

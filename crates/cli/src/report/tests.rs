@@ -1,13 +1,13 @@
 //! The page's sections, drawn for made-up sessions. `tests/jobs/report.rs` checks whole pages against
 //! the stand-in's logs, and `tests/browser` at the repository's root how they look.
 
-use skysort_core::formats::session::{Attempt, Fate};
+use skysort_core::formats::session::{AttemptEntry, Fate};
 
 use super::{charts, incidents, stages, timeline};
 use crate::history::samples::{attempt, session};
 use crate::history::{History, Pass};
 
-fn render(attempts: Vec<Attempt>) -> String {
+fn render(attempts: Vec<AttemptEntry>) -> String {
     let sessions = [session(attempts)];
     let history = History::new(&sessions, true);
     let passes = Pass::all(&history, [1e9; 3]);
@@ -21,8 +21,8 @@ fn render(attempts: Vec<Attempt>) -> String {
     sections.map(|section| section.into_string()).concat()
 }
 
-fn killed(attempt: Attempt, error: &str) -> Attempt {
-    Attempt {
+fn killed(attempt: AttemptEntry, error: &str) -> AttemptEntry {
+    AttemptEntry {
         fate: Fate::Lost,
         done: 0,
         error: Some(error.to_owned()),

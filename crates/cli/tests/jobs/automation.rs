@@ -186,7 +186,7 @@ fn the_limit_that_a_refusal_names_is_accepted() {
 
 #[test]
 fn a_job_that_its_cost_limit_stopped_finishes_under_the_advised_one() {
-    let world = World::cloud("");
+    let world = World::cloud("--timeout 5s");
     let expected = world.input(20_000);
     let forecast = world.run("sort @in @out --dry-run --json").ok().json()["dollars"].as_f64();
     // Workers that cannot upload are paid all the same.
