@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use skysort_core::input::{Files, InputFile, KeyRange};
-use tracing::debug;
+use skysort_core::input::{Files, InputFile, KeyRange, ListingAudit};
+use tracing::{debug, info};
 
-use crate::store::{Query, READS_AT_ONCE, Store, StoreError};
+use crate::store::{Page, Query, READS_AT_ONCE, Store, StoreError};
 
 /// A page as it arrives and as it is parsed, with its connection.
 const PAGE_BYTES: u64 = 2 << 20;
@@ -61,78 +61,113 @@ pub(super) async fn list_all(
     folders: &[Store],
     capacity: Capacity,
 ) -> Result<Option<Vec<Listed>>, StoreError> {
+    let Some((listings, audits)) = list(folders, capacity).await? else {
+        return Ok(None);
+    };
+    let is_sound = |(listed, audit): (&Listed, &ListingAudit)| audit.passes(&listed.files);
+    if listings.iter().zip(&audits).all(is_sound) {
+        return Ok(Some(listings));
+    }
+    drop(listings);
+    info!("the store may have lost its place in a listing; listing again, page after page");
+    let serial = Capacity {
+        connections: 1,
+        ..capacity
+    };
+    Ok(list(folders, serial).await?.map(|(listings, _)| listings))
+}
+
+/// The next page of a range of a folder.
+struct Request {
+    folder: usize,
+    range: KeyRange,
+    /// Nothing for the range's first page.
+    token: Option<String>,
+}
+
+/// With one connection, this only ever follows the store's own tokens.
+async fn list(
+    folders: &[Store],
+    capacity: Capacity,
+) -> Result<Option<(Vec<Listed>, Vec<ListingAudit>)>, StoreError> {
     let mut waiting: VecDeque<_> = (0..folders.len())
-        .map(|folder| (folder, KeyRange::default()))
+        .map(|folder| Request {
+            folder,
+            range: KeyRange::default(),
+            token: None,
+        })
         .collect();
     let mut running = FuturesUnordered::new();
     let mut listings = vec![Listed::default(); folders.len()];
+    let mut audits = vec![ListingAudit::default(); folders.len()];
     let mut files = 0;
     let mut bytes = 0;
-    let mut pages = 0;
     loop {
         while running.len() < capacity.connections
-            && let Some((folder, range)) = waiting.pop_front()
+            && let Some(request) = waiting.pop_front()
         {
-            running
-                .push(async move { (page(&folders[folder], &range.after).await, folder, range) });
+            running.push(async move { (request.send(folders).await, request) });
         }
-        let Some((page, folder, range)) = running.next().await else {
-            debug!(files, pages, "listed the input");
-            for listing in &mut listings {
-                listing.files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
-            }
-            return Ok(Some(listings));
-        };
-        let (
-            Listed {
-                files: page,
-                unreadable,
+        let Some((
+            page,
+            Request {
+                folder,
+                range,
+                token,
             },
-            has_more,
-        ) = page?;
-        listings[folder].unreadable.extend(unreadable);
-        pages += 1;
-        let own = page.partition_point(|file| range.includes(&file.path));
+        )) = running.next().await
+        else {
+            break;
+        };
+        let page = page?;
+        let listed = &mut listings[folder];
+        let unreadable = page.objects.iter().filter(|object| object.unreadable);
+        listed
+            .unreadable
+            .extend(unreadable.map(|object| object.path.clone()));
+        let mut found: Vec<InputFile> = page.objects.into_iter().map(Into::into).collect();
+        let has_more = page.next.is_some();
+        audits[folder].note(&range, token.is_none(), &found, has_more);
+
+        let own = found.partition_point(|file| range.includes(&file.path));
         if has_more {
-            let busy = running.len() + waiting.len();
-            let rest = range.rest(&page, busy, capacity.connections);
-            waiting.extend(rest.into_iter().map(|range| (folder, range)));
+            let rest = range.rest(&found, running.len() + waiting.len(), capacity.connections);
+            // The first of them goes on where this page ended.
+            let mut token = page.next;
+            waiting.extend(rest.into_iter().map(|range| Request {
+                folder,
+                range,
+                token: token.take(),
+            }));
         }
-        for file in page.into_iter().take(own) {
-            bytes += (file.path.len() + file.etag.len()) as u64 + FILE_BYTES;
-            listings[folder].files.push(file);
-        }
+        found.truncate(own);
         files += own;
+        bytes += found.iter().map(memory_bytes).sum::<u64>();
+        listed.files.append(&mut found);
         if files + usize::from(has_more) > capacity.files || bytes > capacity.bytes {
             return Ok(None);
         }
     }
+    debug!(files, "listed the input");
+    for listed in &mut listings {
+        listed.files.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    }
+    Ok(Some((listings, audits)))
 }
 
-/// Some of the files that follow the name `after`, and whether there are more. If there are, it has come further.
-async fn page(store: &Store, after: &str) -> Result<(Listed, bool), StoreError> {
-    let query = Query {
-        after: (!after.is_empty()).then(|| after.to_owned()),
-        ..Query::default()
-    };
-    let mut listed = Listed::default();
-    let mut token = None;
-    loop {
-        let page = store.list_page(&query, token.as_deref()).await?;
-        // The folder's own marker has the empty name.
-        let objects = page
-            .objects
-            .into_iter()
-            .filter(|object| after.is_empty() || *object.path > *after);
-        for object in objects {
-            if object.unreadable {
-                listed.unreadable.push(object.path.clone());
-            }
-            listed.files.push(object.into());
-        }
-        token = page.next;
-        if token.is_none() || listed.files.last().is_some_and(|last| *last.path > *after) {
-            return Ok((listed, token.is_some()));
-        }
+impl Request {
+    async fn send(&self, folders: &[Store]) -> Result<Page, StoreError> {
+        let after = &self.range.after;
+        let query = Query {
+            after: (self.token.is_none() && !after.is_empty()).then(|| after.clone()),
+            ..Query::default()
+        };
+        folders[self.folder]
+            .list_page(&query, self.token.as_deref())
+            .await
     }
+}
+
+fn memory_bytes(file: &InputFile) -> u64 {
+    (file.path.len() + file.etag.len()) as u64 + FILE_BYTES
 }

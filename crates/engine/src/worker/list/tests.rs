@@ -18,9 +18,12 @@ use crate::store::{
 const PAGE_SIZES: [usize; 5] = [1, 0, 300, 7, 0];
 
 /// Files of zeros, without checksums.
+#[derive(Default)]
 struct Folder {
     sizes: BTreeMap<String, u64>,
     is_protected: bool,
+    /// Whether a listing that starts in `a/` ends there at once, as MinIO's can if there is an `a-b/`.
+    loses_its_place: bool,
     pages: AtomicUsize,
 }
 
@@ -37,6 +40,14 @@ impl Backend for Folder {
     }
 
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
+        if self.loses_its_place
+            && query
+                .after
+                .as_ref()
+                .is_some_and(|after| after.starts_with("a/"))
+        {
+            return Ok(Page::default());
+        }
         let start = match (token, query.after.as_deref()) {
             (Some(first), _) => Bound::Included(first),
             (None, Some(after)) => Bound::Excluded(after),
@@ -83,11 +94,20 @@ async fn find(
     capacity: Capacity,
 ) -> Result<Option<Examined>, SurveyError> {
     let files = names(files).into_iter().map(|name| (name, 100));
-    let folder = Arc::new(Folder {
+    let folder = Folder {
         sizes: files.chain([(String::new(), 0)]).collect(),
         is_protected,
-        pages: AtomicUsize::new(0),
-    });
+        ..Folder::default()
+    };
+    find_in(folder, waivers, capacity).await
+}
+
+async fn find_in(
+    folder: Folder,
+    waivers: Waivers,
+    capacity: Capacity,
+) -> Result<Option<Examined>, SurveyError> {
+    let folder = Arc::new(folder);
     let backends = move |_: &Location| folder.clone() as Arc<dyn Backend>;
     let stores = Stores::with_backends(backends, Duration::from_secs(1), Box::new(drop), 0);
     let inputs = Inputs::from("s3://bucket/in/".parse::<Location>().unwrap());
@@ -101,6 +121,25 @@ async fn short_and_empty_pages_lose_no_file() {
         let files = examined.unwrap().unwrap().roster.files;
         assert!(files.into_iter().map(|file| file.path).eq(names(5000)));
     }
+}
+
+#[tokio::test]
+async fn a_store_that_ends_a_listing_too_soon_loses_no_file() {
+    let in_folder = |folder| {
+        names(2000)
+            .into_iter()
+            .map(move |name| format!("{folder}/{name}"))
+    };
+    let all: Vec<_> = in_folder("a-b").chain(in_folder("a")).collect();
+    let folder = Folder {
+        sizes: all.iter().map(|name| (name.clone(), 100)).collect(),
+        is_protected: true,
+        loses_its_place: true,
+        ..Folder::default()
+    };
+    let examined = find_in(folder, Waivers::default(), Capacity::of_memory(1 << 30)).await;
+    let files = examined.unwrap().unwrap().roster.files;
+    assert!(files.into_iter().map(|file| file.path).eq(all));
 }
 
 #[tokio::test]
