@@ -61,6 +61,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=benchmarks(), metavar="NAME", help="one of %(choices)s")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
+    parser.add_argument("--generator", type=Path, help="another build to make the data with")
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
     parser.add_argument("--gigabytes", type=float, default=10, help="the input; worker-* take half [default: 10]")
     parser.add_argument("--seed", type=int, help="for data and faults [default: a new one for each run]")
@@ -71,7 +72,8 @@ def main() -> None:
     def run(name: str) -> None:
         seed = random.randrange(10**6) if args.seed is None else args.seed
         with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
-            figures = benchmarks(args.gigabytes)[name](Skysort(args.binary.resolve(), Path(scratch)), seed)
+            skysort = Skysort(args.binary.resolve(), Path(scratch), generator=args.generator)
+            figures = benchmarks(args.gigabytes)[name](skysort, seed)
         steps = figures.pop("timeline", [])
         rounded = {figure: round(value, 2) for figure, value in figures.items()}
         print("\n  ".join([f"{name} {json.dumps({'seed': seed} | rounded)}", *steps * args.timeline]), flush=True)

@@ -5,7 +5,7 @@ import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -22,10 +22,13 @@ class Skysort:
     binary: Path
     scratch: Path
     env: dict[str, str] = field(default_factory=lambda: {"PATH": os.environ["PATH"]})
+    generator: Path | None = None
+    """Another build to run `gen` with, so that two builds sort the same data."""
 
     def run(self, command: str) -> Json:
         """Runs a command whose words have no spaces, and returns its figures."""
-        done = subprocess.run([self.binary, *command.split(), "--json"], env=self.env, capture_output=True, text=True)
+        binary = self.generator if self.generator and command.startswith("gen ") else self.binary
+        done = subprocess.run([binary, *command.split(), "--json"], env=self.env, capture_output=True, text=True)
         if done.returncode:
             raise RuntimeError(f"skysort {command}: {done.stderr}")
         figures: Json = json.loads(done.stdout.splitlines()[-1])
@@ -40,7 +43,7 @@ class Skysort:
             try:
                 assert server.stdout
                 env = self.env | json.loads(server.stdout.readline())["env"] | {"AWS_EC2_METADATA_DISABLED": "true"}
-                yield Skysort(self.binary, self.scratch, env)
+                yield replace(self, env=env)
             finally:
                 server.terminate()
 
