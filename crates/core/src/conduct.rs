@@ -16,6 +16,9 @@ pub const TIME_USED: f64 = 0.9;
 /// The least and the most time between a worker's records. It stops that soon after a revocation.
 pub const LEASE_PERIOD: (Duration, Duration) =
     (Duration::from_millis(500), Duration::from_secs(10));
+/// A frozen worker cannot be told from one that has vanished, so a silent one holds its slot for
+/// this long.
+pub const VANISHED: Duration = Duration::from_secs(60);
 /// How often the driver saves its session, and so how much of its cost a dead one can fail to count.
 pub const SESSION_PERIOD_S: f64 = 2.0;
 

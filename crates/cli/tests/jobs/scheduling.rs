@@ -33,12 +33,12 @@ fn a_job_finishes_although_every_reply_is_swallowed() {
 
 #[test]
 fn a_step_that_cannot_be_stored_ends_the_job_with_the_stores_error() {
-    let world = World::cloud("--request-timeout 100% --fault-keys /cuts-1-1/");
+    let world = World::cloud("--request-timeout 100% --fault-keys /cuts-1-0/");
     world.input(40_000);
-    let line = "sort @in/ @out/ --workers 64 --memory 32MiB --worker-link 1MiB --passes 3";
+    let line = "sort @in/ @out/ --workers 8 --memory 32MiB --worker-link 1MiB --passes 3";
     world
         .run(&format!("{line} --patience 20s"))
-        .fails(1, &["cuts-1-1/", "RequestTimeout", "To resume"]);
+        .fails(1, &["cuts-1-0/", "RequestTimeout", "To resume"]);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn the_workers_of_a_dead_driver_keep_their_slots() {
     until(|| world.names("/attempts/").len() >= 4);
     driver.signal(Signal::KILL);
     driver.wait();
-    world.run(&sort("--passes 2")).fails(0, &["resuming"]);
+    world.run(&sort("--passes 2")).ok();
     world.assert_result("out", &expected);
     assert!(most_at_once(&world) <= 4, "{}", most_at_once(&world));
 }

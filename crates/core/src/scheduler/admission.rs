@@ -10,8 +10,10 @@
 
 use std::time::Duration;
 
-use super::congestion::{Congestion, Sample};
+use super::attempt::Attempt;
+use super::congestion::{Congestion, Load, Outcomes};
 use crate::platform::Platform;
+use crate::report::{Phase, Report};
 use crate::step::Step;
 
 /// How far ahead of the pace an attempt may start: about half the burst that a rested partition
@@ -24,12 +26,13 @@ pub(super) const LEAST_PACED: u32 = 8;
 const HIGH_BACKGROUND: f64 = 0.1;
 /// The window, in round trips at the pace. Acknowledgements are read a little late.
 const WINDOW_ROUND_TRIPS: f64 = 2.5;
-/// The share of the rate that is left for openings, however much running attempts read.
-const LEAST_OPENING_SHARE: f64 = 0.1;
+/// The window starts at about what a rested partition serves at once, in reads. As in TCP's slow
+/// start it grows by each read that is served without a refusal.
+const FIRST_WINDOW: f64 = 1000.0;
+/// The share of the rate that running attempts may take. The rest is for openings and checks.
+const MOST_STEADY_SHARE: f64 = 0.8;
 /// The weight of a new opening time in the moving averages, as in TCP's smoothed round trip.
 const SMOOTHING: f64 = 1.0 / 8.0;
-/// A shorter backlog can be served from a rested partition's burst, and says nothing of its rate.
-const LEAST_BACKLOG: Duration = Duration::from_secs(1);
 /// The store counts as the limit for this long after it last refused too much.
 const RECENTLY: Duration = Duration::from_secs(10);
 
@@ -47,6 +50,8 @@ pub(super) struct Admission {
     congestion: Congestion,
     /// The sum over the running attempts. Openings leave it when they are acknowledged.
     demand: Demand,
+    /// The most that the window may be, in slow start.
+    proven_window: f64,
     /// When the reads that have been let in will have been served, at the pace.
     served_by: Duration,
     /// The latest time in which work was held back without a break.
@@ -62,18 +67,6 @@ pub(super) struct Admission {
 struct Backlog {
     since: Duration,
     until: Duration,
-    /// The reads that were let in meanwhile.
-    admitted: f64,
-}
-
-impl Backlog {
-    fn new(now: Duration) -> Self {
-        Self {
-            since: now,
-            until: now,
-            admitted: 0.0,
-        }
-    }
 }
 
 impl Admission {
@@ -83,6 +76,7 @@ impl Admission {
         Self {
             congestion: Congestion::new(platform.reads_per_s * buckets),
             demand: Demand::default(),
+            proven_window: FIRST_WINDOW * buckets,
             served_by: Duration::ZERO,
             backlog: None,
             opening_time,
@@ -96,22 +90,17 @@ impl Admission {
         let burst = if is_urgent { URGENT_BURST } else { BURST };
         let can_open = step.opens < LEAST_PACED || self.can_open(now, burst);
         let admits = can_open
-            && (is_urgent || step.cell_reads == 0.0 || self.demand.per_s < self.reads_per_s());
+            && (is_urgent || step.cell_reads == 0.0 || self.steady_share() < MOST_STEADY_SHARE);
         if !admits {
-            let backlog = self.backlog(now).unwrap_or(Backlog::new(now));
-            self.backlog = Some(Backlog {
-                until: now,
-                ..backlog
-            });
+            let since = self.backlog(now).map_or(now, |backlog| backlog.since);
+            self.backlog = Some(Backlog { since, until: now });
         }
         admits
     }
 
     /// Whether the store has reads to spare, for work that may turn out to be needless.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.can_open(now, BURST / 2)
-            && self.demand.per_s < self.reads_per_s() / 2.0
-            && !self.is_refusing(now)
+        self.can_open(now, BURST / 2) && self.steady_share() < 0.5 && !self.is_refusing(now)
     }
 
     /// Whether the store is refusing many requests just now, for whatever cause.
@@ -147,26 +136,50 @@ impl Admission {
         self.congestion.rate()
     }
 
+    /// How long the store is expected to take over `reads`.
+    pub fn time_for(&self, reads: f64) -> Duration {
+        Duration::from_secs_f64(reads / self.congestion.expected_rate())
+    }
+
+    /// The share of its rate that the running attempts take, beyond their openings.
+    pub fn steady_share(&self) -> f64 {
+        self.demand.per_s.max(0.0) / self.reads_per_s()
+    }
+
     /// Takes in that an attempt starts, with `reads` at once and then its `demand`.
     pub fn on_start(&mut self, now: Duration, reads: f64, demand: Demand) {
         let rate = self.reads_per_s();
-        let pace = (rate - self.demand.per_s).max(LEAST_OPENING_SHARE * rate);
+        let pace = rate * (1.0 - self.steady_share().min(MOST_STEADY_SHARE));
         self.served_by = self.served_by.max(now) + Duration::from_secs_f64(reads / pace);
         self.demand.opening += demand.opening;
         self.demand.per_s += demand.per_s;
-        if let Some(backlog) = &mut self.backlog {
-            backlog.admitted += reads;
-        }
     }
 
-    /// Takes in that `reads` opening reads were served, in `opening_time`, and whether the
-    /// store held any of them up.
-    pub fn on_opened(&mut self, reads: f64, opening_time: Duration, was_held_up: bool) {
-        self.demand.opening -= reads;
-        smooth(&mut self.opening_time, opening_time);
-        if !was_held_up {
-            smooth(&mut self.base_opening_time, opening_time);
+    /// Takes in what `report` adds to the latest record of `attempt`, and corrects its demand.
+    pub fn on_report(&mut self, now: Duration, attempt: &mut Attempt, report: &Report) {
+        let (mut reads, writes) = requests_between(&attempt.report, report);
+        let was_opening = attempt.demand.opening > 0.0;
+        if was_opening && report.phase != Phase::Opening {
+            self.on_opened(std::mem::take(&mut attempt.demand.opening), report);
         }
+        if attempt.report.phase == Phase::Working && report.phase == Phase::Working {
+            let per_s = reads.served / (report.elapsed - attempt.report.elapsed).as_secs_f64();
+            self.demand.per_s += per_s - attempt.demand.per_s;
+            attempt.demand.per_s = per_s;
+        }
+        // Openings are reported promptly. Other reads are heard of much later, so they count only
+        // if they are most of the load, and were made at the present rate.
+        let is_telling = was_opening
+            || self.steady_share() > 0.5
+                && attempt.reported_at() >= self.congestion.round_started();
+        if !is_telling {
+            reads = Outcomes::default();
+        }
+        let load = Load {
+            steady: self.demand.per_s,
+            backlog_since: self.backlog(now).map(|backlog| backlog.since),
+        };
+        self.congestion.on_requests(now, reads, writes, load);
     }
 
     /// Takes in that an attempt no longer makes its `demand`.
@@ -175,10 +188,14 @@ impl Admission {
         self.demand.per_s -= demand.per_s;
     }
 
-    pub fn on_sample(&mut self, now: Duration, sample: Sample) {
-        if self.congestion.on_sample(now, sample) {
-            self.congestion.end_round(now, self.delivered(now));
-            self.backlog = self.backlog(now).map(|_| Backlog::new(now));
+    fn on_opened(&mut self, reads: f64, report: &Report) {
+        self.demand.opening -= reads;
+        self.congestion.on_opened(reads);
+        let took = report.opened_after.unwrap_or(report.elapsed);
+        smooth(&mut self.opening_time, took);
+        if report.usage.throttled == 0 || self.background() > HIGH_BACKGROUND {
+            smooth(&mut self.base_opening_time, took);
+            self.proven_window += reads;
         }
     }
 
@@ -186,22 +203,28 @@ impl Admission {
         let rate = self.reads_per_s();
         let round_trip = (self.base_opening_time + self.overhead).as_secs_f64();
         self.served_by <= now + burst
-            && self.demand.opening < WINDOW_ROUND_TRIPS * rate * round_trip
+            && self.demand.opening
+                < (WINDOW_ROUND_TRIPS * rate * round_trip).min(self.proven_window)
     }
 
     fn backlog(&self, now: Duration) -> Option<Backlog> {
         self.backlog
             .filter(|backlog| now <= backlog.until + self.overhead)
     }
+}
 
-    /// The reads a second that are being let in, if work has been held back for long enough to tell.
-    /// When the window is full, that is what the store delivers.
-    fn delivered(&self, now: Duration) -> Option<f64> {
-        let backlog = self.backlog(now)?;
-        let lasted = now - backlog.since;
-        (lasted >= LEAST_BACKLOG)
-            .then(|| backlog.admitted / lasted.as_secs_f64() + self.demand.per_s)
-    }
+/// The reads and the writes that a worker made between two of its reports.
+fn requests_between(earlier: &Report, later: &Report) -> (Outcomes, Outcomes) {
+    let added = |count: fn(&Report) -> u64| count(later).saturating_sub(count(earlier)) as f64;
+    let reads = Outcomes {
+        served: added(|report| report.usage.requests.get + report.usage.requests.list),
+        refused: added(|report| report.usage.throttled.saturating_sub(report.refused_writes)),
+    };
+    let writes = Outcomes {
+        served: added(|report| report.usage.requests.put),
+        refused: added(|report| report.refused_writes),
+    };
+    (reads, writes)
 }
 
 fn smooth(average: &mut Duration, sample: Duration) {

@@ -51,11 +51,10 @@ impl Attempt {
         !self.report.elapsed.is_zero()
     }
 
-    /// Whether it may well store a cell, although others have failed. A cell can take longer than
-    /// the job's patience, which must not run out while it is being made.
-    pub fn is_promising(&self) -> bool {
+    /// Whether it has cells, and nothing is known to be wrong with it.
+    pub fn is_healthy(&self) -> bool {
         let may_not_exist = self.lost.is_some() && !self.is_heard();
-        self.owns() && self.tries < 2 && self.report.trouble.is_none() && !may_not_exist
+        self.owns() && self.report.trouble.is_none() && !may_not_exist
     }
 
     pub fn has_ended(&self) -> bool {

@@ -323,19 +323,24 @@ impl Board {
             .map(|step| usize::from(step.pass) + 1)
             .max();
         let mut passes = vec![PassProgress::default(); planned.unwrap_or(0).max(outlook.len())];
+        let mut planned_cells = vec![0; passes.len()];
         for (step, cells) in self
             .steps
             .iter()
             .zip(&self.cells)
             .filter(|(step, _)| step.kind.is_bulk())
         {
+            planned_cells[usize::from(step.pass)] += u64::from(step.cells);
             let pass = &mut passes[usize::from(step.pass)];
             pass.total_bytes += u64::from(step.cells) * step.cell_bytes;
             pass.done_bytes +=
                 u64::from(if cells.wanted { cells.done } else { step.cells }) * step.cell_bytes;
         }
-        for (pass, expected) in passes.iter_mut().zip(outlook) {
-            pass.total_bytes = pass.total_bytes.max(expected.bytes);
+        for ((pass, planned), expected) in passes.iter_mut().zip(planned_cells).zip(outlook) {
+            // A step's bytes are rounded down to whole cells, so they never quite reach the outlook's.
+            if expected.bytes > pass.total_bytes + planned {
+                pass.total_bytes = expected.bytes;
+            }
         }
         passes
     }

@@ -1,8 +1,8 @@
 //! Congestion control: how many reads a second the store has for this job.
 //!
 //! A store that is over its rate does not queue requests but refuses them, so refusals are the
-//! signal, as losses are for TCP. Workers report them late and in batches. The rate therefore
-//! changes once a *round*, and a round counts only requests that were made since the last cut.
+//! signal, as losses are for TCP. And as in TCP Westwood, the rate then falls not by half but to
+//! just under what was delivered. It is set once a *round*, from what workers have reported.
 //!
 //! Stores also refuse requests at random, and slowing down does nothing for those. Such
 //! *background* refusals are known by two signs: they hit writes too, which have a limit of their
@@ -26,10 +26,17 @@ const TOLERATED: f64 = 0.1;
 /// rate stays near the limit that it met, and yet finds a much higher one in a few rounds.
 const FIRST_RISE: f64 = 0.04;
 const MOST_RISE: f64 = 0.5;
+/// The store has kept up if it delivered this share of the rate.
+const KEPT_UP: f64 = 0.8;
+/// Workers back off after refusals, and leave the store idle for a moment. So as in BBR, its rate is
+/// the most that it delivered in this many rounds.
+const REMEMBERED_ROUNDS: usize = 3;
+/// The rate that spans are planned with is an average over about a minute.
+const AVERAGED_ROUNDS: f64 = 40.0;
 /// One round leaves at least this share of the rate.
-const DEEPEST_CUT: f64 = 0.25;
-/// Refusals that stay when the load has fallen to this share are not caused by the load.
-const LIGHT_LOAD: f64 = 0.4;
+const DEEPEST_CUT: f64 = 0.2;
+/// Refusals that stay while the rate falls to this share are not caused by the load.
+const LIGHT_LOAD: f64 = 0.3;
 /// How many of the latest writes their refused share is taken from.
 const RECENT_WRITES: f64 = 200.0;
 
@@ -40,13 +47,13 @@ pub(super) struct Outcomes {
     pub refused: f64,
 }
 
-/// The requests of one worker between two of its reports.
+/// What the job is asking of the store.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Sample {
-    /// The time of the earlier report, or of the invocation.
-    pub since: Duration,
-    pub reads: Outcomes,
-    pub writes: Outcomes,
+pub(super) struct Load {
+    /// The reads a second of the attempts that are under way.
+    pub steady: f64,
+    /// Since when work has been held back, if it is now.
+    pub backlog_since: Option<Duration>,
 }
 
 /// A rate that rises while the store keeps up, and falls with its refusals.
@@ -54,12 +61,17 @@ pub(super) struct Sample {
 pub(super) struct Congestion {
     rate: f64,
     rise: f64,
+    /// A slow average of the rate, over the rounds in which it held work back.
+    average: Option<f64>,
     round: Round,
+    previous: Round,
+    /// The reads a second that the latest rounds delivered.
+    deliveries: [f64; REMEMBERED_ROUNDS],
     writes: Outcomes,
     /// The share of reads that were refused even at a light load.
     stubborn: f64,
-    /// The first of the congested rounds that have now come one after another.
-    onset: Option<Round>,
+    /// The rate and the refused share when the store began to refuse reads although it kept up.
+    onset: Option<(f64, f64)>,
     last_cut: Option<Duration>,
 }
 
@@ -67,8 +79,8 @@ pub(super) struct Congestion {
 struct Round {
     started: Duration,
     reads: Outcomes,
-    /// The reads a second that were being let in at its end.
-    load: f64,
+    /// The opening reads that were acknowledged.
+    opened: f64,
 }
 
 impl Outcomes {
@@ -93,7 +105,10 @@ impl Congestion {
         Self {
             rate,
             rise: 4.0 * FIRST_RISE,
+            average: None,
             round: Round::default(),
+            previous: Round::default(),
+            deliveries: [0.0; REMEMBERED_ROUNDS],
             writes: Outcomes::default(),
             stubborn: 0.0,
             onset: None,
@@ -106,6 +121,18 @@ impl Congestion {
         self.rate
     }
 
+    /// The rate to plan with. Spans that are too short cost only a few more openings, but one that
+    /// is too long holds up its pass, so a dip is taken to be passing.
+    pub fn expected_rate(&self) -> f64 {
+        self.average
+            .map_or(self.rate, |average| average.max(self.rate))
+    }
+
+    /// When the rate was last set.
+    pub fn round_started(&self) -> Duration {
+        self.round.started
+    }
+
     /// When the store last refused too many.
     pub fn last_cut(&self) -> Option<Duration> {
         self.last_cut
@@ -116,58 +143,91 @@ impl Congestion {
         self.stubborn.max(self.writes.refused_share())
     }
 
-    /// Takes in what a worker has reported. Returns whether that ends a round, which the caller must
-    /// then [judge](Self::end_round).
-    pub fn on_sample(&mut self, now: Duration, sample: Sample) -> bool {
-        let keep = (RECENT_WRITES / self.writes.total().max(1.0)).min(1.0);
-        self.writes.add(keep, sample.writes);
-        if self.last_cut.is_none_or(|cut| sample.since >= cut) {
-            self.round.reads.add(1.0, sample.reads);
-        }
-        self.round.reads.total() >= LEAST_SAMPLE && now >= self.round.started + ROUND
+    /// Takes in that an attempt's opening `reads` have all been served.
+    pub fn on_opened(&mut self, reads: f64) {
+        self.round.opened += reads;
     }
 
-    /// Sets the rate for the next round. If work was held back for most of this one, `delivered` is
-    /// how many reads a second were let in all the same.
-    pub fn end_round(&mut self, now: Duration, delivered: Option<f64>) {
-        let round = Round {
-            load: delivered.unwrap_or(self.rate),
-            ..self.round
+    /// Takes in the requests that a worker has made since its last report.
+    pub fn on_requests(&mut self, now: Duration, reads: Outcomes, writes: Outcomes, load: Load) {
+        let keep = (RECENT_WRITES / self.writes.total().max(1.0)).min(1.0);
+        self.writes.add(keep, writes);
+        self.round.reads.add(1.0, reads);
+        if self.round.reads.total() >= LEAST_SAMPLE && now >= self.round.started + ROUND {
+            self.end_round(now, load);
+        }
+    }
+
+    fn end_round(&mut self, now: Duration, load: Load) {
+        let refused = self.round.reads.refused_share();
+        let delivered = self.delivery_rate(now) + load.steady;
+        self.deliveries.rotate_left(1);
+        self.deliveries[0] = delivered;
+        let has_kept_up = delivered >= KEPT_UP * self.rate;
+        let excess = self.excess(refused, has_kept_up);
+        // Both shares are noisy, and more so the larger they are.
+        if excess > TOLERATED + self.background() / 2.0 {
+            // What was delivered shows the store's rate only if there was more to ask of it.
+            let was_saturated = load
+                .backlog_since
+                .is_some_and(|since| since <= self.previous.started);
+            let best = self.deliveries.iter().copied().fold(0.0, f64::max);
+            let ceiling = if was_saturated {
+                best.min(self.rate)
+            } else {
+                self.rate
+            };
+            let target = ceiling * (1.0 - excess / 4.0);
+            self.rate = target
+                .clamp(DEEPEST_CUT * self.rate, self.rate)
+                .max(LEAST_RATE);
+            self.rise = FIRST_RISE;
+            self.last_cut = Some(now);
+        } else {
+            self.onset = None;
+            if has_kept_up && load.backlog_since.is_some() {
+                // Steady reads cannot be called back, so they are raised with care.
+                self.rate += self.rise * (self.rate - load.steady).max(self.rate / 5.0);
+                self.rise = (2.0 * self.rise).min(MOST_RISE);
+            }
+        }
+        if load.backlog_since.is_some() && has_kept_up {
+            let average = self.average.get_or_insert(self.rate);
+            *average += (self.rate - *average) / AVERAGED_ROUNDS;
+        }
+        debug!(
+            rate = self.rate as u64,
+            delivered = delivered as u64,
+            refused = %format_args!("{refused:.2}"),
+            background = %format_args!("{:.2}", self.background()),
+            "a round of congestion control ended"
+        );
+        self.previous = self.round;
+        self.round = Round {
+            started: now,
+            ..Round::default()
         };
-        let refused = round.reads.refused_share();
-        let is_unmoved = self.onset.is_some_and(|onset| {
-            round.load <= LIGHT_LOAD * onset.load && refused > 0.9 * onset.reads.refused_share()
+    }
+
+    /// Opening reads a second. Acknowledgements come in clumps, so this takes two rounds.
+    fn delivery_rate(&self, now: Duration) -> f64 {
+        (self.round.opened + self.previous.opened) / (now - self.previous.started).as_secs_f64()
+    }
+
+    /// Of the reads that the background let through, the share that were `refused`.
+    fn excess(&mut self, refused: f64, has_kept_up: bool) -> f64 {
+        self.onset = self
+            .onset
+            .or(Some((self.rate, refused)))
+            .filter(|_| has_kept_up);
+        let is_unmoved = self.onset.is_some_and(|(first_rate, first_refused)| {
+            self.rate <= LIGHT_LOAD * first_rate && refused > 0.9 * first_refused
         });
         if is_unmoved || refused < self.stubborn {
             self.stubborn = refused;
         }
         let background = self.background();
-        let excess = (refused - background) / (1.0 - background).max(0.01);
-        // Both shares are noisy, and more so the larger they are.
-        if excess > TOLERATED + background / 2.0 {
-            let cut = self.rate.min(round.load) * (1.0 - excess / 3.0);
-            self.rate = cut.max(DEEPEST_CUT * self.rate).max(LEAST_RATE);
-            self.rise = FIRST_RISE;
-            self.onset.get_or_insert(round);
-            self.last_cut = Some(now);
-        } else {
-            self.onset = None;
-            if let Some(delivered) = delivered {
-                self.rate = (self.rate * (1.0 + self.rise)).min(self.rate.max(2.0 * delivered));
-                self.rise = (2.0 * self.rise).min(MOST_RISE);
-            }
-        }
-        debug!(
-            rate = self.rate as u64,
-            load = round.load as u64,
-            refused = %format_args!("{refused:.2}"),
-            background = %format_args!("{background:.2}"),
-            "a round of congestion control ended"
-        );
-        self.round = Round {
-            started: now,
-            ..Round::default()
-        };
+        (refused - background) / (1.0 - background).max(0.01)
     }
 }
 
@@ -199,14 +259,18 @@ mod tests {
                     served: 1000.0 * served,
                     refused: 1000.0 * (1.0 - served),
                 };
-                let sample = Sample {
-                    since: self.now,
-                    reads: outcomes(served),
-                    writes: outcomes(1.0 - writes_lost),
+                let load = Load {
+                    steady: 0.0,
+                    backlog_since: Some(Duration::ZERO),
                 };
                 self.now += ROUND;
-                assert!(self.congestion.on_sample(self.now, sample));
-                self.congestion.end_round(self.now, Some(delivered));
+                self.congestion.on_opened(delivered * ROUND.as_secs_f64());
+                self.congestion.on_requests(
+                    self.now,
+                    outcomes(served),
+                    outcomes(1.0 - writes_lost),
+                    load,
+                );
             }
             self.congestion.rate()
         }
@@ -242,7 +306,13 @@ mod tests {
     #[test]
     fn it_does_not_rise_while_it_holds_nothing_back() {
         let mut congestion = Congestion::new(5000.0);
-        congestion.end_round(ROUND, None);
+        congestion.end_round(
+            ROUND,
+            Load {
+                steady: 5000.0,
+                backlog_since: None,
+            },
+        );
         assert_eq!(congestion.rate(), 5000.0);
     }
 }

@@ -11,7 +11,7 @@ use super::sizing::Inputs;
 use super::{Action, Assignment, Scheduler};
 use crate::conduct::LEASE_PERIOD;
 use crate::report::{Phase, Report};
-use crate::step::{Span, StepId};
+use crate::step::{Step, StepId};
 
 /// How many times a worker rewrites its record in a span. Each costs a write and a read.
 const RENEWALS: u32 = 6;
@@ -65,7 +65,7 @@ impl Scheduler {
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);
-        let demand = self.demand(&span, usual);
+        let demand = self.demand(step);
         debug!(
             ticket = ticket.0,
             kind = ?step.kind,
@@ -113,14 +113,17 @@ impl Scheduler {
             .clamp(LEASE_PERIOD.0, LEASE_PERIOD.1)
     }
 
-    fn demand(&self, span: &Span, usual: Duration) -> Demand {
-        let step = &self.board.steps()[span.step];
+    fn demand(&self, step: &Step) -> Demand {
         let is_acknowledged = self.config.has_records && step.opens >= LEAST_PACED;
         let opening = if is_acknowledged { step.opens } else { 0 };
-        let others = step.cell_reads * f64::from(span.count());
+        // Peers that wait for the store are slow, which must not pass for a small demand.
+        let cell_time = self
+            .speeds
+            .cell_time(step)
+            .min(self.speeds.guessed_cell_time(step));
         Demand {
             opening: opening.into(),
-            per_s: others / usual.as_secs_f64(),
+            per_s: step.cell_reads / cell_time.as_secs_f64().max(1e-3),
         }
     }
 }

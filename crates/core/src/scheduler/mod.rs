@@ -170,8 +170,13 @@ impl Scheduler {
         if let Some(step) = self.board.take_release() {
             return Some(Action::Release(step));
         }
-        if let Some(stop) = self.patience.exhausted()
-            && !self.attempts.values().any(Attempt::is_promising)
+        let healthy = self
+            .attempts
+            .values()
+            .filter(|attempt| attempt.is_healthy());
+        if let Some(stop) = self
+            .patience
+            .exhausted(|| healthy.map(|attempt| attempt.tries).min())
         {
             return Some(Action::Finish(Err(stop)));
         }

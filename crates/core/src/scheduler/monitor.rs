@@ -9,32 +9,67 @@ use std::time::Duration;
 use tracing::{debug, info};
 
 use super::attempt::{Attempt, Role};
-use super::congestion::{Outcomes, Sample};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
+use crate::conduct::VANISHED;
 use crate::report::{Phase, Report};
 use crate::task::Stop;
 
-/// The most records that are read at once.
-const MOST_CHECKS: usize = 96;
+/// The most acknowledgements that are read at once, and the most other records. Together they
+/// leave room in the driver's 64 reads for its surveys.
+const MOST_ACK_CHECKS: usize = 36;
+const MOST_ROUTINE_CHECKS: usize = 24;
 /// The share of the store's reads that routine checks may take.
 const CHECK_SHARE: f64 = 0.05;
 /// The least time between two looks at a record.
 const LEAST_GAP: Duration = Duration::from_millis(50);
 /// A check that takes longer met a store in trouble, which may have held up the worker too.
 const SLOW_CHECK: Duration = Duration::from_secs(1);
-/// A frozen worker cannot be told from one that has vanished, so a slot is held for this long.
-const VANISHED: Duration = Duration::from_secs(60);
 /// A worker that has been copied may still win the race for this many cells.
 const RACED_CELLS: u32 = 2;
 /// How long a worker may run on after its last record.
 const EXIT: Duration = Duration::from_secs(1);
 
-/// When each attempt's record is next read.
+/// When each attempt's record is next read. Acknowledgements never wait behind routine checks.
 #[derive(Debug, Default)]
 pub(super) struct Checks {
+    acks: Queue,
+    routine: Queue,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
     due: BTreeSet<(Duration, Ticket)>,
     /// The checks under way, and when each began.
     under_way: BTreeMap<Ticket, Duration>,
+}
+
+impl Checks {
+    /// Begins a check that is due, if there is room for it.
+    fn begin(&mut self, now: Duration) -> Option<Ticket> {
+        self.acks
+            .begin(now, MOST_ACK_CHECKS)
+            .or_else(|| self.routine.begin(now, MOST_ROUTINE_CHECKS))
+    }
+
+    /// Ends a check, and returns when it began.
+    fn end(&mut self, ticket: Ticket) -> Option<Duration> {
+        self.acks
+            .under_way
+            .remove(&ticket)
+            .or_else(|| self.routine.under_way.remove(&ticket))
+    }
+}
+
+impl Queue {
+    fn begin(&mut self, now: Duration, most: usize) -> Option<Ticket> {
+        let &(due, ticket) = self.due.first()?;
+        if due > now || self.under_way.len() >= most {
+            return None;
+        }
+        self.due.pop_first();
+        self.under_way.insert(ticket, now);
+        Some(ticket)
+    }
 }
 
 impl Scheduler {
@@ -61,7 +96,7 @@ impl Scheduler {
                 info!(ticket = ticket.0, error, "no worker started");
                 self.concurrency.on_failure(now);
                 self.patience.on_outage(Some(error));
-                return self.withdraw(ticket, Some(Reason::Retry));
+                return self.withdraw(ticket);
             }
             Reply::Lost(error) => {
                 info!(ticket = ticket.0, error, "a reply was lost");
@@ -80,7 +115,7 @@ impl Scheduler {
     /// Takes in the `record` of an attempt, or that it has none.
     pub fn handle_record(&mut self, now: Duration, ticket: Ticket, record: Option<Report>) {
         self.advance(now);
-        let asked = self.checks.under_way.remove(&ticket).unwrap_or(now);
+        let asked = self.checks.end(ticket).unwrap_or(now);
         let Some(attempt) = self.attempts.get_mut(&ticket) else {
             return;
         };
@@ -101,19 +136,14 @@ impl Scheduler {
 
     /// Starts the checks that are due.
     pub(super) fn start_checks(&mut self) {
-        while self.checks.under_way.len() < MOST_CHECKS
-            && let Some(&(due, ticket)) = self.checks.due.first()
-            && due <= self.now
-        {
-            self.checks.due.pop_first();
+        while let Some(ticket) = self.checks.begin(self.now) {
             match self.attempts.get(&ticket) {
-                None => {}
-                Some(attempt) if attempt.has_ended() => self.forget(ticket),
-                Some(_) if !self.config.has_records => self.handle_record(self.now, ticket, None),
-                Some(_) => {
-                    self.checks.under_way.insert(ticket, self.now);
-                    self.actions.push_back(Action::Check(ticket));
+                Some(attempt) if attempt.has_ended() => {
+                    self.checks.end(ticket);
+                    self.forget(ticket);
                 }
+                Some(_) if self.config.has_records => self.actions.push_back(Action::Check(ticket)),
+                _ => self.handle_record(self.now, ticket, None),
             }
         }
     }
@@ -139,9 +169,12 @@ impl Scheduler {
                 (false, false) => self.now + attempt.renewal_pause().max((self.now - silent) / 4),
             }
         };
-        self.checks
-            .due
-            .insert((due.max(self.now + LEAST_GAP), ticket));
+        let queue = if attempt.demand.opening > 0.0 {
+            &mut self.checks.acks
+        } else {
+            &mut self.checks.routine
+        };
+        queue.due.insert((due.max(self.now + LEAST_GAP), ticket));
     }
 
     /// Checks take the store's reads too, so on a busy store some records are skipped.
@@ -160,18 +193,9 @@ impl Scheduler {
         if attempt.has_ended() {
             return;
         }
-        self.admission.on_sample(self.now, sample(attempt, &report));
-        if report.phase != Phase::Opening && attempt.demand.opening > 0.0 {
-            let reads = std::mem::take(&mut attempt.demand.opening);
-            let took = report.opened_after.unwrap_or(report.elapsed);
-            self.admission.on_opened(
-                reads,
-                took,
-                !report.held_up_opening.is_zero() || report.usage.throttled > 0,
-            );
-        }
-        if let Some(error) = &report.trouble {
-            self.patience.on_trouble(error);
+        self.admission.on_report(self.now, attempt, &report);
+        if let (Some(error), _) | (_, Some(Stop::Wait(error))) = (&report.trouble, &report.stop) {
+            self.patience.on_trouble(error, report.held_up);
         }
         attempt.update(self.now, report.clone());
         let span = attempt.span.clone();
@@ -245,7 +269,7 @@ impl Scheduler {
     }
 
     fn handle_refusal(&mut self, ticket: Ticket) {
-        self.withdraw(ticket, None);
+        self.withdraw(ticket);
         self.concurrency.on_refusal(self.now, self.running());
         if self.attempts.is_empty() {
             let verdict = self.patience.on_starved();
@@ -253,13 +277,13 @@ impl Scheduler {
         }
     }
 
-    /// Takes back the cells of an attempt that never began. With a `reason` that counts as a try.
-    fn withdraw(&mut self, ticket: Ticket, reason: Option<Reason>) {
+    /// Takes back the cells of an attempt that never began.
+    fn withdraw(&mut self, ticket: Ticket) {
         if let Some(attempt) = self.remove(ticket)
             && attempt.owns()
             && !self.promote_backup(&attempt.span)
         {
-            self.board.unclaim(&attempt.span, reason);
+            self.board.unclaim(&attempt.span, None);
         }
     }
 
@@ -281,22 +305,5 @@ impl Scheduler {
         let attempt = self.attempts.remove(&ticket)?;
         self.admission.on_end(attempt.demand);
         Some(attempt)
-    }
-}
-
-/// The requests that `attempt` has made between its latest record and `report`.
-fn sample(attempt: &Attempt, report: &Report) -> Sample {
-    let added =
-        |count: fn(&Report) -> u64| count(report).saturating_sub(count(&attempt.report)) as f64;
-    Sample {
-        since: attempt.reported_at(),
-        reads: Outcomes {
-            served: added(|report| report.usage.requests.get + report.usage.requests.list),
-            refused: added(|report| report.usage.throttled.saturating_sub(report.refused_writes)),
-        },
-        writes: Outcomes {
-            served: added(|report| report.usage.requests.put),
-            refused: added(|report| report.refused_writes),
-        },
     }
 }

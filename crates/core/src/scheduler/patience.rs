@@ -21,6 +21,7 @@ pub(super) struct Patience {
     function_timeout: Duration,
     /// What has gone wrong since a cell was last stored.
     outage: Option<Outage>,
+    since_progress: Duration,
     failures: BTreeMap<(StepId, u32), u32>,
     repairs: BTreeMap<(StepId, u32), u32>,
 }
@@ -40,12 +41,14 @@ impl Patience {
             patience,
             function_timeout,
             outage: None,
+            since_progress: Duration::ZERO,
             failures: BTreeMap::new(),
             repairs: BTreeMap::new(),
         }
     }
 
     pub fn on_tick(&mut self, passed: Duration) {
+        self.since_progress += passed;
         if let Some(outage) = &mut self.outage {
             outage.lasted += passed;
         }
@@ -54,11 +57,14 @@ impl Patience {
     /// Takes in that a cell has been stored.
     pub fn on_progress(&mut self) {
         self.outage = None;
+        self.since_progress = Duration::ZERO;
     }
 
-    /// Takes in that a worker is still retrying a request, which has failed with `error`.
-    pub fn on_trouble(&mut self, error: &str) {
-        self.outage.get_or_insert_default().error = Some(error.to_owned());
+    /// Takes in that a worker has met `error`, and has been `held_up` by the store for so long.
+    pub fn on_trouble(&mut self, error: &str, held_up: Duration) {
+        let outage = self.outage.get_or_insert_default();
+        outage.error = Some(error.to_owned());
+        outage.lasted = outage.lasted.max(held_up.min(self.since_progress));
     }
 
     /// Takes in that an attempt was lost to a service's `error`, or without a word.
@@ -68,13 +74,24 @@ impl Patience {
         outage.has_struck = true;
     }
 
-    /// Why the job should stop, if the services have failed it for too long.
-    pub fn exhausted(&self) -> Option<Stop> {
+    /// Why the job should stop, if the services have failed it for too long. A cell can take longer
+    /// than the patience, so the job waits for a healthy attempt unless its cell has been tried
+    /// before. `fewest_tries` gives the least such count, if there is a healthy attempt.
+    pub fn exhausted(&self, fewest_tries: impl FnOnce() -> Option<u32>) -> Option<Stop> {
         let outage = self.outage.as_ref()?;
-        (outage.has_struck && outage.lasted >= self.patience).then(|| {
-            let silence = "workers are invoked, but they neither reply nor keep their records";
-            no_work(self.patience, outage.error.as_deref().unwrap_or(silence))
-        })
+        if !outage.has_struck || outage.lasted < self.patience {
+            return None;
+        }
+        // One worker's silence says little about the next.
+        let allowed_tries = u32::from(outage.error.is_none());
+        if fewest_tries().is_some_and(|tries| tries <= allowed_tries) {
+            return None;
+        }
+        let silence = "workers are invoked, but they neither reply nor keep their records";
+        Some(no_work(
+            self.patience,
+            outage.error.as_deref().unwrap_or(silence),
+        ))
     }
 
     /// Takes in that the quota is used up although this job has no worker.
@@ -136,12 +153,33 @@ mod tests {
     #[test]
     fn it_runs_from_the_first_trouble_and_ends_with_the_real_error() {
         let mut patience = patience();
-        patience.on_trouble("RequestTimeout");
+        patience.on_trouble("RequestTimeout", Duration::ZERO);
         wait(&mut patience, 10);
-        assert_eq!(patience.exhausted(), None, "a worker is still trying");
+        assert_eq!(
+            patience.exhausted(|| None),
+            None,
+            "a worker is still trying"
+        );
         patience.on_outage(None);
         let expected = "no work could be done for 10 s: RequestTimeout";
-        assert_eq!(patience.exhausted(), Some(Stop::Wait(expected.to_owned())));
+        assert_eq!(
+            patience.exhausted(|| None),
+            Some(Stop::Wait(expected.to_owned()))
+        );
+    }
+
+    #[test]
+    fn the_time_that_a_worker_waited_counts() {
+        let mut patience = patience();
+        wait(&mut patience, 12);
+        patience.on_trouble("the upload stalled", 10 * SECOND);
+        patience.on_outage(None);
+        assert!(patience.exhausted(|| Some(1)).is_some());
+        assert_eq!(
+            patience.exhausted(|| Some(0)),
+            None,
+            "a first attempt may yet succeed"
+        );
     }
 
     #[test]
@@ -152,7 +190,7 @@ mod tests {
         patience.on_progress();
         patience.on_outage(None);
         wait(&mut patience, 9);
-        assert_eq!(patience.exhausted(), None);
+        assert_eq!(patience.exhausted(|| None), None);
     }
 
     #[test]
@@ -161,7 +199,7 @@ mod tests {
         assert_eq!(patience.on_starved(), Ok(()));
         wait(&mut patience, 119);
         assert_eq!(
-            (patience.on_starved(), patience.exhausted()),
+            (patience.on_starved(), patience.exhausted(|| None)),
             (Ok(()), None)
         );
         wait(&mut patience, 1);

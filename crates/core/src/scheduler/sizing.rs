@@ -30,6 +30,8 @@ const MOST_SHARES: f64 = 1.6;
 /// The shortest span of a job that has little of the quota, in even shares. Slots that it leaves
 /// free go to other jobs, so short spans would only cost openings.
 const CROWDED_SHARES: f64 = 0.4;
+/// Openings are taken to get at least the rest of the store's reads.
+const MOST_READING_SHARE: f64 = 0.6;
 /// The share of groups that are cut short. See `journal/overlapping-passes.md`.
 const SHORT_SHARE: f64 = 0.6;
 
@@ -131,7 +133,9 @@ impl Sizing {
         // If a share takes several spans, those after the first start at different times anyway.
         let waves = share.div_duration_f64(self.longest_span).max(1.0);
 
-        let spread = store_time(pass.reads_after, inputs)
+        let spread = inputs
+            .admission
+            .time_for(pass.reads_after)
             .min(share)
             .div_f64(waves);
         let place = (waves * self.places[id] / pass.bytes).min(1.0);
@@ -140,13 +144,12 @@ impl Sizing {
 
         let crowding = 1.0 - inputs.concurrency.share(now);
         let least = share.mul_f64(crowding * CROWDED_SHARES / waves);
-        let opening = store_time(step.opens.into(), inputs);
+        let opening = inputs.admission.time_for(step.opens.into());
         let paced =
             Duration::from_secs_f64((2.0 * work.as_secs_f64() * opening.as_secs_f64()).sqrt());
-        let reading = store_time(
-            step.cell_reads * pass.bytes / step.cell_bytes.max(1) as f64,
-            inputs,
-        );
+        let reading = inputs
+            .admission
+            .time_for(step.cell_reads * pass.bytes / step.cell_bytes.max(1) as f64);
         let most = share.max(paced).max(reading).mul_f64(MOST_SHARES);
         let cells = |time: Duration| time.as_secs_f64() / cell.as_secs_f64().max(1e-9);
         cells(length.min(self.longest_span).max(least)).min(cells(most).ceil())
@@ -172,11 +175,6 @@ impl Sizing {
     }
 }
 
-/// How long the store takes to serve `reads`.
-fn store_time(reads: f64, inputs: &Inputs<'_>) -> Duration {
-    Duration::from_secs_f64(reads / inputs.admission.reads_per_s())
-}
-
 /// When all slots would have taken in the work of `step`'s pass, and of those before it.
 fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) -> Duration {
     let Inputs {
@@ -187,9 +185,11 @@ fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) 
         ..
     } = inputs;
     let mut work = speeds.time_for(step, unplanned_bytes);
+    let mut reads = step.cell_reads * unplanned_bytes as f64 / step.cell_bytes.max(1) as f64;
     for (other, open) in board.backlog() {
         if other.pass <= step.pass && other.kind.is_bulk() {
             work += speeds.cell_time(other) * open;
+            reads += other.cell_reads * f64::from(open);
         }
     }
     let unused = attempts.len() as u32 + 2..=concurrency.usable();
@@ -201,8 +201,14 @@ fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) 
             .map(|attempt| slot_free_at(now, attempt, inputs)),
     );
     free_at.sort_unstable();
-    let opening = store_time(step.opens.into(), inputs);
-    water_fill(&free_at, work, opening, speeds.cell_time(step) / 2)
+    let least = speeds.cell_time(step) / 2;
+    let opening = inputs.admission.time_for(step.opens.into());
+    let level = water_fill(&free_at, work, opening, least);
+    // The reads that the cells themselves need leave less of the store for openings.
+    let reading = inputs.admission.time_for(reads);
+    let taken = reading.div_duration_f64(level - now) + inputs.admission.steady_share();
+    let opening = opening.div_f64(1.0 - taken.min(MOST_READING_SHARE));
+    water_fill(&free_at, work, opening, least).max(now + reading)
 }
 
 fn slot_free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {

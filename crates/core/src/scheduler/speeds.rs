@@ -65,6 +65,11 @@ impl Speeds {
         self.time_for(step, step.cell_bytes.max(1))
     }
 
+    /// The same, by the platform's figure alone.
+    pub fn guessed_cell_time(&self, step: &Step) -> Duration {
+        Duration::from_secs_f64(step.cell_bytes as f64 / self.platform.link_bytes_per_s)
+    }
+
     /// The time from invoking a worker for `cells` cells of `step` to its reply.
     pub fn span_time(&self, step: &Step, cells: u32) -> Duration {
         self.lead_time(step) + self.time_for(step, work_bytes(step, cells))

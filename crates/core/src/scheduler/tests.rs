@@ -128,7 +128,7 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
     rig.run(3.0);
     let window = rig.invoked.len();
     rig.run(3.0);
-    assert!(window < 100 && rig.invoked.len() == window, "{window}");
+    assert!(window < 20 && rig.invoked.len() == window, "{window}");
     let opened_after = Some(Duration::from_millis(240));
     rig.records.insert(
         Ticket(0),
@@ -138,7 +138,11 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
         },
     );
     rig.run(3.0);
-    assert_eq!(rig.invoked.len(), window + 1);
+    assert_eq!(
+        rig.invoked.len(),
+        window + 2,
+        "in slow start each lets two in"
+    );
 }
 
 #[test]
