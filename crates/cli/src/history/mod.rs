@@ -1,10 +1,12 @@
 //! A job's past, pieced together from what its drivers stored. `status` and `report` both tell it.
 //!
 //! This module puts every invocation on one clock. [`incident`] says which of them were out of the
-//! ordinary and what that cost, and [`pass`] says what held each pass back.
+//! ordinary and what that cost, and [`pass`] says what held each pass back, from the use of
+//! [`resources`].
 
 mod incident;
 mod pass;
+mod resources;
 #[cfg(test)]
 pub mod samples;
 

@@ -7,21 +7,14 @@ use skysort_core::formats::session::{AttemptEntry, Fate, Limits};
 use skysort_core::step::Kind;
 
 use super::incident::seconds;
+use super::resources::{
+    BRIEF_S, Processors, SATURATED, floor_s, serial_bytes, store_wait_s, total, working_s,
+};
 use super::{History, Invocation, most_at_once, quantile};
 
 /// A wait is a pass's bottleneck if it takes this share of the time. It then makes the pass half as
 /// long again, and there can be only two others as large.
 const NOTABLE: f64 = 1.0 / 3.0;
-/// A resource that is used to this share of its capacity is taken to be saturated.
-const SATURATED: f64 = 0.8;
-/// An invocation that is shorter than this is mostly start-up and first bytes.
-const BRIEF_S: f64 = 0.5;
-/// The last workers of a pass are those that end after this share of its work is stored.
-const BULK: f64 = 0.9;
-/// The longest that a worker pauses after the store refuses a request.
-const LONGEST_BACK_OFF_S: f64 = 1.0;
-/// Lambda gives a worker one processor for this much memory.
-const CORE_BYTES: f64 = (1769 << 20) as f64;
 
 /// What most held a pass back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +65,7 @@ pub struct Diagnosis {
     pub quota_s: f64,
     /// How long the store held workers back, or kept the average one waiting.
     pub store_s: f64,
-    /// How long the pass went on after nine tenths of its work was stored.
+    /// How long fewer than half of its workers ran, once half of its work was stored.
     pub tail_s: f64,
 }
 
@@ -132,19 +125,20 @@ impl Pass {
         let median = |value: &dyn Fn(&AttemptEntry) -> f64| {
             quantile(bulk.iter().map(|it| value(it.attempt)), 0.5)
         };
-        let bulk_end_s = quantile(finish_times(&bulk).into_iter(), BULK);
+        let half_done_s = quantile(finish_times(&bulk).into_iter(), 0.5).unwrap_or(self.end_s);
+        let processors = Processors::of(history, &limits);
         let waiting_s = total(&bulk, |it| store_wait_s(it, &limits));
         let mut diagnosis = Diagnosis {
             bottleneck: Bottleneck::Links,
-            floor_s: floor_s(&bulk, stored_bytes, &limits, history.most_workers()),
+            floor_s: floor_s(history, &bulk, stored_bytes, &limits),
             limits,
             link_bytes_per_s: median(&|it| serial_bytes(it) / working_s(it))?,
-            processor_share: median(&|it| processor_s(it, &limits) / working_s(it))?,
+            processor_share: median(&|it| processors.busy_s(it) / working_s(it))?,
             quota_s: self.held_back_s(history, Limit::Quota),
             store_s: self
                 .held_back_s(history, Limit::Store)
                 .max(self.seconds() * waiting_s / total(&bulk, seconds).max(1e-3)),
-            tail_s: (self.end_s - bulk_end_s.unwrap_or(self.end_s)).max(0.0),
+            tail_s: self.mostly_idle_s(history, half_done_s),
         };
         let waits = [
             (diagnosis.quota_s, Bottleneck::Quota),
@@ -164,6 +158,25 @@ impl Pass {
         Some(diagnosis)
     }
 
+    /// For how much of the pass after `from_s` fewer than half as many workers ran as it had. Those of
+    /// other passes count, since a slot that the next pass uses is not wasted.
+    fn mostly_idle_s(&self, history: &History, from_s: f64) -> f64 {
+        let invocations = history.invocations.iter();
+        let mut changes: Vec<_> = invocations
+            .flat_map(|it| [(it.start_s, 1), (it.end_s, -1)])
+            .collect();
+        changes.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut running = 0;
+        let mut idle_s = 0.0;
+        for [(at_s, change), (until_s, _)] in changes.array_windows() {
+            running += change;
+            if 2 * running < self.most_workers as i64 {
+                idle_s += (until_s.min(self.end_s) - at_s.max(from_s)).max(0.0);
+            }
+        }
+        idle_s
+    }
+
     /// For how much of the pass `limit` kept the driver from starting workers.
     fn held_back_s(&self, history: &History, limit: Limit) -> f64 {
         let overlaps = history.runs.iter().flat_map(|run| {
@@ -173,24 +186,6 @@ impl Pass {
         let held_s: f64 = overlaps.filter(|seconds| *seconds > 0.0).sum();
         held_s.min(self.seconds())
     }
-}
-
-/// The time that the scarcest resource needs for `stored_bytes`, at the cost for each byte that the
-/// workers reported. So it allows for compression, and leaves out work that was done twice.
-fn floor_s(bulk: &[&Invocation], stored_bytes: f64, limits: &Limits, most_workers: usize) -> f64 {
-    let needed = (stored_bytes / total(bulk, |it| it.record_bytes as f64)).min(1.0);
-    let workers = f64::from(limits.workers).max(most_workers as f64);
-    // The limits are guesses, and one that the workers beat is no limit.
-    let rates = bulk
-        .iter()
-        .map(|it| link_bytes(it.attempt) / working_s(it.attempt));
-    let link = rates.fold(limits.link_bytes_per_s, f64::max);
-    let links_s = total(bulk, link_bytes) / link / workers;
-    let processors_s = total(bulk, |it| processor_s(it, limits)) / workers;
-    let reads = total(bulk, |it| it.requests.get as f64);
-    let writes = total(bulk, |it| it.requests.put as f64);
-    let store_s = (reads / limits.reads_per_s).max(writes / limits.writes_per_s);
-    needed * links_s.max(processors_s).max(store_s)
 }
 
 /// For each cell, the end of the first invocation that finished with it.
@@ -208,43 +203,6 @@ fn finish_times(invocations: &[&Invocation]) -> Vec<f64> {
         }
     }
     times.into_values().collect()
-}
-
-/// The time that an invocation spent opening its sources, and pausing after refusals. The pauses
-/// are not timed, so they are bounded by their number, and by the time that its link was not needed.
-fn store_wait_s(attempt: &AttemptEntry, limits: &Limits) -> f64 {
-    let spare_s = working_s(attempt) - serial_bytes(attempt) / limits.link_bytes_per_s;
-    let pauses_s = f64::from(attempt.throttled) * LONGEST_BACK_OFF_S;
-    f64::from(attempt.opened_s) + spare_s.clamp(0.0, pauses_s)
-}
-
-/// How long an invocation's computing took on the processor share that it had.
-fn processor_s(attempt: &AttemptEntry, limits: &Limits) -> f64 {
-    let cpu_s = f64::from(attempt.cpu_s);
-    let share = (attempt.memory_bytes as f64 / CORE_BYTES).min(1.0);
-    let on_share_s = cpu_s / share;
-    // A worker that used far more than its share was not held to it.
-    match limits.on_lambda && on_share_s * SATURATED <= seconds(attempt) {
-        true => on_share_s.min(working_s(attempt)),
-        false => cpu_s.min(working_s(attempt)),
-    }
-}
-
-fn link_bytes(attempt: &AttemptEntry) -> f64 {
-    attempt.read_bytes.max(attempt.written_bytes) as f64
-}
-
-/// The bytes that had to cross the link one after another. Uploads overlap downloads, but for the last.
-fn serial_bytes(attempt: &AttemptEntry) -> f64 {
-    link_bytes(attempt) + attempt.written_bytes as f64 / f64::from(attempt.done.max(1))
-}
-
-fn working_s(attempt: &AttemptEntry) -> f64 {
-    (seconds(attempt) - f64::from(attempt.opened_s)).max(1e-3)
-}
-
-fn total(invocations: &[&Invocation], value: impl Fn(&AttemptEntry) -> f64) -> f64 {
-    invocations.iter().map(|it| value(it.attempt)).sum()
 }
 
 #[cfg(test)]
@@ -301,6 +259,24 @@ mod tests {
         }));
         assert_eq!(diagnosis.bottleneck, Bottleneck::Processor);
         assert_eq!(diagnosis.floor_s, 28.0);
+    }
+
+    #[test]
+    fn workers_that_outran_their_share_of_a_processor_were_not_bound_by_it() {
+        let mut session = job(30.0, |it| {
+            it.memory_bytes = 1769 << 18;
+            it.cpu_s = 7.0;
+        });
+        session.attempts[0].cpu_s = 12.0;
+        assert_eq!(diagnose(&session).bottleneck, Bottleneck::Links);
+    }
+
+    #[test]
+    fn a_tail_may_hold_much_of_the_work() {
+        let session = job(12.0, |it| {
+            it.end_s *= if it.first_cell < 20 { 5.0 } else { 1.0 }
+        });
+        assert_eq!(diagnose(&session).tail_s, 48.0);
     }
 
     #[test]

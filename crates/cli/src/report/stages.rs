@@ -87,7 +87,7 @@ fn evidence(diagnosis: &Diagnosis, on_s3: bool) -> String {
         ),
         Bottleneck::Store => format!("Workers waited about {store} to open files."),
         Bottleneck::LastWorkers => {
-            format!("It went on for {tail} after nine tenths of the work was stored.")
+            format!("For {tail}, most workers had finished and it waited for the rest.")
         }
         Bottleneck::Processor if on_s3 => {
             "On Lambda, a worker with more memory gets more of a processor.".to_owned()
