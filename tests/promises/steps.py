@@ -1,5 +1,6 @@
 """Named moments in a job, at which a scenario can stop the driver or strike."""
 
+import json
 import re
 from collections.abc import Callable
 
@@ -15,7 +16,8 @@ def writing(pattern: str) -> Matcher:
 
 
 def invoking(exchange: Exchange) -> bool:
-    return exchange.op == "invoke"
+    """The start of a worker of a stored job. Those that come before it, to probe or to list, have no generation."""
+    return exchange.op == "invoke" and json.loads(exchange.body)["generation"] is not None
 
 
 def deleting(exchange: Exchange) -> bool:

@@ -142,6 +142,17 @@ def long_outage_then_resume(trial: Trial) -> None:
     _fails_then_resumes(trial, trial.staged_job(), "--outage", "store|S3|connect|reach")
 
 
+@scenario(repeats=2, needs="outage")
+def outage_before_the_job_is_stored(trial: Trial) -> None:
+    job = trial.staged_job()
+    run = job.start("sort", "--patience 5s", trap=STEPS["before-job-record"]())
+    run.trapped()
+    trial.cloud.set_faults("--outage")
+    job.fails(run.wait(), "store|S3|connect|reach", "resume|same command|again")
+    trial.cloud.set_faults("")
+    job.finish()
+
+
 @scenario(repeats=3, needs="expired-credentials")
 def credentials_expire_then_resume(trial: Trial) -> None:
     _fails_then_resumes(trial, trial.staged_job(), "--expired-credentials", "expired")

@@ -91,7 +91,7 @@ def worker_of_another_version(trial: Trial) -> None:
     job = trial.staged_job()
 
     def other_version(exchange: Exchange) -> None:
-        if invoking(exchange) and not exchange.status:
+        if exchange.op == "invoke" and not exchange.status:
             payload = json.loads(exchange.body)
             payload["engine"] += 1 if isinstance(payload["engine"], int) else "1"
             _send_signed(trial, exchange, json.dumps(payload).encode())
