@@ -50,6 +50,8 @@ class Simulator:
 
     def __init__(self, binary: Path, pool: ThreadPoolExecutor, seeds: int, extra: str) -> None:
         self.skysort = Skysort(binary, Path())
+        # A simulation jumps all over its memory, so huge pages save about a fifth of its time.
+        self.skysort.env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
         self.pool = pool
         self.seeds = seeds
         self.extra = extra

@@ -70,6 +70,11 @@ impl Case {
         }
     }
 
+    /// The size of its input.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Simulates it, and again on the usual store to count its requests.
     pub fn run(&self) -> Result<Verdict, SimulationError> {
         let scenario = self.scenario(&self.store);

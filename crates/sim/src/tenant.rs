@@ -128,7 +128,7 @@ impl Tenant {
                 written_at: self.world.elapsed(),
             };
             let key = format!("{}data-0123456789ab-{file:08}.dat", self.input());
-            objects.insert(key, object);
+            objects.insert(&key, object);
         }
     }
 

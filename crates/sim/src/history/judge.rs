@@ -42,7 +42,7 @@ impl<'a> Judge<'a> {
         let mut judge = Self {
             tenant,
             is_damaged: unreliable,
-            objects: Objects::new(),
+            objects: Objects::default(),
             commit: None,
             result: None,
             finished: BTreeSet::new(),
@@ -128,7 +128,7 @@ impl<'a> Judge<'a> {
             }
             _ => {}
         }
-        self.objects.insert(key, object);
+        self.objects.insert(&key, object);
     }
 
     /// A worker has ended once its record says so, since its reply may never come.
@@ -141,7 +141,7 @@ impl<'a> Judge<'a> {
     }
 
     fn see_outcome(&mut self, key: &str, bytes: &[u8]) {
-        self.require(!self.objects.contains_key(key), "a job ended twice");
+        self.require(self.objects.get(key).is_none(), "a job ended twice");
         self.finished.clear();
         if let Ok(Outcome::Committed { .. }) = unseal(bytes) {
             let first = self.commit.get_or_insert_with(|| key.to_owned());

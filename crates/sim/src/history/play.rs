@@ -1,6 +1,7 @@
 //! Running a script's commands on one job, and checking what they tell their user.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -90,8 +91,10 @@ impl<'a> Play<'a> {
             return self.fail("there is no result".to_owned());
         };
         let is_listed = |key: &str| manifest.files.iter().any(|file| key.ends_with(&file.path));
-        let is_litter = |key: &&String| key.contains(WORK) || key.contains(PART) && !is_listed(key);
-        if let Some(key) = self.tenant.objects.lock().keys().find(is_litter) {
+        let is_litter = |key: &&str| key.contains(WORK) || key.contains(PART) && !is_listed(key);
+        let objects = self.tenant.objects.lock();
+        let mut keys = objects.starting_at(Bound::Unbounded).map(|(key, _)| key);
+        if let Some(key) = keys.find(is_litter) {
             self.fail(format!("the clean-up left objects behind: {key}"));
         }
     }

@@ -111,7 +111,7 @@ impl Folder {
                 key if !name.is_empty() && key >= prefix => Bound::Excluded(key),
                 _ => Bound::Included(prefix.clone()),
             };
-            (objects.range((start, Bound::Unbounded)))
+            (objects.starting_at(start.as_ref().map(String::as_str)))
                 .take_while(|(key, _)| key.starts_with(&prefix))
         };
         let now = self.machine.world().elapsed();
@@ -342,7 +342,7 @@ async fn write(
             key: key.clone(),
             object: object.clone(),
         });
-        objects.insert(key.clone(), object);
+        objects.insert(key, object);
     }
     Ok(())
 }
@@ -352,7 +352,7 @@ async fn remove(request: Arc<Request>, keys: Vec<String>) {
     let tenant = &request.machine.tenant;
     let mut objects = tenant.objects.lock();
     for key in keys {
-        if objects.remove(&key).is_some() {
+        if objects.remove(&key) {
             tenant.note(|| Event::Deleted { key });
         }
     }

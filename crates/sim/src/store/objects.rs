@@ -1,6 +1,8 @@
 //! What lies in the store.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +10,13 @@ use bytes::Bytes;
 use crate::records::Marker;
 
 /// Objects by key. A key starts with its bucket.
-pub type Objects = BTreeMap<String, Object>;
+#[derive(Default)]
+pub struct Objects {
+    /// Keys share long prefixes, which makes looking one up in order slow.
+    #[expect(clippy::disallowed_types, reason = "it is never iterated over")]
+    by_key: std::collections::HashMap<Arc<str>, Object>,
+    keys: BTreeSet<Arc<str>>,
+}
 
 /// One stored object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +41,33 @@ pub enum Content {
     Made(Marker),
     /// A file of the input. Its records are generated when someone asks for them.
     Input { marker: Marker, first_record: u64 },
+}
+
+impl Objects {
+    pub fn get(&self, key: &str) -> Option<&Object> {
+        self.by_key.get(key)
+    }
+
+    pub fn insert(&mut self, key: &str, object: Object) {
+        let key = Arc::<str>::from(key);
+        if self.by_key.insert(key.clone(), object).is_none() {
+            self.keys.insert(key);
+        }
+    }
+
+    /// Returns whether there was such an object.
+    pub fn remove(&mut self, key: &str) -> bool {
+        self.by_key.remove(key).is_some() && self.keys.remove(key)
+    }
+
+    /// The objects from `start` on, in the order of their keys.
+    pub fn starting_at(
+        &self,
+        start: Bound<&str>,
+    ) -> impl Iterator<Item = (&str, &Object)> + use<'_> {
+        let keys = self.keys.range::<str, _>((start, Bound::Unbounded));
+        keys.map(|key| (&**key, &self.by_key[key]))
+    }
 }
 
 impl Object {

@@ -137,15 +137,7 @@ impl Worker<'_> {
             Work::Merge(group) => self.merge(group).await,
             Work::Cut(group) => Box::pin(self.cut(group)).await,
             Work::Digest(group) => Box::pin(self.digest(group)).await,
-            Work::Probe => {
-                tokio::time::sleep(PROBE_TIME).await;
-                self.invocation.report().cpu = PROBE_TIME.mul_f64(self.vcpus.min(1.0));
-                self.outbox.send(Cell {
-                    number: 0,
-                    object: None,
-                    summary: None,
-                })
-            }
+            Work::Probe => self.probe().await,
             // These touch no records, so the engine's own code can do them.
             Work::List(_) | Work::Commit(_) => {
                 Box::pin(produce(self.invocation, self.outbox)).await
@@ -154,6 +146,17 @@ impl Worker<'_> {
                 Err(Stop::Abort("only sorts are simulated".to_owned()))
             }
         }
+    }
+
+    /// Keeps one thread busy for a moment, so that the report shows the share of a processor.
+    async fn probe(&self) -> Result<(), Stop> {
+        sleep(PROBE_TIME).await;
+        self.invocation.report().cpu = PROBE_TIME.mul_f64(self.vcpus.min(1.0));
+        self.outbox.send(Cell {
+            number: 0,
+            object: None,
+            summary: None,
+        })
     }
 
     fn scenario(&self) -> &Scenario {

@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""Runs jobs on the stand-in with real processes, simulates the same jobs, and prints both sets of figures.
+
+The links are slow enough for a busy machine. Needs about 10 GB of memory, and 10 GB in --dir.
+"""
+
+import argparse
+import shutil
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from rig.product import Json, Skysort
+from simulation.runs import Figure, Runs, Simulator, seconds
+
+SEEDS = 5
+FILE_SIZE = "50MB"
+# The simulator's client is otherwise a laptop, and its workers have Lambda's share of a processor.
+AS_ON_THE_STAND_IN = "--whole-cores --client-link unlimited --client-round-trip 0ms"
+FIGURES: dict[str, Figure] = {
+    "seconds": seconds,
+    "GB-seconds": lambda run: run["gb_seconds"],
+    "reads": lambda run: run["requests"]["get"],
+    "503s": lambda run: run["throttled"],
+}
+
+
+@dataclass(frozen=True)
+class Job:
+    data: str
+    sort: str
+    cloud: str
+
+
+WIDE = Job("--size 1GB", "--workers 128 --worker-link 512KiB", "--memory 64MiB --link 512KiB --idle-timeout 5s")
+NARROW = Job("--size 2GB", "--workers 32 --passes 3", "--memory 128MiB --link 4MiB")
+
+
+def under(job: Job, data: str = "", cloud: str = "") -> Job:
+    return Job(f"{job.data} {data}", job.sort, f"{job.cloud} {cloud}")
+
+
+JOBS = {
+    "32 workers": NARROW,
+    "32 workers, 5% killed and 5% slow": under(NARROW, cloud="--kill 5% --slow 5%"),
+    "32 workers, clickstream": under(NARROW, data="--keys clickstream"),
+    "32 workers, 10,000 keys": under(NARROW, data="--keys few", cloud="--idle-timeout 5s"),
+    "128 workers": WIDE,
+    "128 workers, 150 reads a second": under(WIDE, cloud="--reads-per-second 150"),
+    "128 workers, 50 reads a second": under(WIDE, cloud="--reads-per-second 50"),
+}
+
+
+def measure(binary: Path, scratch: Path, job: Job) -> Json:
+    skysort = Skysort(binary, scratch)
+    with skysort.cloud("--link unlimited") as client:
+        client.run(f"gen s3://bench/input/ {job.data} --file-size {FILE_SIZE} --workers 8")
+    with skysort.cloud(job.cloud) as client:
+        figures = client.run(f"sort s3://bench/input/ s3://bench/sorted/ {job.sort}")
+    shutil.rmtree(scratch / "objects")
+    return figures
+
+
+def cells(measured: Json, simulated: Runs) -> list[str]:
+    if simulated.failures():
+        return ["the simulation failed"]
+    return [f"{figure(measured):,.0f} / {simulated.median(figure):,.0f}" for figure in FIGURES.values()]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("only", nargs="?", default="", help="run only the jobs whose name has this text")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
+    parser.add_argument("--dir", type=Path, help="where to keep the objects [default: the temporary folder]")
+    args = parser.parse_args()
+    binary = args.binary.resolve()
+
+    print("| measured / simulated | " + " | ".join(FIGURES) + " |\n|" + " --- |" * (len(FIGURES) + 1))
+    with ThreadPoolExecutor(1) as pool, tempfile.TemporaryDirectory(dir=args.dir) as scratch:
+        simulator = Simulator(binary, pool, SEEDS, f"{AS_ON_THE_STAND_IN} --input-file-size {FILE_SIZE}")
+        for name, job in JOBS.items():
+            if args.only in name:
+                simulated = simulator.start(f"{job.data} {job.sort} {job.cloud}")
+                row = [name, *cells(measure(binary, Path(scratch), job), simulated)]
+                print("| " + " | ".join(row) + " |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
