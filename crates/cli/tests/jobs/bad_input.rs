@@ -1,4 +1,5 @@
-//! Bad input gets an error that names the file and the cause, before anything is written or any worker is started.
+//! Bad input gets an error that names the file and the cause, before anything is written or any
+//! worker is started.
 
 use crate::world::{DATA, Running, World};
 

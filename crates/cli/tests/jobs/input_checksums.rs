@@ -1,4 +1,5 @@
-//! A byte of the input that changes on its way to a worker never reaches a result, whatever checksum the file has.
+//! A byte of the input that changes on its way to a worker never reaches a result, whatever
+//! checksum the file has.
 
 use aws_sdk_s3::types::{ChecksumAlgorithm, CompletedMultipartUpload, CompletedPart};
 use serde_json::Value;
@@ -7,10 +8,12 @@ use crate::world::{DATA, SMALL_CELLS, World};
 
 /// The least that S3 takes as a part that is not the last.
 const PART_BYTES: usize = 5 << 20;
-/// With the flips that the tests ask for, this many sorts all escape them less than once in a million times.
+/// With the flips that the tests ask for, this many sorts all escape them less than once in a
+/// million times.
 const MOST_SORTS: usize = 60;
 
-/// Uploads as boto3's `upload_file` does, so that the object has a checksum of its parts' checksums.
+/// Uploads as boto3's `upload_file` does, so that the object has a checksum of its parts'
+/// checksums.
 fn put_in_parts(world: &World, name: &str, bytes: &[u8], algorithm: &ChecksumAlgorithm) {
     let (s3, runtime) = world.s3();
     runtime.block_on(async {

@@ -1,4 +1,5 @@
-//! An input of more files than a page of a listing holds: a worker lists it, and the list stays in the store.
+//! An input of more files than a page of a listing holds: a worker lists it, and the list stays in
+//! the store.
 
 use crate::world::{DATA, World};
 

@@ -1,4 +1,5 @@
-//! The arithmetic of checking a read against the store's CRCs, whether they are of a whole file or of its parts.
+//! The arithmetic of checking a read against the store's CRCs, whether they are of a whole file or
+//! of its parts.
 
 use crc_fast::{CrcAlgorithm, Digest, checksum_combine};
 
@@ -12,7 +13,8 @@ impl CrcKind {
         })
     }
 
-    /// What a piece with `crc` adds to the CRC of its file, by exclusive or, if `bytes_after` bytes follow it.
+    /// What a piece with `crc` adds to the CRC of its file, by exclusive or, if `bytes_after` bytes
+    /// follow it.
     pub fn shift(self, crc: u64, bytes_after: u64) -> u64 {
         match bytes_after {
             0 => crc,
@@ -36,7 +38,8 @@ impl CrcKind {
     }
 }
 
-/// Computes the CRC of some bytes, and the composite CRC that S3 would give them if they came in parts of one size.
+/// Computes the CRC of some bytes, and the composite CRC that S3 would give them if they came in
+/// parts of one size.
 #[derive(Clone, Debug)]
 pub struct Hasher {
     kind: CrcKind,

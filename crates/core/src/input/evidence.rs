@@ -1,8 +1,9 @@
 //! Finding a misread of a file that several splits share.
 //!
-//! No reader of a part of a file can check it against the store's CRC of the whole. But a CRC is linear: the file's is
-//! the exclusive or of its pieces', each moved up by the bytes that follow it. That figure is a piece's *residue*, and
-//! the first piece adds the store's CRC to its own. So the residues of a file cancel if all its pieces were read right.
+//! No reader of a part of a file can check it against the store's CRC of the whole. But a CRC is
+//! linear: the file's is the exclusive or of its pieces', each moved up by the bytes that follow
+//! it. That figure is a piece's *residue*, and the first piece adds the store's CRC to its own. So
+//! the residues of a file cancel if all its pieces were read right.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Piece;
 
-/// What the reader of one split knows about the files that it shares with its neighbours: two at most.
+/// What the reader of one split knows about the files that it shares with its neighbours: two at
+/// most.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     /// The residue of a file that began in an earlier split.
@@ -29,8 +31,9 @@ pub enum Verdict {
     Settled,
     /// It takes the evidence of these splits to tell, and perhaps then that of their neighbours.
     Waiting(Vec<u32>),
-    /// Some of these splits misread a file that they share. They may lie outside the range that was asked about. One
-    /// that has been [settled](Self::Settled) before was read right, and must be left as it is.
+    /// Some of these splits misread a file that they share. They may lie outside the range that was
+    /// asked about. One that has been [settled](Self::Settled) before was read right, and must be
+    /// left as it is.
     ReadAgain(Vec<u32>),
 }
 
@@ -51,7 +54,8 @@ impl Evidence {
         self.continued.unwrap_or(0) ^ self.begun.unwrap_or(0)
     }
 
-    /// Judges `splits` by the evidence that is `known` so far, by the number of its split in the whole input.
+    /// Judges `splits` by the evidence that is `known` so far, by the number of its split in the
+    /// whole input.
     pub fn verdict(known: impl Fn(u32) -> Option<Self>, splits: Range<u32>) -> Verdict {
         let mut waiting: BTreeSet<_> = splits.clone().filter(|&at| known(at).is_none()).collect();
         let mut suspects = BTreeSet::new();
@@ -85,9 +89,9 @@ impl Evidence {
 
 /// Chooses which suspects to read again.
 ///
-/// If all the readers of a file were to repeat each time, all would have to be right in the same round, which gets ever
-/// less likely as they get more. But two misreads all but never agree, so a split that gives the same evidence twice was
-/// read right.
+/// If all the readers of a file were to repeat each time, all would have to be right in the same
+/// round, which gets ever less likely as they get more. But two misreads all but never agree, so a
+/// split that gives the same evidence twice was read right.
 #[derive(Debug, Default)]
 pub struct Rereads {
     /// What each split gave before it was read again.
@@ -95,8 +99,9 @@ pub struct Rereads {
 }
 
 impl Rereads {
-    /// Those of the `suspects`, each with its present evidence, that no earlier read bears out. If all are borne out,
-    /// the file is likely to be damaged in the store, and the answer is all of them.
+    /// Those of the `suspects`, each with its present evidence, that no earlier read bears out. If
+    /// all are borne out, the file is likely to be damaged in the store, and the answer is all of
+    /// them.
     pub fn choose(&mut self, suspects: &[(u32, Evidence)]) -> Vec<u32> {
         let mut chosen = Vec::new();
         for &(split, evidence) in suspects {
@@ -113,7 +118,8 @@ impl Rereads {
     }
 }
 
-/// The split in which the first file of `split` begins, or as an error, the one whose evidence is missing.
+/// The split in which the first file of `split` begins, or as an error, the one whose evidence is
+/// missing.
 fn first_sharer(known: &impl Fn(u32) -> Option<Evidence>, split: u32) -> Result<u32, u32> {
     if known(split).ok_or(split)?.continued.is_none() {
         return Ok(split);
@@ -126,8 +132,8 @@ fn first_sharer(known: &impl Fn(u32) -> Option<Evidence>, split: u32) -> Result<
     Ok(0)
 }
 
-/// The last split of the file that begins in `split` with `residue`, and the sum of all its residues; or as an error,
-/// the split whose evidence is missing.
+/// The last split of the file that begins in `split` with `residue`, and the sum of all its
+/// residues; or as an error, the split whose evidence is missing.
 fn sum_to_end(
     known: &impl Fn(u32) -> Option<Evidence>,
     mut split: u32,

@@ -16,7 +16,8 @@ pub struct InputFile {
     /// Its storage class when it was listed.
     #[serde(default, skip_serializing_if = "StorageClass::is_standard")]
     pub class: StorageClass,
-    /// The kind of CRC that the store keeps of it, if the listing says so. That saves its readers from asking.
+    /// The kind of CRC that the store keeps of it, if the listing says so. That saves its readers
+    /// from asking.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crc: Option<CrcKind>,
 }
@@ -77,7 +78,8 @@ pub enum CrcKind {
     Crc64Nvme,
 }
 
-/// Whether a name in `path` starts with `_` or `.`, which keeps a file in a folder from being input.
+/// Whether a name in `path` starts with `_` or `.`, which keeps a file in a folder from being
+/// input.
 pub fn is_hidden(path: &str) -> bool {
     path.split('/').any(|name| name.starts_with(['_', '.']))
 }

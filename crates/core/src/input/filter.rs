@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Refusal;
 
-/// Which files under an INPUT count, by their paths relative to it. As in the AWS CLI, `*` matches `/` too.
+/// Which files under an INPUT count, by their paths relative to it. As in the AWS CLI, `*` matches
+/// `/` too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Filter {
     /// A file must match one of these, if there are any.

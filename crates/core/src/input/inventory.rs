@@ -1,9 +1,10 @@
-//! Deciding what becomes of each file under an INPUT: it is sorted, skipped, or the reason for a refusal.
+//! Deciding what becomes of each file under an INPUT: it is sorted, skipped, or the reason for a
+//! refusal.
 //!
 //! - A file that the user's patterns leave out does not count at all.
 //! - A file is skipped if a name in its path starts with `_` or `.`, or if it is a folder marker.
-//! - A folder at any depth that holds a result must hold exactly the parts that its manifest lists. The manifest and the
-//!   job's records are skysort's own, and are not reported as skipped.
+//! - A folder at any depth that holds a result must hold exactly the parts that its manifest lists.
+//!   The manifest and the job's records are skysort's own, and are not reported as skipped.
 //! - Every other file is sorted, beside a result or not.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,8 +74,8 @@ impl<'a> Inventory<'a> {
         }
     }
 
-    /// The folders, at any depth, that have a manifest or the record of a job, unless the patterns leave out
-    /// all their parts.
+    /// The folders, at any depth, that have a manifest or the record of a job, unless the patterns
+    /// leave out all their parts.
     pub fn possible_results(&self) -> BTreeMap<String, Traces> {
         let mut found = BTreeMap::<&str, Traces>::new();
         let mut wanted = BTreeSet::new();
@@ -102,7 +103,8 @@ impl<'a> Inventory<'a> {
             .collect()
     }
 
-    /// Checks that `folder` holds the parts of its `manifest` and no others, as records of `layout`'s size.
+    /// Checks that `folder` holds the parts of its `manifest` and no others, as records of
+    /// `layout`'s size.
     pub fn add_result(
         &mut self,
         folder: &str,
@@ -176,7 +178,8 @@ impl<'a> Inventory<'a> {
     }
 }
 
-/// The parts of the `manifest` in `folder`, out of `all` the files under `root`, if they exist and have their sizes.
+/// The parts of the `manifest` in `folder`, out of `all` the files under `root`, if they exist and
+/// have their sizes.
 pub fn listed_parts<'a>(
     root: &str,
     folder: &str,
@@ -220,7 +223,8 @@ fn split_name(path: &str) -> (&str, &str) {
     path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
 }
 
-/// Whether `name` has the form that [`Series::Parts`](crate::names::Series::Parts) gives, for any job.
+/// Whether `name` has the form that [`Series::Parts`](crate::names::Series::Parts) gives, for any
+/// job.
 fn is_part(name: &str) -> bool {
     let fields = name
         .strip_prefix(PART)

@@ -1,9 +1,10 @@
 //! Dividing the names in a folder among listings that run side by side, without knowing the names.
 //!
-//! A listing can start after any string. Each page shows which places in a name vary, and among which characters. If a
-//! page's names all start with `logs/00042`, then about a page or more is likely to start with each of `logs/0005` to
-//! `logs/0009`, so each of those becomes a range of its own. What follows them is one more range, whose first page shows
-//! which place varies next. A wrong guess costs a request and never a name, since the ranges always cover all strings.
+//! A listing can start after any string. Each page shows which places in a name vary, and among
+//! which characters. If a page's names all start with `logs/00042`, then about a page or more is
+//! likely to start with each of `logs/0005` to `logs/0009`, so each of those becomes a range of its
+//! own. What follows them is one more range, whose first page shows which place varies next. A
+//! wrong guess costs a request and never a name, since the ranges always cover all strings.
 
 use std::collections::BTreeSet;
 
@@ -26,8 +27,8 @@ impl KeyRange {
         self.until.as_deref().is_none_or(|until| name <= until)
     }
 
-    /// What is left of this range after a `page` of it that is not the folder's last, while other ranges keep
-    /// `busy` of the `connections` at work.
+    /// What is left of this range after a `page` of it that is not the folder's last, while other
+    /// ranges keep `busy` of the `connections` at work.
     pub fn rest(self, page: &[InputFile], busy: usize, connections: usize) -> Vec<Self> {
         let (Some(first), Some(last)) = (page.first(), page.last()) else {
             return vec![self];
@@ -35,7 +36,8 @@ impl KeyRange {
         if self.until.as_ref().is_some_and(|until| last.path >= *until) {
             return Vec::new();
         }
-        // Each range ends with a page that is partly the next one's, so dividing is worth it only for idle connections.
+        // Each range ends with a page that is partly the next one's, so dividing is worth it only
+        // for idle connections.
         if 2 * (busy + 1) > connections {
             let after = last.path.clone();
             return vec![Self { after, ..self }];
@@ -43,7 +45,8 @@ impl KeyRange {
         let shared = shared_bytes(&first.path, &last.path);
         let alphabet = alphabet(page, shared);
         let mut bounds = BTreeSet::new();
-        // The place at which the page left the range's start varies too, and divides the rest most coarsely.
+        // The place at which the page left the range's start varies too, and divides the rest most
+        // coarsely.
         let crossed = shared_bytes(&self.after, &first.path);
         let coarse = (!self.after.is_empty() && crossed < shared).then_some(crossed);
         let fine = (0..shared).rfind(|&place| last.path.as_bytes()[place].is_ascii_alphanumeric());
@@ -85,7 +88,8 @@ fn alphabet(page: &[InputFile], shared: usize) -> BTreeSet<char> {
         .collect()
 }
 
-/// `name` up to `place`, followed by each character that may stand there, and by one that sorts after them all.
+/// `name` up to `place`, followed by each character that may stand there, and by one that sorts
+/// after them all.
 fn siblings(name: &str, place: usize, alphabet: &BTreeSet<char>) -> impl Iterator<Item = String> {
     let characters = alphabet.iter().chain([&AFTER_ALPHANUMERIC]);
     // A place within a character of several bytes has none.
@@ -101,7 +105,8 @@ mod tests {
 
     const CONNECTIONS: usize = 64;
 
-    /// Lists `names` in rounds of one page a connection. Checks the outcome, and returns the rounds and the requests.
+    /// Lists `names` in rounds of one page a connection. Checks the outcome, and returns the rounds
+    /// and the requests.
     fn list(mut names: Vec<String>, page_names: usize) -> (usize, usize) {
         names.sort();
         names.dedup();

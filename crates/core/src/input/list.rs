@@ -1,7 +1,9 @@
-//! The list of a job's input files: in its record if they are few, and otherwise in an object of its own.
+//! The list of a job's input files: in its record if they are few, and otherwise in an object of
+//! its own.
 //!
-//! That object is a fixed number of frames, each with the next files. The record says where each frame starts, in
-//! bytes and in weight, so a worker gets the files of its splits with one ranged read, and the driver never sees them.
+//! That object is a fixed number of frames, each with the next files. The record says where each
+//! frame starts, in bytes and in weight, so a worker gets the files of its splits with one ranged
+//! read, and the driver never sees them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +18,8 @@ use crate::formats::frame::Framer;
 use crate::names::RECORDS;
 use crate::records::Layout;
 
-/// They take about 6 kB of a job's record. With a million files, a worker reads 300 kB for each that its task touches.
+/// They take about 6 kB of a job's record. With a million files, a worker reads 300 kB for each
+/// that its task touches.
 const FRAMES: usize = 256;
 
 /// The input files that a job pins, in order.
@@ -73,7 +76,8 @@ impl Files {
         }
     }
 
-    /// Whether they can be divided into splits of `layout`'s records. A checksum shows only that a record is as written.
+    /// Whether they can be divided into splits of `layout`'s records. A checksum shows only that a
+    /// record is as written.
     pub fn is_sound(&self, layout: &Layout) -> bool {
         let is_whole = |bytes| layout.floor(bytes) == bytes;
         self.bytes() < 1 << 60
@@ -87,7 +91,8 @@ impl Files {
 /// A list of files that lies in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredList {
-    /// Its object under the job's OUTPUT. It is named by a hash of the files, so all who list them write the same one.
+    /// Its object under the job's OUTPUT. It is named by a hash of the files, so all who list them
+    /// write the same one.
     pub name: String,
     /// How many of the files hold bytes.
     files: u64,
@@ -223,7 +228,8 @@ impl Excerpt {
     }
 }
 
-/// Whether `name`, under an OUTPUT, is that of a [`StoredList`]. It is stored before the record of its job.
+/// Whether `name`, under an OUTPUT, is that of a [`StoredList`]. It is stored before the record of
+/// its job.
 pub fn is_list(name: &str) -> bool {
     name.strip_prefix(RECORDS)
         .is_some_and(|name| name.starts_with("input-") && name.ends_with(".list"))

@@ -1,9 +1,10 @@
 //! Deciding whether to trust a listing that was made in [ranges](KeyRange).
 //!
-//! A file that a listing misses is missing from the result, and no later check can tell. To follow the store's own
-//! tokens is what every client does, but not every store can start in the middle. Those that keep objects in a file system walk `a` before
-//! `a-b`, although `a/` sorts after `a-b/`. Asked to start inside `a/`, MinIO counts what is in `a-b/` against the page,
-//! and then says that the listing has ended.
+//! A file that a listing misses is missing from the result, and no later check can tell. To follow
+//! the store's own tokens is what every client does, but not every store can start in the middle.
+//! Those that keep objects in a file system walk `a` before `a-b`, although `a/` sorts after
+//! `a-b/`. Asked to start inside `a/`, MinIO counts what is in `a-b/` against the page, and then
+//! says that the listing has ended.
 
 use super::{InputFile, KeyRange};
 
@@ -33,7 +34,8 @@ impl ListingAudit {
         }
     }
 
-    /// Whether `files`, which the ranges gave and which are in order, can be taken for all that there are.
+    /// Whether `files`, which the ranges gave and which are in order, can be taken for all that
+    /// there are.
     pub fn passes(&self, files: &[InputFile]) -> bool {
         let ended_early = files
             .last()

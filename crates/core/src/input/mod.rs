@@ -1,10 +1,14 @@
 //! The input: which files it is, how it is divided into splits, and how it is checked.
 //!
-//! - An [`Inventory`] decides what becomes of each file under an INPUT, a [`Roster`] joins several, and [`Foreign`]
-//!   recognises other formats. A [`Survey`] is the outcome, unless there is a [`Refusal`].
-//! - [`Files`] is what a job pins: the files themselves if they are few, and otherwise a [`StoredList`].
-//! - [`Input`] is what the planner sees. It divides into [`Splits`], and a task names some by a [`Selection`].
-//! - A worker reads [`Piece`]s of files, and checks them by [`crc`]. What it cannot check alone is its [`Evidence`].
+//! - An [`Inventory`] decides what becomes of each file under an INPUT, a [`Roster`] joins several,
+//!   and [`Foreign`] recognises other formats. A [`Survey`] is the outcome, unless there is a
+//!   [`Refusal`].
+//! - [`Files`] is what a job pins: the files themselves if they are few, and otherwise a
+//!   [`StoredList`].
+//! - [`Input`] is what the planner sees. It divides into [`Splits`], and a task names some by a
+//!   [`Selection`].
+//! - A worker reads [`Piece`]s of files, and checks them by [`crc`]. What it cannot check alone is
+//!   its [`Evidence`].
 
 pub mod crc;
 mod evidence;
@@ -18,6 +22,7 @@ mod listing_audit;
 mod refusal;
 mod roster;
 mod sequence;
+mod signature;
 mod splits;
 mod survey;
 mod waivers;
@@ -42,13 +47,15 @@ pub use waivers::Waivers;
 
 use crate::records::Totals;
 
-/// What workers read of the input. It travels from the runs to the last merge, and is what the result must match.
+/// What workers read of the input. It travels from the runs to the last merge, and is what the
+/// result must match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intake {
     /// The records' count and checksum.
     pub totals: Totals,
-    /// What is left of the check of files against the store's own CRCs. A file that is shared by several runs cannot
-    /// be checked by any one of them, but over the whole input their residues must cancel to zero.
+    /// What is left of the check of files against the store's own CRCs. A file that is shared by
+    /// several runs cannot be checked by any one of them, but over the whole input their residues
+    /// must cancel to zero.
     pub residue: u64,
 }
 

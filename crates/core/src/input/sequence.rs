@@ -5,8 +5,8 @@ use std::ops::Range;
 use super::{InputFile, Piece};
 use crate::records::Layout;
 
-/// A file weighs at least this much for each byte that its [`Piece`] adds to a task. So tiny files are spread over
-/// workers by their number, and a task's size is bounded by its weight.
+/// A file weighs at least this much for each byte that its [`Piece`] adds to a task. So tiny files
+/// are spread over workers by their number, and a task's size is bounded by its weight.
 const WEIGHT_PER_TASK_BYTE: u64 = 2048;
 /// What a [`Piece`] takes in a task besides its path and ETag, at most.
 const PIECE_BYTES: u64 = 104;
@@ -66,7 +66,8 @@ impl Sequence {
         self.starts[self.files.len()]
     }
 
-    /// The offset of the record that has `weight` before it. It depends only on the file that it falls in.
+    /// The offset of the record that has `weight` before it. It depends only on the file that it
+    /// falls in.
     pub fn offset(&self, layout: &Layout, weight: u64) -> u64 {
         let number = self.starts.partition_point(|start| start.weight <= weight) - 1;
         let start = self.starts[number];

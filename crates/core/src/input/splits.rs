@@ -38,13 +38,15 @@ impl Input {
         self.extent().bytes
     }
 
-    /// The work of reading it, in bytes: its size, with small files counted as larger than they are.
+    /// The work of reading it, in bytes: its size, with small files counted as larger than they
+    /// are.
     pub fn weight(&self) -> u64 {
         self.extent().weight
     }
 
-    /// Divides it into at most `count` splits of even weight, none of them empty. A split is at most a record larger
-    /// than its share of the weight, unless that share is less than one small file weighs.
+    /// Divides it into at most `count` splits of even weight, none of them empty. A split is at
+    /// most a record larger than its share of the weight, unless that share is less than one small
+    /// file weighs.
     pub fn splits(&self, layout: &Layout, count: u32) -> Splits {
         let even = |count| (0..=count).map(move |number| rank(self.weight(), count, number));
         let bounds = match &self.0 {
@@ -97,7 +99,8 @@ impl Splits {
         self.bounds.len() as u32 - 1
     }
 
-    /// The size of `splits`. Of a stored list only workers know it exactly, and this is their share of the whole.
+    /// The size of `splits`. Of a stored list only workers know it exactly, and this is their share
+    /// of the whole.
     pub fn bytes(&self, splits: Range<u32>) -> u64 {
         let offset = |split: u32| match &self.input.0 {
             Source::Inline(sequence) => sequence.offset(&self.layout, self.bounds[split as usize]),
@@ -155,7 +158,8 @@ impl Selection {
         }
     }
 
-    /// The object under the job's OUTPUT, and the bytes of it, that [`pieces`](Self::pieces) needs, if any.
+    /// The object under the job's OUTPUT, and the bytes of it, that [`pieces`](Self::pieces) needs,
+    /// if any.
     pub fn list(&self) -> Option<(&str, Range<u64>)> {
         match &self.chosen {
             Chosen::Pieces(_) => None,

@@ -1,4 +1,5 @@
-//! What is found out about an input before a job starts or resumes, by the driver or by a worker on its behalf.
+//! What is found out about an input before a job starts or resumes, by the driver or by a worker on
+//! its behalf.
 
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +56,8 @@ pub struct Survey {
 pub struct Sample {
     /// The keys of its first records.
     pub keys: Vec<Vec<u8>>,
-    /// How many times smaller LZ4 makes the blocks, once each is sorted. It is 1 if they would be stored as they are.
+    /// How many times smaller LZ4 makes the blocks, once each is sorted. It is 1 if they would be
+    /// stored as they are.
     pub lz4_ratio: f64,
     /// Likewise for Zstandard.
     pub zstd_ratio: f64,

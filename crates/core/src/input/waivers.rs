@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Which checks of the input are waived. By default, none. They change no byte of a result, so a job does not pin them.
+/// Which checks of the input are waived. By default, none. They change no byte of a result, so a
+/// job does not pin them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waivers {
     /// Every file is fixed-width records, whatever it looks like.
@@ -12,7 +13,8 @@ pub struct Waivers {
 }
 
 impl Waivers {
-    /// For records that are only compared with others, so that nothing wrong in them can go unnoticed.
+    /// For records that are only compared with others, so that nothing wrong in them can go
+    /// unnoticed.
     pub const ALL: Self = Self {
         fixed_format: true,
         unchecked_input: true,

@@ -1,8 +1,8 @@
 //! Finding the input, and refusing it before any worker sorts.
 //!
-//! The driver looks at the first page of a folder. If there is no more, or the folder is local, it does the whole
-//! [survey](crate::worker::list) itself. Otherwise a worker does, so that the driver's traffic does not grow with the
-//! number of files.
+//! The driver looks at the first page of a folder. If there is no more, or the folder is local, it
+//! does the whole [survey](crate::worker::list) itself. Otherwise a worker does, so that the
+//! driver's traffic does not grow with the number of files.
 
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
@@ -39,12 +39,14 @@ pub(super) struct Pinning<'a> {
     pub output: &'a Store,
     /// The files of the job that is there, if the input must be the same.
     pub pinned: Option<&'a Files>,
-    /// Whether workers are going to sort, and so need a long list to be stored. Otherwise nothing is written.
+    /// Whether workers are going to sort, and so need a long list to be stored. Otherwise nothing
+    /// is written.
     pub keep: bool,
 }
 
 impl Listing {
-    /// Looks at `inputs`, and if their files are few or local, checks that they are records of `layout`.
+    /// Looks at `inputs`, and if their files are few or local, checks that they are records of
+    /// `layout`.
     pub async fn read(
         stores: &Stores,
         inputs: &Inputs,
@@ -115,7 +117,8 @@ impl Client {
             keep,
         } = pinning;
         let task = match pinned {
-            // These were few until now, or the job is of an earlier version and they may not fit in a task.
+            // These were few until now, or the job is of an earlier version and they may not fit in
+            // a task.
             Some(Files::Inline(_)) => None,
             Some(Files::Stored(list)) => listing.task(Some(list), keep),
             None => listing.task(None, keep),
@@ -131,8 +134,9 @@ impl Client {
         Ok(examined.pin(output, pinned, keep).await?)
     }
 
-    /// The folder and the files of `listing`, in a form that workers can read although nothing is written: the list
-    /// that the job at `output` has `pinned` if it is still true, and otherwise inline.
+    /// The folder and the files of `listing`, in a form that workers can read although nothing is
+    /// written: the list that the job at `output` has `pinned` if it is still true, and otherwise
+    /// inline.
     pub(super) async fn files_to_scan(
         &self,
         listing: Listing,
@@ -229,7 +233,8 @@ impl Workflow for Surveying {
     }
 }
 
-/// The files of the result in `store`, out of `all` that it holds, if they exist and have their sizes.
+/// The files of the result in `store`, out of `all` that it holds, if they exist and have their
+/// sizes.
 pub(super) fn result_files(
     store: &Store,
     manifest: &Manifest,

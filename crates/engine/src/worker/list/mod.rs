@@ -1,7 +1,8 @@
-//! Surveying an input: listing it, deciding what is to be sorted, sampling that, and storing the list.
+//! Surveying an input: listing it, deciding what is to be sorted, sampling that, and storing the
+//! list.
 //!
-//! The driver does this itself for a few files. For more it sends a worker, whose link is thirty times as fast as a
-//! laptop's and much nearer to the store.
+//! The driver does this itself for a few files. For more it sends a worker, whose link is thirty
+//! times as fast as a laptop's and much nearer to the store.
 
 mod names;
 mod roster;
@@ -77,7 +78,8 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
 }
 
 impl Examined {
-    /// Finds the files of `inputs`, unless they exceed the `capacity`, and checks that they can be read and are records.
+    /// Finds the files of `inputs`, unless they exceed the `capacity`, and checks that they can be
+    /// read and are records.
     pub async fn find(
         stores: &Stores,
         inputs: &Inputs,
@@ -98,8 +100,8 @@ impl Examined {
         Ok(Some(Self { roster, sample }))
     }
 
-    /// Compares the files with those that the job at `output` has `pinned`. If they need a stored list and it is to be
-    /// kept, stores it. That also restores the list of a job that has lost it.
+    /// Compares the files with those that the job at `output` has `pinned`. If they need a stored
+    /// list and it is to be kept, stores it. That also restores the list of a job that has lost it.
     pub async fn pin(
         self,
         output: &Store,
@@ -122,7 +124,8 @@ impl Examined {
                     difference(&folder, &pinned, &found)
                 }
             };
-            // A file may have moved to another storage class, which changes the list and not the input.
+            // A file may have moved to another storage class, which changes the list and not the
+            // input.
             if differs.is_none() {
                 files = pinned.clone();
             }

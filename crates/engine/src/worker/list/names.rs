@@ -11,8 +11,8 @@ use crate::store::{Page, Query, READS_AT_ONCE, Store, StoreError};
 
 /// A page as it arrives and as it is parsed, with its connection.
 const PAGE_BYTES: u64 = 2 << 20;
-/// What a file takes in memory besides its path and ETag: its place in a vector that may be half full, and what the
-/// allocator adds to two strings.
+/// What a file takes in memory besides its path and ETag: its place in a vector that may be half
+/// full, and what the allocator adds to two strings.
 const FILE_BYTES: u64 = 2 * size_of::<InputFile>() as u64 + 32;
 
 /// How large a listing may grow.
@@ -38,7 +38,8 @@ impl Capacity {
         bytes: u64::MAX,
     };
 
-    /// What fits in `bytes` of memory: a quarter for pages, and half for files, which leaves room to encode them.
+    /// What fits in `bytes` of memory: a quarter for pages, and half for files, which leaves room
+    /// to encode them.
     pub fn of_memory(bytes: u64) -> Self {
         Self {
             connections: (bytes / 4 / PAGE_BYTES).clamp(1, READS_AT_ONCE as u64) as usize,

@@ -1,4 +1,5 @@
-//! Reading a little of the input, to refuse it before any worker sorts, and to learn how well it compresses.
+//! Reading a little of the input, to refuse it before any worker sorts, and to learn how well it
+//! compresses.
 //!
 //! It reads 260 kB at most, in one round of requests: a tenth of a second on a link of 20 Mbit/s.
 
@@ -12,7 +13,8 @@ use super::SurveyError;
 use crate::store::StoreError;
 use crate::worker::pieces::{Origin, check_protected, has_checksum, judge};
 
-/// How many files are judged that are spread over the input, and how many more whose names are suspect.
+/// How many files are judged that are spread over the input, and how many more whose names are
+/// suspect.
 const HEADS: usize = 4;
 /// How many blocks are compressed.
 const BLOCKS: u64 = 3;

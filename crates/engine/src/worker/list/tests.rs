@@ -22,7 +22,8 @@ const PAGE_SIZES: [usize; 5] = [1, 0, 300, 7, 0];
 struct Folder {
     sizes: BTreeMap<String, u64>,
     is_protected: bool,
-    /// Whether a listing that starts in `a/` ends there at once, as MinIO's can if there is an `a-b/`.
+    /// Whether a listing that starts in `a/` ends there at once, as MinIO's can if there is an
+    /// `a-b/`.
     loses_its_place: bool,
     pages: AtomicUsize,
 }

@@ -73,7 +73,8 @@ enum Reference {
     File(u64),
     /// This CRC of the parts' CRCs.
     Parts(u64),
-    /// A second read of the file, whose other pieces count on a CRC that the store has not given after all.
+    /// A second read of the file, whose other pieces count on a CRC that the store has not given
+    /// after all.
     FileAgain,
     /// A second read of the piece.
     PieceAgain,
@@ -82,7 +83,8 @@ enum Reference {
 impl Check {
     /// Nothing if the store keeps no checksum of the file.
     pub fn new(source: &Source, piece: &Piece, checksums: Checksums) -> Option<Self> {
-        // All the pieces of a file must use one kind, and those that trust the listing have not asked the store.
+        // All the pieces of a file must use one kind, and those that trust the listing have not
+        // asked the store.
         let listed = piece.crc.filter(|_| !piece.is_whole());
         let Some(kind) = listed.or(checksums.kind()) else {
             return checksums.other.then(|| Self {
@@ -114,7 +116,8 @@ impl Check {
         self.hasher.update(bytes);
     }
 
-    /// The piece's [residue](skysort_core::input::Evidence), or nothing if it is known to have been misread.
+    /// The piece's [residue](skysort_core::input::Evidence), or nothing if it is known to have been
+    /// misread.
     pub async fn finish(self, source: &Source, piece: &Piece) -> Result<Option<u64>, StoreError> {
         let read_again = |range| read_again(&source.origin, piece, self.kind, range);
         let file_crc = match self.against {

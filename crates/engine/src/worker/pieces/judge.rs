@@ -21,7 +21,8 @@ pub(crate) async fn judge(
     if Foreign::find(layout, &piece.path, head, &tail).is_none() {
         return Ok(None);
     }
-    // The head has not been checked yet, and one misread byte can add a line ending or take one away.
+    // The head has not been checked yet, and one misread byte can add a line ending or take one
+    // away.
     let head = origin.read(piece, 0..head.len() as u64).await?;
     Ok(
         Foreign::find(layout, &piece.path, &head, &tail).map(|foreign| Refusal::Foreign {

@@ -1,8 +1,8 @@
 //! Downloading splits of the input, as chunks of whole records.
 //!
-//! A [`schedule`] says which streams fill which chunk. Chunks are given memory in that order, and a stream is opened
-//! only once it has memory to read into. So what is read ahead lies in memory, and no stream stands unread for the
-//! store to close.
+//! A [`schedule`] says which streams fill which chunk. Chunks are given memory in that order, and a
+//! stream is opened only once it has memory to read into. So what is read ahead lies in memory, and
+//! no stream stands unread for the store to close.
 
 mod check;
 mod judge;
@@ -30,7 +30,8 @@ use super::outbox::Outbox;
 use super::store_stop;
 use crate::store::{READS_AT_ONCE, StoreError};
 
-/// Small files are read about this many bytes at once, which at 75 MiB/s covers a wait of 0.3 s for a first byte.
+/// Small files are read about this many bytes at once, which at 75 MiB/s covers a wait of 0.3 s for
+/// a first byte.
 const BYTES_AT_ONCE: u64 = 24 << 20;
 /// However large the files are, this many streams may run: one for each lane, and one to follow it.
 const FEWEST_STREAMS: u64 = 2 * schedule::LANES;
@@ -64,8 +65,8 @@ enum Order {
 }
 
 impl Chunks {
-    /// Gives each chunk of the next split to `take`, with its offset in the split, and returns the split's evidence.
-    /// Within one window of the split, chunks come in any order.
+    /// Gives each chunk of the next split to `take`, with its offset in the split, and returns the
+    /// split's evidence. Within one window of the split, chunks come in any order.
     pub fn split(
         &mut self,
         mut take: impl FnMut(u64, &[u8]) -> Result<(), Stop>,
@@ -105,10 +106,11 @@ pub async fn resolve(
     })
 }
 
-/// Starts to download `selection`, and goes on until the handle is dropped. It returns once the store has answered.
+/// Starts to download `selection`, and goes on until the handle is dropped. It returns once the
+/// store has answered.
 ///
-/// Each split is divided into windows of `window_bytes`, which must be whole records. All the chunks of one window come
-/// before any of the next.
+/// Each split is divided into windows of `window_bytes`, which must be whole records. All the
+/// chunks of one window come before any of the next.
 pub(super) async fn read(
     invocation: &Invocation,
     outbox: &Outbox,

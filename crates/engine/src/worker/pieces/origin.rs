@@ -6,7 +6,8 @@ use skysort_core::input::Piece;
 
 use crate::store::{Head, Part, Reader, Store, StoreError, Stores};
 
-/// The only folder that INPUTs in different buckets have in common. Their paths then start with their buckets.
+/// The only folder that INPUTs in different buckets have in common. Their paths then start with
+/// their buckets.
 const ALL_BUCKETS: &str = "s3://";
 
 /// Reads the files of an input.

@@ -1,8 +1,9 @@
 //! Which streams fill which chunks of a split, and in what order.
 //!
-//! One connection may be slower than the link. Small files overlap by themselves, since several fit in memory at once.
-//! A stretch of large files is divided into *lanes*, which take turns chunk by chunk. That costs a request a lane, where
-//! reading ahead in order would cost one for each few megabytes.
+//! One connection may be slower than the link. Small files overlap by themselves, since several fit
+//! in memory at once. A stretch of large files is divided into *lanes*, which take turns chunk by
+//! chunk. That costs a request a lane, where reading ahead in order would cost one for each few
+//! megabytes.
 
 use std::ops::Range;
 
@@ -39,8 +40,8 @@ pub(super) struct Stream {
     first_chunk: usize,
     /// The position of the last chunk that it fills.
     pub last_chunk: usize,
-    /// Whether all its chunks can wait until it has ended, and leave memory for other streams. Then a misread can be
-    /// put right where it lies.
+    /// Whether all its chunks can wait until it has ended, and leave memory for other streams. Then
+    /// a misread can be put right where it lies.
     pub fits_in_memory: bool,
 }
 
@@ -90,7 +91,8 @@ impl Schedule {
         schedule
     }
 
-    /// Adds the streams of `lane`, and returns its chunks. `starts` has the offset of each piece, and then of their end.
+    /// Adds the streams of `lane`, and returns its chunks. `starts` has the offset of each piece,
+    /// and then of their end.
     fn add_lane(
         &mut self,
         pieces: &[Piece],

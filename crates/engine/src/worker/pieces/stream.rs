@@ -23,7 +23,8 @@ pub(super) struct Source {
     pub origin: Origin,
     layout: Layout,
     waivers: Waivers,
-    /// The size of the parts of the last file that was found to have some. The next is likely to have the same.
+    /// The size of the parts of the last file that was found to have some. The next is likely to
+    /// have the same.
     pub part_bytes: AtomicU64,
     /// Cancelled when the store first answers.
     pub answered: CancellationToken,
@@ -39,7 +40,8 @@ pub(super) struct Slot {
 
 pub(super) struct Filled {
     pub buffer: BytesMut,
-    /// The stream's [residue](skysort_core::input::Evidence) if this is its last slot, and otherwise zero.
+    /// The stream's [residue](skysort_core::input::Evidence) if this is its last slot, and
+    /// otherwise zero.
     pub residue: u64,
 }
 
@@ -205,15 +207,16 @@ impl<'a> Reading<'a> {
     }
 }
 
-/// Opens `piece`, and at least the first `head_bytes` of its file. S3 gives checksums only with a whole object, so the
-/// rest takes a second request, unless the listing has said enough.
+/// Opens `piece`, and at least the first `head_bytes` of its file. S3 gives checksums only with a
+/// whole object, so the rest takes a second request, unless the listing has said enough.
 async fn request(
     origin: &Origin,
     piece: &Piece,
     head_bytes: u64,
 ) -> Result<(Reader, Checksums), StoreError> {
     let open = |range| origin.open(piece, range);
-    // To ask for all of a file and hang up early costs a connection, where a HEAD would cost the whole fleet a read.
+    // To ask for all of a file and hang up early costs a connection, where a HEAD would cost the
+    // whole fleet a read.
     if piece.is_whole() || piece.range.start == 0 && piece.crc.is_some() {
         let reader = open(0..END).await?;
         let checksums = Checksums::of_reader(&reader);
