@@ -1,5 +1,7 @@
 # Hedged reads
 
+[Silent transfers](silent-transfers.md) supersedes what this says of stalled bodies.
+
 ## The problem
 
 One request in 10,000 waits 1 to 10 s for its first byte. A merge writes nothing until every source is open, so one

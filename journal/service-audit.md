@@ -29,6 +29,13 @@ test against MinIO (2025-01-20), moto 5.2.7 or the Runtime Interface Emulator fr
 | A package holds 50 MB zipped and 250 MB unzipped, and a role's inline policies 10,240 characters. | AWS's guides, as others quote them |
 | IAM reads `${*}`, `${?}` and `${$}` as those characters. | the same |
 | A new role is refused with InvalidParameterValueException, "cannot be assumed". | users' reports |
+| GetObjectAttributes needs `s3:GetObject` and `s3:GetObjectAttributes`, takes no If-Match, and lists parts only if they have checksums. | model |
+| Listing versions needs `s3:ListBucketVersions`, and deleting one `s3:DeleteObjectVersion`. | model |
+| Every bucket has a default encryption, which `s3:GetEncryptionConfiguration` reads. `aws:kms` with no key id means AWS's managed key. | model |
+| A bucket's owner need not send the Requester Pays header. | model |
+| 2xx and, with listed exceptions, 4xx answers are billed, and 5xx answers are not. | S3 user guide, "Billing for Amazon S3 error responses" |
+| A version is a snapshot of code and configuration, and none is published if neither has changed. | model, run |
+| rustls keeps 8 TLS 1.3 tickets for a server, and uses each once. | rustls's source |
 
 ## Mismatches
 
@@ -42,6 +49,8 @@ test against MinIO (2025-01-20), moto 5.2.7 or the Runtime Interface Emulator fr
 | Lambda now allows 1,800 s, not 900. | `sort` reads the function's own limit. `deploy` keeps 900 s, which is what is tested. |
 | MinIO closes a connection after an early 412, and the conformance suite reused it: 5 failures in 60 runs. | The suite reads back on a new connection. |
 | MinIO lets If-Match create a missing object, and cuts an unread download of an object that is replaced. | Those two cases are skipped on MinIO alone. |
+| moto numbers a new version by counting those that exist, so after a deletion it repeats a number. | `deploy` deletes old versions only after it has published all the new ones. |
+| An error with no code, as from a server that is not AWS, was printed as "unhandled error: Error". | The message gives the HTTP status. |
 
 ## Not confirmed
 
@@ -49,4 +58,9 @@ These come from AWS's guides as remembered, or from published measurements, and 
 
 - The request rates of a cold bucket, a worker's link, the scale-up rate, and 128 streams on an HTTP/2 connection to Lambda.
 - That 10 s is enough for a changed policy to reach S3, and that the list of permissions for `deploy` is complete.
-- Host-name addressing of buckets, and TLS with public roots. Every test sets an endpoint, and so uses paths.
+- TLS with public roots, and whether S3 resumes TLS sessions. Host-name addressing is tested only against the stand-in.
+- The static worker's resolver against Lambda's DNS server. Tests have it find only `localhost`.
+- That a bucket which is not Requester Pays ignores that header from a stranger too. MinIO and moto do.
+- Which 4xx answers are free. All are counted but 408, 409 and an upload's 400 RequestTimeout, IncompleteBody and BadDigest.
+- That a request which its client abandoned is billed. It is counted.
+- That `s3:ResourceAccount` admits the scratch buckets: moto stores the policy without applying it.

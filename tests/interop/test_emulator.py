@@ -41,6 +41,8 @@ def test_the_deployed_package_sorts_under_the_deployed_policy(skysort, worker, m
         role = function["Role"].rpartition("/")[2]
         policy = client("iam", moto).get_role_policy(RoleName=role, PolicyName="skysort-locations")["PolicyDocument"]
         sandbox = minio | temporary_keys(minio, Policy=json.dumps(policy))
+        # A name, so that the statically linked worker must use its own resolver.
+        sandbox["AWS_ENDPOINT_URL"] = minio["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
         sandbox["AWS_LAMBDA_FUNCTION_MEMORY_SIZE"] = str(function["MemorySize"])
         sandbox["AWS_LAMBDA_FUNCTION_TIMEOUT"] = str(function["Timeout"])
 

@@ -194,6 +194,13 @@ mod tests {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn the_static_workers_resolver_finds_this_machine() {
+        let addresses = look_up_without_libc("localhost").await.unwrap();
+        assert_eq!(addresses[0], IpAddr::from([127, 0, 0, 1]));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn an_answer_expires_but_outlasts_a_failed_lookup() {
         let (resolver, _) = resolver();
