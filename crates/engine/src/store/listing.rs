@@ -13,6 +13,8 @@ use super::{Object, PAGE_KEYS, Page, Query, Result, Store};
 
 /// How many pages of one listing are fetched side by side. They share a link, and must each end within a time limit.
 const PAGES_AT_ONCE: usize = 8;
+/// A client that keeps many reads in flight has the link for more pages too: one for each so many reads.
+const READS_PER_PAGE: usize = 4;
 
 impl Store {
     /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order. It does not reach
@@ -69,7 +71,9 @@ impl Store {
             .step_by(width)
             .map(|start| self.cells_in_turn(job, series, start..end.min(start + width as u32)))
             .collect();
-        let at_once = PAGES_AT_ONCE.div_ceil(stripes);
+        let at_once = PAGES_AT_ONCE
+            .max(self.policy().kept_reads() / READS_PER_PAGE)
+            .div_ceil(stripes);
         stream::iter(pages).buffered(at_once).try_concat().await
     }
 

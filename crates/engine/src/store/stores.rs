@@ -62,7 +62,7 @@ impl Stores {
         }
     }
 
-    /// Lets so many reads be in flight however often the store refuses them. A driver needs this: it is one client
+    /// Lets so many reads be in flight however often the store refuses them, even more than usual. A driver needs this: it is one client
     /// among thousands, and what it reads is how it learns to slow the others.
     pub fn keep_reads_in_flight(&self, reads: usize) {
         self.policy.keep_reads_in_flight(reads);

@@ -43,6 +43,10 @@ impl<'a> Backoff<'a> {
         }
     }
 
+    pub(super) fn patience_left(&self) -> Duration {
+        self.policy.patience.saturating_sub(self.waited)
+    }
+
     /// Counts the request as held up by the store, from now to its end.
     pub fn hold_up(&mut self) -> &Holdup<'a> {
         self.holdup

@@ -33,6 +33,11 @@ use super::{Fault, Result};
 /// The patience, within these bounds, is the longest that a try may go without an answer. S3's slowest first bytes
 /// take about 10 s.
 const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs(30);
+/// The shortest silence after which a download is reopened: TCP repairs a loss in 0.2 s. A merge meets its stalls one
+/// after another, so each tenth of a second here counts several times (`journal/silent-transfers.md`).
+const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
+/// The same for an upload, a listing or a deletion, whose second try costs more.
+const ANSWER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST_HEDGE`.
 const HEDGE_FACTOR: u32 = 5;
 const EARLIEST_HEDGE: Duration = Duration::from_millis(200);
@@ -89,9 +94,9 @@ impl Policy {
     pub fn new(patience: Duration, notify: Notify, seed: u64) -> Self {
         Self {
             meter: Meter::default(),
-            download_silence: SilenceLimit::new(),
-            upload_silence: SilenceLimit::new(),
-            bulk_silence: SilenceLimit::new(),
+            download_silence: SilenceLimit::new(DOWNLOAD_SILENCE),
+            upload_silence: SilenceLimit::new(ANSWER_SILENCE),
+            bulk_silence: SilenceLimit::new(ANSWER_SILENCE),
             patience,
             notify,
             notified: AtomicBool::new(false),
@@ -108,6 +113,10 @@ impl Policy {
 
     pub fn keep_reads_in_flight(&self, reads: usize) {
         self.window.set_floor(reads);
+    }
+
+    pub fn kept_reads(&self) -> usize {
+        self.window.floor()
     }
 
     /// The longest that a try may go without an answer, or a body without a byte.
@@ -199,11 +208,24 @@ impl Policy {
         let race = async {
             tokio::select! {
                 biased;
-                result = self.counted(op, attempt()) => result,
-                Some(result) = self.hedge(op, attempt) => result,
+                result = self.sampled(op, limit, attempt()) => result,
+                Some(result) = self.hedge(op, limit, attempt) => result,
             }
         };
-        let (result, took) = self.timed(limit, race).await;
+        self.timed(limit, race).await
+    }
+
+    /// One try, whose own time tells what is usual. The time that a hedge waited is no part of that.
+    async fn sampled<T>(
+        &self,
+        op: Op,
+        limit: Duration,
+        attempt: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let started = Instant::now();
+        let result = self.counted(op, attempt).await;
+        // A try that took longer than it was allowed was asleep with the laptop.
+        let took = started.elapsed().min(limit);
         match (&result, op) {
             (Ok(_) | Err(Fault::Missing), Op::Get) => {
                 let latency = &mut lock(&self.hedging).latency;
@@ -212,13 +234,14 @@ impl Policy {
             (Ok(_), _) => self.bulk_silence.observe(took),
             _ => {}
         }
-        (result, took)
+        result
     }
 
     /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles the request.
     async fn hedge<'a, T>(
         &self,
         op: Op,
+        limit: Duration,
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Option<Result<T, Fault>> {
         let delay = match op {
@@ -230,7 +253,7 @@ impl Policy {
         if !self.take_hedge() {
             return None;
         }
-        let result = self.counted(op, attempt()).await;
+        let result = self.sampled(op, limit, attempt()).await;
         matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)
     }
 

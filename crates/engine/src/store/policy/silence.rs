@@ -8,8 +8,6 @@ use tokio::time::{Instant, sleep};
 
 use super::lock;
 
-/// Longer than TCP needs to repair two losses in a row (0.2 s and 0.4 s).
-const SHORTEST_LIMIT: Duration = Duration::from_secs(1);
 /// The limit is this many times the longest recent silence that ended by itself.
 const MARGIN: u32 = 3;
 /// How fast a long silence is forgotten.
@@ -47,24 +45,31 @@ pub(super) async fn listen(time: Duration) {
 /// How long a transfer may be silent before a second one is started. It follows the silences that turn out to be
 /// harmless, which are long when many streams share a slow link.
 #[derive(Debug)]
-pub(in crate::store) struct SilenceLimit(Mutex<(Duration, Instant)>);
+pub(in crate::store) struct SilenceLimit {
+    shortest: Duration,
+    /// The limit that a silence last set, and when.
+    raised: Mutex<(Duration, Instant)>,
+}
 
 impl SilenceLimit {
-    pub fn new() -> Self {
-        Self(Mutex::new((Duration::ZERO, Instant::now())))
+    pub fn new(shortest: Duration) -> Self {
+        Self {
+            shortest,
+            raised: Mutex::new((Duration::ZERO, Instant::now())),
+        }
     }
 
     pub fn get(&self) -> Duration {
-        let (limit, set) = *lock(&self.0);
+        let (limit, set) = *lock(&self.raised);
         let half_lives = set.elapsed().div_duration_f64(HALF_LIFE);
-        limit.mul_f64((-half_lives).exp2()).max(SHORTEST_LIMIT)
+        limit.mul_f64((-half_lives).exp2()).max(self.shortest)
     }
 
     /// A transfer went on by itself after `silence`.
     pub fn observe(&self, silence: Duration) {
         let limit = silence * MARGIN;
-        if limit > SHORTEST_LIMIT && limit > self.get() {
-            *lock(&self.0) = (limit, Instant::now());
+        if limit > self.shortest && limit > self.get() {
+            *lock(&self.raised) = (limit, Instant::now());
         }
     }
 }
@@ -88,7 +93,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_limit_follows_harmless_silences_and_forgets_them() {
-        let limit = SilenceLimit::new();
+        let limit = SilenceLimit::new(SECOND);
         limit.observe(SECOND / 10);
         assert_eq!(limit.get(), SECOND);
         limit.observe(4 * SECOND);

@@ -263,10 +263,10 @@ async fn only_the_stores_own_errors_are_free() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_silent_body_is_reopened_in_about_a_second() {
+async fn a_silent_body_is_reopened_within_a_second() {
     let (stores, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
     let (result, took) = timed(read(&store, 10)).await;
-    assert!(result.is_ok() && took < SECOND * 5 / 4, "{took:?}");
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
     assert_eq!(stores.traffic().read_bytes, 10);
 }
 
@@ -278,10 +278,10 @@ async fn a_slow_link_causes_no_storm_of_reopenings() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_silent_upload_gets_a_second_try_in_about_a_second() {
+async fn a_silent_upload_gets_a_second_try_within_a_second() {
     let (_, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
     let (result, took) = timed(create(&store, 10)).await;
-    assert!(result.is_ok() && took < SECOND * 5 / 4, "{took:?}");
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -294,7 +294,7 @@ async fn a_hung_upload_ends_within_the_patience_whatever_its_size() {
             .to_string()
             .contains("an upload stalled")
     );
-    assert!(took < PATIENCE * 3 / 2, "{took:?}");
+    assert!(took < PATIENCE + 5 * SECOND, "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -327,5 +327,5 @@ async fn a_silent_page_is_asked_for_again_but_slow_ones_are_not() {
 async fn a_silent_deletion_is_made_again() {
     let (_, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], Fate::Served).client(0);
     let (result, took) = timed(store.delete(&["a".to_owned()])).await;
-    assert!(result.is_ok() && took < SECOND * 5 / 4, "{took:?}");
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
 }

@@ -12,6 +12,8 @@ use crate::store::{Backend, Condition, Fault, Payload, Progress, Result};
 /// A backend that shows no progress is given time for the bytes at this rate.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
+/// However little patience is left, an upload may be silent this long.
+const SHORTEST_LIMIT: Duration = Duration::from_secs(4);
 const STALLED: &str = "an upload stalled";
 
 /// One object to write.
@@ -39,6 +41,7 @@ impl Policy {
             } else if unanswered && self.is_taken(upload).await {
                 Err(Fault::Condition)
             } else if upload.backend.shows_progress() {
+                let limit = limit.min(backoff.patience_left().max(SHORTEST_LIMIT));
                 self.send_watched(upload, limit, &url).await
             } else {
                 let for_bytes = Duration::from_secs(upload.payload.bytes() / SLOWEST_BYTES_PER_S);

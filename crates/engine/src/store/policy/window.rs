@@ -52,8 +52,12 @@ impl Window {
 
     pub fn set_floor(&self, reads: usize) {
         let mut state = lock(&self.0);
-        state.floor = reads.clamp(1, READS_AT_ONCE) as f64;
+        state.floor = reads.max(1) as f64;
         state.size = state.size.max(state.floor);
+    }
+
+    pub fn floor(&self) -> usize {
+        lock(&self.0).floor as usize
     }
 
     /// Whether refusals have made it smaller than it would be.
@@ -69,7 +73,8 @@ impl Window {
         } else {
             1.0
         };
-        let size = (state.size + growth).min(READS_AT_ONCE as f64);
+        let ceiling = state.floor.max(READS_AT_ONCE as f64);
+        let size = (state.size + growth).min(ceiling);
         state.size = size;
         state.before_refusals.take_if(|before| size >= *before);
     }
