@@ -1,9 +1,10 @@
 //! The request policy: the one place where a single try becomes a request that can be relied on.
 //!
-//! A try is timed and counted here, and a slow read gets a second try beside it. [`backoff`] repeats those that fail,
+//! A try is timed and counted here. [`backoff`] repeats those that fail, [`hedging`] allows a second beside a slow one,
 //! [`window`] slows reads while the store refuses them, and [`upload`] watches a write by its progress.
 
 mod backoff;
+mod hedging;
 mod meter;
 mod silence;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 pub(super) use backoff::Backoff;
 use futures::future::BoxFuture;
+use hedging::Hedging;
 use meter::Meter;
 pub use meter::Traffic;
 use rand::rngs::SmallRng;
@@ -38,16 +40,10 @@ const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs
 const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
 /// The same for an upload, a listing or a deletion, whose second try costs more.
 const ANSWER_SILENCE: Duration = Duration::from_millis(500);
-/// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST_HEDGE`.
-const HEDGE_FACTOR: u32 = 5;
-const EARLIEST_HEDGE: Duration = Duration::from_millis(200);
 /// A read is given up when it has taken this many times as long as a hedge waits.
 const GIVE_UP_FACTOR: u32 = 10;
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
-/// After a few to begin with, one request in this many may be hedged, so that a slow store does not get twice the load.
-const REQUESTS_PER_HEDGE: u64 = 20;
-const FIRST_HEDGES: u64 = 3;
 
 /// A kind of request, by how it is billed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,15 +75,9 @@ pub(super) struct Policy {
     window: Window,
     /// How many have been begun.
     requests: AtomicU64,
-    hedging: Mutex<Hedging>,
+    hedging: Hedging,
+    started: Instant,
     random: Mutex<SmallRng>,
-}
-
-#[derive(Debug, Default)]
-struct Hedging {
-    /// A moving average of the time to a read's first byte.
-    latency: Option<Duration>,
-    hedges: u64,
 }
 
 impl Policy {
@@ -102,7 +92,8 @@ impl Policy {
             notified: AtomicBool::new(false),
             window: Window::new(),
             requests: AtomicU64::new(0),
-            hedging: Mutex::default(),
+            hedging: Hedging::default(),
+            started: Instant::now(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
@@ -157,8 +148,8 @@ impl Policy {
     /// How long a try may take, after so many `failures`.
     fn limit(&self, op: Op, failures: u32) -> Duration {
         match op {
-            Op::Get if lock(&self.hedging).latency.is_some() => {
-                let limit = self.hedge_delay() * GIVE_UP_FACTOR * (1 << failures.min(4));
+            Op::Get if self.hedging.knows_latency() => {
+                let limit = self.hedging.delay() * GIVE_UP_FACTOR * (1 << failures.min(4));
                 limit.min(self.time_limit())
             }
             // These cannot be taken up where they stopped, so on a slow link one limit would cut them off every time.
@@ -227,10 +218,7 @@ impl Policy {
         // A try that took longer than it was allowed was asleep with the laptop.
         let took = started.elapsed().min(limit);
         match (&result, op) {
-            (Ok(_) | Err(Fault::Missing), Op::Get) => {
-                let latency = &mut lock(&self.hedging).latency;
-                *latency = Some(latency.map_or(took, |usual| (usual * 7 + took) / 8));
-            }
+            (Ok(_) | Err(Fault::Missing), Op::Get) => self.hedging.note_latency(took),
             (Ok(_), _) => self.bulk_silence.observe(took),
             _ => {}
         }
@@ -245,31 +233,14 @@ impl Policy {
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Option<Result<T, Fault>> {
         let delay = match op {
-            Op::Get => self.hedge_delay(),
+            Op::Get => self.hedging.delay(),
             Op::Delete { keys } => self.bulk_silence.get() + TIME_PER_DELETED_KEY * keys as u32,
             _ => self.bulk_silence.get(),
         };
         listen(delay).await;
-        if !self.take_hedge() {
-            return None;
-        }
+        self.hedging.permission(op).await;
         let result = self.sampled(op, limit, attempt()).await;
         matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)
-    }
-
-    fn hedge_delay(&self) -> Duration {
-        let usual = lock(&self.hedging).latency.unwrap_or_default();
-        (usual * HEDGE_FACTOR).max(EARLIEST_HEDGE)
-    }
-
-    /// Whether a second try may be made now. None is, into a store that is refusing reads.
-    fn take_hedge(&self) -> bool {
-        let requests = self.meter.usage().requests;
-        let allowed = FIRST_HEDGES + (requests.get + requests.put) / REQUESTS_PER_HEDGE;
-        let hedges = &mut lock(&self.hedging).hedges;
-        let may = *hedges < allowed && !self.window.is_reduced();
-        *hedges += u64::from(may);
-        may
     }
 
     async fn timed<T>(
@@ -289,6 +260,8 @@ impl Policy {
     ) -> Result<T, Fault> {
         let counted = self.meter.start(op);
         let result = attempt.await;
+        self.hedging
+            .note_try(op, matches!(result, Err(Fault::Throttled)));
         counted.end(result.as_ref().err());
         result
     }

@@ -119,7 +119,9 @@ impl Backend for Scripted {
     async fn put(&self, _: &str, payload: &Payload, _: &Condition) -> Result<String, Fault> {
         let gap = self.answer().await?;
         for _ in 0..payload.bytes() {
-            sleep(gap).await;
+            if !gap.is_zero() {
+                sleep(gap).await;
+            }
             payload.progress.add(1);
         }
         Ok(String::new())
@@ -303,6 +305,30 @@ async fn a_slow_upload_is_left_to_finish() {
     let (result, took) = timed(create(&store, 100)).await;
     assert!(result.is_ok() && took < 501 * SECOND, "{took:?}");
     assert!(stores.usage().requests.put <= 4, "{:?}", stores.usage());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_drains_from_buffers_over_a_slow_link_is_sent_once() {
+    let next = [Fate::Trickles(SECOND / 10), Fate::AnswersAfter(3 * SECOND)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 10).await.unwrap();
+    create(&store, 100_000).await.unwrap();
+    assert_eq!(stores.usage().requests.put, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_reads_do_not_keep_a_silent_upload_from_further_tries() {
+    let silent = Fate::Trickles(FOR_EVER);
+    let next = [
+        Fate::Fails(|| Fault::Throttled),
+        Fate::Served,
+        silent,
+        silent,
+    ];
+    let (_, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    let (result, took) = timed(create(&store, 10)).await;
+    assert!(result.is_ok() && took < 2 * SECOND, "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,13 +3,16 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use skysort_core::conduct::UPLOADS_AT_ONCE;
 use tokio::time::{Instant, sleep};
 
-use super::silence::TICKS;
+use super::silence::{TICKS, within};
 use super::{Backoff, Op, Policy};
 use crate::store::{Backend, Condition, Fault, Payload, Progress, Result};
 
-/// A backend that shows no progress is given time for the bytes at this rate.
+/// About what the buffers between here and the store hold of an upload.
+const BUFFERED_BYTES: u64 = 1 << 20;
+/// Bytes whose progress cannot be seen are given time at this rate, unless the link is known to be faster.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
 /// However little patience is left, an upload may be silent this long.
@@ -84,7 +87,7 @@ impl Policy {
         let progress = Progress::default();
         let mut first = pin!(self.send(upload, progress.clone()));
         loop {
-            let silence = self.upload_silence.get().min(limit);
+            let silence = self.harmless_silence(upload.payload).min(limit / 2);
             tokio::select! {
                 biased;
                 result = &mut first => return result,
@@ -95,7 +98,7 @@ impl Policy {
                 biased;
                 result = &mut first => Some(result),
                 () = moves(&progress, silence / TICKS) => None,
-                result = self.send_again(upload, limit, url) => return result,
+                result = self.send_again(upload, silence, limit - silence, url) => return result,
             };
             self.upload_silence
                 .observe((silence + stalled.elapsed()).min(limit));
@@ -105,24 +108,49 @@ impl Policy {
         }
     }
 
-    /// The second try of an upload whose first is silent, or else the wait for the first to run out of time.
+    /// How long an upload that is well may seem to stand still. Its progress shows only as bytes enter buffers, and on
+    /// a slow link those take long to drain.
+    fn harmless_silence(&self, payload: &Payload) -> Duration {
+        let traffic = self.meter.traffic();
+        let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
+        // The link is at least as fast as this, and is shared by a few uploads.
+        let bytes_per_s =
+            moved_bytes / self.started.elapsed().as_secs_f64() / UPLOADS_AT_ONCE as f64;
+        let buffered_bytes = payload.bytes().min(BUFFERED_BYTES) as f64;
+        let draining = buffered_bytes / bytes_per_s.max(SLOWEST_BYTES_PER_S as f64);
+        self.upload_silence.get() + Duration::from_secs_f64(draining)
+    }
+
+    /// Further tries of an upload whose first has been silent for `silence`. It fails after `limit`, unless one is moving.
     async fn send_again(
         &self,
         upload: &Upload<'_>,
+        mut silence: Duration,
         limit: Duration,
         url: &impl Fn() -> String,
     ) -> Result<String, Fault> {
-        let mut silence = Backoff::new(self);
-        silence.hold_up().report(format!("{}: {STALLED}", url()));
+        let mut stall = Backoff::new(self);
+        stall.hold_up().report(format!("{}: {STALLED}", url()));
         // Without a condition, the try that loses could still land later, on top of a newer object.
-        let again = !matches!(upload.condition, Condition::Any) && self.take_hedge();
-        tracing::debug!(url = url(), again, "an upload is silent");
-        let progress = Progress::default();
-        tokio::select! {
-            biased;
-            result = self.send(upload, progress.clone()), if again => result,
-            () = stands_still(&progress, limit) => Err(Fault::Unanswered(STALLED.to_owned())),
+        let may_hedge = !matches!(upload.condition, Condition::Any);
+        tracing::debug!(url = url(), ?silence, may_hedge, "an upload is silent");
+        let started = Instant::now();
+        let left = || limit.saturating_sub(started.elapsed());
+        let permission = || async move {
+            match may_hedge {
+                true => self.hedging.permission(Op::Put).await,
+                false => std::future::pending().await,
+            }
+        };
+        while !left().is_zero() && within(left(), permission()).await.is_some() {
+            let progress = Progress::default();
+            tokio::select! {
+                biased;
+                result = self.send(upload, progress.clone()) => return result,
+                () = stands_still(&progress, (silence * 2).min(left())) => silence *= 2,
+            }
         }
+        Err(Fault::Unanswered(STALLED.to_owned()))
     }
 
     async fn send(&self, upload: &Upload<'_>, progress: Progress) -> Result<String, Fault> {
@@ -135,7 +163,7 @@ impl Policy {
     }
 }
 
-/// Returns when `progress` has not changed for `time`. Like [`within`](super::within), it counts short sleeps.
+/// Returns when `progress` has not changed for `time`. Like [`within`], it counts short sleeps.
 async fn stands_still(progress: &Progress, time: Duration) {
     let mut still_ticks = 0;
     while still_ticks < TICKS {

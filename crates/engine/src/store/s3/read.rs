@@ -30,8 +30,16 @@ impl S3 {
             .key(self.key(name))
             .request_payer(RequestPayer::Requester)
             .set_range(header)
-            .set_checksum_mode(wants_checksum.then_some(ChecksumMode::Enabled))
             .set_if_match(etag.map(str::to_owned))
+            .customize()
+            // Asked through its own option, the SDK would compute the checksum too.
+            .mutate_request(move |request| {
+                if wants_checksum {
+                    request
+                        .headers_mut()
+                        .insert("x-amz-checksum-mode", "ENABLED");
+                }
+            })
             .send()
             .await
             .map_err(fault("s3:GetObject"))?;
