@@ -10,6 +10,9 @@ use super::policy::{Backoff, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::error::describe;
 
+/// A new stream that is silent too more likely means a slow link than a second stall, so the limit grows fast.
+const LIMIT_GROWTH: u32 = 4;
+
 /// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets some fall silent.
 /// This reopens them.
 pub struct Reader {
@@ -119,7 +122,7 @@ impl Reader {
                 Wait::Received(bytes) => return Ok(*bytes),
                 Wait::Broken(cause) => cause.clone(),
                 Wait::Replaced => {
-                    limit *= 2;
+                    limit *= LIMIT_GROWTH;
                     "a download stalled".to_owned()
                 }
             };
