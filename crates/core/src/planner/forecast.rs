@@ -15,19 +15,35 @@ use crate::platform::Platform;
 
 /// The share of invocations that plans expect to be slow or killed.
 const FAULT_SHARE: f64 = 0.02;
-/// The share of the store's read rate that is left for merges to open their sources with.
-const OPENING_SHARE: f64 = 0.9;
-/// The share of its wait for openings that a merge still pays if its groups start one after another.
-const STAGGERED_SHARE: f64 = 0.6;
+/// What the last fault of a pass costs: the time to notice it, and this many times the time of a
+/// span of one cell.
+const NOTICE_S: f64 = 0.3;
+const REPAIR_SPANS: f64 = 0.8;
+/// The same if the next pass has other groups to get on with meanwhile.
+const STAGGERED_REPAIR_SPANS: f64 = 0.2;
+/// Spans end at the edges of groups and are replaced at faults, so there are more than workers.
+const SPANS_PER_WORKER: f64 = 1.4;
+/// The share of the store's read rate that a job gets, since it must stay clear of refusals.
+const READ_SHARE: f64 = 0.95;
+/// The share of its wait for the store that a merge still pays if its groups start one by one.
+const STAGGERED_SHARE: f64 = 0.7;
+/// The same if they all start together. It is over 1, because the first spans are sized by a guess.
+const BARRIER_SHARE: f64 = 1.1;
+/// The share of the last pass that is left when its last span has opened its sources.
+const DRAIN_SHARE: f64 = 0.5;
 /// How many times a worker writes its record in one span, and the driver reads it.
-const RECORDS_PER_SPAN: f64 = 6.0;
-/// What crosses the driver's link for each invocation, and for each file of the result.
-const INVOKE_BYTES: f64 = 2100.0;
-const PART_BYTES: f64 = 170.0;
-/// What a worker downloads to list one object.
-const LISTED_BYTES: f64 = 350.0;
+const RECORDS_PER_SPAN: f64 = 7.0;
+/// How many times longer a brief step takes than its requests and bytes alone.
+const BRIEF_STEP_FACTOR: f64 = 1.8;
 /// The requests that a driver makes one after another, before the first worker and after the last.
-const DRIVER_ROUND_TRIPS: f64 = 8.0;
+const DRIVER_ROUND_TRIPS: f64 = 7.0;
+/// Worker time that is paid for besides the work: copies, slow workers and waits for the store.
+const WASTE_FACTOR: f64 = 1.05;
+/// What crosses the driver's link for each invocation.
+const INVOKE_BYTES: f64 = 2100.0;
+/// The time that listing takes for each file of the input, and the commit for each of the result.
+const INPUT_FILE_S: f64 = 10e-6;
+const PART_S: f64 = 45e-6;
 
 /// What a plan is expected to take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -59,6 +75,8 @@ struct Pass {
     exposed: f64,
     /// Whether its workers have to be started, because the pass before had none of their size.
     is_cold: bool,
+    /// Whether the next pass can start on some groups before this one has ended.
+    is_followed_at_once: bool,
 }
 
 impl Forecast {
@@ -70,6 +88,8 @@ impl Forecast {
             plan,
             workers: Platform::busy_workers(plan.workers).into(),
             forecast: Self::default(),
+            reading_s: 0.0,
+            last_share_s: 0.0,
         };
         let sort = model.sort_pass();
         model.add(&sort);
@@ -84,6 +104,9 @@ impl Forecast {
             sources = groups;
             objects = merge_pass.cells;
         }
+        // Passes can hide their reads behind one another, but not make them fewer.
+        let reading_s = model.reading_s + DRAIN_SHARE * model.last_share_s;
+        model.forecast.seconds = model.forecast.seconds.max(reading_s);
         model.add_driver(objects);
         model.forecast
     }
@@ -95,6 +118,10 @@ struct Model<'a> {
     plan: &'a Plan,
     workers: f64,
     forecast: Forecast,
+    /// How long the input's bucket needs for all the reads so far.
+    reading_s: f64,
+    /// A worker's share of the latest pass.
+    last_share_s: f64,
 }
 
 impl Model<'_> {
@@ -154,8 +181,10 @@ impl Model<'_> {
             writes_per_s: self.writes_per_s(0),
             overread_bytes: 0.0,
             overlaps: problem.bytes / u64::from(plan.runs) <= overlapping,
-            exposed: 1.0,
+            // Its reads are spread over the whole pass.
+            exposed: 0.0,
             is_cold: true,
+            is_followed_at_once: plan.passes() > 2,
         }
     }
 
@@ -178,8 +207,13 @@ impl Model<'_> {
             writes_per_s: self.writes_per_s(pass),
             overread_bytes: fan_in * merge.blocks.bytes as f64 / self.encoding(pass).ratio,
             overlaps: true,
-            exposed: if groups > 2 { STAGGERED_SHARE } else { 1.0 },
+            exposed: if groups > 2 {
+                STAGGERED_SHARE
+            } else {
+                BARRIER_SHARE
+            },
             is_cold: size(pass) != size(pass - 1),
+            is_followed_at_once: pass + 2 < self.plan.passes(),
         }
     }
 
@@ -196,35 +230,51 @@ impl Model<'_> {
         };
         let share_s = (pass.cells / workers).ceil() * cell_s;
         let waves = (share_s / platform.longest_span_s()).ceil().max(1.0);
-        let spans = waves * workers;
+        let spans = (waves * workers * SPANS_PER_WORKER).min(pass.cells);
         // A span's first cell is made before anything is uploaded, and its last is uploaded alone.
         let overhead_s =
             self.brief_step_s(pass.opens, pass.overread_bytes) + making_s.min(uploading_s);
         let busy_s = share_s + waves * overhead_s;
 
+        let records = RECORDS_PER_SPAN * spans;
+        // Each invocation looks for the job's outcome as it starts and as it ends.
+        let reads = spans * (pass.opens + 2.0) + pass.reads + records;
+        let writes = pass.cells + records;
+        let reading_s = reads / (READ_SHARE * pass.reads_per_s);
+
         // Spans start as fast as the store lets them open their streams, the driver can invoke
-        // them and Lambda can start them. The early ones are given more.
-        let opening_s = pass.exposed * pass.opens / (OPENING_SHARE * pass.reads_per_s);
-        let turn_s = opening_s.max(INVOKE_BYTES / platform.driver_bytes_per_s);
+        // them and Lambda can start them.
+        let opening_s = pass.exposed * reading_s / waves;
+        let invoking_s = workers * INVOKE_BYTES / platform.driver_bytes_per_s;
         let scale_up_s = if pass.is_cold {
             self.scale_up_s(workers)
         } else {
             0.0
         };
-        let waiting_s = (workers * turn_s / 2.0).max(scale_up_s);
-        let repair_s = (workers * FAULT_SHARE).min(1.0) * (overhead_s + cell_s);
-        let records = RECORDS_PER_SPAN * spans;
-        // Each invocation looks for the job's outcome as it starts and as it ends.
-        let reads = spans * (pass.opens + 2.0) + pass.reads + records;
-        let writes = pass.cells + records;
-        let requests_s = (reads / pass.reads_per_s).max(writes / pass.writes_per_s) + overhead_s;
-        self.forecast.seconds += (busy_s + waiting_s).max(requests_s) + repair_s;
+        let paced_s = paced_s(busy_s, opening_s.max(invoking_s)).max(busy_s + scale_up_s);
+        let repair_spans = if pass.is_followed_at_once {
+            STAGGERED_REPAIR_SPANS
+        } else {
+            REPAIR_SPANS
+        };
+        let repair_s =
+            (workers * FAULT_SHARE).min(1.0) * (NOTICE_S + repair_spans * (overhead_s + cell_s));
+        let requests_s =
+            if pass.exposed == 0.0 { reading_s } else { 0.0 }.max(writes / pass.writes_per_s);
+        self.forecast.seconds += paced_s.max(requests_s + overhead_s) + repair_s;
+        if pass.reads_per_s == platform.reads_per_s {
+            self.reading_s += reading_s;
+        }
+        self.last_share_s = share_s;
 
         let usage = &mut self.forecast.usage;
         usage.invocations += spans as u64;
         usage.requests.get += reads as u64;
         usage.requests.put += writes as u64;
-        usage.add_time(platform.billed_bytes(pass.memory_bytes), workers * busy_s);
+        usage.add_time(
+            platform.billed_bytes(pass.memory_bytes),
+            workers * busy_s * WASTE_FACTOR,
+        );
     }
 
     /// Adds the stage record and the cuts before `pass`, and the digests that those are made from.
@@ -234,24 +284,21 @@ impl Model<'_> {
         let index_bytes =
             Index::size_hint(&self.problem.layout, group_bytes, merge.blocks.bytes) as f64;
         let fan_in = f64::from(merge.fan_in);
-        self.forecast.seconds += if pass == 1 {
+        let seconds = if pass == 1 {
             self.round_trip_s() + self.brief_step_s(fan_in, index_bytes)
         } else {
-            let objects = objects_per_source * fan_in * f64::from(groups);
-            let queue_s = objects / self.platform.intermediate_reads_per_s() / 2.0;
             let cut_s = self.brief_step_s(fan_in, index_bytes / self.workers.min(32.0));
-            self.brief_step_s(objects_per_source, 0.0) + queue_s + cut_s
+            self.brief_step_s(objects_per_source, 0.0) + cut_s
         };
+        self.forecast.seconds += BRIEF_STEP_FACTOR * seconds;
     }
 
     /// Adds finding the input and claiming the job, and committing a result of `parts` files.
     fn add_driver(&mut self, parts: f64) {
-        let platform = self.platform;
-        let listed = self.problem.files as f64 + parts;
-        self.forecast.seconds += DRIVER_ROUND_TRIPS * self.round_trip_s()
-            + LISTED_BYTES * listed / platform.link_bytes_per_s
-            + PART_BYTES * parts / platform.driver_bytes_per_s;
-        self.forecast.usage.requests.list += 1 + listed as u64 / 1000;
+        let files = self.problem.files as f64;
+        self.forecast.seconds +=
+            DRIVER_ROUND_TRIPS * self.round_trip_s() + INPUT_FILE_S * files + PART_S * parts;
+        self.forecast.usage.requests.list += 1 + (files + 3.0 * parts) as u64 / 1000;
     }
 
     /// The time for one invocation to make `reads` reads of `bytes` in all, and one write.
@@ -268,5 +315,15 @@ impl Model<'_> {
     fn scale_up_s(&self, workers: f64) -> f64 {
         let late = (workers - f64::from(self.platform.burst_workers)).max(0.0);
         late * late / self.platform.new_workers_per_s / 2.0 / workers
+    }
+}
+
+/// How long workers take who are each `busy_s` on average, if they start one after another over
+/// `starting_s` and early ones are given more. If that is long, the last ones are never started.
+fn paced_s(busy_s: f64, starting_s: f64) -> f64 {
+    if starting_s < 2.0 * busy_s {
+        busy_s + starting_s / 2.0
+    } else {
+        (2.0 * busy_s * starting_s).sqrt()
     }
 }

@@ -8,7 +8,7 @@ use crate::platform::Platform;
 const SORT_S: f64 = 0.9;
 const MERGE_S: f64 = 0.55;
 /// For each GB that crosses the link in either direction, mostly in TLS and the kernel.
-const TRANSFER_S: f64 = 1.1;
+const TRANSFER_S: f64 = 1.2;
 /// For each GB of records, to compress and to expand.
 const LZ4_S: (f64, f64) = (1.2, 0.3);
 const ZSTD_S: (f64, f64) = (1.8, 0.6);
