@@ -17,33 +17,34 @@ use crate::platform::Platform;
 const FAULT_SHARE: f64 = 0.02;
 /// What the last fault of a pass costs: the time to notice it, and this many times the time of a
 /// span of one cell.
-const NOTICE_S: f64 = 0.3;
-const REPAIR_SPANS: f64 = 0.8;
+const NOTICE_S: f64 = 0.6;
+const REPAIR_SPANS: f64 = 0.6;
 /// The same if the next pass has other groups to get on with meanwhile.
-const STAGGERED_REPAIR_SPANS: f64 = 0.2;
+const STAGGERED_REPAIR_SPANS: f64 = 0.35;
 /// Spans end at the edges of groups and are replaced at faults, so there are more than workers.
-const SPANS_PER_WORKER: f64 = 1.4;
-/// The share of the store's read rate that a job gets, since it must stay clear of refusals.
-const READ_SHARE: f64 = 0.95;
-/// The share of its wait for the store that a merge still pays if its groups start one by one.
-const STAGGERED_SHARE: f64 = 0.7;
-/// The same if they all start together. It is over 1, because the first spans are sized by a guess.
-const BARRIER_SHARE: f64 = 1.1;
+const SPANS_PER_WORKER: f64 = 1.35;
+/// How much of the time that the store needs for a merge's reads its workers' starts are spread
+/// over. The other reads are made while they work, or while the pass before does.
+const OPENING_SHARE: f64 = 0.85;
+/// The same wait is shorter by this many times what the pass before loses at its end.
+const HEAD_START_FACTOR: f64 = 1.0;
 /// The share of the last pass that is left when its last span has opened its sources.
-const DRAIN_SHARE: f64 = 0.5;
-/// How many times a worker writes its record in one span, and the driver reads it.
-const RECORDS_PER_SPAN: f64 = 7.0;
+const DRAIN_SHARE: f64 = 0.4;
+/// A worker writes its record when it has opened, when it ends, and in between after each period,
+/// up to a limit. The driver reads most of those.
+const RECORD_PERIOD_S: f64 = 3.0;
+const MOST_RECORDS_PER_SPAN: f64 = 8.0;
 /// How many times longer a brief step takes than its requests and bytes alone.
-const BRIEF_STEP_FACTOR: f64 = 1.8;
+const BRIEF_STEP_FACTOR: f64 = 1.7;
 /// The requests that a driver makes one after another, before the first worker and after the last.
-const DRIVER_ROUND_TRIPS: f64 = 7.0;
+const DRIVER_ROUND_TRIPS: f64 = 4.0;
 /// Worker time that is paid for besides the work: copies, slow workers and waits for the store.
-const WASTE_FACTOR: f64 = 1.05;
+const WASTE_FACTOR: f64 = 1.04;
 /// What crosses the driver's link for each invocation.
 const INVOKE_BYTES: f64 = 2100.0;
 /// The time that listing takes for each file of the input, and the commit for each of the result.
 const INPUT_FILE_S: f64 = 10e-6;
-const PART_S: f64 = 45e-6;
+const PART_S: f64 = 30e-6;
 
 /// What a plan is expected to take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -71,8 +72,8 @@ struct Pass {
     overread_bytes: f64,
     /// Whether memory holds a second cell, so that downloads and uploads overlap.
     overlaps: bool,
-    /// The share of the wait for openings that is not hidden behind other work.
-    exposed: f64,
+    /// Whether its spans must open all their sources before they can start.
+    merges: bool,
     /// Whether its workers have to be started, because the pass before had none of their size.
     is_cold: bool,
     /// Whether the next pass can start on some groups before this one has ended.
@@ -90,6 +91,7 @@ impl Forecast {
             forecast: Self::default(),
             reading_s: 0.0,
             last_share_s: 0.0,
+            head_start_s: 0.0,
         };
         let sort = model.sort_pass();
         model.add(&sort);
@@ -122,6 +124,8 @@ struct Model<'a> {
     reading_s: f64,
     /// A worker's share of the latest pass.
     last_share_s: f64,
+    /// How long its slots are half idle at its end, if the next pass has begun by then.
+    head_start_s: f64,
 }
 
 impl Model<'_> {
@@ -181,8 +185,7 @@ impl Model<'_> {
             writes_per_s: self.writes_per_s(0),
             overread_bytes: 0.0,
             overlaps: problem.bytes / u64::from(plan.runs) <= overlapping,
-            // Its reads are spread over the whole pass.
-            exposed: 0.0,
+            merges: false,
             is_cold: true,
             is_followed_at_once: plan.passes() > 2,
         }
@@ -207,11 +210,7 @@ impl Model<'_> {
             writes_per_s: self.writes_per_s(pass),
             overread_bytes: fan_in * merge.blocks.bytes as f64 / self.encoding(pass).ratio,
             overlaps: true,
-            exposed: if groups > 2 {
-                STAGGERED_SHARE
-            } else {
-                BARRIER_SHARE
-            },
+            merges: true,
             is_cold: size(pass) != size(pass - 1),
             is_followed_at_once: pass + 2 < self.plan.passes(),
         }
@@ -236,15 +235,21 @@ impl Model<'_> {
             self.brief_step_s(pass.opens, pass.overread_bytes) + making_s.min(uploading_s);
         let busy_s = share_s + waves * overhead_s;
 
-        let records = RECORDS_PER_SPAN * spans;
+        let records = spans * (2.0 + share_s / waves / RECORD_PERIOD_S).min(MOST_RECORDS_PER_SPAN);
         // Each invocation looks for the job's outcome as it starts and as it ends.
         let reads = spans * (pass.opens + 2.0) + pass.reads + records;
         let writes = pass.cells + records;
-        let reading_s = reads / (READ_SHARE * pass.reads_per_s);
+        let reading_s = reads / pass.reads_per_s;
 
         // Spans start as fast as the store lets them open their streams, the driver can invoke
         // them and Lambda can start them.
-        let opening_s = pass.exposed * reading_s / waves;
+        let opening_s = if pass.merges {
+            OPENING_SHARE * reading_s / waves
+        } else {
+            0.0
+        };
+        // While slots are held by the last uploads of the pass before, the store catches up.
+        let opening_s = (opening_s - HEAD_START_FACTOR * self.head_start_s).max(0.0);
         let invoking_s = workers * INVOKE_BYTES / platform.driver_bytes_per_s;
         let scale_up_s = if pass.is_cold {
             self.scale_up_s(workers)
@@ -260,12 +265,17 @@ impl Model<'_> {
         let repair_s =
             (workers * FAULT_SHARE).min(1.0) * (NOTICE_S + repair_spans * (overhead_s + cell_s));
         let requests_s =
-            if pass.exposed == 0.0 { reading_s } else { 0.0 }.max(writes / pass.writes_per_s);
+            (writes / pass.writes_per_s).max(if pass.merges { 0.0 } else { reading_s });
         self.forecast.seconds += paced_s.max(requests_s + overhead_s) + repair_s;
         if pass.reads_per_s == platform.reads_per_s {
             self.reading_s += reading_s;
         }
         self.last_share_s = share_s;
+        self.head_start_s = if pass.is_followed_at_once {
+            overhead_s
+        } else {
+            0.0
+        };
 
         let usage = &mut self.forecast.usage;
         usage.invocations += spans as u64;

@@ -12,9 +12,10 @@ use crate::formats::frame::Codec;
 use crate::plan::Plan;
 use crate::platform::Platform;
 
-/// Plans are ranked by what is preferred, times the other to this power. So a plan that costs half
-/// as much may be 7% slower, or the reverse.
-const SECOND_CHOICE_WEIGHT: f64 = 0.1;
+/// Plans are ranked by what is preferred, times the other to a power. So a plan that costs half as
+/// much may be 5% slower, and when cost is preferred, one that is twice as fast may cost 15% more.
+const COST_WEIGHT: f64 = 0.07;
+const TIME_WEIGHT: f64 = 0.2;
 const RUN_RUNGS: usize = 14;
 const MOST_NARROWING: u8 = 10;
 
@@ -190,8 +191,8 @@ impl Search<'_> {
         let Forecast { seconds, usage } = Forecast::new(self.problem, self.platform, plan);
         let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
         match self.problem.prefer {
-            Prefer::Time => seconds * dollars.powf(SECOND_CHOICE_WEIGHT),
-            Prefer::Cost => dollars * seconds.powf(SECOND_CHOICE_WEIGHT),
+            Prefer::Time => seconds * dollars.powf(COST_WEIGHT),
+            Prefer::Cost => dollars * seconds.powf(TIME_WEIGHT),
         }
     }
 }

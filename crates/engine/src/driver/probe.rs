@@ -4,6 +4,10 @@
 //! them. Other hosts of the same protocol give each worker a whole core. The first pass cannot
 //! learn which from earlier stages, so one brief invocation finds out.
 
+use std::time::Duration;
+
+use skysort_core::scheduler::Ticket;
+use tokio::time::timeout;
 use skysort_core::planner::{self, Problem};
 use skysort_core::report::Report;
 use skysort_core::step::{Kind, Span, Step, StepId};
@@ -13,20 +17,23 @@ use super::ledger::Ledger;
 use super::run::Run;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
-use crate::error::Result;
 use crate::store::Store;
+
+/// Enough for a cold start and the probe itself.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Corrects the platform of `fleet`, if a whole processor would change the codec for `problem`.
+    /// Returns whether it did.
     pub(super) async fn probe_processor(
         &self,
         problem: &Problem,
         output: &Store,
         fleet: &mut Fleet,
         ledger: &mut Ledger,
-    ) -> Result<()> {
+    ) -> bool {
         if !planner::is_short_of_processor(problem, &fleet.platform) {
-            return Ok(());
+            return false;
         }
         let mut probe = Probe::default();
         let run = Run {
@@ -44,7 +51,12 @@ impl Client {
             stored: Vec::new(),
             workflow: &mut probe,
         };
-        self.run_once(fleet, run, ledger).await?;
+        let first_ticket = ledger.next_ticket();
+        // The answer only refines a plan, so it is not worth a wait, and its loss is no failure.
+        let answer = timeout(LONGEST_WAIT, self.run_once(fleet, run, ledger)).await;
+        if !matches!(answer, Ok(Ok(_))) {
+            (first_ticket..ledger.next_ticket()).for_each(|ticket| ledger.expire(Ticket(ticket)));
+        }
         tracing::info!(
             processors = probe.processors,
             "measured a worker's share of a processor"
@@ -52,7 +64,7 @@ impl Client {
         if let Some(processors) = probe.processors {
             fleet.platform = fleet.platform.with_processors(processors);
         }
-        Ok(())
+ probe.processors.is_some()
     }
 }
 
