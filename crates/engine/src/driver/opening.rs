@@ -117,11 +117,15 @@ impl Client {
             Some(latest) if !request.restart || latest.is_committed() => (latest, false, None),
             previous => {
                 let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
-// A job that is refused, or only previewed, starts no probe.
-let mut job = self.design(request, &input, &fleet, ledger.prices())?;
-if intent == Intent::Sort && self.probe_processor(&input.problem, &output.store, &mut fleet, &mut ledger).await {
-    job.plan = planner::plan(&input.problem, &fleet.platform)?;
-}
+                // A job that is refused, or only previewed, starts no probe.
+                let mut job = self.design(request, &input, &fleet, ledger.prices())?;
+                if intent == Intent::Sort
+                    && self
+                        .probe_processor(&input.problem, &output.store, &mut fleet, &mut ledger)
+                        .await
+                {
+                    job.plan = planner::plan(&input.problem, &fleet.platform)?;
+                }
                 (StoredJob::new(Generation(number), job), true, previous)
             }
         };

@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use skysort_core::scheduler::Ticket;
-use tokio::time::timeout;
 use skysort_core::planner::{self, Problem};
 use skysort_core::report::Report;
+use skysort_core::scheduler::Ticket;
 use skysort_core::step::{Kind, Span, Step, StepId};
 use skysort_core::task::Work;
+use tokio::time::timeout;
 
 use super::ledger::Ledger;
 use super::run::Run;
@@ -64,7 +64,7 @@ impl Client {
         if let Some(processors) = probe.processors {
             fleet.platform = fleet.platform.with_processors(processors);
         }
- probe.processors.is_some()
+        probe.processors.is_some()
     }
 }
 
