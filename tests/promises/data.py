@@ -28,6 +28,12 @@ class Dataset:
     files: dict[str, bytes]
     description: str
 
+    def recut(self, file_bytes: int) -> "Dataset":
+        """The same records, in files of that size."""
+        whole = b"".join(self.files.values())
+        files = {f"{at}.dat": whole[at : at + file_bytes] for at in range(0, len(whole), file_bytes)}
+        return Dataset(self.layout, files, f"{self.description}, recut into {len(files)} files")
+
     def expected(self) -> Contents:
         joined = b"".join(self.files[name] for name in sorted(self.files, key=str.encode))
         rows = np.frombuffer(joined, np.uint8).reshape(-1, self.layout.record_size)

@@ -117,6 +117,8 @@ class _Forwarder(BaseHTTPRequestHandler):
             except http.client.IncompleteRead as cut:
                 exchange.reply, missing = cut.partial, cut.expected or 1
         entry.update(at=time.time(), status=exchange.status, received=len(exchange.reply))
+        if exchange.op == "get" and b'"phase":"ended"' in exchange.reply:
+            entry["last_record"] = True
         if not self.server.lets_through("after", exchange):
             return
         self.send_response_only(exchange.status)

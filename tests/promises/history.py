@@ -50,6 +50,7 @@ class History:
             if key
         ]
         self._attempt_writes = self.stored(ATTEMPT)
+        self._last_records = {it["key"] for sort in record.sorts for it in sort.traffic if "last_record" in it}
         self._by_worker: dict[str, list[Json]] = defaultdict(list)
         self._asked_for: dict[str, float] = {}
         for invocation in sorted(invocations, key=lambda invocation: invocation["start"]):
@@ -104,11 +105,13 @@ class History:
         return [invocation for invocation in self.invocations if invocation["trigger"] == "synchronous"]
 
     def known_end(self, invocation: Json) -> float:
-        """When it ended or, if it ran to its end, said so in its last record.
+        """When it ended, or stored the record that says so.
 
         A worker that is frozen after that cannot be told from one whose reply was swallowed.
         """
-        if invocation["fate"] != "ok":
+        lease = invocation["request"].get("lease")
+        read_as_ended = lease and self.record.output + lease["name"] in self._last_records
+        if invocation["fate"] != "ok" and not read_as_ended:
             return float(invocation["end"])
         records = (c.request for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
         return float(max((request["began"] for request in records), default=invocation["end"]))

@@ -7,13 +7,13 @@ import re
 
 from boto3.s3.transfer import TransferConfig
 
-from ..data import STANDARD, Dataset
+from ..data import STANDARD
 from ..gate import Exchange, Trap
 from ..history import PART
 from ..job import Job
 from ..processes import wait_until
 from ..steps import STEPS, alter, invoking, reaches, stop_at
-from ..trial import Trial, scenario
+from ..trial import MB, Trial, scenario
 
 SMALLEST_PART = 5 * 2**20
 
@@ -74,12 +74,12 @@ def damaged_job_record_blocks_nothing(trial: Trial) -> None:
 
 def _misread_for_a_while(trial: Trial, in_parts: bool) -> None:
     """Several workers share one file. Their first reads of it are flipped, and all later ones are sound."""
-    drawn = trial.dataset(trial.rng.uniform(30, 45), STANDARD)
-    whole = b"".join(drawn.files.values())
-    job = trial.job(Dataset(STANDARD, {"one.dat": whole}, f"{drawn.description}, joined"), trial.options("3"))
+    dataset = trial.dataset(trial.rng.uniform(30, 45), STANDARD).recut(45 * MB)
+    [(name, whole)] = dataset.files.items()
+    job = trial.job(dataset, trial.options("3"))
     job.record.damaged = True
     if in_parts:
-        key, bucket = job.input + "one.dat", trial.cloud.bucket
+        key, bucket = job.input + name, trial.cloud.bucket
         config = TransferConfig(multipart_threshold=SMALLEST_PART, multipart_chunksize=SMALLEST_PART)
         with job.intervening(key):
             bucket.client.upload_fileobj(

@@ -77,9 +77,7 @@ def quota_below_the_workers_asked_for(trial: Trial) -> None:
 def many_files_and_cells(trial: Trial) -> None:
     """Input and result both need several pages of a listing, and the job several drivers."""
     trial.start_cloud("--latency 1ms --link 2MiB --kill 3% --invoke-twice 5%")
-    dataset = trial.dataset(30, STANDARD)
-    whole = b"".join(dataset.files.values())
-    dataset.files = {f"{at}.dat": whole[at : at + 25_000] for at in range(0, len(whole), 25_000)}
+    dataset = trial.dataset(30, STANDARD).recut(25_000)
     job = trial.job(dataset, f"--workers 24 --passes {trial.rng.choice('234')} --file-size 25KB")
     for pattern, count in (("runs-", 5), ("part-", 300), ("part-", 1050)):
         run = job.start("sort")

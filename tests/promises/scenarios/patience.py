@@ -53,6 +53,14 @@ def every_invoke_is_cut(trial: Trial) -> None:
     job.finish(job.start("sort", PATIENCE))
 
 
+@scenario(repeats=2)
+def every_reply_is_lost_with_many_files(trial: Trial) -> None:
+    """A worker lists this input, before there is a job whose records could stand in for its reply."""
+    trial.start_cloud(("--swallow-reply 100%", "--cut-invoke 100%")[trial.seed % 2])
+    job = trial.job(trial.dataset(12, STANDARD).recut(10_000), trial.options("2"))
+    job.finish(job.start("sort", PATIENCE))
+
+
 @scenario(repeats=2, quick=True, needs="outage")
 def driver_starts_in_an_outage(trial: Trial) -> None:
     job = trial.staged_job()
