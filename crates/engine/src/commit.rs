@@ -18,11 +18,14 @@ use skysort_core::report::Report;
 use skysort_core::task::Stop;
 use tokio::time::Instant;
 
-use crate::store::{Condition, END, Object, Payload, READS_AT_ONCE, Store, StoreError, optional};
+use crate::store::{Condition, END, Object, Payload, Store, StoreError, optional};
 use crate::worker::{Cell, Invocation, Outbox, store_stop};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
+/// The whole job waits for a worker's tally, and nothing else reads then. At 45 ms a read, this
+/// many at once are about what one partition serves.
+const READS_OF_A_TALLY: usize = 256;
 /// How much of a local part is read at a time.
 const READ_BYTES: u64 = 1 << 20;
 
@@ -55,7 +58,7 @@ impl Parts {
         let listed = self.store.cells(job, Series::Parts, 0..parts).await?;
         let listed = BTreeMap::from_iter(listed);
         let checks = stream::iter(0..parts).map(|cell| self.check(cell, listed.get(&cell)));
-        let checks: Vec<_> = checks.buffered(READS_AT_ONCE).try_collect().await?;
+        let checks: Vec<_> = checks.buffered(READS_OF_A_TALLY).try_collect().await?;
         let mut damaged = BTreeMap::new();
         for (check, cell) in checks.into_iter().zip(0..) {
             match check {
@@ -202,6 +205,7 @@ pub async fn serve(
     task: &CommitTask,
     outbox: Outbox,
 ) -> std::result::Result<(), Stop> {
+    invocation.stores.keep_reads_in_flight(READS_OF_A_TALLY);
     let finding = perform(&invocation.output, task)
         .await
         .map_err(store_stop)?;

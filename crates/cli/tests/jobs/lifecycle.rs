@@ -103,7 +103,10 @@ fn another_job_is_refused_with_what_differs() {
                     .fails(1, &["different job", difference, advice]);
                 assert_eq!(world.names("out/_job/"), before);
             };
-            refused("sort @in/ @out/ --key-size 9", "--key-size 10, not");
+            refused(
+                "sort @in/ @out/ --key-size 9",
+                "key of 10 bytes at offset 0, not",
+            );
             world.put("other/a", b"");
             refused("sort @other/ @out/", "other/");
             world.put("in/c", b"");

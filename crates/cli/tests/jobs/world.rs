@@ -9,8 +9,13 @@ use std::time::{Duration, Instant};
 
 use aws_sdk_s3::config::{BehaviorVersion, Credentials, Region};
 use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::formats::session::Session;
+use skysort_core::report::{Phase, Report};
 use skysort_engine::aws;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -65,6 +70,31 @@ impl World {
         process.signal(Signal::TERM);
         process.wait();
         self.start_cloud("");
+        // The next driver would wait a minute for workers that could be frozen and not dead.
+        for name in self.names("/attempts/") {
+            self.reseal(&name, |record: &mut Report| record.phase = Phase::Ended);
+        }
+        let is_page = |name: &String| name.matches('.').count() > 2;
+        for name in self
+            .names(".session-")
+            .into_iter()
+            .filter(|name| !is_page(name))
+        {
+            self.reseal(&name, |session: &mut Session| {
+                session
+                    .attempts
+                    .iter_mut()
+                    .for_each(|it| it.estimated = false);
+            });
+        }
+    }
+
+    fn reseal<T: Serialize + DeserializeOwned>(&self, name: &str, change: impl FnOnce(&mut T)) {
+        self.edit(name, |bytes| {
+            let mut record = unseal(bytes).unwrap();
+            change(&mut record);
+            *bytes = seal(&record);
+        });
     }
 
     fn start_cloud(&mut self, options: &str) {

@@ -135,9 +135,6 @@ pub struct Launch {
     pub lease_s: f32,
 }
 
-/// The earlier name of [`AttemptEntry`].
-pub type Attempt = AttemptEntry;
-
 /// One invocation, as a line of the bill and of the report. The fields that it shares with [`Launch`] have the same meaning.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttemptEntry {
@@ -301,7 +298,8 @@ impl AttemptEntry {
         match self.kind {
             Kind::Sort | Kind::Scan => InputReads {
                 bytes: self.read_bytes.max(self.record_bytes),
-                requests: self.requests.get,
+                // It also looks for the job's outcome, at its start and at its end.
+                requests: self.requests.get.saturating_sub(2),
             },
             _ => InputReads::default(),
         }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use skysort_core::conduct::VANISHED;
 use skysort_core::cost::{Bill, InputReads, Usage};
 use skysort_core::formats::session::{AttemptEntry, Fate, Session};
 use skysort_core::names::DUPLICATE_SUFFIX;
@@ -47,7 +48,7 @@ pub(in crate::driver) struct Account {
     attempts: BTreeMap<AttemptId, AttemptEntry>,
     /// The attempts that records have added or corrected.
     pub amended: Vec<AttemptEntry>,
-    /// How many of its workers are still running.
+    /// How many of its workers may still be running.
     pub running: u32,
     /// What those have yet to cost.
     pub pending_dollars: f64,
@@ -152,16 +153,20 @@ impl Account {
             peers.add(&latest);
             heard.push((record, f64::from(launch.lease_s), known, latest));
         }
-        // A worker that has only just been started has no record yet.
-        let is_recent = self.age < DRIVER_SILENCE;
-        let outlived = self
-            .attempts
-            .iter()
-            .filter(|(_, it)| it.fate == Fate::Outlived);
-        let mut running: BTreeMap<_, _> = outlived.map(|(id, _)| (*id, is_recent)).collect();
+        // How long ago each worker that may be running was last heard of.
+        let mut silences = BTreeMap::new();
+        for (id, known) in self.attempts.iter().filter(|(_, it)| may_be_running(it)) {
+            let before_s = self.session.seconds - f64::from(known.end_s);
+            silences.insert(*id, self.age.as_secs_f64() + before_s.max(0.0));
+        }
         for (record, lease_s, known, mut latest) in heard {
-            let is_fresh = record.age.as_secs_f64() < silence_s(&latest, lease_s);
+            silences.remove(&record.id);
             if latest.estimated {
+                let age_s = record.age.as_secs_f64();
+                if may_be_running(&known) {
+                    silences.insert(record.id, age_s);
+                }
+                let is_fresh = age_s < silence_s(&latest, lease_s);
                 let recorded_s = f64::from(latest.billed_s);
                 // The driver's figure is older than the record if it did not see the death.
                 let is_timed = known.fate == Fate::Lost && known.billed_s >= latest.billed_s;
@@ -175,13 +180,12 @@ impl Account {
                     latest.fate = Fate::Lost;
                 }
             }
-            running.insert(record.id, latest.fate == Fate::Outlived);
             if self.attempts.insert(record.id, latest.clone()).as_ref() != Some(&latest) {
                 self.amended.push(latest);
             }
         }
-        running.retain(|_, is_running| *is_running);
-        self.count_running(running.keys(), &peers, purpose);
+        silences.retain(|_, silence_s| *silence_s < VANISHED.as_secs_f64());
+        self.count_running(silences.keys(), &peers, purpose);
         if !self.is_trusted(purpose) {
             self.add_up(driver_usage);
         }
@@ -221,6 +225,11 @@ impl Account {
             self.session.input += attempt.input();
         }
     }
+}
+
+/// Whether no one has seen it end. One that is only silent may be frozen.
+fn may_be_running(attempt: &AttemptEntry) -> bool {
+    attempt.estimated && (attempt.fate == Fate::Outlived || attempt.error.is_none())
 }
 
 #[cfg(test)]
@@ -279,6 +288,16 @@ mod tests {
             .into_iter()
             .map(|it| it.fate);
         assert!(fates.eq([Fate::Finished, Fate::Finished, Fate::Lost, Fate::Outlived]));
+    }
+
+    #[test]
+    fn a_silent_worker_keeps_its_slot_until_it_must_have_vanished() {
+        let running = |age| {
+            let unheard = account(age, 0, vec![launch(0, 4).into()]);
+            settled(unheard, &[(1, Phase::Working, 4, age)]).running
+        };
+        assert_eq!(running(VANISHED / 2), 2);
+        assert_eq!(running(VANISHED), 0);
     }
 
     #[test]

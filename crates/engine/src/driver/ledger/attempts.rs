@@ -129,6 +129,21 @@ impl Attempts {
         }
     }
 
+    /// Settles the workers that are left when the job has ended, and that have no record to say more.
+    /// One that has not been heard of goes on to open its sources, and stops at its first write.
+    pub fn outlive(&mut self) {
+        let running = std::mem::take(&mut self.running);
+        for running in running.into_values().filter(|it| !it.is_doubtful) {
+            let mut attempt = self.so_far(&running);
+            if running.known.billed_s == 0.0 && attempt.fate == Fate::Outlived {
+                let course = self.course(&running);
+                attempt = course.extend(&attempt, course.seconds / f64::from(attempt.cells + 1));
+                attempt.requests.get = attempt.requests.get.max(course.gets as u64);
+            }
+            self.settle(attempt);
+        }
+    }
+
     pub fn is_running(&self, attempt: &AttemptEntry) -> bool {
         attempt.copy == 0 && self.running.contains_key(&attempt.ticket)
     }
@@ -251,7 +266,11 @@ impl Attempts {
         if running.silence_s(age_s).is_none() {
             return course.extend(&running.known, age_s);
         }
-        let mut attempt = self.lost(running);
+        // An error would say that it was seen to die.
+        let mut attempt = AttemptEntry {
+            error: None,
+            ..self.lost(running)
+        };
         if !self.has_slept_since(&attempt) {
             attempt.billed_s +=
                 (self.silences.billed_s / f64::from(self.silences.count.max(1))) as f32;
@@ -345,6 +364,21 @@ mod tests {
         attempts.expire(1);
         assert_eq!(gb_seconds(&attempts), 9.0);
         assert_eq!(attempts.bill().usage.invocations, 1);
+    }
+
+    #[test]
+    fn a_copy_that_has_just_begun_when_the_job_ends_is_billed_for_its_openings() {
+        let mut attempts = Attempts::new(Prices::default(), 900.0);
+        let planned = Course {
+            seconds: 10.0,
+            gets: 24.0,
+            ..Course::default()
+        };
+        attempts.start(Running::new(launch(0, 4), true, planned));
+        stay_awake_until(&mut attempts, 1);
+        attempts.outlive();
+        assert_eq!(attempts.bill().usage.requests.get, 24);
+        assert_eq!(gb_seconds(&attempts), 2.0);
     }
 
     #[test]

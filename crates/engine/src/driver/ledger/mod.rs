@@ -316,6 +316,7 @@ impl Ledger {
         job.looking = None;
         let accounts = job.history.read(Some(own), Purpose::Archive).await?;
         self.adopt(accounts, Purpose::Archive);
+        self.attempts.outlive();
         let session = self.snapshot(false, usize::MAX);
         let job = self.job.as_mut().expect("it was there above");
         job.writer.extend(self.attempts.take_unsaved());
