@@ -113,8 +113,10 @@ class History:
         read_as_ended = lease and self.record.output + lease["name"] in self._last_records
         if invocation["fate"] != "ok" and not read_as_ended:
             return float(invocation["end"])
-        records = (c.request for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
-        return float(max((request["began"] for request in records), default=invocation["end"]))
+        records = [c.request for c in self._attempt_writes if self.invocation_of(c.request) is invocation]
+        # A write whose reply is late or lost is sent again.
+        tries = (request["began"] for request in records if request["etag"] == records[-1]["etag"])
+        return float(min(tries, default=invocation["end"]))
 
     def is_survey(self, request: Json) -> bool:
         """Whether it comes from a worker that lists the input in the driver's place."""
