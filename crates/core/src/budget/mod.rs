@@ -33,6 +33,15 @@ pub struct Buffers {
 }
 
 impl Buffers {
+    /// The largest socket carries 75 MiB/s over a round trip of 3 ms.
+    fn new(socket_bytes: u64) -> Self {
+        let socket_bytes = socket_bytes.clamp(16 << 10, 256 << 10);
+        Self {
+            socket_bytes,
+            read_bytes: socket_bytes.min(64 << 10),
+        }
+    }
+
     /// What they can hold together. Linux doubles the size that a socket asks for.
     pub fn held_bytes(self) -> u64 {
         2 * self.socket_bytes + self.read_bytes
@@ -48,8 +57,22 @@ pub struct MergeMemory {
     pub sip_bytes: u64,
     /// The most that sips may hold until every source is open. That leaves room for one cell.
     pub spare_bytes_while_opening: u64,
-    /// The most that they may hold after that. That leaves room for one cell to upload while the next is made.
+    /// The most that sips and stripes may hold after that. That leaves room for one cell to upload while the next is
+    /// made.
     pub spare_bytes: u64,
+    /// The usual size of a cell.
+    pub cell_bytes: u64,
+}
+
+impl MergeMemory {
+    /// The most that sips may hold in a span of `cells`, once every source is open.
+    ///
+    /// What a sip downloads is not merged until later, so for that long the uploads have nothing to send, and they
+    /// cannot catch up. With this limit, sips make a span at most a twentieth longer, however slow the link is.
+    pub fn sipped_bytes(&self, cells: u32) -> u64 {
+        self.spare_bytes
+            .min(self.cell_bytes * u64::from(cells) / 20)
+    }
 }
 
 /// A chunk is at least this many pages, unless a page is one record.
@@ -82,20 +105,17 @@ impl Budget {
     }
 
     /// The buffers of each of `connections`. Linux starts to drop packets when all of TCP's buffers take a sixteenth
-    /// of the memory, so together they get a twentieth. The largest carries 75 MiB/s over a round trip of 3 ms;
-    /// a larger one would make sips larger too.
+    /// of the memory, so together they get a twentieth.
     pub fn buffers(&self, connections: u32) -> Buffers {
         let share = self.memory_bytes / 20 / u64::from(connections.max(1));
-        let socket_bytes = (share / 2).clamp(16 << 10, 256 << 10);
-        Buffers {
-            socket_bytes,
-            read_bytes: socket_bytes.min(64 << 10),
-        }
+        Buffers::new(share / 2)
     }
 
-    /// The buffers of each connection of a merge.
+    /// The buffers of each connection of a merge. They fill before anything is merged, and a sip must empty them, so
+    /// they are smaller than those of connections that are always read.
     pub fn merge_buffers(&self, fan_in: u32) -> Buffers {
-        self.buffers(merge_connections(fan_in))
+        let allowed = self.buffers(merge_connections(fan_in)).socket_bytes;
+        Buffers::new(allowed.min(self.memory_bytes / 8192).min(128 << 10))
     }
 
     /// The unit in which a worker holds sorted records and cells.
@@ -171,6 +191,7 @@ impl Budget {
             sip_bytes: self.merge_buffers(group.fan_in()).held_bytes(),
             spare_bytes_while_opening: spare_beside(largest),
             spare_bytes: spare_beside(largest.max(2 * usual)),
+            cell_bytes: usual,
         }
     }
 
@@ -230,6 +251,19 @@ mod tests {
             let pools = (1..900).map(|fan_in| budget.merge_pool_bytes(fan_in, 1000));
             assert!(pools.rev().is_sorted(), "{budget:?}");
         }
+    }
+
+    #[test]
+    fn sips_hold_a_small_share_of_a_short_span_however_much_memory_is_spare() {
+        let memory = MergeMemory {
+            pool_bytes: 400 * MIB,
+            sip_bytes: MIB / 4,
+            spare_bytes_while_opening: 390 * MIB,
+            spare_bytes: 380 * MIB,
+            cell_bytes: 10 * MIB,
+        };
+        assert_eq!(memory.sipped_bytes(10), 5 * MIB);
+        assert_eq!(memory.sipped_bytes(1000), memory.spare_bytes);
     }
 
     #[test]

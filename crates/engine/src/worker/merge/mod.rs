@@ -11,7 +11,6 @@ use std::sync::Arc;
 use skysort_core::records::Merger;
 use skysort_core::task::{Group, Stop};
 use source::Sources;
-use spare::Spare;
 use tokio::task::JoinSet;
 
 use super::cell::{BlockWriter, write_plain};
@@ -29,15 +28,13 @@ pub(super) async fn run(
     let cells = invocation.task.cells.clone();
     let cuts = fetch::cuts(invocation, group, cells.start..cells.end + 1).await?;
 
-    let memory = invocation.budget.merge(group);
+    let pool_bytes = invocation.budget.merge(group).pool_bytes;
     let page_bytes = invocation.budget.page_bytes();
-    let pool = Pool::new(page_bytes, memory.pool_bytes / page_bytes);
-    let spare = Arc::new(Spare::new(pool.clone(), page_bytes, memory.sip_bytes));
-    spare.limit(memory.spare_bytes_while_opening);
+    let pool = Pool::new(page_bytes, pool_bytes / page_bytes);
     let sources = Arc::new(Sources::new(
         invocation,
         group,
-        spare.clone(),
+        pool.clone(),
         outbox.clone(),
     ));
 
@@ -57,7 +54,6 @@ pub(super) async fn run(
     let mut writer = (target.blocks).map(|blocks| BlockWriter::new(layout, blocks, pool.clone()));
     compute(move || {
         let mut merger = Merger::new(layout, streams)?;
-        spare.limit(memory.spare_bytes);
         // Each stream's first block may start with records that belong to the cell before.
         let mut page = pool.blocking_page();
         while merger.fill(page.room(), points[0].as_ref())? > 0 {}

@@ -48,6 +48,8 @@ pub(super) struct Sources {
     layout: Layout,
     blocks: Pool,
     spare: Arc<Spare>,
+    /// The most that sips may hold once every source is open.
+    sipped_bytes: u64,
     expander: Mutex<Expander>,
     striping: Mutex<Striping>,
     started: Instant,
@@ -78,7 +80,9 @@ struct Download {
 }
 
 impl Sources {
-    pub fn new(invocation: &Invocation, group: &Group, spare: Arc<Spare>, outbox: Outbox) -> Self {
+    /// The sources of `group`, which may read ahead into what the cells leave of `pool`.
+    pub fn new(invocation: &Invocation, group: &Group, pool: Pool, outbox: Outbox) -> Self {
+        let memory = invocation.budget.merge(group);
         Self {
             store: invocation.output.clone(),
             job: invocation.task.context.job,
@@ -86,12 +90,10 @@ impl Sources {
             layout: invocation.layout,
             // For each source, a block that is being merged and one that is arriving.
             blocks: Pool::new(group.block_bytes, 2 * u64::from(group.fan_in())),
-            spare,
+            spare: Arc::new(Spare::new(pool, invocation.budget.page_bytes(), memory)),
+            sipped_bytes: memory.sipped_bytes(invocation.task.cells.len() as u32),
             expander: Mutex::default(),
-            striping: Mutex::new(Striping::new(
-                group.fan_in(),
-                invocation.budget.merge(group).spare_bytes,
-            )),
+            striping: Mutex::new(Striping::new(group.fan_in(), memory.spare_bytes)),
             started: Instant::now(),
             ahead: Arc::new(Semaphore::new(OPENED_AHEAD as usize)),
             unopened: AtomicU32::new(group.fan_in()),
@@ -124,6 +126,7 @@ impl Sources {
 
     fn count_opened(&self) {
         if self.unopened.fetch_sub(1, Relaxed) == 1 {
+            self.spare.limit_sips(self.sipped_bytes);
             self.outbox.advance(0);
         }
     }

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use skysort_core::budget::MergeMemory;
+
 use crate::store::{Reader, StoreError};
 use crate::worker::pool::{Page, Pool};
 
@@ -12,8 +14,9 @@ pub(super) struct Spare {
     page_bytes: u64,
     /// How much a stream must read for the store to see it move.
     pub sip_bytes: u64,
-    lent_pages: AtomicU64,
-    most_pages: AtomicU64,
+    lent_bytes: AtomicU64,
+    sip_limit: AtomicU64,
+    stripe_limit: u64,
 }
 
 /// A page that counts as lent until it is dropped.
@@ -23,49 +26,53 @@ pub(super) struct SparePage {
 }
 
 impl Spare {
-    /// It lends nothing until it is given a [`limit`](Self::limit).
-    pub fn new(pool: Pool, page_bytes: u64, sip_bytes: u64) -> Self {
+    /// Spare memory for a merge whose sources have yet to open.
+    pub fn new(pool: Pool, page_bytes: u64, memory: MergeMemory) -> Self {
         Self {
             pool,
             page_bytes,
-            sip_bytes,
-            lent_pages: AtomicU64::new(0),
-            most_pages: AtomicU64::new(0),
+            sip_bytes: memory.sip_bytes,
+            lent_bytes: AtomicU64::new(0),
+            sip_limit: AtomicU64::new(memory.spare_bytes_while_opening),
+            stripe_limit: memory.spare_bytes,
         }
     }
 
-    /// From now on, lends a page only while less than `bytes` are lent.
-    pub fn limit(&self, bytes: u64) {
-        self.most_pages.store(bytes / self.page_bytes, Relaxed);
+    /// From now on, no sip takes what is lent above `bytes`.
+    pub fn limit_sips(&self, bytes: u64) {
+        self.sip_limit.store(bytes, Relaxed);
+    }
+
+    /// A page for a sip.
+    pub fn sip_page(self: &Arc<Self>) -> Option<SparePage> {
+        self.lend(1, self.sip_limit.load(Relaxed))?.pop()
+    }
+
+    /// As many whole pages as a stripe of `bytes` holds.
+    pub fn stripe_pages(self: &Arc<Self>, bytes: u64) -> Option<Vec<SparePage>> {
+        self.lend((bytes / self.page_bytes).max(1), self.stripe_limit)
     }
 
     /// Only the I/O thread takes pages, so nothing comes between the check and the count.
-    pub fn page(self: &Arc<Self>) -> Option<SparePage> {
-        if self.lent_pages.load(Relaxed) >= self.most_pages.load(Relaxed) {
+    fn lend(self: &Arc<Self>, pages: u64, limit: u64) -> Option<Vec<SparePage>> {
+        if self.lent_bytes() + pages * self.page_bytes > limit {
             return None;
         }
-        let page = self.pool.try_page()?;
-        self.lent_pages.fetch_add(1, Relaxed);
-        let spare = self.clone();
-        Some(SparePage { page, spare })
-    }
-
-    /// As many whole pages as `bytes` hold, or none.
-    pub fn pages(self: &Arc<Self>, bytes: u64) -> Option<Vec<SparePage>> {
-        let count = (bytes / self.page_bytes).max(1);
-        if self.lent_pages.load(Relaxed) + count > self.most_pages.load(Relaxed) {
-            return None;
-        }
-        (0..count).map(|_| self.page()).collect()
+        let page = |_| {
+            let page = self.pool.try_page()?;
+            self.lent_bytes.fetch_add(self.page_bytes, Relaxed);
+            let spare = self.clone();
+            Some(SparePage { page, spare })
+        };
+        (0..pages).map(page).collect()
     }
 
     pub fn page_bytes(&self) -> u64 {
         self.page_bytes
     }
 
-    #[cfg(test)]
     pub fn lent_bytes(&self) -> u64 {
-        self.lent_pages.load(Relaxed) * self.page_bytes
+        self.lent_bytes.load(Relaxed)
     }
 }
 
@@ -82,6 +89,8 @@ impl SparePage {
 
 impl Drop for SparePage {
     fn drop(&mut self) {
-        self.spare.lent_pages.fetch_sub(1, Relaxed);
+        self.spare
+            .lent_bytes
+            .fetch_sub(self.spare.page_bytes, Relaxed);
     }
 }

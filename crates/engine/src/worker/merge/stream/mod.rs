@@ -126,7 +126,7 @@ impl Stream {
             if start >= self.range.end {
                 return;
             }
-            let Some(pages) = self.spare.pages(stripe_bytes) else {
+            let Some(pages) = self.spare.stripe_pages(stripe_bytes) else {
                 return;
             };
             let room = pages.len() as u64 * self.spare.page_bytes();
@@ -186,7 +186,7 @@ impl Stream {
     /// Reads a page. The sip stays due until it has read enough.
     async fn sip(&mut self) -> Result<(), StoreError> {
         let limit = self.reader_bytes();
-        let Some((reader, mut page)) = self.reader.as_mut().zip(self.spare.page()) else {
+        let Some((reader, mut page)) = self.reader.as_mut().zip(self.spare.sip_page()) else {
             self.sip_due = None;
             return Ok(());
         };

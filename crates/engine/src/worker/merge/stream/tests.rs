@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use skysort_core::budget::MergeMemory;
 use tokio::time::sleep;
 
 use super::*;
@@ -72,8 +73,14 @@ async fn requests(pause: Duration, spare_bytes: u64, stripes: Range<u64>) -> u64
     let patience = Duration::from_secs(60);
     let stores = Stores::with_backends(|_| Arc::new(Impatient), patience, Box::new(drop), 0);
     let folder = stores.open(&"s3://bucket/".parse().unwrap());
-    let spare = Arc::new(Spare::new(Pool::new(64, 1000), 64, 128));
-    spare.limit(spare_bytes);
+    let memory = MergeMemory {
+        pool_bytes: 64_000,
+        sip_bytes: 128,
+        spare_bytes_while_opening: spare_bytes,
+        spare_bytes,
+        cell_bytes: 0,
+    };
+    let spare = Arc::new(Spare::new(Pool::new(64, 1000), 64, memory));
     let opening = Stream::open(folder, "run".to_owned(), 0..END, spare.clone());
     let mut stream = opening.await.unwrap();
 
