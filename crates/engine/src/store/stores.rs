@@ -68,6 +68,11 @@ impl Stores {
         self.policy.keep_reads_in_flight(reads);
     }
 
+    /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no limit.
+    pub fn pace_reads(&self, reads_per_s: f64) {
+        self.policy.pacer.set_rate(reads_per_s);
+    }
+
     /// The folder of this name.
     pub fn open(&self, folder: &Location) -> Store {
         Store::new(self, folder)
