@@ -7,6 +7,7 @@
 mod check;
 mod judge;
 mod origin;
+mod progress;
 mod schedule;
 mod stream;
 
@@ -147,6 +148,7 @@ fn start(
         chunk_bytes: invocation.budget.chunk_bytes(),
         buffers: invocation.budget.chunks_ahead() + 1,
         window_bytes,
+        splits_overlap: matches!(invocation.task.work, Work::Scan(_)),
     };
     let (free, buffers) = mpsc::unbounded_channel();
     let mut memory = own_mapping((limits.chunk_bytes * limits.buffers) as usize);
@@ -185,7 +187,12 @@ async fn dispatch(
 ) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
     let in_flight = Arc::new(Semaphore::new(BYTES_AT_ONCE as usize));
+    let mut asked_for = 0;
     for pieces in splits {
+        if !limits.splits_overlap {
+            source.progress.nearly(asked_for).await;
+        }
+        asked_for += pieces.iter().map(Piece::bytes).sum::<u64>();
         let Schedule { streams, chunks } = Schedule::new(&pieces, limits);
         let mut senders: Vec<Option<mpsc::UnboundedSender<Slot>>> = vec![None; streams.len()];
         for (number, chunk) in chunks.into_iter().enumerate() {

@@ -12,7 +12,7 @@ use skysort_core::input::Piece;
 /// Connections that carry a third of the link each still fill it.
 pub(super) const LANES: u64 = 3;
 /// A shorter lane is not worth its request.
-const FEWEST_CHUNKS_IN_LANE: u64 = 8;
+const FEWEST_CHUNKS_IN_LANE: u64 = 2;
 
 /// What a schedule must keep to.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,9 @@ pub(super) struct Limits {
     pub buffers: u64,
     /// Chunks are out of order only within a window of this size.
     pub window_bytes: u64,
+    /// Whether several splits may share the link. A sort wants each as early as it can be had, to
+    /// upload its run while the next arrives.
+    pub splits_overlap: bool,
 }
 
 /// How one split is read.
@@ -61,7 +64,8 @@ impl Schedule {
         }
         let bytes = starts[pieces.len()];
         let memory_bytes = limits.buffers * limits.chunk_bytes;
-        let overlaps = bytes / (pieces.len() as u64).max(1) * LANES <= memory_bytes;
+        let are_small = bytes / (pieces.len() as u64).max(1) * LANES <= memory_bytes;
+        let overlaps = are_small && (limits.splits_overlap || pieces.len() as u64 >= LANES);
         let mut schedule = Self::default();
         for window in cut(0..bytes, limits.window_bytes) {
             let chunks = (window.end - window.start).div_ceil(limits.chunk_bytes);
@@ -154,6 +158,7 @@ mod tests {
         chunk_bytes: 10,
         buffers: 12,
         window_bytes: u64::MAX,
+        splits_overlap: false,
     };
 
     fn pieces(sizes: &[u64]) -> Vec<Piece> {

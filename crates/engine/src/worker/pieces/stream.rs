@@ -14,9 +14,13 @@ use tracing::warn;
 use super::check::{Check, Checksums, USUAL_PART_BYTES};
 use super::judge::{check_protected, judge};
 use super::origin::Origin;
+use super::progress::Progress;
 use super::schedule::Stream;
 use crate::store::{END, READS_OF_DAMAGE, Reader, StoreError};
 use crate::worker::input_stop;
+
+/// Progress is counted in steps of this size, since a slot can take seconds to fill.
+const STEP_BYTES: usize = 128 << 10;
 
 /// What all the streams of a download share.
 pub(super) struct Source {
@@ -26,6 +30,7 @@ pub(super) struct Source {
     /// The size of the parts of the last file that was found to have some. The next is likely to
     /// have the same.
     pub part_bytes: AtomicU64,
+    pub progress: Progress,
     /// Cancelled when the store first answers.
     pub answered: CancellationToken,
     /// Cancelled when the download is over, for better or worse.
@@ -52,6 +57,7 @@ impl Source {
             layout,
             waivers,
             part_bytes: USUAL_PART_BYTES.into(),
+            progress: Progress::new(),
             answered: CancellationToken::new(),
             ended: CancellationToken::new(),
         }
@@ -187,7 +193,11 @@ impl<'a> Reading<'a> {
     async fn fill(&mut self, buffer: &mut [u8]) -> Result<(), Stop> {
         let (from_head, rest) = buffer.split_at_mut(self.head.len().min(buffer.len()));
         from_head.copy_from_slice(&self.head.split_to(from_head.len()));
-        self.reader.read_exact(rest).await.map_err(input_stop)?;
+        self.source.progress.add(from_head.len() as u64);
+        for step in rest.chunks_mut(STEP_BYTES) {
+            self.reader.read_exact(step).await.map_err(input_stop)?;
+            self.source.progress.add(step.len() as u64);
+        }
         if let Some(check) = &mut self.check {
             check.update(buffer);
         }
