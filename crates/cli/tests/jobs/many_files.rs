@@ -81,3 +81,14 @@ fn the_worker_refuses_what_the_driver_would() {
     world.run(SORT).fails(1, &["in/2000 has 6 bytes"]);
     assert_eq!(world.names("out/"), [""; 0]);
 }
+
+#[test]
+fn the_driver_lists_them_itself_if_no_reply_arrives() {
+    let world = World::cloud("");
+    let expected = many_files(&world);
+    world.set_faults("--swallow-reply 100%");
+    world
+        .run(&format!("{SORT} --patience 10s"))
+        .fails(0, &["listed from here"]);
+    world.assert_result("out", &expected);
+}

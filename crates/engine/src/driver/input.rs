@@ -4,14 +4,18 @@
 //! does the whole [survey](crate::worker::list) itself. Otherwise a worker does, so that the
 //! driver's traffic does not grow with the number of files.
 
+use std::time::Duration;
+
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
     Files, Finding, InputFile, Refusal, StoredList, Survey, SurveyTask, Waivers, listed_parts,
 };
 use skysort_core::records::Layout;
 use skysort_core::report::Report;
+use skysort_core::scheduler::Ticket;
 use skysort_core::step::{Kind, Span, Step, StepId};
 use skysort_core::task::Work;
+use tokio::time::sleep;
 
 use super::ledger::Ledger;
 use super::run::Run;
@@ -21,6 +25,8 @@ use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Location, Store, Stores};
 use crate::worker::list::{Capacity, Examined, Inputs, SurveyError};
 
+/// How long a worker lists alone: twice what a million files take it.
+const HEAD_START: Duration = Duration::from_secs(20);
 /// How many skipped files are named to the user. The manifest names more.
 const MOST_NOTICES: usize = 20;
 
@@ -72,10 +78,14 @@ impl Listing {
     }
 
     /// The files, listed by the driver however many they are.
-    async fn examine_here(self) -> Result<Examined> {
-        if let Some(examined) = self.examined {
-            return Ok(examined);
+    async fn examine_here(mut self) -> Result<Examined> {
+        match self.examined.take() {
+            Some(examined) => Ok(examined),
+            None => self.examine_all().await,
         }
+    }
+
+    async fn examine_all(&self) -> Result<Examined> {
         let examined = Examined::find(
             &self.stores,
             &self.inputs,
@@ -106,7 +116,7 @@ impl Client {
     /// Completes the survey that `listing` began, on a worker if need be.
     pub(super) async fn survey(
         &self,
-        listing: Listing,
+        mut listing: Listing,
         pinning: Pinning<'_>,
         fleet: &Fleet,
         ledger: &mut Ledger,
@@ -125,7 +135,7 @@ impl Client {
         };
         if let Some(task) = task
             && let Some(survey) = self
-                .send_surveyor(&listing, task, output, fleet, ledger)
+                .delegate(&mut listing, task, output, fleet, ledger)
                 .await?
         {
             return Ok(survey);
@@ -139,7 +149,7 @@ impl Client {
     /// inline.
     pub(super) async fn files_to_scan(
         &self,
-        listing: Listing,
+        mut listing: Listing,
         output: &Store,
         pinned: Option<&Files>,
         fleet: &Fleet,
@@ -149,7 +159,7 @@ impl Client {
             && let Some(task) = listing.task(Some(list), false)
             && output.head(&list.name).await?.is_some()
             && let Some(survey) = self
-                .send_surveyor(&listing, task, output, fleet, ledger)
+                .delegate(&mut listing, task, output, fleet, ledger)
                 .await?
             && survey.difference.is_none()
         {
@@ -169,6 +179,48 @@ impl Client {
         }
         if let more @ 1.. = survey.skipped.count - named.len() as u64 {
             self.notice(format!("{REASON}: {more} more files in {folder}"));
+        }
+    }
+
+    /// The survey that a worker makes, or nothing if it is left to the driver.
+    ///
+    /// There is no job yet to keep that worker's record in, so its reply is the only sign of it. If
+    /// that is late, the driver starts to list as well, and the first to finish wins.
+    async fn delegate(
+        &self,
+        listing: &mut Listing,
+        task: SurveyTask,
+        output: &Store,
+        fleet: &Fleet,
+        ledger: &mut Ledger,
+    ) -> Result<Option<Survey>> {
+        let first_ticket = ledger.next_ticket();
+        let here = async {
+            sleep(self.settings.patience.min(HEAD_START)).await;
+            self.notice(
+                "no worker has listed the input yet, so it is listed from here too".to_owned(),
+            );
+            listing.examine_all().await
+        };
+        let survey = tokio::select! {
+            biased;
+            survey = self.send_surveyor(listing, task, output, fleet, ledger) => survey,
+            examined = here => {
+                listing.examined = Some(examined?);
+                Ok(None)
+            }
+        };
+        if !matches!(survey, Ok(Some(_))) {
+            (first_ticket..ledger.next_ticket()).for_each(|ticket| ledger.expire(Ticket(ticket)));
+        }
+        match survey {
+            Err(error) if matches!(error.kind(), ErrorKind::Outage | ErrorKind::Worker) => {
+                self.notice(format!(
+                    "no worker could list the input, so it is listed from here: {error}"
+                ));
+                Ok(None)
+            }
+            other => other,
         }
     }
 
