@@ -30,7 +30,7 @@ const WINDOW_ROUND_TRIPS: f64 = 2.5;
 /// start it grows by each read that is served without a refusal.
 const FIRST_WINDOW: f64 = 1000.0;
 /// The share of the rate that running attempts may take. The rest is for openings and checks.
-const MOST_STEADY_SHARE: f64 = 0.8;
+const MOST_STEADY_SHARE: f64 = 0.9;
 /// The weight of a new opening time in the moving averages, as in TCP's smoothed round trip.
 const SMOOTHING: f64 = 1.0 / 8.0;
 /// The store counts as the limit for this long after it last refused too much.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::admission::Demand;
-use super::speeds::{Speeds, work_bytes};
+use super::speeds::{Basis, Speeds, read_bytes, work_bytes};
 use crate::conduct::renewal_pause;
 use crate::report::{Phase, Report};
 use crate::step::{Span, Step};
@@ -25,7 +25,7 @@ pub(super) struct Attempt {
     pub report: Report,
     /// When that was first seen, or else when it was invoked.
     pub heard: Duration,
-    /// When the first record was written that showed it to have read as far as the latest does.
+    /// When the first record was written that showed it to have come as far as the latest does.
     pub advanced: Duration,
     /// Why its reply will not come, if that is known.
     pub lost: Option<String>,
@@ -73,11 +73,34 @@ impl Attempt {
 
     /// Takes in a `report` that is first seen `now`.
     pub fn update(&mut self, now: Duration, report: Report) {
-        if report.record_bytes > self.report.record_bytes || self.report.phase == Phase::Opening {
+        let has_read = report.record_bytes > self.report.record_bytes
+            || report.read_bytes > self.report.read_bytes;
+        if has_read
+            || report.done.len() > self.report.done.len()
+            || self.report.phase == Phase::Opening
+        {
             self.advanced = self.started + report.elapsed;
         }
         self.heard = now;
         self.report = report;
+    }
+
+    /// How much of its work it has done by `now`, from 0 to just under 1.
+    pub fn estimated_share(&self, now: Duration, step: &Step, speeds: &Speeds) -> f64 {
+        let whole = speeds.span_time(step, self.span.count());
+        let share = if speeds.basis(step) != Basis::Guess {
+            1.0 - self
+                .estimated_end(step, speeds)
+                .saturating_sub(now)
+                .div_duration_f64(whole)
+        } else if self.is_heard() {
+            read_bytes(step, &self.report) as f64 / work_bytes(step, self.span.count()) as f64
+        } else {
+            // The guess may be far too fast, so this slows down as the worker outlasts it.
+            let age = now.saturating_sub(self.started);
+            age.div_duration_f64(age + whole)
+        };
+        share.clamp(0.0, 0.95)
     }
 
     /// When it will end, if it has gone on at the usual speed since it was last seen to advance.
@@ -85,8 +108,14 @@ impl Attempt {
         if self.report.phase == Phase::Opening {
             return self.advanced + speeds.span_time(step, self.span.count());
         }
-        let read = step.overread_bytes + self.report.record_bytes;
-        let left = work_bytes(step, self.span.count()).saturating_sub(read);
+        let unread =
+            work_bytes(step, self.span.count()).saturating_sub(read_bytes(step, &self.report));
+        let unstored = self
+            .span
+            .count()
+            .saturating_sub(self.report.done.len() as u32);
+        // The upload that is under way may be nearly done.
+        let left = unread.max(u64::from(unstored.saturating_sub(1)) * step.cell_bytes);
         self.advanced + speeds.time_for(step, left)
     }
 }

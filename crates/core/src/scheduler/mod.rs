@@ -51,7 +51,7 @@ pub use protocol::{Action, Assignment, Reply, Ticket};
 use recovery::Survey;
 use sizing::Sizing;
 use speculation::Speculation;
-use speeds::{Basis, Speeds};
+use speeds::Speeds;
 
 pub use crate::formats::session::{Limit, Reason};
 use crate::platform::Platform;
@@ -202,16 +202,8 @@ impl Scheduler {
             let step = &self.board.steps()[attempt.span.step];
             let pass = &mut passes[usize::from(step.pass)];
             pass.running += 1;
-            if attempt.owns()
-                && step.kind.is_bulk()
-                && self.board.is_wanted(attempt.span.step)
-                && self.speeds.basis(step) != Basis::Guess
-            {
-                let left = attempt
-                    .estimated_end(step, &self.speeds)
-                    .saturating_sub(self.now);
-                let whole = self.speeds.span_time(step, attempt.span.count());
-                let share = (1.0 - left.div_duration_f64(whole)).clamp(0.0, 0.95);
+            if attempt.owns() && step.kind.is_bulk() && self.board.is_wanted(attempt.span.step) {
+                let share = attempt.estimated_share(self.now, step, &self.speeds);
                 let unseen = share * f64::from(attempt.span.count())
                     - f64::from(self.board.count_done(&attempt.span));
                 pass.done_bytes += (unseen * step.cell_bytes as f64) as u64;

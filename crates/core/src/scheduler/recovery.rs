@@ -69,6 +69,9 @@ impl Scheduler {
         let Some(attempt) = self.attempts.get_mut(&ticket) else {
             return;
         };
+        if let Some(error) = attempt.report.trouble.clone() {
+            self.patience.on_outage(Some(error));
+        }
         let owned = attempt.owns();
         attempt.role = Role::Dismissed;
         self.admission.on_end(std::mem::take(&mut attempt.demand));

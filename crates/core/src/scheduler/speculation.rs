@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::speeds::{Basis, Speeds, reading_bytes, work_bytes};
+use super::speeds::{Basis, Speeds, is_reading, read_bytes, work_bytes};
+use crate::conduct::VANISHED;
 use crate::platform::Platform;
 use crate::report::Phase;
-use crate::step::Step;
+use crate::step::{Kind, Step};
 
 /// How many times the usual time a worker may take, by what that time rests on. A link that both
 /// directions share makes healthy peers differ by up to 1.5, and guesses have been 7 times too fast.
@@ -59,10 +60,10 @@ impl Speculation {
         let report = &attempt.report;
         let cells = attempt.span.count();
         let all_bytes = work_bytes(step, cells);
-        let is_reading = step.kind.is_bulk() && report.record_bytes < reading_bytes(step, cells);
+        let is_reading = is_reading(step, cells, report);
         // It has come no further than this. Uploads are not measured, so they count as finished.
         let done_bytes = match is_reading {
-            true => step.overread_bytes + report.record_bytes,
+            true => read_bytes(step, report),
             false => all_bytes,
         };
         let mut usual = speeds.time_for(step, done_bytes);
@@ -76,7 +77,7 @@ impl Speculation {
         };
         let taken = report.working_time().saturating_sub(excused);
         let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
-        if report.trouble.is_some() || taken <= self.extended(allowed, attempt) {
+        if is_refusing && report.trouble.is_some() || taken <= self.extended(allowed, attempt) {
             return false;
         }
         let left = match is_reading {
@@ -98,7 +99,7 @@ impl Speculation {
         let end = attempt.estimated_end(step, speeds);
         let unseen = end.saturating_sub(attempt.advanced);
         let slack = JITTER + speeds.cell_time(step) / 4 + unseen / 8;
-        attempt.report.trouble.is_none() && now > end + self.extended(slack, attempt)
+        now > end + self.extended(slack, attempt)
     }
 
     /// When `attempt` counts as silent, unless it has a newer record by then. The store has lately
@@ -116,7 +117,13 @@ impl Speculation {
     pub fn overdue_at(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> Duration {
         let usual = speeds.span_time(step, attempt.span.count());
         let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
-        attempt.started + self.extended(allowed, attempt)
+        // How long a listing takes cannot be known beforehand.
+        let least = if step.kind == Kind::List {
+            VANISHED / 2
+        } else {
+            Duration::ZERO
+        };
+        attempt.started + self.extended(allowed, attempt).max(least)
     }
 
     /// Takes one replacement from the budget, if there is one.

@@ -124,21 +124,26 @@ pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
 
 /// A worker's bytes a second, if its `report` shows them.
 fn speed(step: &Step, cells: u32, report: &Report) -> Option<f64> {
-    let least_bytes = (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
-    let is_reading = (least_bytes..reading_bytes(step, cells)).contains(&report.record_bytes);
+    let read = read_bytes(step, report);
+    let has_begun = read >= step.overread_bytes + (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
     let bytes = match report.phase {
-        Phase::Working if step.kind.is_bulk() && is_reading => {
-            step.overread_bytes + report.record_bytes
-        }
+        Phase::Working if has_begun && is_reading(step, cells, report) => read,
         Phase::Ended if report.done.len() as u32 == cells => work_bytes(step, cells),
         _ => return None,
     };
     Some(bytes as f64 / report.working_time().as_secs_f64().max(1e-6))
 }
 
-/// A worker that has taken in this much may have only uploads left. Cells vary a little in size.
-pub(super) fn reading_bytes(step: &Step, cells: u32) -> u64 {
-    u64::from(cells) * step.cell_bytes - step.cell_bytes / 8
+/// How far a worker has come, in the units of [`work_bytes`]. What it has downloaded counts too,
+/// since it may read far ahead of its processor.
+pub(super) fn read_bytes(step: &Step, report: &Report) -> u64 {
+    (step.overread_bytes + report.record_bytes).max(report.read_bytes)
+}
+
+/// Whether a worker with `cells` has more to read. Cells vary a little in size.
+pub(super) fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
+    let all = step.overread_bytes + u64::from(cells) * step.cell_bytes;
+    step.kind.is_bulk() && read_bytes(step, report) + step.cell_bytes / 8 < all
 }
 
 #[cfg(test)]
