@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::congestion::{Congestion, Load, Outcomes};
+use super::congestion::{Congestion, Load, OVERLOADED, Outcomes};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::Step;
@@ -25,12 +25,16 @@ pub(super) const LEAST_PACED: u32 = 8;
 /// With more than this share of requests refused at random, every worker is held up.
 const HIGH_BACKGROUND: f64 = 0.1;
 /// The window, in round trips at the pace. Acknowledgements are read a little late.
-const WINDOW_ROUND_TRIPS: f64 = 2.5;
+const WINDOW_ROUND_TRIPS: f64 = 2.0;
 /// The window starts at about what a rested partition serves at once, in reads. As in TCP's slow
 /// start it grows by each read that is served without a refusal.
 const FIRST_WINDOW: f64 = 1000.0;
 /// The share of the rate that running attempts may take. The rest is for openings and checks.
 const MOST_STEADY_SHARE: f64 = 0.9;
+/// Two records must be this far apart to show a rate.
+const LEAST_INTERVAL: Duration = Duration::from_millis(400);
+/// How many of the latest reads an overload is judged by.
+const RECENT_READS: f64 = 300.0;
 /// The weight of a new opening time in the moving averages, as in TCP's smoothed round trip.
 const SMOOTHING: f64 = 1.0 / 8.0;
 /// The store counts as the limit for this long after it last refused too much.
@@ -56,6 +60,10 @@ pub(super) struct Admission {
     served_by: Duration,
     /// The latest time in which work was held back without a break.
     backlog: Option<Backlog>,
+    /// The latest reads of workers that are under way.
+    recent: Outcomes,
+    /// Whether the last worker that could be stopped was.
+    has_shed: bool,
     /// How long workers take to open their sources, and how long they take without congestion.
     opening_time: Duration,
     base_opening_time: Duration,
@@ -79,6 +87,8 @@ impl Admission {
             proven_window: FIRST_WINDOW * buckets,
             served_by: Duration::ZERO,
             backlog: None,
+            recent: Outcomes::default(),
+            has_shed: false,
             opening_time,
             base_opening_time: opening_time,
             overhead: Duration::from_secs_f64(platform.invoke_s + platform.latency_s),
@@ -88,14 +98,29 @@ impl Admission {
     /// Whether an attempt at `step` may start. If not, the store is taken to be holding work back.
     pub fn admits(&mut self, now: Duration, step: &Step, is_urgent: bool) -> bool {
         let burst = if is_urgent { URGENT_BURST } else { BURST };
+        let urgent_share = if is_urgent {
+            1.0 - MOST_STEADY_SHARE
+        } else {
+            0.0
+        };
         let can_open = step.opens < LEAST_PACED || self.can_open(now, burst);
         let admits = can_open
-            && (is_urgent || step.cell_reads == 0.0 || self.steady_share() < MOST_STEADY_SHARE);
+            && (step.cell_reads == 0.0 || self.steady_share() < MOST_STEADY_SHARE + urgent_share);
         if !admits {
             let since = self.backlog(now).map_or(now, |backlog| backlog.since);
             self.backlog = Some(Backlog { since, until: now });
         }
         admits
+    }
+
+    /// Whether to stop a worker that has no openings to lose, and has just sent a `report`. In an
+    /// overload every second one that is held up is stopped, until the rest can work.
+    pub fn sheds(&mut self, report: &Report, running: u32) -> bool {
+        if !self.is_overloaded() || report.held_up < report.elapsed / 2 || running <= 2 {
+            return false;
+        }
+        self.has_shed = !self.has_shed;
+        self.has_shed
     }
 
     /// Whether the store has reads to spare, for work that may turn out to be needless.
@@ -158,21 +183,24 @@ impl Admission {
     /// Takes in what `report` adds to the latest record of `attempt`, and corrects its demand.
     pub fn on_report(&mut self, now: Duration, attempt: &mut Attempt, report: &Report) {
         let (mut reads, writes) = requests_between(&attempt.report, report);
+        let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
         let was_opening = attempt.demand.opening > 0.0;
         if was_opening && report.phase != Phase::Opening {
             self.on_opened(std::mem::take(&mut attempt.demand.opening), report);
         }
-        if attempt.report.phase == Phase::Working && report.phase == Phase::Working {
-            let per_s = reads.served / (report.elapsed - attempt.report.elapsed).as_secs_f64();
+        if !was_opening && attempt.owns() && interval >= LEAST_INTERVAL {
+            let per_s = reads.served / interval.as_secs_f64();
             self.demand.per_s += per_s - attempt.demand.per_s;
             attempt.demand.per_s = per_s;
         }
-        // Openings are reported promptly. Other reads are heard of much later, so they count only
-        // if they are most of the load, and were made at the present rate.
-        let is_telling = was_opening
-            || self.steady_share() > 0.5
-                && attempt.reported_at() >= self.congestion.round_started();
-        if !is_telling {
+        // A fleet that starts together is refused for a moment, which is no overload.
+        if attempt.is_heard() {
+            self.recent.add_keeping(RECENT_READS, reads);
+        }
+        // Openings are reported promptly. Other reads are heard of much later, so short of an
+        // overload they count only if they are most of the load, and were made at this rate.
+        let is_current = attempt.reported_at() >= self.congestion.round_started();
+        if !(was_opening || self.is_overloaded() || self.steady_share() > 0.5 && is_current) {
             reads = Outcomes::default();
         }
         let load = Load {
@@ -186,6 +214,13 @@ impl Admission {
     pub fn on_end(&mut self, demand: Demand) {
         self.demand.opening -= demand.opening;
         self.demand.per_s -= demand.per_s;
+    }
+
+    fn is_overloaded(&self) -> bool {
+        let refused = self
+            .congestion
+            .beyond_background(self.recent.refused_share());
+        self.recent.total() >= RECENT_READS / 2.0 && refused > OVERLOADED
     }
 
     fn on_opened(&mut self, reads: f64, report: &Report) {

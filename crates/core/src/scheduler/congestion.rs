@@ -33,8 +33,8 @@ const KEPT_UP: f64 = 0.8;
 const REMEMBERED_ROUNDS: usize = 3;
 /// The rate that spans are planned with is an average over about a minute.
 const AVERAGED_ROUNDS: f64 = 40.0;
-/// One round leaves at least this share of the rate.
-const DEEPEST_CUT: f64 = 0.2;
+/// With more than this share of reads refused, the store is serving all that it can.
+pub(super) const OVERLOADED: f64 = 0.75;
 /// Refusals that stay while the rate falls to this share are not caused by the load.
 const LIGHT_LOAD: f64 = 0.3;
 /// How many of the latest writes their refused share is taken from.
@@ -84,16 +84,17 @@ struct Round {
 }
 
 impl Outcomes {
-    fn total(self) -> f64 {
+    pub fn total(self) -> f64 {
         self.served + self.refused
     }
 
-    fn refused_share(self) -> f64 {
+    pub fn refused_share(self) -> f64 {
         self.refused / self.total().max(1.0)
     }
 
-    /// Adds `more`, after scaling down what there was by `keep`.
-    fn add(&mut self, keep: f64, more: Self) {
+    /// Adds `more`, after scaling down what there was to a total of `most`.
+    pub fn add_keeping(&mut self, most: f64, more: Self) {
+        let keep = (most / self.total().max(1.0)).min(1.0);
         self.served = self.served * keep + more.served;
         self.refused = self.refused * keep + more.refused;
     }
@@ -143,6 +144,12 @@ impl Congestion {
         self.stubborn.max(self.writes.refused_share())
     }
 
+    /// Of the reads that the background lets through, the share that were `refused`.
+    pub fn beyond_background(&self, refused: f64) -> f64 {
+        let background = self.background();
+        (refused - background) / (1.0 - background).max(0.01)
+    }
+
     /// Takes in that an attempt's opening `reads` have all been served.
     pub fn on_opened(&mut self, reads: f64) {
         self.round.opened += reads;
@@ -150,9 +157,8 @@ impl Congestion {
 
     /// Takes in the requests that a worker has made since its last report.
     pub fn on_requests(&mut self, now: Duration, reads: Outcomes, writes: Outcomes, load: Load) {
-        let keep = (RECENT_WRITES / self.writes.total().max(1.0)).min(1.0);
-        self.writes.add(keep, writes);
-        self.round.reads.add(1.0, reads);
+        self.writes.add_keeping(RECENT_WRITES, writes);
+        self.round.reads.add_keeping(f64::INFINITY, reads);
         if self.round.reads.total() >= LEAST_SAMPLE && now >= self.round.started + ROUND {
             self.end_round(now, load);
         }
@@ -172,22 +178,22 @@ impl Congestion {
                 .backlog_since
                 .is_some_and(|since| since <= self.previous.started);
             let best = self.deliveries.iter().copied().fold(0.0, f64::max);
-            let ceiling = if was_saturated {
+            let ceiling = if was_saturated || excess > OVERLOADED {
                 best.min(self.rate)
             } else {
                 self.rate
             };
-            let target = ceiling * (1.0 - excess / 4.0);
-            self.rate = target
-                .clamp(DEEPEST_CUT * self.rate, self.rate)
-                .max(LEAST_RATE);
+            // Attempts under way cannot be slowed. Cutting far below what they take would only
+            // leave the store idle once they end.
+            let least = (KEPT_UP * delivered).min(self.rate).max(LEAST_RATE);
+            self.rate = (ceiling * (1.0 - excess / 4.0)).max(least);
             self.rise = FIRST_RISE;
             self.last_cut = Some(now);
         } else {
             self.onset = None;
             if has_kept_up && load.backlog_since.is_some() {
                 // Steady reads cannot be called back, so they are raised with care.
-                self.rate += self.rise * (self.rate - load.steady).max(self.rate / 5.0);
+                self.rate += self.rise * (self.rate - load.steady).max(self.rate / 3.0);
                 self.rise = (2.0 * self.rise).min(MOST_RISE);
             }
         }
@@ -214,7 +220,7 @@ impl Congestion {
         (self.round.opened + self.previous.opened) / (now - self.previous.started).as_secs_f64()
     }
 
-    /// Of the reads that the background let through, the share that were `refused`.
+    /// Learns from a round's `refused` share, and returns the part that the load has caused.
     fn excess(&mut self, refused: f64, has_kept_up: bool) -> f64 {
         self.onset = self
             .onset
@@ -226,8 +232,7 @@ impl Congestion {
         if is_unmoved || refused < self.stubborn {
             self.stubborn = refused;
         }
-        let background = self.background();
-        (refused - background) / (1.0 - background).max(0.01)
+        self.beyond_background(refused)
     }
 }
 

@@ -20,6 +20,8 @@ const RENEWALS: u32 = 6;
 const FLEET_RENEWALS_PER_S: f64 = 400.0;
 /// A worker that takes this many times the usual writes a record, however short its span is.
 const LATE: f64 = 1.3;
+/// About the most reads a second that one worker can make: 64 at once, in about 130 ms.
+const MOST_READS_PER_S: f64 = 500.0;
 
 impl Scheduler {
     /// Starts the most urgent work that has a slot and that the store can take.
@@ -102,6 +104,8 @@ impl Scheduler {
             reason,
             replace,
             lease_period,
+            reads_per_s: Some(self.admission.reads_per_s())
+                .filter(|&rate| rate < 2.0 * MOST_READS_PER_S),
         })
     }
 
@@ -116,14 +120,15 @@ impl Scheduler {
     fn demand(&self, step: &Step) -> Demand {
         let is_acknowledged = self.config.has_records && step.opens >= LEAST_PACED;
         let opening = if is_acknowledged { step.opens } else { 0 };
-        // Peers that wait for the store are slow, which must not pass for a small demand.
-        let cell_time = self
-            .speeds
-            .cell_time(step)
-            .min(self.speeds.guessed_cell_time(step));
+        let mut cell_time = self.speeds.cell_time(step);
+        if self.admission.is_refusing(self.now) {
+            // Peers that wait for the store are slow, which must not pass for a small demand.
+            cell_time = cell_time.min(self.speeds.guessed_cell_time(step));
+        }
+        let per_s = step.cell_reads / cell_time.as_secs_f64().max(1e-6);
         Demand {
             opening: opening.into(),
-            per_s: step.cell_reads / cell_time.as_secs_f64().max(1e-3),
+            per_s: per_s.min(MOST_READS_PER_S),
         }
     }
 }

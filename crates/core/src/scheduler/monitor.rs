@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tracing::{debug, info};
 
+use super::admission::LEAST_PACED;
 use super::attempt::{Attempt, Role};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
 use crate::conduct::VANISHED;
@@ -216,6 +217,7 @@ impl Scheduler {
 
     /// Decides whether an attempt that has just been heard of should go on.
     fn judge(&mut self, ticket: Ticket) {
+        let running = self.running();
         let attempt = &self.attempts[&ticket];
         if attempt.has_ended() {
             return;
@@ -228,6 +230,12 @@ impl Scheduler {
         }
         if attempt.role == Role::Dismissed || left == 0 {
             self.revoke(ticket, Reason::Speculation);
+        } else if step.opens < LEAST_PACED && self.admission.sheds(&attempt.report, running) {
+            info!(
+                ticket = ticket.0,
+                "stopping a worker, so that others get the store's reads"
+            );
+            self.revoke(ticket, Reason::Continuation);
         } else if self
             .speculation
             .is_slow(attempt, step, &self.speeds, is_refusing)

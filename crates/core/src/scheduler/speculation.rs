@@ -98,7 +98,8 @@ impl Speculation {
     ) -> bool {
         let end = attempt.estimated_end(step, speeds);
         let unseen = end.saturating_sub(attempt.advanced);
-        let slack = JITTER + speeds.cell_time(step) / 4 + unseen / 8;
+        // A copy is worth starting only once the wait is a good part of what the copy would take.
+        let slack = JITTER + speeds.span_time(step, 1) / 2 + unseen / 8;
         now > end + self.extended(slack, attempt)
     }
 
