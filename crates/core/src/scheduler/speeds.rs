@@ -32,15 +32,45 @@ pub(super) enum Basis {
 pub(super) struct Speeds {
     platform: Platform,
     peers: BTreeMap<(u8, Kind), Peers>,
-    /// The latest median of workers that move records, in bytes a second.
-    latest: Option<f64>,
+    /// The lowest median of any workers that move records. Compression can make one pass several
+    /// times faster than the next.
+    slowest: Option<f64>,
 }
 
 #[derive(Debug, Default)]
 struct Peers {
-    /// Each one's bytes a second, the latest last.
-    recent: VecDeque<(Ticket, f64)>,
+    /// The latest sample of each, oldest first.
+    recent: VecDeque<Sample>,
     median: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    ticket: Ticket,
+    bytes: u64,
+    bytes_per_s: f64,
+}
+
+impl Peers {
+    fn add(&mut self, sample: Sample) {
+        self.recent.retain(|other| other.ticket != sample.ticket);
+        self.recent.push_back(sample);
+        if self.recent.len() > MOST_PEERS {
+            self.recent.pop_front();
+        }
+        // Weighted by bytes, since a worker's first cells say little about the rest.
+        let mut samples = Vec::from(self.recent.clone());
+        samples.sort_unstable_by(|a, b| b.bytes_per_s.total_cmp(&a.bytes_per_s));
+        let half = samples.iter().map(|sample| sample.bytes).sum::<u64>() / 2;
+        let mut bytes = 0;
+        for sample in samples {
+            self.median = sample.bytes_per_s;
+            bytes += sample.bytes;
+            if bytes >= half {
+                break;
+            }
+        }
+    }
 }
 
 impl Speeds {
@@ -48,12 +78,12 @@ impl Speeds {
         Self {
             platform: *platform,
             peers: BTreeMap::new(),
-            latest: None,
+            slowest: None,
         }
     }
 
     pub fn basis(&self, step: &Step) -> Basis {
-        match (self.measured(step), self.latest) {
+        match (self.measured(step), self.slowest) {
             (Some(_), _) => Basis::Peers,
             (None, Some(_)) => Basis::Others,
             (None, None) => Basis::Guess,
@@ -83,30 +113,30 @@ impl Speeds {
 
     /// The time for a worker of `step` to move `bytes`.
     pub fn time_for(&self, step: &Step, bytes: u64) -> Duration {
-        let speed = self.measured(step).or(self.latest);
+        let speed = self.measured(step).or(self.slowest);
         Duration::from_secs_f64(bytes as f64 / speed.unwrap_or(self.platform.link_bytes_per_s))
     }
 
     /// Takes in the `report` of the attempt `ticket`, which was given `span`.
     pub fn on_report(&mut self, ticket: Ticket, step: &Step, span: &Span, report: &Report) {
-        let Some(speed) = speed(step, span.count(), report) else {
+        let Some(bytes) = settled_bytes(step, span.count(), report) else {
             return;
         };
+        let bytes_per_s = bytes as f64 / report.working_time().as_secs_f64().max(1e-6);
         let peers = self.peers.entry((step.pass, step.kind)).or_default();
-        peers.recent.retain(|&(other, _)| other != ticket);
-        peers.recent.push_back((ticket, speed));
-        if peers.recent.len() > MOST_PEERS {
-            peers.recent.pop_front();
-        }
-        let mut speeds: Vec<_> = peers.recent.iter().map(|&(_, speed)| speed).collect();
-        let middle = speeds.len() / 2;
-        peers.median = *speeds.select_nth_unstable_by(middle, f64::total_cmp).1;
-        if step.kind.is_bulk() && (peers.recent.len() >= LEAST_PEERS || self.peers.len() == 1) {
-            self.latest = self
-                .peers
-                .get(&(step.pass, step.kind))
-                .map(|peers| peers.median);
-        }
+        peers.add(Sample {
+            ticket,
+            bytes,
+            bytes_per_s,
+        });
+        let is_alone = self.peers.len() == 1;
+        let bulk = self.peers.iter().filter(|((_, kind), peers)| {
+            kind.is_bulk() && (is_alone || peers.recent.len() >= LEAST_PEERS)
+        });
+        self.slowest = bulk
+            .map(|(_, peers)| peers.median)
+            .reduce(f64::min)
+            .or(self.slowest);
     }
 
     fn measured(&self, step: &Step) -> Option<f64> {
@@ -122,16 +152,18 @@ pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
     step.overread_bytes + cells * step.cell_bytes.max(1)
 }
 
-/// A worker's bytes a second, if its `report` shows them.
-fn speed(step: &Step, cells: u32, report: &Report) -> Option<f64> {
+/// How much of its [`work_bytes`] a worker has behind it, if that shows its speed.
+fn settled_bytes(step: &Step, cells: u32, report: &Report) -> Option<u64> {
     let read = read_bytes(step, report);
     let has_begun = read >= step.overread_bytes + (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
-    let bytes = match report.phase {
-        Phase::Working if has_begun && is_reading(step, cells, report) => read,
-        Phase::Ended if report.done.len() as u32 == cells => work_bytes(step, cells),
-        _ => return None,
-    };
-    Some(bytes as f64 / report.working_time().as_secs_f64().max(1e-6))
+    // If uploads are the limit, reads run ahead until memory is full. Otherwise one cell is on its
+    // way up and one on its way down.
+    let stored = work_bytes(step, report.done.len() as u32 + 1);
+    match report.phase {
+        Phase::Working if has_begun && is_reading(step, cells, report) => Some(read.min(stored)),
+        Phase::Ended if report.done.len() as u32 == cells => Some(work_bytes(step, cells)),
+        _ => None,
+    }
 }
 
 /// How far a worker has come, in the units of [`work_bytes`]. What it has downloaded counts too,

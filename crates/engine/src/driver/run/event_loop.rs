@@ -184,7 +184,7 @@ impl<'a> EventLoop<'a> {
             reason,
             replace,
             lease_period,
-            reads_per_s: _,
+            reads_per_s,
         } = assignment;
         let step = &self.scheduler.steps()[span.step];
         let memory_bytes = step.memory_bytes.unwrap_or(self.context.memory_bytes);
