@@ -185,7 +185,10 @@ impl Admission {
         let (mut reads, writes) = requests_between(&attempt.report, report);
         let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
         let was_opening = attempt.demand.opening > 0.0;
-        if was_opening && report.phase != Phase::Opening {
+        // One that is still opening, but has had nothing refused, is not waiting for the store.
+        let is_served =
+            report.usage.throttled == 0 && report.usage.requests.get >= LEAST_PACED.into();
+        if was_opening && (report.phase != Phase::Opening || is_served) {
             self.on_opened(std::mem::take(&mut attempt.demand.opening), report);
         }
         if !was_opening && attempt.owns() && interval >= LEAST_INTERVAL {
@@ -226,11 +229,16 @@ impl Admission {
     fn on_opened(&mut self, reads: f64, report: &Report) {
         self.demand.opening -= reads;
         self.congestion.on_opened(reads);
-        let took = report.opened_after.unwrap_or(report.elapsed);
-        smooth(&mut self.opening_time, took);
-        if report.usage.throttled == 0 || self.background() > HIGH_BACKGROUND {
-            smooth(&mut self.base_opening_time, took);
+        let is_clean = report.usage.throttled == 0 || self.background() > HIGH_BACKGROUND;
+        if is_clean {
             self.proven_window += reads;
+        }
+        if report.phase != Phase::Opening {
+            let took = report.opened_after.unwrap_or(report.elapsed);
+            smooth(&mut self.opening_time, took);
+            if is_clean {
+                smooth(&mut self.base_opening_time, took);
+            }
         }
     }
 

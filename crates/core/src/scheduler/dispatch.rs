@@ -68,6 +68,8 @@ impl Scheduler {
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);
         let demand = self.demand(step);
+        let rate = self.admission.reads_per_s();
+        let reads_per_s = (step.opens >= LEAST_PACED && rate < MOST_READS_PER_S).then_some(rate);
         debug!(
             ticket = ticket.0,
             kind = ?step.kind,
@@ -104,8 +106,7 @@ impl Scheduler {
             reason,
             replace,
             lease_period,
-            reads_per_s: Some(self.admission.reads_per_s())
-                .filter(|&rate| rate < 2.0 * MOST_READS_PER_S),
+            reads_per_s,
         })
     }
 

@@ -64,7 +64,7 @@ impl Speculation {
         // It has come no further than this. Uploads are not measured, so they count as finished.
         let done_bytes = match is_reading {
             true => read_bytes(step, report),
-            false => all_bytes,
+            false => all_bytes.max(report.read_bytes),
         };
         let mut usual = speeds.time_for(step, done_bytes);
         if report.phase == Phase::Opening {

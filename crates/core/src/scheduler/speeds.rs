@@ -212,9 +212,24 @@ mod tests {
     }
 
     #[test]
+    fn reading_far_ahead_of_the_uploads_is_not_speed() {
+        let mut speeds = Speeds::new(&platform());
+        let span = Span {
+            step: 0,
+            cells: 0..10,
+        };
+        let report = Report {
+            done: vec![0],
+            ..working(8.0, 3.0)
+        };
+        speeds.on_report(Ticket(0), &merge(10), &span, &report);
+        assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 1);
+    }
+
+    #[test]
     fn a_slow_worker_counts_once_however_often_it_reports() {
         let mut speeds = Speeds::new(&platform());
-        (0..3).for_each(|ticket| hear(&mut speeds, ticket, 2.0, 2.0));
+        (0..3).for_each(|ticket| hear(&mut speeds, ticket, 4.0, 4.0));
         (1..9).for_each(|cells| hear(&mut speeds, 9, cells.into(), 5.0 * f64::from(cells)));
         assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 1);
     }
