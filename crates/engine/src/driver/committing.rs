@@ -41,9 +41,9 @@ const INSPECTED_PART_BYTES: f64 = 1500.0;
 /// A generous bound on what a part takes of a worker's memory: its line of the listing, its
 /// receipt, and its entry in the manifest, each both parsed and as text.
 const PART_MEMORY_BYTES: u64 = 4000;
-/// About what it costs to have workers tally and publish: two invocations, one of which reads the
-/// records of the last pass.
-const DELEGATION_S: f64 = 1.0;
+/// Above this much traffic, two invocations are sooner done. Simulated, the two ways are level at
+/// a little over 1,500 parts (journal/checking-the-parts.md).
+const DELEGATION_S: f64 = 0.4;
 
 /// What the error of a job starts with if its parts are not its input. Any other job that has
 /// failed has done so because of its input.
@@ -276,6 +276,7 @@ impl<'a> Committer<'a> {
             ..self.run_of(&steps, &mut stages)
         };
         let harvest = self.client.run(self.fleet, run, self.ledger).await?;
+        self.ledger.end_run();
         self.expect_result_of(stages.shape());
         Ok(harvest.map(|harvest| self.parts.receipts.extend(harvest.receipts)))
     }
@@ -311,7 +312,8 @@ impl<'a> Committer<'a> {
             .filter(|it| !it.etag.is_empty());
         let unvouched = f64::from(count) - vouched.count() as f64;
         let bytes = f64::from(count) * LISTED_PART_BYTES + unvouched * INSPECTED_PART_BYTES;
-        let is_delegated = bytes / self.fleet.platform.driver_bytes_per_s > DELEGATION_S;
+        let is_delegated = bytes / self.fleet.platform.driver_bytes_per_s > DELEGATION_S
+            && self.ledger.has_free_slot();
         let finding = match publish {
             _ if is_delegated => self.delegate(publish).await?,
             Some(crc32) => self.parts.publish(crc32).await?,

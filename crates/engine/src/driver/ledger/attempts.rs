@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::conduct::SESSION_PERIOD_S;
+use skysort_core::conduct::{SESSION_PERIOD_S, VANISHED};
 use skysort_core::cost::{Bill, Prices};
 use skysort_core::formats::session::{AttemptEntry, Fate, Launch};
 use skysort_core::report::{Phase, Report};
@@ -44,6 +44,8 @@ pub(super) struct Running {
     planned: Course,
     /// Whether the request to start it failed, so that only a record shows that it ever ran.
     is_doubtful: bool,
+    /// Once its run is over, whether it was silent then.
+    was_silent: Option<bool>,
 }
 
 /// What became of the workers that went silent. One that is frozen is billed and one that has
@@ -62,6 +64,7 @@ impl Running {
             lease_s: keeps_record.then_some(launch.lease_s.into()),
             planned,
             is_doubtful: false,
+            was_silent: None,
         }
     }
 
@@ -130,12 +133,12 @@ impl Attempts {
     }
 
     /// Settles the workers that are left when the job has ended, and that have no record to say more.
-    /// One that has not been heard of goes on to open its sources, and stops at its first write.
+    /// One that has not opened its sources goes on to do so, and stops at its first write.
     pub fn outlive(&mut self) {
         let running = std::mem::take(&mut self.running);
         for running in running.into_values().filter(|it| !it.is_doubtful) {
             let mut attempt = self.so_far(&running);
-            if running.known.billed_s == 0.0 && attempt.fate == Fate::Outlived {
+            if running.known.opened_s == 0.0 && attempt.fate == Fate::Outlived {
                 let course = self.course(&running);
                 attempt = course.extend(&attempt, course.seconds / f64::from(attempt.cells + 1));
                 attempt.requests.get = attempt.requests.get.max(course.gets as u64);
@@ -177,6 +180,24 @@ impl Attempts {
 
     pub fn running_count(&self) -> usize {
         self.running.len()
+    }
+
+    /// Takes in that the run is over, so that nothing more will be heard of its workers.
+    pub fn stop_listening(&mut self) {
+        for running in self.running.values_mut() {
+            let age_s = self.now_s - f64::from(running.known.start_s);
+            let is_silent = running.silence_s(age_s).is_some();
+            running.was_silent.get_or_insert(is_silent);
+        }
+    }
+
+    /// How many workers of earlier runs may still be running.
+    pub fn stragglers(&self) -> u32 {
+        let unheard_s = |it: &Running| self.age_s(it) - f64::from(it.known.billed_s);
+        let earlier = self.running.values().filter(|it| it.was_silent.is_some());
+        earlier
+            .filter(|it| unheard_s(it) < VANISHED.as_secs_f64())
+            .count() as u32
     }
 
     /// The running attempts, with what they have probably used so far.
@@ -263,6 +284,9 @@ impl Attempts {
     fn so_far(&self, running: &Running) -> AttemptEntry {
         let age_s = self.age_s(running);
         let course = self.course(running);
+        if running.was_silent == Some(false) {
+            return course.extend(&running.known, age_s.min(course.seconds));
+        }
         if running.silence_s(age_s).is_none() {
             return course.extend(&running.known, age_s);
         }
