@@ -1,5 +1,7 @@
 # How summaries reach the commit
 
+The tally has since been replaced: see [checking-the-parts.md](checking-the-parts.md).
+
 ## The problem
 
 The proof needs the count, checksum and key range of each of about 40,000 result files. The files are plain records,

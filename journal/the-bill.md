@@ -1,0 +1,41 @@
+# A bill that does not depend on replies
+
+## The problem
+
+At 11ae44f a worker's requests came from its reply, and its time from the driver's clock. After one killed and one
+interrupted driver, a job reported 46% of its GB-seconds and 61% of its reads. With swallowed replies it reported 3.4 times
+too much. `--max-cost` acted on the same figure.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| save each launch before invoking | a round trip before every invocation, and it says nothing of how the worker went |
+| ask CloudWatch | minutes late, another permission, and no count of store requests |
+| **settle from the attempt records, which the scheduler needs anyway** | |
+
+Only the last was built. Each record repeats its launch (kind, cells, memory size, start), so it can be billed even if its
+driver died before saving it. Before the clean-up deletes the records, what they add goes into pages under `_job/`. Each
+writer has its own page, so no driver rewrites another's session, and a driver that was only asleep loses nothing.
+
+A session lists its running attempts only up to 256. Beyond that, `status` takes a live driver's own total, and reads the
+records only once the driver has been silent for 7 s.
+
+## What has to be estimated
+
+A killed worker's last moments are in no record. Its time comes from the driver's clock, and its requests are interpolated
+from its last record towards those of the workers of its pass that finished. Three guesses about silent workers were wrong.
+The figures are of the simulator's billed histories (10 GB, 32 workers; up to 20% each of kills, slow workers, 30 s pauses,
+and cut and swallowed replies), which allow 5%. The scheduler changed between the rows too.
+
+| rule | commit | result |
+| --- | --- | --- |
+| a worker runs until the driver hears otherwise | f5908a6 | 15 of 100 histories miss. A death that the laptop slept through is billed up to 2.8 times over. On real processes with `--vanish 10%`, 31 GB-seconds were reported for 20. |
+| a silent worker is billed to its last record | 4a77a54 | 19 of 100 miss, all too low. In history 43, workers were still frozen when the job ended: 367 for 421. |
+| **a silent worker is billed as earlier silences turned out** | 3995548 | 9 of 200 miss, by 5 to 7%, and all of those have pauses. |
+
+What is left cannot be known when the command ends: a frozen worker and a vanished one look the same until one wakes.
+
+The third wrong guess was to free the slot of a dead driver's worker as soon as its record was stale. The checker then saw
+12 workers under `--workers 8`. Such a worker now keeps its slot for the minute that the scheduler allows its own. The
+price is that a resume waits up to that long if the workers died together with their driver.
