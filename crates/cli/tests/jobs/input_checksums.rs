@@ -106,15 +106,31 @@ fn a_misread_of_a_shared_file_is_read_again() {
 }
 
 #[test]
-fn checking_costs_a_request_only_to_learn_the_size_of_parts() {
+fn only_the_first_piece_of_a_file_asks_for_its_checksum() {
     let world = World::cloud("");
     let expected = world.input(20_000);
     world.run(&format!("sort @in/ @out/ {SMALL_CELLS}")).ok();
     world.assert_result("out", &expected);
     let requests = input_requests(&world);
     assert!(requests.iter().any(|request| request["range"].is_string()));
-    assert!(requests.iter().all(|request| request["op"] == "get"));
+    let mut heads: Vec<_> = requests
+        .iter()
+        .filter(|request| request["op"] != "get")
+        .collect();
+    heads.retain(|head| {
+        !requests.iter().any(|get| {
+            get["worker"] == head["worker"]
+                && get["key"] == head["key"]
+                && get["range"]
+                    .as_str()
+                    .is_some_and(|range| range.starts_with("bytes=0-"))
+        })
+    });
+    assert_eq!(heads, [&Value::Null; 0]);
+}
 
+#[test]
+fn files_with_parts_of_one_size_are_checked_without_asking_for_their_parts() {
     let world = World::cloud("");
     let input = DATA.records(12 * 53_000);
     for (number, bytes) in input.chunks(5_300_000).enumerate() {

@@ -22,6 +22,10 @@ use crate::worker::input_stop;
 /// Progress is counted in steps of this size, since a slot can take seconds to fill.
 const STEP_BYTES: usize = 128 << 10;
 
+/// A first piece of this size asks for all of its file, which brings the checksum, and hangs up at
+/// its own end. That saves the fleet a read, and wastes about 300 kB that were on their way.
+const HANG_UP_BYTES: u64 = 4 << 20;
+
 /// What all the streams of a download share.
 pub(super) struct Source {
     pub origin: Origin,
@@ -225,15 +229,14 @@ async fn request(
     head_bytes: u64,
 ) -> Result<(Reader, Checksums), StoreError> {
     let open = |range| origin.open(piece, range);
-    // To ask for all of a file and hang up early costs a connection, where a HEAD would cost the
-    // whole fleet a read.
-    if piece.is_whole() || piece.range.start == 0 && piece.crc.is_some() {
+    let is_first = piece.range.start == 0;
+    if piece.is_whole() || is_first && piece.crc.is_some() && piece.bytes() >= HANG_UP_BYTES {
         let reader = open(0..END).await?;
         let checksums = Checksums::of_reader(&reader);
         return Ok((reader, checksums));
     }
     let range = piece.range.start..piece.range.end.max(head_bytes);
-    if piece.crc.is_some() {
+    if piece.crc.is_some() && !is_first {
         return Ok((open(range).await?, Checksums::default()));
     }
     let (reader, head) = futures::future::try_join(open(range), origin.head(&piece.path)).await?;
