@@ -1,5 +1,7 @@
 # Checking what was read of the input
 
+Its last section is superseded by `finding-a-misread.md`.
+
 ## The problem
 
 Intermediates have a checksum for each block. The input has none that a ranged read could use, and the final proof
