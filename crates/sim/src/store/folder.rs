@@ -29,8 +29,8 @@ const LISTED_KEY_BYTES: u64 = 350;
 /// The XML for one key of a bulk delete. Assumed.
 const DELETED_KEY_BYTES: u64 = 80;
 
-/// Half of the shortest silence that the engine acts on.
-const UNNOTICED_SILENCE: Duration = Duration::from_millis(500);
+/// A little less than the shortest silence that the engine acts on.
+const UNNOTICED_SILENCE: Duration = Duration::from_millis(400);
 
 /// One folder of one bucket, as one machine reaches it.
 pub struct Folder {

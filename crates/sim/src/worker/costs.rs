@@ -99,6 +99,14 @@ impl Cost {
         (bytes as f64 * self.download_share) as u64
     }
 
+    /// The same work, if this `share` of the records have been downloaded already.
+    pub fn with_in_memory(self, share: f64) -> Self {
+        Self {
+            download_share: self.download_share * (1.0 - share).max(0.0),
+            ..self
+        }
+    }
+
     /// The time that `vcpus` need for `bytes` of records.
     pub fn cpu_time(self, bytes: u64, vcpus: f64) -> Duration {
         Duration::from_secs_f64(bytes as f64 / 1e9 * self.cpu_s_per_gb / vcpus)

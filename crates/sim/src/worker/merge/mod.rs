@@ -141,11 +141,12 @@ impl<'a> Merge<'a> {
             .enumerate()
             .filter_map(first_object)
             .collect();
+        let streams = openings.len();
         // The first blocks arrive while later streams are still being opened.
         let first_bytes = self
             .cost
-            .downloaded(openings.len() as u64 * self.group.block_bytes);
-        let arrival = sleep(worker.book_download(first_bytes, openings.len()));
+            .downloaded(streams as u64 * self.group.block_bytes);
+        let arrival = sleep(worker.book_download(first_bytes, streams));
         let opening = async {
             self.open(openings).await?;
             worker.outbox.advance(0);
@@ -153,7 +154,19 @@ impl<'a> Merge<'a> {
         };
         join(opening, arrival).await.0?;
         self.streams.pass_time(worker.machine.world().elapsed());
-        self.streams.spare_bytes = self.memory.spare_bytes;
+        self.streams.spare_bytes = self.memory.sipped_bytes(cells.len() as u32);
+        // The link had nothing else to do while these were sipped.
+        self.streams.take_traffic();
+        // If one source has the first turn, it waits while the others fill their buffers.
+        let first = self.boundary(cells.start)..self.boundary(cells.start + 1);
+        if self.slice(first).sources.len() < streams {
+            let span_bytes = self.boundary(cells.end) - self.boundary(cells.start);
+            let buffered_bytes = (streams as u64 - 1) * self.memory.sip_bytes;
+            worker.book_download(
+                buffered_bytes.min(self.cost.downloaded(span_bytes)),
+                streams,
+            );
+        }
         Ok(())
     }
 
@@ -198,9 +211,13 @@ impl<'a> Merge<'a> {
 
     async fn flow(&mut self, slice: Slice, memory: &mut Held) -> Result<(), Stop> {
         let worker = self.worker;
-        let cost = self.cost;
         let needs = self.draw(&slice);
         let mut bytes = slice.bytes.end - slice.bytes.start;
+        let traffic = self.streams.take_traffic();
+        worker.book_download(traffic.sipped_bytes, self.sources.len());
+        let stored_bytes = self.cost.downloaded(bytes).max(1);
+        let cost =
+            (self.cost).with_in_memory(traffic.from_backlog_bytes as f64 / stored_bytes as f64);
         if !needs.openings.is_empty() {
             // The merge goes on with what it has in hand, and then waits for the slowest request.
             let mut in_hand = needs.streams as u64 * self.group.block_bytes;

@@ -29,6 +29,18 @@ pub struct Streams {
     pub spare_bytes: u64,
     lent_bytes: u64,
     last_round: Duration,
+    /// What sips have taken from the link, and what the merge has taken from sips, since the last
+    /// [`take_traffic`](Self::take_traffic).
+    traffic: Traffic,
+}
+
+/// How sips move downloads forward in time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Downloaded ahead of need.
+    pub sipped_bytes: u64,
+    /// Merged without being downloaded now.
+    pub from_backlog_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,6 +66,7 @@ impl Streams {
             spare_bytes,
             lent_bytes: 0,
             last_round: now,
+            traffic: Traffic::default(),
         }
     }
 
@@ -82,11 +95,16 @@ impl Streams {
                     continue;
                 }
                 self.lent_bytes += sip_bytes;
+                self.traffic.sipped_bytes += sip_bytes;
                 stream.backlog_bytes += sip_bytes;
                 stream.unseen_bytes = 0;
                 stream.moved_at = self.last_round;
             }
         }
+    }
+
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.traffic)
     }
 
     /// Merges `bytes` of `source`. Returns false if it must be opened first.
@@ -102,6 +120,7 @@ impl Streams {
         let from_backlog = read_bytes.min(stream.backlog_bytes);
         stream.backlog_bytes -= from_backlog;
         self.lent_bytes -= from_backlog;
+        self.traffic.from_backlog_bytes += from_backlog;
         stream.unseen_bytes += read_bytes - from_backlog;
         if stream.unseen_bytes < self.terms.sip_bytes {
             return true;
@@ -138,6 +157,19 @@ mod tests {
         assert!(!survives(0, 5));
         assert!(survives(200, 10));
         assert!(!survives(200, 11));
+    }
+
+    #[test]
+    fn what_is_sipped_is_not_downloaded_again() {
+        let mut streams = Streams::new(TERMS, 1, 1000, Duration::ZERO);
+        streams.opened(0, Duration::ZERO);
+        streams.pass_time(Duration::from_secs(7));
+        streams.draw(0, 150, Duration::from_secs(7));
+        let expected = Traffic {
+            sipped_bytes: 200,
+            from_backlog_bytes: 150,
+        };
+        assert_eq!(streams.take_traffic(), expected);
     }
 
     #[test]

@@ -221,7 +221,11 @@ impl Intake<'_> {
         let load = (streaming.cpu_time(bytes, worker.vcpus))
             .div_duration_f64(worker.usual_time(bytes, streaming));
         let vcpus = (worker.vcpus * (1.0 - load).max(0.5)).min(1.0);
-        Instant::now() + (worker.book_cpu(bytes, finishing)).max(finishing.cpu_time(bytes, vcpus))
+        // The streams that were opened ahead have shared the link with this run's last ones.
+        let shared = worker.machine.down.time_for(self.reads.bytes_ahead());
+        Instant::now()
+            + shared
+            + (worker.book_cpu(bytes, finishing)).max(finishing.cpu_time(bytes, vcpus))
     }
 
     fn costs(&self) -> (Cost, Cost) {

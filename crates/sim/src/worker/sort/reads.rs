@@ -131,6 +131,11 @@ impl Reads {
         }
     }
 
+    /// How much of the batches that have been opened ahead has memory to arrive in.
+    pub fn bytes_ahead(&self) -> u64 {
+        self.opened_bytes.min(self.ahead_bytes)
+    }
+
     /// Waits for the next batch's streams.
     pub async fn next(&mut self) -> Markers {
         self.open_ahead(0);
