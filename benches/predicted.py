@@ -47,8 +47,9 @@ JOBS = {
     "32 workers, clickstream": under(NARROW, data="--keys clickstream"),
     "32 workers, 10,000 keys": under(NARROW, data="--keys few", cloud="--idle-timeout 5s"),
     "128 workers": WIDE,
-    "128 workers, 150 reads a second": under(WIDE, cloud="--reads-per-second 150"),
-    "128 workers, 50 reads a second": under(WIDE, cloud="--reads-per-second 50"),
+    # A third and a tenth of the reads that the calm job uses each second.
+    "128 workers, 240 reads a second": under(WIDE, cloud="--reads-per-second 240"),
+    "128 workers, 75 reads a second": under(WIDE, cloud="--reads-per-second 75"),
 }
 
 

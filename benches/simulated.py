@@ -1,15 +1,19 @@
 #!/usr/bin/env python3
 """Runs the simulator, and prints the tables of docs/simulation.md.
 
-With no arguments it rewrites that page and its plot. With names, it prints only those tables or rows:
+With no names it runs every table and the plot. Each table that is run whole, with the usual seeds, is rewritten there if
+--write is given. Names choose tables or rows:
 
     benches/simulated.py --list
     benches/simulated.py --seeds 2 exchange calm 10TB-clicks
+
+The sweep of random jobs runs only if it is named. It needs the example `sweep` of skysort-sim to have been built.
 """
 
 import argparse
 import os
 import re
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,19 +24,33 @@ from simulation.tables import TABLES
 
 DOCS = Path(__file__).parent.parent / "docs"
 SEEDS = 10
+SWEEP_JOBS = 500
 
 
 def rewrite(tables: dict[str, str]) -> None:
     """Replaces each table of the page that stands between `<!-- NAME -->` and `<!-- end -->`."""
     page = DOCS / "simulation.md"
     marked = re.compile(r"(<!-- ([\w-]+) -->\n).*?(<!-- end -->)", re.DOTALL)
-    page.write_text(marked.sub(lambda match: f"{match[1]}{tables[match[2]]}\n{match[3]}", page.read_text()))
+
+    def replace(match: re.Match[str]) -> str:
+        return f"{match[1]}{tables[match[2]]}\n{match[3]}" if match[2] in tables else match[0]
+
+    page.write_text(marked.sub(replace, page.read_text()))
+
+
+def sweep(program: Path, simulator: Simulator, at_once: int) -> str:
+    """Runs the sweep of random jobs, prints those that are late, and returns its summary."""
+    env = simulator.skysort.env | {"RAYON_NUM_THREADS": str(at_once)}
+    lines = subprocess.run([program, str(SWEEP_JOBS)], env=env, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    print(*lines, sep="\n")
+    return "\n".join(lines[-2:])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", help="tables, or rows of them")
     parser.add_argument("--list", action="store_true", help="print the names, with each row's options")
+    parser.add_argument("--write", action="store_true", help="put the tables and the plot into the docs")
     parser.add_argument("--seeds", type=int, default=SEEDS)
     parser.add_argument("--extra", default="", help="more options for every simulation")
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
@@ -43,26 +61,31 @@ def main() -> None:
         for name, table in TABLES.items():
             print(name, *(f"  {row.name:20}{row.options}" for row in table.rows), sep="\n")
         return
-    known = {*TABLES, *(row.name for table in TABLES.values() for row in table.rows)}
+    known = {"sweep", "plot", *TABLES, *(row.name for table in TABLES.values() for row in table.rows)}
     if unknown := set(args.names) - known:
         sys.exit(f"no table or row is called {', '.join(sorted(unknown))}; see --list")
-    is_whole = not args.names and not args.extra and args.seeds == SEEDS
+    if args.write and (args.extra or args.seeds != SEEDS):
+        sys.exit(f"the page's tables are of {SEEDS} seeds, with no --extra")
+    names = args.names or [*TABLES, "plot"]
 
     with ThreadPoolExecutor(args.at_once) as pool:
         simulator = Simulator(args.binary.resolve(), pool, args.seeds, args.extra)
         started = {}
         for name, table in TABLES.items():
-            rows = [row for row in table.rows if not args.names or name in args.names or row.name in args.names]
+            rows = [row for row in table.rows if name in names or row.name in names]
             if rows:
                 started[name] = table.start(simulator, rows)
-        plot = Plot(simulator) if is_whole else None
+        plot = Plot(simulator) if "plot" in names and args.write else None
         tables = {}
         for name, finish in started.items():
             tables[name] = finish()
             print(tables[name], end="\n\n", flush=True)
         if plot:
             (DOCS / "exchange.svg").write_text(plot.svg())
-            rewrite(tables)
+    if "sweep" in names:
+        tables["sweep"] = sweep(args.binary.resolve().parent / "examples" / "sweep", simulator, args.at_once)
+    if args.write:
+        rewrite({name: table for name, table in tables.items() if name in names})
 
 
 if __name__ == "__main__":
