@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """Runs the simulator, and prints the tables of docs/simulation.md.
 
-With no names it runs every table and the plot. Each table that is run whole, with the usual seeds, is rewritten there if
---write is given. Names choose tables or rows:
+With no names it runs every table. --write puts whole tables, and the plot, into that page. Names choose tables or rows:
 
     benches/simulated.py --list
     benches/simulated.py --seeds 2 exchange calm 10TB-clicks
