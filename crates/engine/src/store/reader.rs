@@ -2,16 +2,19 @@
 
 use std::io;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::policy::{Backoff, within};
+use super::policy::{Backoff, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::error::describe;
 
 /// A new stream that is silent too more likely means a slow link than a second stall, so the limit grows fast.
 const LIMIT_GROWTH: u32 = 4;
+/// A stream may be silent this many times as long while others are receiving.
+const BUSY_LINK_FACTOR: u32 = 4;
 
 /// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets some fall silent.
 /// This reopens them.
@@ -153,7 +156,7 @@ impl Reader {
     async fn wait(&mut self, sink: &mut Sink<'_>, limit: Duration) -> Result<Wait> {
         let policy = self.store.policy();
         let body = &mut *self.download.body;
-        let (received, silence) = match within(limit, sink.receive(body)).await {
+        let (received, silence) = match until_stalled(policy, limit, sink.receive(body)).await {
             Some(answer) => answer,
             None => {
                 let mut backoff = Backoff::new(policy);
@@ -179,6 +182,33 @@ impl Reader {
             Err(error) => Wait::Broken(describe(&error)),
         })
     }
+}
+
+/// Waits for a stream's next bytes, and says how long that took, unless it has stalled. A silence of `limit` shows
+/// that, if the client's other streams are silent too. While they are not, this one may only be waiting for its share
+/// of the link, and little is lost by waiting longer.
+async fn until_stalled<T>(
+    policy: &Policy,
+    limit: Duration,
+    next: impl Future<Output = T>,
+) -> Option<(T, Duration)> {
+    let mut next = pin!(next);
+    let step = limit / 4;
+    let mut silence = limit - step;
+    if let Some(answer) = within(silence, &mut next).await {
+        return Some(answer);
+    }
+    while silence < (limit * BUSY_LINK_FACTOR).min(policy.time_limit()) {
+        let read_bytes = policy.meter.traffic().read_bytes;
+        if let Some((value, took)) = within(step, &mut next).await {
+            return Some((value, silence + took));
+        }
+        if policy.meter.traffic().read_bytes == read_bytes {
+            break;
+        }
+        silence += step;
+    }
+    None
 }
 
 impl Sink<'_> {

@@ -355,3 +355,11 @@ async fn a_silent_deletion_is_made_again() {
     let (result, took) = timed(store.delete(&["a".to_owned()])).await;
     assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_waits_for_its_share_of_a_busy_link_is_kept() {
+    let next = [Fate::Trickles(SECOND), Fate::Trickles(SECOND / 20)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    tokio::try_join!(biased; read(&store, 1), read(&store, 40)).unwrap();
+    assert_eq!(stores.usage().requests.get, 2);
+}
