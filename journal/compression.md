@@ -1,5 +1,7 @@
 # Compressing intermediates
 
+The figures here are of the first `clickstream`, which compressed too well. `codecs.md` supersedes them.
+
 ## The problem
 
 A pass takes as long as a worker's link needs to carry its share, while the processor is mostly idle. Real records
