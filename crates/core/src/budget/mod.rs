@@ -111,11 +111,19 @@ impl Budget {
         Buffers::new(share / 2)
     }
 
-    /// The buffers of each connection of a merge. They fill before anything is merged, and a sip must empty them, so
-    /// they are smaller than those of connections that are always read.
+    /// The largest buffers of each connection of a merge. A sip must empty them, so they are smaller than those of
+    /// connections that are always read.
     pub fn merge_buffers(&self, fan_in: u32) -> Buffers {
         let allowed = self.buffers(merge_connections(fan_in)).socket_bytes;
         Buffers::new(allowed.min(self.memory_bytes / 8192).min(128 << 10))
+    }
+
+    /// The buffers of each connection of `group`'s merge. They fill before much is merged, and so delay the first upload.
+    /// Together they hold about one cell at most, which on a slow link is small.
+    pub fn group_buffers(&self, group: &Group) -> Buffers {
+        let share = group.bytes / u64::from(group.cells) / u64::from(group.fan_in());
+        let largest = self.merge_buffers(group.fan_in()).socket_bytes;
+        Buffers::new(largest.min(share / 3))
     }
 
     /// The unit in which a worker holds sorted records and cells.
@@ -188,7 +196,7 @@ impl Budget {
         };
         MergeMemory {
             pool_bytes,
-            sip_bytes: self.merge_buffers(group.fan_in()).held_bytes(),
+            sip_bytes: self.group_buffers(group).held_bytes(),
             spare_bytes_while_opening: spare_beside(largest),
             spare_bytes: spare_beside(largest.max(2 * usual)),
             cell_bytes: usual,

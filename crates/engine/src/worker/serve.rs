@@ -159,7 +159,7 @@ fn pool_bytes(invocation: &Invocation) -> u64 {
 fn tuning(task: &Task) -> Tuning {
     let budget = Budget::new(task.context.layout, task.context.memory_bytes);
     let buffers = match &task.work {
-        Work::Merge(group) => budget.merge_buffers(group.fan_in()),
+        Work::Merge(group) => budget.group_buffers(group),
         _ => budget.buffers(READS_AT_ONCE as u32),
     };
     Tuning {
