@@ -28,6 +28,7 @@ pub mod scheduler;
 pub mod shape;
 pub mod stage;
 pub mod step;
+pub mod table;
 pub mod task;
 
 /// The version that a job pins. A cell's bytes are a pure function of its task and this version, so a release

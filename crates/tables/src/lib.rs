@@ -1,1 +1,24 @@
-//! CSV, JSON Lines and Parquet.
+//! Reading and writing CSV, TSV, JSON Lines, plain lines and Parquet. It does no I/O of its own.
+//!
+//! - [`infer`] completes what the user asked for, from a little of a few files.
+//! - [`align`] moves the ends of a split to where a file can be divided, and a [`Decoder`] turns
+//!   what lies between them into [rows](skysort_core::records::Row).
+//! - A [`Converter`] gives a row the form that the result has, and an [`Encoder`] writes a file.
+
+mod decoder;
+mod encoder;
+mod error;
+mod infer;
+mod io;
+mod parquet;
+mod text;
+
+pub use decoder::{Decoder, align};
+pub use encoder::{Converter, Encoder};
+pub use error::Error;
+pub use infer::{Inferred, Sample, infer};
+pub use io::{File, Rows};
+pub use parquet::{columns, merge_profiles};
+
+/// The largest record of the input, in bytes.
+pub const MAX_RECORD_BYTES: usize = 2 << 20;

@@ -3,11 +3,13 @@
 mod generate;
 mod layout;
 mod merge;
+mod row;
 mod sort;
 mod summary;
 
 pub use generate::{Generator, Keys};
 pub use layout::{Layout, LayoutError};
 pub use merge::{Block, Merger, Place, Point};
+pub use row::Row;
 pub use sort::{Sorted, Sorter};
 pub use summary::{Checksum, Summary, Totals};

@@ -1,0 +1,154 @@
+//! Tables: input whose records are rows with named columns, as in CSV, JSON Lines and Parquet.
+//!
+//! A [`Request`] is what the user asked for. A sample of the input turns it into a [`Table`], which
+//! a job pins. Only the first pass and the last know either. Between them a record is a
+//! [row](crate::records::Row): a key that compares as bytes, and a payload.
+
+pub mod key;
+
+use serde::{Deserialize, Serialize};
+
+/// How a file holds rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// Each line is a row, and its own key.
+    Lines,
+    /// RFC 4180, with a comma, a semicolon or a bar between fields.
+    Csv,
+    /// Fields between tabs, with no quoting.
+    Tsv,
+    /// JSON objects, one a line or back to back.
+    Jsonl,
+    /// Apache Parquet.
+    Parquet,
+}
+
+/// How a file of text is compressed as a whole, or a Parquet file page by page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Compression {
+    /// Not at all.
+    None,
+    /// With gzip.
+    Gzip,
+    /// With Zstandard.
+    Zstd,
+}
+
+/// How the values of a key's column compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyType {
+    /// As UTF-8 bytes.
+    Text,
+    /// By exact value.
+    Number,
+    /// As instants.
+    Timestamp,
+}
+
+/// A column to sort by, as the user names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRequest {
+    /// Its name, or in a file without a header, its number from 1.
+    pub name: String,
+    /// Its type, if that is not to be guessed.
+    pub key_type: Option<KeyType>,
+    /// Whether larger values come first. Nulls are last either way.
+    pub descending: bool,
+}
+
+/// What the user says of a table. The input tells the rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The input's format.
+    pub format: Option<Format>,
+    /// The columns to sort by.
+    pub keys: Vec<KeyRequest>,
+    /// Whether the result is Parquet, whatever the input is.
+    pub to_parquet: bool,
+    /// The result's compression.
+    pub compression: Option<Compression>,
+}
+
+/// A column to sort by, as the input has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key {
+    /// Its name, spelt as in the input.
+    pub name: String,
+    /// How its values compare.
+    #[serde(rename = "type")]
+    pub key_type: KeyType,
+    /// Whether larger values come first.
+    pub descending: bool,
+}
+
+/// The fields of CSV or TSV.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dialect {
+    /// What lies between two fields.
+    pub separator: char,
+    /// The header's line as it was written, if the files have one.
+    pub header: Option<String>,
+    /// The name of each column. Without a header that is its number, from 1.
+    pub names: Vec<String>,
+}
+
+/// How the rows of one input are read and ordered, and how its result is written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// The input's format.
+    pub format: Format,
+    /// Its fields, if it is CSV or TSV.
+    pub dialect: Option<Dialect>,
+    /// The columns to sort by.
+    pub keys: Vec<Key>,
+    /// The result's format.
+    pub output: Format,
+    /// The result's compression.
+    pub compression: Compression,
+}
+
+/// One column of a result, for those who read its manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its Arrow type, or `text`.
+    #[serde(rename = "type")]
+    pub column_type: String,
+}
+
+/// What some rows have shown of their columns and types, which a Parquet result must have room
+/// for. Only the `tables` crate can read it. The same columns give the same text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile(pub String);
+
+impl Table {
+    /// The table that this one's result is.
+    pub fn of_result(&self) -> Self {
+        Self {
+            format: self.output,
+            dialect: self.dialect.clone().filter(|_| self.output == self.format),
+            ..self.clone()
+        }
+    }
+
+    /// How the names of the result's files end, with the dot.
+    pub fn extension(&self) -> String {
+        let format = match self.output {
+            Format::Parquet => return ".parquet".to_owned(),
+            Format::Lines => ".txt",
+            Format::Csv => ".csv",
+            Format::Tsv => ".tsv",
+            Format::Jsonl => ".jsonl",
+        };
+        let compression = match self.compression {
+            Compression::None => "",
+            Compression::Gzip => ".gz",
+            Compression::Zstd => ".zst",
+        };
+        [format, compression].concat()
+    }
+}

@@ -1,0 +1,60 @@
+//! Turning a stretch of a file into rows, whatever its format.
+
+use std::io::BufRead;
+use std::ops::Range;
+use std::sync::Arc;
+
+use skysort_core::table::{Format, Profile, Table};
+
+use crate::{Error, File, Rows, parquet, text};
+
+/// The first place at or after `offset` where `file` can be divided, or else its end. `offset`
+/// must lie strictly inside the file. The answer depends on nothing but the file's bytes, so the
+/// readers on both sides agree on it, and it never falls as `offset` grows.
+pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Error> {
+    match table.format {
+        Format::Parquet => parquet::align(file, offset),
+        _ => text::align(table, file, offset),
+    }
+}
+
+/// Reads the files of one table.
+pub struct Decoder(Kind);
+
+enum Kind {
+    Text(text::Decoder),
+    Parquet(parquet::Decoder),
+}
+
+impl Decoder {
+    /// A decoder that holds at most `memory_bytes`.
+    pub fn new(table: &Table, memory_bytes: u64) -> Self {
+        Self(match table.format {
+            Format::Parquet => Kind::Parquet(parquet::Decoder::new(table, memory_bytes)),
+            _ => Kind::Text(text::Decoder::new(table, memory_bytes)),
+        })
+    }
+
+    /// Gives `rows` the rows in `range` of `file`, whose ends are [aligned](align). `body` has
+    /// exactly the bytes of `range`, and is read to its end.
+    pub fn decode(
+        &mut self,
+        file: &Arc<dyn File>,
+        range: Range<u64>,
+        body: &mut dyn BufRead,
+        rows: &mut Rows<'_>,
+    ) -> Result<(), Error> {
+        match &mut self.0 {
+            Kind::Text(decoder) => decoder.decode(file, range, body, rows),
+            Kind::Parquet(decoder) => decoder.decode(file, range, body, rows),
+        }
+    }
+
+    /// What the rows since the last call have shown, if the result is Parquet.
+    pub fn take_profile(&mut self) -> Option<Profile> {
+        match &mut self.0 {
+            Kind::Text(decoder) => decoder.take_profile(),
+            Kind::Parquet(decoder) => decoder.take_profile(),
+        }
+    }
+}

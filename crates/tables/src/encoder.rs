@@ -1,0 +1,71 @@
+//! Turning rows into a file of the result, whatever its format.
+
+use std::io::Write;
+
+use skysort_core::table::{Format, Profile, Table};
+
+use crate::{Error, parquet, text};
+
+/// Gives payloads the form that they have in the result. That form is what an [`Encoder`] takes,
+/// what decoding and converting the result gives back, and what the manifest's checksums are of.
+pub struct Converter(Option<parquet::Converter>);
+
+impl Converter {
+    /// For the rows of `table`, which have this `profile` if the result is Parquet.
+    pub fn new(table: &Table, profile: Option<&Profile>) -> Result<Self, Error> {
+        let converter = profile.map(|profile| parquet::Converter::new(table, profile));
+        converter.transpose().map(Self)
+    }
+
+    /// The result's form of `payload`, or nothing if it has that form already.
+    #[inline]
+    pub fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
+        match &mut self.0 {
+            Some(converter) => converter.convert(payload),
+            None => Ok(None),
+        }
+    }
+}
+
+/// Writes one file of a result. Its bytes depend only on its rows and the arguments of `new`.
+pub struct Encoder<W: Write + Send>(Kind<W>);
+
+enum Kind<W: Write + Send> {
+    Text(text::Encoder<W>),
+    Parquet(parquet::Encoder<W>),
+}
+
+impl<W: Write + Send> Encoder<W> {
+    /// An encoder that holds at most `memory_bytes`, besides what it has given to `out`.
+    pub fn new(
+        table: &Table,
+        profile: Option<&Profile>,
+        memory_bytes: u64,
+        out: W,
+    ) -> Result<Self, Error> {
+        Ok(Self(match table.output {
+            Format::Parquet => {
+                let profile = profile.cloned().unwrap_or_default();
+                Kind::Parquet(parquet::Encoder::new(table, &profile, memory_bytes, out)?)
+            }
+            _ => Kind::Text(text::Encoder::new(table, out)?),
+        }))
+    }
+
+    /// Adds the row with this [converted](Converter) `payload`.
+    #[inline]
+    pub fn push(&mut self, payload: &[u8]) -> Result<(), Error> {
+        match &mut self.0 {
+            Kind::Text(encoder) => encoder.push(payload),
+            Kind::Parquet(encoder) => encoder.push(payload),
+        }
+    }
+
+    /// Ends the file, which is a valid one even if it has no rows.
+    pub fn finish(self) -> Result<W, Error> {
+        match self.0 {
+            Kind::Text(encoder) => encoder.finish(),
+            Kind::Parquet(encoder) => encoder.finish(),
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Why a table cannot be read or written.
+
+/// Why a table cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The input is at fault. The text names the file, the place and what to do.
+    #[error("{0}")]
+    Input(String),
+    /// The caller's reader or writer failed. That says nothing about the input.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

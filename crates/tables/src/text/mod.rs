@@ -1,0 +1,48 @@
+//! CSV, TSV, JSON Lines and plain lines.
+#![allow(unused_variables)]
+
+use std::io::{BufRead, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use skysort_core::table::{Profile, Table};
+
+use crate::{Error, File, Rows};
+
+pub(crate) fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Error> {
+    unimplemented!()
+}
+
+pub(crate) struct Decoder;
+
+impl Decoder {
+    pub fn new(table: &Table, memory_bytes: u64) -> Self {
+        unimplemented!()
+    }
+    pub fn decode(
+        &mut self,
+        file: &Arc<dyn File>,
+        range: Range<u64>,
+        body: &mut dyn BufRead,
+        rows: &mut Rows<'_>,
+    ) -> Result<(), Error> {
+        unimplemented!()
+    }
+    pub fn take_profile(&mut self) -> Option<Profile> {
+        unimplemented!()
+    }
+}
+
+pub(crate) struct Encoder<W>(W);
+
+impl<W: Write + Send> Encoder<W> {
+    pub fn new(table: &Table, out: W) -> Result<Self, Error> {
+        unimplemented!()
+    }
+    pub fn push(&mut self, payload: &[u8]) -> Result<(), Error> {
+        unimplemented!()
+    }
+    pub fn finish(self) -> Result<W, Error> {
+        unimplemented!()
+    }
+}
