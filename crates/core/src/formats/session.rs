@@ -13,7 +13,6 @@ use crate::step::Kind;
 
 /// One run of the driver. Version 0.1 wrote only its first five fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Session {
     /// When it began, in Unix seconds.
     pub started_at: f64,
@@ -26,26 +25,30 @@ pub struct Session {
     /// Its invocations. As stored, those that are in no page.
     pub attempts: Vec<AttemptEntry>,
     /// When it saw the manifest stored, in seconds from its start.
-    #[serde(skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub committed_s: Option<f32>,
     /// How many running invocations are left out of `attempts`, because there are many.
+    #[serde(default)]
     pub unlisted: u32,
     /// How much of `usage` is the driver's own requests.
     pub driver_usage: Option<Usage>,
     /// Its workers' reads of the input.
+    #[serde(default)]
     pub input: InputReads,
     /// The prices that it pays.
     pub prices: Option<Prices>,
     /// Where the job's files are, so that they can be found even if the job's record is damaged.
     pub files: Option<JobFiles>,
     /// What it was asked to sort, so that the command that resumes the job can be given.
-    #[serde(skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub request: Option<Request>,
     /// What it took the platform to allow.
     pub limits: Option<Limits>,
     /// When it could not start the workers that it wanted.
+    #[serde(default)]
     pub held_back: Vec<Hold>,
     /// The bytes that are done and the bytes in all, for each pass.
+    #[serde(default)]
     pub progress: Vec<(u64, u64)>,
 }
 
