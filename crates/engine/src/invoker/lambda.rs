@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use aws_sdk_lambda::Client;
 use aws_sdk_lambda::config::http::HttpResponse;
-use aws_sdk_lambda::error::SdkError;
+use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_lambda::operation::invoke::InvokeError;
 use serde::Deserialize;
 use skysort_core::names::Scratch;
@@ -110,6 +110,8 @@ fn unserved(error: &SdkError<InvokeError, HttpResponse>, function: &str) -> Resu
     }
     Ok(match status {
         Some(400..500) => Reply::NotStarted(failure.to_string()),
+        // Lambda names what kept it from starting one, such as a function that has long been idle.
+        Some(502) if error.code().is_some() => Reply::NotStarted(failure.to_string()),
         None if !was_sent(error) => Reply::NotStarted(failure.to_string()),
         _ => Reply::Lost(failure.to_string()),
     })
@@ -127,4 +129,37 @@ fn cause_of_death(payload: &[u8]) -> String {
         error_message,
     } = serde_json::from_slice(payload).unwrap_or_default();
     format!("the worker died: {error_type} {error_message}")
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_sdk_lambda::error::ErrorMetadata;
+
+    use super::*;
+
+    fn answer(status: u16, code: Option<&str>) -> Result<Reply, Stop> {
+        let mut metadata = ErrorMetadata::builder();
+        if let Some(code) = code {
+            metadata = metadata.code(code);
+        }
+        let response = HttpResponse::new(status.try_into().unwrap(), "".into());
+        let error = SdkError::service_error(InvokeError::generic(metadata.build()), response);
+        unserved(&error, "f")
+    }
+
+    #[test]
+    fn only_an_answer_that_may_hide_a_worker_counts_as_a_lost_reply() {
+        for (status, code) in [
+            (502, "ResourceNotReadyException"),
+            (409, "CodeArtifactUserPendingException"),
+        ] {
+            let reply = answer(status, Some(code));
+            assert!(matches!(reply, Ok(Reply::NotStarted(_))), "{code}");
+        }
+        for (status, code) in [(500, Some("ServiceException")), (502, None)] {
+            assert!(matches!(answer(status, code), Ok(Reply::Lost(_))));
+        }
+        let reply = answer(413, Some("RequestTooLargeException"));
+        assert!(matches!(reply, Err(Stop::Halt(_))));
+    }
 }
