@@ -47,8 +47,10 @@ impl Meter {
             let invocations = self.world.invocations();
             self.world.requests().iter().all(|request| {
                 let covers = |it: &Value| {
+                    // The last request of a worker can arrive just after it has died.
+                    let has_died = it["fate"] == "killed" || it["fate"] == "vanished";
                     it["worker"] == request["worker"]
-                        && it["end"].as_f64() >= request["began"].as_f64()
+                        && (has_died || it["end"].as_f64() >= request["began"].as_f64())
                 };
                 request["worker"].is_null() || invocations.iter().any(covers)
             })

@@ -143,10 +143,16 @@ fn files_with_parts_of_one_size_are_checked_without_asking_for_their_parts() {
     }
     world.run("sort @in/ @out/ --passes 1 --workers 1").ok();
     let requests = input_requests(&world);
-    let lookups = requests
-        .iter()
-        .filter(|request| request["op"] != "get")
-        .count();
+    let of_file = |number| {
+        let key = format!("in/{number:02}");
+        requests.iter().filter(move |request| request["key"] == key)
+    };
+    let lookups = |number| of_file(number).filter(|it| it["op"] != "get").count();
+    let (whole, in_pieces): (Vec<_>, Vec<_>) =
+        (0..12).partition(|&number| of_file(number).all(|it| it["range"].is_null()));
+    // A worker reads in three lanes. A file in which one ends takes a HEAD and a list of its parts.
+    assert!(in_pieces.len() <= 2 && in_pieces.into_iter().all(|number| lookups(number) <= 2));
     // Six files are under way before the first has shown the size.
+    let lookups: usize = whole.into_iter().map(lookups).sum();
     assert!((1..=6).contains(&lookups), "{lookups}");
 }
