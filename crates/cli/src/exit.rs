@@ -32,6 +32,8 @@ pub fn fail(failure: anyhow::Error, adviser: &Adviser) -> ExitCode {
     }
     if unfinished {
         eprintln!("{}", human::printable(&adviser.resumption(&error)));
+    } else if error.kind() == ErrorKind::Outage {
+        eprintln!("To try again, run the same command.");
     }
     if adviser.is_set("json") {
         print_json(error.kind(), &message, error.is_resumable());

@@ -40,6 +40,18 @@ fn json_tells_an_outage_from_bad_input_a_cost_limit_and_wrong_usage() {
 }
 
 #[test]
+fn an_outage_before_the_job_is_stored_says_what_to_do() {
+    let world = World::cloud("");
+    let expected = world.input(1000);
+    world.set_faults("--internal-error 100% --fault-keys .job.json");
+    let line = "sort @in @out --patience 1s";
+    world.run(line).fails(1, &["run the same command"]);
+    world.set_faults("");
+    world.run(line).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
 fn an_interrupted_sort_says_so_in_json() {
     let world = World::cloud("");
     world.input(1000);
