@@ -26,8 +26,20 @@ pub struct SplitFacts {
 }
 
 impl SplitFacts {
-    /// The label to store with the split's object.
-    pub fn label(&self) -> String {
+    /// The label to store with the split's object, which is called `name`.
+    pub fn label(&self, name: &str) -> String {
+        let text = self.encode();
+        format!("{text}/{}", seal(name, &text))
+    }
+
+    /// The facts in the `label` of the object called `name`. Any other object's label is refused.
+    pub fn from_label(name: &str, label: &str) -> Result<Self, Damage> {
+        let (text, sealed) = label.split_once('/').unwrap_or_default();
+        Damage::unless(sealed == seal(name, text), "a label fails its checksum")?;
+        Self::decode(text)
+    }
+
+    fn encode(&self) -> String {
         let mut serializer = postcard::Serializer {
             output: postcard::ser_flavors::StdVec::new(),
         };
@@ -36,23 +48,28 @@ impl SplitFacts {
         hex::encode(bytes.expect("a vector has room"))
     }
 
-    /// The facts in a `label`.
-    pub fn from_label(label: &str) -> Result<Self, Damage> {
-        let bytes = hex::decode(label).map_err(Damage::new)?;
+    fn decode(text: &str) -> Result<Self, Damage> {
+        let bytes = hex::decode(text).map_err(Damage::new)?;
         Self::deserialize(&mut postcard::Deserializer::from_bytes(&bytes)).map_err(Damage::new)
     }
 }
 
-// `remote = "Self"` makes the derived code inherent functions, which the label is made with.
+/// The CRC-32 that ties a label's `text` to the object called `name`.
+fn seal(name: &str, text: &str) -> String {
+    let crc = crc32fast::hash(format!("{name} {text}").as_bytes());
+    format!("{crc:08x}")
+}
+
+// `remote = "Self"` makes the derived code inherent functions, which the text is made with.
 impl Serialize for SplitFacts {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.label())
+        serializer.serialize_str(&self.encode())
     }
 }
 
 impl<'de> Deserialize<'de> for SplitFacts {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_label(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        Self::decode(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
 }
 
@@ -72,10 +89,19 @@ mod tests {
             spills: 2,
             evidence: Evidence::default(),
         };
-        assert_eq!(SplitFacts::from_label(&facts.label()), Ok(facts));
+        let label = facts.label("runs-0/1");
+        assert_eq!(SplitFacts::from_label("runs-0/1", &label), Ok(facts));
         let json = serde_json::to_string(&facts).unwrap();
         assert!(json.len() < 100, "{json}");
         assert_eq!(serde_json::from_str::<SplitFacts>(&json).unwrap(), facts);
-        assert!(SplitFacts::from_label(&facts.label()[..20]).is_err());
+    }
+
+    #[test]
+    fn a_label_is_refused_on_another_object_or_when_changed() {
+        let label = SplitFacts::default().label("runs-0/1");
+        assert!(SplitFacts::from_label("runs-0/2", &label).is_err());
+        for changed in ["", &label[..8], &label.replacen("00", "01", 1)] {
+            assert!(SplitFacts::from_label("runs-0/1", changed).is_err());
+        }
     }
 }

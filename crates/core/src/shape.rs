@@ -82,6 +82,11 @@ impl Shape {
         self.batches.get(step).cloned()
     }
 
+    /// How many splits the input has.
+    pub fn split_count(&self) -> u32 {
+        self.splits.count()
+    }
+
     /// The step that sorts `split`, and which of its cells that is.
     pub fn cell_of(&self, split: u32) -> (StepId, u32) {
         let step = self.batches.partition_point(|batch| batch.end <= split);

@@ -58,6 +58,18 @@ fn merged_cells_are_made_again_even_when_their_runs_are_gone() {
     is_made_again("/merged-", "/part-");
 }
 
+/// A resumed driver plans the merge from the runs' labels, and a copy brings its label along.
+#[test]
+fn a_run_that_is_a_copy_of_another_is_made_again() {
+    let mut world = World::cloud("");
+    let expected = world.input(20_000);
+    world.run_until_upload(&sort(2), ".stage-");
+    let runs = world.names("/runs-");
+    world.copy(&runs[0], &runs[runs.len() - 1]);
+    world.run(&sort(2)).ok();
+    world.assert_result("out", &expected);
+}
+
 #[test]
 fn a_local_run_is_made_again() {
     let mut world = World::local();

@@ -55,8 +55,8 @@ impl Evidence {
     }
 
     /// Judges `splits` by the evidence that is `known` so far, by the number of its split in the
-    /// whole input.
-    pub fn verdict(known: impl Fn(u32) -> Option<Self>, splits: Range<u32>) -> Verdict {
+    /// whole input, which has `count` of them. Whatever the evidence says, no other number is asked for.
+    pub fn verdict(known: impl Fn(u32) -> Option<Self>, splits: Range<u32>, count: u32) -> Verdict {
         let mut waiting: BTreeSet<_> = splits.clone().filter(|&at| known(at).is_none()).collect();
         let mut suspects = BTreeSet::new();
         let first = match first_sharer(&known, splits.start) {
@@ -71,8 +71,8 @@ impl Evidence {
             let Some(residue) = known(split).and_then(|evidence| evidence.begun) else {
                 continue;
             };
-            match sum_to_end(&known, split, residue) {
-                Ok((_, 0)) => {}
+            match sum_to_end(&known, split..count, residue) {
+                Ok((_, Some(0))) => {}
                 Ok((last, _)) => suspects.extend(split..=last),
                 Err(unknown) => drop(waiting.insert(unknown)),
             }
@@ -132,21 +132,22 @@ fn first_sharer(known: &impl Fn(u32) -> Option<Evidence>, split: u32) -> Result<
     Ok(0)
 }
 
-/// The last split of the file that begins in `split` with `residue`, and the sum of all its
-/// residues; or as an error, the split whose evidence is missing.
+/// The last split of the file that begins in the first of `splits` with `residue`, and the sum of
+/// all its residues; or as an error, the split whose evidence is missing. A file that is said to go
+/// on after the last split has no sum.
 fn sum_to_end(
     known: &impl Fn(u32) -> Option<Evidence>,
-    mut split: u32,
+    splits: Range<u32>,
     mut residue: u64,
-) -> Result<(u32, u64), u32> {
-    loop {
-        split += 1;
+) -> Result<(u32, Option<u64>), u32> {
+    for split in splits.start + 1..splits.end {
         let evidence = known(split).ok_or(split)?;
         residue ^= evidence.continued.unwrap_or(0);
         if !evidence.spans {
-            return Ok((split, residue));
+            return Ok((split, Some(residue)));
         }
     }
+    Ok((splits.end - 1, None))
 }
 
 #[cfg(test)]
@@ -175,7 +176,7 @@ mod tests {
     }
 
     fn verdict(all: &[Option<Evidence>], splits: Range<u32>) -> Verdict {
-        Evidence::verdict(|split| all[split as usize], splits)
+        Evidence::verdict(|split| all[split as usize], splits, all.len() as u32)
     }
 
     #[test]
@@ -207,6 +208,15 @@ mod tests {
         for splits in [0..2, 2..3, 4..6, 0..6] {
             assert_eq!(verdict(&all, splits), Verdict::ReadAgain(vec![1, 2, 3, 4]));
         }
+    }
+
+    #[test]
+    fn a_file_that_is_said_to_go_on_after_the_last_split_is_read_again() {
+        let mut all = read_right();
+        all[5] = all[0];
+        assert_eq!(verdict(&all, 5..6), Verdict::ReadAgain(vec![5]));
+        all[4..].fill(read_right()[3]);
+        assert_eq!(verdict(&all, 2..3), Verdict::ReadAgain(vec![1, 2, 3, 4, 5]));
     }
 
     #[test]

@@ -117,7 +117,7 @@ impl<'a> Stages<'a> {
         for batch in self.sorted.clone() {
             let splits = self.shape.batch(batch).expect("only batches are sorted");
             let evidence = |split| self.facts_of(split).map(|facts| facts.evidence);
-            match Evidence::verdict(evidence, splits.clone()) {
+            match Evidence::verdict(evidence, splits.clone(), self.shape.split_count()) {
                 Verdict::Waiting(_) => {}
                 Verdict::Settled => {
                     let facts: Vec<_> = splits.map(|split| self.facts[&split]).collect();
@@ -211,7 +211,7 @@ impl<'a> Stages<'a> {
         let store = self.store.clone();
         let request = async move {
             let label = store.head(&name).await?.and_then(|head| head.label);
-            let facts = label.and_then(|label| SplitFacts::from_label(&label).ok());
+            let facts = label.and_then(|label| SplitFacts::from_label(&name, &label).ok());
             // Another driver may be so far ahead that it has merged the run and deleted it.
             if facts.is_none()
                 && let Some(stage) = optional(store.fetch(&stage_name, 0..END, unseal).await)?

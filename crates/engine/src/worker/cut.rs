@@ -96,7 +96,7 @@ async fn check_spills(
         let label = head
             .map_err(|error| own.stop(error))?
             .and_then(|head| head.label);
-        let facts = label.and_then(|label| SplitFacts::from_label(&label).ok());
+        let facts = label.and_then(|label| SplitFacts::from_label(&own.name, &label).ok());
         let stored: Totals = split.iter().map(|(_, index)| index.intake.totals).sum();
         if facts.is_none_or(|facts| facts.totals != stored) {
             return Err(Stop::Repair {

@@ -185,7 +185,7 @@ impl RunWriter {
             facts.stored_bytes += object.bytes();
             if let Some(evidence) = evidence {
                 facts.evidence = evidence;
-                object.label = Some(facts.label());
+                object.label = Some(facts.label(&name));
                 outbox.send_split(cell, object, std::mem::take(&mut facts))?;
             } else {
                 outbox.send_spill(cell, facts.spills, object)?;

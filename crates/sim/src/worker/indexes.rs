@@ -74,15 +74,12 @@ impl Worker<'_> {
                     continue;
                 }
                 let series = Series::Runs(*batch);
-                let head = self
-                    .invocation
-                    .output
-                    .head(&self.invocation.name(series, cell))
-                    .await;
+                let name = self.invocation.name(series, cell);
+                let head = self.invocation.output.head(&name).await;
                 let label = head
                     .map_err(intermediate_stop(series, cell))?
                     .and_then(|head| head.label);
-                let facts = label.and_then(|label| SplitFacts::from_label(&label).ok());
+                let facts = label.and_then(|label| SplitFacts::from_label(&name, &label).ok());
                 if facts.is_none_or(|facts| facts.totals == self.totals(facts.bytes, Flaws::NONE)) {
                     let error = "a split and its spills come from different readings".to_owned();
                     return Err(Stop::Repair {

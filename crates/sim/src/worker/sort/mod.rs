@@ -107,7 +107,8 @@ impl Worker<'_> {
             facts.stored_bytes += object.bytes();
             if let Some(evidence) = run.evidence {
                 facts.evidence = evidence;
-                object.label = Some(facts.label());
+                let name = self.invocation.name(target.series, run.cell);
+                object.label = Some(facts.label(&name));
                 (self.outbox).send_split(run.cell, object, std::mem::take(&mut facts))?;
             } else {
                 self.outbox.send_spill(run.cell, facts.spills, object)?;
