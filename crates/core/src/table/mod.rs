@@ -5,6 +5,7 @@
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
 pub mod key;
+mod words;
 
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +125,71 @@ pub struct Column {
 /// for. Only the `tables` crate can read it. The same columns give the same text.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile(pub String);
+
+/// Whether two names of columns are the same but for case.
+pub fn is_same_name(a: &str, b: &str) -> bool {
+    let lower = char::to_lowercase;
+    a.chars().flat_map(lower).eq(b.chars().flat_map(lower))
+}
+
+/// Which of the `names` of columns is meant by `wanted`: those that equal it, or if none does,
+/// those that are the same but for case.
+pub fn find_columns(names: &[impl AsRef<str>], wanted: &str) -> Vec<usize> {
+    let find = |is_meant: fn(&str, &str) -> bool| -> Vec<usize> {
+        let all = 0..names.len();
+        all.filter(|&i| is_meant(names[i].as_ref(), wanted))
+            .collect()
+    };
+    let exact = find(|a, b| a == b);
+    if exact.is_empty() {
+        find(is_same_name)
+    } else {
+        exact
+    }
+}
+
+impl Request {
+    /// The name of the one column of [`Format::Lines`].
+    pub const LINE: &str = "line";
+
+    /// The columns to sort by. Unless the user says otherwise, lines are sorted as text.
+    pub fn keys_or_line(&self) -> Vec<KeyRequest> {
+        if self.keys.is_empty() && self.format == Some(Format::Lines) {
+            return vec![KeyRequest {
+                name: Self::LINE.to_owned(),
+                key_type: Some(KeyType::Text),
+                descending: false,
+            }];
+        }
+        self.keys.clone()
+    }
+
+    /// Whether `table` is all that this asks for. What this leaves open may be anything.
+    pub fn names(&self, table: &Table) -> bool {
+        let names_key = |(asked, key): (&KeyRequest, &Key)| {
+            let is_named = match &table.dialect {
+                Some(Dialect { names, .. }) => {
+                    (find_columns(names, &asked.name).iter()).any(|&i| names[i] == key.name)
+                }
+                None => is_same_name(&asked.name, &key.name),
+            };
+            is_named
+                && asked.key_type.is_none_or(|asked| asked == key.key_type)
+                && asked.descending == key.descending
+        };
+        let output = if self.to_parquet {
+            Format::Parquet
+        } else {
+            table.format
+        };
+        let keys = self.keys_or_line();
+        self.format.is_none_or(|format| format == table.format)
+            && output == table.output
+            && (self.compression).is_none_or(|asked| asked == table.compression)
+            && keys.len() == table.keys.len()
+            && keys.iter().zip(&table.keys).all(names_key)
+    }
+}
 
 impl Table {
     /// The table that this one's result is.

@@ -1,0 +1,179 @@
+//! Timestamps: the [number](super::number) of nanoseconds since 1970 began in UTC.
+//!
+//! A number's last zeros take no room, so whole seconds take seven bytes at most.
+
+use super::number::{self, split_digits};
+
+const NANOS_PER_SECOND: i128 = 1_000_000_000;
+const SECONDS_PER_DAY: i64 = 86_400;
+/// The days from 1 March of the year 0 to 1 January 1970.
+const DAYS_TO_EPOCH: i64 = 719_468;
+
+/// Appends the instant that is `nanoseconds` after 1970 began in UTC.
+#[inline]
+pub fn instant(nanoseconds: i128, descending: bool, out: &mut Vec<u8>) {
+    number::integer(nanoseconds, descending, out);
+}
+
+/// Appends the instant that is `written` as a [`Timestamp`]. If it is not, appends nothing and
+/// returns false.
+#[inline]
+#[must_use]
+pub fn timestamp(written: &[u8], descending: bool, out: &mut Vec<u8>) -> bool {
+    let parsed = Timestamp::parse(written);
+    (parsed.map(|parsed| instant(parsed.nanoseconds, descending, out))).is_some()
+}
+
+/// A date that starts with its year, then perhaps a time, then perhaps an offset: RFC 3339, and
+/// its common variants, such as `2026/1/5 9:30` and `2026-01-05 09:30:00.25 UTC`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timestamp {
+    /// Since 1970 began in UTC, which is also the zone of a time that has no offset.
+    pub nanoseconds: i128,
+    /// Whether it is more than a date.
+    pub has_time: bool,
+    /// How far its clock is ahead of UTC, if it says.
+    pub offset_seconds: Option<i32>,
+}
+
+impl Timestamp {
+    /// The timestamp that is `written`, perhaps between spaces.
+    #[inline]
+    pub fn parse(written: &[u8]) -> Option<Self> {
+        let mut reader = Reader(written.trim_ascii());
+        let days = reader.date()?;
+        let has_time = reader.take(b"Tt ").is_some();
+        let (seconds, fraction) = if has_time { reader.time()? } else { (0, 0) };
+        let offset_seconds = match reader.0 {
+            [] => None,
+            _ if has_time => Some(reader.offset()?),
+            _ => return None,
+        };
+        let seconds = days * SECONDS_PER_DAY + seconds - i64::from(offset_seconds.unwrap_or(0));
+        Some(Self {
+            nanoseconds: i128::from(seconds) * NANOS_PER_SECOND + i128::from(fraction),
+            has_time,
+            offset_seconds,
+        })
+    }
+}
+
+/// What is left of a timestamp's text.
+struct Reader<'a>(&'a [u8]);
+
+impl Reader<'_> {
+    /// The next byte, if it is one of `these`.
+    #[inline]
+    fn take(&mut self, these: &[u8]) -> Option<u8> {
+        let (&byte, rest) = self.0.split_first()?;
+        these.iter().any(|&one| one == byte).then(|| {
+            self.0 = rest;
+            byte
+        })
+    }
+
+    /// A number of two digits or else of one, if it is below `limit`.
+    #[inline]
+    fn field(&mut self, limit: u8) -> Option<i64> {
+        let (value, rest) = match self.0 {
+            [a @ b'0'..=b'9', b @ b'0'..=b'9', rest @ ..] => ((a - b'0') * 10 + (b - b'0'), rest),
+            [a @ b'0'..=b'9', rest @ ..] => (a - b'0', rest),
+            _ => return None,
+        };
+        self.0 = rest;
+        (value < limit).then_some(value.into())
+    }
+
+    /// A number of two digits, if it is below `limit`.
+    #[inline]
+    fn pair(&mut self, limit: u8) -> Option<i64> {
+        let before = self.0.len();
+        self.field(limit).filter(|_| self.0.len() + 2 == before)
+    }
+
+    /// The days since 1970 began.
+    #[inline]
+    fn date(&mut self) -> Option<i64> {
+        let year = self.pair(100)? * 100 + self.pair(100)?;
+        let separator = self.take(b"-/")?;
+        let month = self.field(13).filter(|&month| month > 0)?;
+        self.take(&[separator])?;
+        let day = self.field(32).filter(|&day| day > 0)?;
+        let days = first_day(year, month) + day - 1;
+        (day <= 28 || days < first_day(year, month + 1)).then_some(days)
+    }
+
+    /// The seconds since midnight, and the nanoseconds after them.
+    #[inline]
+    fn time(&mut self) -> Option<(i64, u32)> {
+        let hour = self.field(24)?;
+        self.take(b":")?;
+        let minutes = hour * 60 + self.pair(60)?;
+        if self.take(b":").is_none() {
+            return Some((minutes * 60, 0));
+        }
+        let seconds = minutes * 60 + self.pair(60)?;
+        if self.take(b".,").is_none() {
+            return Some((seconds, 0));
+        }
+        let digits;
+        (digits, self.0) = split_digits(self.0);
+        let (kept, finer) = digits.split_at(digits.len().min(9));
+        let fraction = (kept.iter()).fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'));
+        let is_exact = !kept.is_empty() && finer.iter().all(|&digit| digit == b'0');
+        is_exact.then(|| (seconds, fraction * 10u32.pow(9 - kept.len() as u32)))
+    }
+
+    /// The seconds ahead of UTC, which must be all that is left.
+    #[inline]
+    fn offset(&mut self) -> Option<i32> {
+        self.take(b" ");
+        if matches!(self.0, b"Z" | b"z" | b"UTC" | b"GMT") {
+            return Some(0);
+        }
+        let sign = if self.take(b"+-")? == b'-' { -1 } else { 1 };
+        let mut minutes = self.pair(24)? * 60;
+        if !self.0.is_empty() {
+            self.take(b":");
+            minutes += self.pair(60)?;
+        }
+        self.0.is_empty().then_some(sign * 60 * minutes as i32)
+    }
+}
+
+/// The days from the start of 1970 to that of `month`, which is from 1 to 13.
+#[inline]
+fn first_day(year: i64, month: i64) -> i64 {
+    // A year that starts in March ends with its leap day, and any five of its other months in a
+    // row have 153 days.
+    let (year, months) = match month {
+        ..3 => (year - 1, month + 9),
+        _ => (year, month - 3),
+    };
+    let leap_days = year.div_euclid(4) - year.div_euclid(100) + year.div_euclid(400);
+    year * 365 + leap_days + (153 * months + 2) / 5 - DAYS_TO_EPOCH
+}
+
+/// The instant in `encoded`, which is not empty, as RFC 3339 has it.
+pub(super) fn decode(encoded: &[u8]) -> String {
+    let number = number::decode(encoded);
+    let parsed = number.parse::<i128>().ok();
+    parsed.and_then(rfc_3339).unwrap_or(number)
+}
+
+fn rfc_3339(nanoseconds: i128) -> Option<String> {
+    let seconds = i64::try_from(nanoseconds.div_euclid(NANOS_PER_SECOND)).ok()?;
+    let days = seconds.div_euclid(SECONDS_PER_DAY);
+    // 400 years have 146,097 days, which tells the year to within one.
+    let near = 1970 + (days * 400).div_euclid(146_097);
+    let year = (near - 1..=near + 1).rfind(|&year| first_day(year, 1) <= days)?;
+    let month = (1..=12).rfind(|&month| first_day(year, month) <= days)?;
+    let day = days - first_day(year, month) + 1;
+    let time = seconds.rem_euclid(SECONDS_PER_DAY);
+    let (hour, minute, second) = (time / 3600, time / 60 % 60, time % 60);
+    let fraction = format!(".{:09}", nanoseconds.rem_euclid(NANOS_PER_SECOND));
+    let fraction = fraction.trim_end_matches("000").trim_end_matches('.');
+    Some(format!(
+        "{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}{fraction}Z"
+    ))
+}

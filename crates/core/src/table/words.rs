@@ -1,0 +1,125 @@
+//! How users write formats, compressions and keys, and how they are shown them.
+
+use std::fmt::{self, Display};
+use std::str::FromStr;
+
+use super::{Compression, Format, Key, KeyRequest, KeyType, Table};
+
+/// Makes each variant of an enum show as its word, and parse from that or an alias, in any case.
+macro_rules! words {
+    ($type:ident, $what:literal: $($variant:ident = $word:literal $(| $alias:literal)*),+) => {
+        impl Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(match self {
+                    $(Self::$variant => $word,)+
+                })
+            }
+        }
+
+        impl FromStr for $type {
+            type Err = String;
+
+            fn from_str(written: &str) -> Result<Self, String> {
+                match written.trim().to_ascii_lowercase().as_str() {
+                    $($word $(| $alias)* => Ok(Self::$variant),)+
+                    _ => {
+                        let words = [$($word),+].join(", ");
+                        Err(format!("{written:?} is not {}: use one of {words}", $what))
+                    }
+                }
+            }
+        }
+    };
+}
+
+words!(Format, "a format":
+    Csv = "csv", Tsv = "tsv", Jsonl = "jsonl" | "json" | "ndjson", Parquet = "parquet", Lines = "lines");
+words!(Compression, "a compression": None = "none", Gzip = "gzip" | "gz", Zstd = "zstd" | "zst");
+words!(KeyType, "a key's type": Text = "text", Number = "number", Timestamp = "timestamp");
+
+impl KeyType {
+    /// What a value of this type is, for a message that says that something is not.
+    pub fn form(self) -> &'static str {
+        match self {
+            Self::Text => "text",
+            Self::Number => "a number like -12.5 or 1e6",
+            Self::Timestamp => "a timestamp like 2026-12-21 or 2026-12-21T09:30:00Z",
+        }
+    }
+}
+
+/// `NAME[:text|number|timestamp][:asc|desc]`. A name that has a colon needs its type.
+impl FromStr for KeyRequest {
+    type Err = String;
+
+    fn from_str(written: &str) -> Result<Self, String> {
+        let mut name = written;
+        let (mut key_type, mut descending) = (None, None);
+        while let Some((rest, word)) = name.rsplit_once(':') {
+            match word.trim().to_ascii_lowercase().as_str() {
+                word @ ("asc" | "desc") if descending.is_none() => {
+                    descending = Some(word == "desc");
+                }
+                word if key_type.is_none() && word.parse::<KeyType>().is_ok() => {
+                    key_type = word.parse().ok();
+                }
+                _ => break,
+            }
+            name = rest;
+        }
+        let name = name.trim();
+        if name.is_empty() || name.contains(':') && key_type.is_none() {
+            return Err(format!(
+                "{written:?} is not a key: write NAME[:text|number|timestamp][:asc|desc], \
+                 with the type if the name has a colon"
+            ));
+        }
+        Ok(Self {
+            name: name.to_owned(),
+            key_type,
+            descending: descending.unwrap_or(false),
+        })
+    }
+}
+
+impl Display for KeyRequest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.name)?;
+        if let Some(key_type) = self.key_type {
+            write!(f, ":{key_type}")?;
+        }
+        f.write_str(if self.descending { ":desc" } else { "" })
+    }
+}
+
+/// As a user would ask for it.
+impl Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let request = KeyRequest {
+            name: self.name.clone(),
+            key_type: Some(self.key_type),
+            descending: self.descending,
+        };
+        request.fmt(f)
+    }
+}
+
+impl Key {
+    /// The `keys` as a user would ask for them, like `user_id:number,ts:timestamp:desc`.
+    pub fn list(keys: &[Self]) -> String {
+        let written: Vec<String> = keys.iter().map(Self::to_string).collect();
+        written.join(",")
+    }
+}
+
+/// Like `csv by user_id:number,ts:timestamp:desc, to zstd parquet`.
+impl Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} by {}", self.format, Key::list(&self.keys))?;
+        match self.compression {
+            Compression::None if self.output == self.format => Ok(()),
+            Compression::None => write!(f, ", to {}", self.output),
+            compression => write!(f, ", to {compression} {}", self.output),
+        }
+    }
+}
