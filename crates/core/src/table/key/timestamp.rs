@@ -66,7 +66,7 @@ impl Reader<'_> {
     #[inline]
     fn take(&mut self, these: &[u8]) -> Option<u8> {
         let (&byte, rest) = self.0.split_first()?;
-        these.iter().any(|&one| one == byte).then(|| {
+        these.contains(&byte).then(|| {
             self.0 = rest;
             byte
         })
