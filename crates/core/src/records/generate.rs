@@ -1,5 +1,7 @@
 //! Test data. Every record is a pure function of the seed and its number, so any worker can make any stretch.
 
+mod clicks;
+
 use std::io::Write;
 use std::str::FromStr;
 
@@ -72,11 +74,14 @@ pub struct Generator {
 }
 
 impl Generator {
+    /// The columns of a table of clicks. [`Keys`] says how the first is distributed.
+    pub const CLICK_COLUMNS: [&str; 8] = clicks::COLUMNS;
+
     /// Fills `out` with records, from number `first` on.
     pub fn fill(&self, layout: &Layout, first: u64, out: &mut [u8]) {
         let seed = SplitMix(self.seed).next();
         for (record, number) in out.chunks_exact_mut(layout.record_size()).zip(first..) {
-            let mut random = SplitMix(SplitMix(seed.wrapping_add(number)).next());
+            let mut random = self.random(number);
             if self.keys == Keys::Clickstream {
                 click(layout, number, &mut random, record);
                 continue;
@@ -94,6 +99,12 @@ impl Generator {
                 Keys::Uniform | Keys::Hot | Keys::Clickstream => {}
             }
         }
+    }
+
+    /// The source of all that is random in record `number`.
+    fn random(&self, number: u64) -> SplitMix {
+        let seed = SplitMix(self.seed).next();
+        SplitMix(SplitMix(seed.wrapping_add(number)).next())
     }
 
     fn ascending(&self, number: u64, key: &mut [u8]) {
@@ -116,10 +127,9 @@ fn click(layout: &Layout, number: u64, random: &mut SplitMix, record: &mut [u8])
     const REFERRERS: [&str; 4] = ["direct", "search_engine", "newsletter", "social"];
     const DEVICES: [&str; 4] = ["android", "windows", "ios", "macos"];
     let visitor = SplitMix(random.zipf(50_000_000)).next();
-    let mut pick = |from: &[&'static str]| from[random.zipf(from.len() as u64) as usize];
-    let event = pick(&EVENTS);
-    let section = pick(&SECTIONS);
-    let referrer = pick(&REFERRERS);
+    let event = random.pick(&EVENTS);
+    let section = random.pick(&SECTIONS);
+    let referrer = random.pick(&REFERRERS);
     // Clicks arrive in order of time, give or take a minute.
     let millis = 1_798_761_600_000 + number / 160 + random.below(60_000);
     let page = random.zipf(100_000);
@@ -158,6 +168,11 @@ impl SplitMix {
     fn zipf(&mut self, count: u64) -> u64 {
         let octave = 1 << self.below(u64::from(count.ilog2()) + 1);
         (octave - 1 + self.below(octave)) % count
+    }
+
+    /// One of `choices`, the first most often.
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.zipf(choices.len() as u64) as usize]
     }
 
     fn fill(&mut self, out: &mut [u8]) {
