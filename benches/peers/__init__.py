@@ -1,0 +1,1 @@
+"""Tables, sorted by skysort and by query engines under the same limits."""

@@ -1,0 +1,88 @@
+"""Tables to sort. DuckDB makes them, and checks every result."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+# Each column's type and value, where {random} is a different 64-bit hash of the row's number for each column.
+USER = {"user_id": ("BIGINT", "hash(floor(pow(5e7, {random} / 2^64))) % 10000000000")}
+TIME = {"ts": ("TIMESTAMP", "epoch_ms(1797811200000 + ({random} % 604800000)::BIGINT)")}
+DURATION = {"duration_ms": ("BIGINT", "{random} % 600000")}
+PAGE = {
+    "event_id": ("VARCHAR", "printf('e%015x', {random} >> 4)"),
+    "event": ("VARCHAR", "['page_view', 'scroll', 'click', 'search', 'add_to_cart'][1 + ({random} % 5)::INT]"),
+    "url": ("VARCHAR", "'https://shop.example.com/catalogue/products/' || floor(pow(1e6, {random} / 2^64))::BIGINT"),
+}
+MEASURES = {f"measure_{number}": ("BIGINT", f"{{random}} % {10 ** (1 + number % 8)}") for number in range(30)}
+LABELS = {f"label_{number}": ("VARCHAR", f"md5(({{random}} % {10 ** (1 + number % 5)})::TEXT)") for number in range(20)}
+
+
+@dataclass(frozen=True)
+class Shape:
+    columns: dict[str, tuple[str, str]]
+    keys: tuple[str, str]
+    csv_row_bytes: int
+
+    @property
+    def types(self) -> dict[str, str]:
+        return {name: sql_type for name, (sql_type, _) in self.columns.items()}
+
+
+SHAPES = {
+    "clicks": Shape(USER | TIME | PAGE | DURATION, ("user_id", "ts"), 115),
+    "narrow": Shape(USER | DURATION, ("user_id", "duration_ms"), 18),
+    "wide": Shape(USER | TIME | PAGE | MEASURES | LABELS, ("user_id", "ts"), 925),
+    "urls": Shape(USER | TIME | PAGE | DURATION, ("url", "ts"), 115),
+}
+
+# The extensions of the input and of the result. Some engines compress text on one thread, which `gzip-in` spares them.
+FORMATS = {
+    "csv": ("csv", "csv"),
+    "gzip": ("jsonl.gz", "jsonl.gz"),
+    "gzip-in": ("jsonl.gz", "jsonl"),
+    "parquet": ("parquet", "parquet"),
+}
+
+COPY_OPTIONS = {
+    "csv": "FORMAT csv",
+    "jsonl": "FORMAT json",
+    "jsonl.gz": "FORMAT json, COMPRESSION gzip",
+    "parquet": "FORMAT parquet, COMPRESSION zstd",
+}
+
+
+def connect(**settings: str) -> duckdb.DuckDBPyConnection:
+    return duckdb.connect(config=dict(settings)).execute("SET enable_progress_bar = false")
+
+
+def read_sql(files: str, extension: str, types: dict[str, str]) -> str:
+    """How DuckDB reads the files that match a pattern, in the order of their names."""
+    if extension == "parquet":
+        casts = ", ".join(f"{name}::{sql_type} AS {name}" for name, sql_type in types.items())
+        return f"(SELECT {casts} FROM read_parquet('{files}'))"
+    if extension == "csv":
+        return f"read_csv('{files}', header = true, auto_detect = false, columns = {types})"
+    return f"read_json('{files}', format = 'newline_delimited', columns = {types})"
+
+
+def write_file(path: Path, extension: str, shape: Shape, rows: range, seed: int) -> None:
+    values = ", ".join(
+        f"({value.format(random=f'hash(hash(range, {seed}), {number})')})::{sql_type} AS {name}"
+        for number, (name, (sql_type, value)) in enumerate(shape.columns.items())
+    )
+    with connect(threads="1") as database:
+        table = f"SELECT {values} FROM range({rows.start}, {rows.stop})"
+        database.execute(f"COPY ({table}) TO '{path}' ({COPY_OPTIONS[extension]})")
+
+
+def survey(folder: Path, extension: str, shape: Shape) -> tuple[Any, int]:
+    """The count and checksum of the rows in `folder`, and how many of them are less than the one before."""
+    table = read_sql(f"{folder}/*.{extension}", extension, shape.types)
+    first, second = shape.keys
+    steps = f"SELECT {first} a, {second} b, lag({first}) OVER () a0, lag({second}) OVER () b0 FROM {table}"
+    with connect() as database:
+        totals = database.sql(f"SELECT count(*), sum(hash({', '.join(shape.columns)})) FROM {table}").fetchall()
+        [(steps_back,)] = database.sql(f"SELECT count(*) FROM ({steps}) WHERE a < a0 OR a = a0 AND b < b0").fetchall()
+    return totals, steps_back

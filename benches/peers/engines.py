@@ -1,0 +1,101 @@
+"""One sort by each engine. A query engine is told the columns' types, and its start-up is not timed."""
+
+import subprocess
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .data import COPY_OPTIONS, Shape, connect, read_sql
+
+Sort = Callable[[], object]
+
+
+@dataclass(frozen=True)
+class Job:
+    shape: Shape
+    source: Path
+    source_extension: str
+    result: Path
+    result_extension: str
+    spill: Path
+    cores: int
+    memory_bytes: int
+    binary: Path
+
+    @property
+    def source_files(self) -> str:
+        return f"{self.source}/*.{self.source_extension}"
+
+    @property
+    def result_file(self) -> Path:
+        return self.result / f"sorted.{self.result_extension}"
+
+    @property
+    def order(self) -> str:
+        return ",".join(self.shape.keys)
+
+
+def skysort(job: Job) -> Sort:
+    command = [str(job.binary), "sort", str(job.source), str(job.result), "--by", job.order]
+    command += ["--workers", str(job.cores), "--memory", str(job.memory_bytes // job.cores)]
+    command += ["--compress", "none"] * (job.result_extension == "jsonl")
+
+    def sort() -> None:
+        done = subprocess.run(command, env={"AWS_EC2_METADATA_DISABLED": "true"}, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(done.stderr)
+
+    return sort
+
+
+def duckdb(job: Job) -> Sort:
+    database = connect(threads=str(job.cores), memory_limit=f"{job.memory_bytes}B", temp_directory=str(job.spill))
+    ordered = f"FROM {read_sql(job.source_files, job.source_extension, job.shape.types)} ORDER BY {job.order}"
+    statement = f"COPY ({ordered}) TO '{job.result_file}' ({COPY_OPTIONS[job.result_extension]})"
+    return lambda: database.execute(statement)
+
+
+def datafusion(job: Job) -> Sort:
+    from datafusion import RuntimeEnvBuilder, SessionConfig, SessionContext
+
+    stored_as = {
+        "csv": "CSV {} OPTIONS ('format.has_header' 'true')",
+        "jsonl": "JSON {}",
+        "jsonl.gz": "JSON {} OPTIONS ('format.compression' 'gzip')",
+        "parquet": "PARQUET {}",
+    }
+    runtime = RuntimeEnvBuilder().with_disk_manager_specified(job.spill).with_greedy_memory_pool(job.memory_bytes)
+    config = SessionConfig({"datafusion.execution.parquet.compression": "zstd(1)"}).with_target_partitions(job.cores)
+    session = SessionContext(config, runtime)
+    columns = ", ".join(f"{name} {sql_type}" for name, sql_type in job.shape.types.items())
+    columns = "" if job.source_extension == "parquet" else f"({columns})"
+    source = stored_as[job.source_extension].format(f"LOCATION '{job.source_files}'")
+    session.sql(f"CREATE EXTERNAL TABLE source {columns} STORED AS {source}").collect()
+    ordered = f"SELECT * FROM source ORDER BY {job.order}"
+    statement = f"COPY ({ordered}) TO '{job.result_file}' STORED AS {stored_as[job.result_extension].format('')}"
+    return lambda: session.sql(statement).collect()
+
+
+def chdb(job: Job) -> Sort:
+    from chdb.session import Session
+
+    formats = {"csv": "CSVWithNames", "jsonl": "JSONEachRow", "jsonl.gz": "JSONEachRow", "parquet": "Parquet"}
+    types = {"BIGINT": "Int64", "VARCHAR": "String", "TIMESTAMP": "DateTime64(3)"}
+    columns = ", ".join(f"{name} {types[sql_type]}" for name, sql_type in job.shape.types.items())
+    settings = {
+        "max_threads": job.cores,
+        "max_memory_usage": job.memory_bytes,
+        "max_bytes_before_external_sort": job.memory_bytes // 2,
+        "output_format_compression_level": 1,
+        "output_format_parquet_compression_method": "zstd",
+        "session_timezone": "UTC",
+    }
+    session = Session(str(job.spill))
+    for name, value in settings.items():
+        session.query(f"SET {name} = {value!r}")
+    source = f"file('{job.source_files}', {formats[job.source_extension]}, '{columns}')"
+    result = f"file('{job.result_file}', {formats[job.result_extension]})"
+    return lambda: session.query(f"INSERT INTO FUNCTION {result} SELECT * FROM {source} ORDER BY {job.order}")
+
+
+ENGINES = {engine.__name__: engine for engine in (skysort, duckdb, datafusion, chdb)}

@@ -1,0 +1,121 @@
+#!/usr/bin/env python3
+"""Sorts local tables by two columns with skysort, DuckDB, DataFusion and chDB in turn, and checks every result.
+
+All get the same cores and memory, and write the same format. It prints a line for each case, with each engine's median,
+least and most seconds. It needs the packages in benches/requirements.txt, and five times --gigabytes in --dir.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import random
+import shutil
+import statistics
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from peers import data
+from peers.engines import ENGINES, Job
+
+CASES = [f"{shape}-{form}" for shape in data.SHAPES for form in data.FORMATS]
+FILES = 32
+
+
+def time_sort(engine: str, job: Job) -> tuple[float, float]:
+    """The wall and CPU seconds of one sort. It needs a new process, whose threads all keep to the job's cores."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: job.cores])
+    sort = ENGINES[engine](job)
+    started, cpu_before = time.monotonic(), sum(os.times()[:4])
+    sort()
+    return time.monotonic() - started, sum(os.times()[:4]) - cpu_before
+
+
+def make_input(job: Job, gigabytes: float, seed: int) -> None:
+    rows = round(gigabytes * 1e9 / job.shape.csv_row_bytes / FILES)
+
+    def write(number: int) -> None:
+        path = job.source / f"{number:02}.{job.source_extension}"
+        data.write_file(path, job.source_extension, job.shape, range(number * rows, (number + 1) * rows), seed)
+
+    job.source.mkdir()
+    with ThreadPoolExecutor(job.cores) as pool:
+        list(pool.map(write, range(FILES)))
+
+
+def run_once(engine: str, job: Job, expected: object) -> tuple[float, float, int]:
+    """The wall seconds, the CPU seconds and the result's size."""
+    job.result.mkdir()
+    job.spill.mkdir()
+    try:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+            seconds, cpu_s = process.submit(time_sort, engine, job).result()
+        if data.survey(job.result, job.result_extension, job.shape) != (expected, 0):
+            raise SystemExit(f"{engine} gave a wrong answer")
+        return seconds, cpu_s, sum(file.stat().st_size for file in job.result.glob(f"*.{job.result_extension}"))
+    finally:
+        shutil.rmtree(job.result)
+        shutil.rmtree(job.spill)
+
+
+def compare(job: Job, engines: list[str], repeats: int) -> dict[str, Any]:
+    expected, _ = data.survey(job.source, job.source_extension, job.shape)
+    runs: dict[str, list[tuple[float, float, int]]] = {engine: [] for engine in engines}
+    failures = {}
+    for engine in engines * repeats:
+        try:
+            runs[engine].append(run_once(engine, job, expected))
+        except Exception as error:
+            failures[engine] = str(error)[:300]
+
+    figures: dict[str, Any] = {}
+    for engine in filter(runs.get, engines):
+        seconds, cpu_s, sizes = zip(*runs[engine], strict=True)
+        figures[engine] = {
+            "seconds": [round(pick(seconds), 2) for pick in (statistics.median, min, max)],
+            "cpu_s": round(statistics.median(cpu_s), 1),
+            "result_mb": round(sizes[0] / 1e6),
+        }
+    medians = {engine: found["seconds"][0] for engine, found in figures.items()}
+    if (ours := medians.pop("skysort", None)) and medians:
+        figures["times_faster"] = round(min(medians.values()) / ours, 2)
+    return figures | ({"failures": failures} if failures else {})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=CASES, metavar="CASE", help="one of %(choices)s")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
+    parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="where data goes [default: %(default)s]")
+    parser.add_argument("--gigabytes", type=float, default=2, help="the input's size as CSV [default: %(default)s]")
+    parser.add_argument("--cores", type=int, default=16, help="[default: %(default)s]")
+    parser.add_argument("--memory-gb", type=float, default=16, help="for each engine in all [default: %(default)s]")
+    parser.add_argument("--engines", nargs="+", choices=ENGINES, default=list(ENGINES))
+    parser.add_argument("--repeats", type=int, default=3, help="[default: %(default)s]")
+    parser.add_argument("--seed", type=int, help="for the data [default: a new one for each case]")
+    args = parser.parse_args()
+
+    for case in args.cases:
+        shape, form = case.split("-", 1)
+        seed = random.randrange(10**6) if args.seed is None else args.seed
+        with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
+            job = Job(
+                shape=data.SHAPES[shape],
+                source=Path(scratch, "in"),
+                source_extension=data.FORMATS[form][0],
+                result=Path(scratch, "out"),
+                result_extension=data.FORMATS[form][1],
+                spill=Path(scratch, "spill"),
+                cores=args.cores,
+                memory_bytes=round(args.memory_gb * 1e9),
+                binary=args.binary.resolve(),
+            )
+            make_input(job, args.gigabytes, seed)
+            print(case, json.dumps({"seed": seed} | compare(job, args.engines, args.repeats)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
