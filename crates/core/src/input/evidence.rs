@@ -5,7 +5,7 @@
 //! it. That figure is a piece's *residue*, and the first piece adds the store's CRC to its own. So
 //! the residues of a file cancel if all its pieces were read right.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -84,37 +84,6 @@ impl Evidence {
         } else {
             Verdict::Settled
         }
-    }
-}
-
-/// Chooses which suspects to read again.
-///
-/// If all the readers of a file were to repeat each time, all would have to be right in the same
-/// round, which gets ever less likely as they get more. But two misreads all but never agree, so a
-/// split that gives the same evidence twice was read right.
-#[derive(Debug, Default)]
-pub struct Rereads {
-    /// What each split gave before it was read again.
-    earlier: BTreeMap<u32, Vec<Evidence>>,
-}
-
-impl Rereads {
-    /// Those of the `suspects`, each with its present evidence, that no earlier read bears out. If
-    /// all are borne out, the file is likely to be damaged in the store, and the answer is all of
-    /// them.
-    pub fn choose(&mut self, suspects: &[(u32, Evidence)]) -> Vec<u32> {
-        let mut chosen = Vec::new();
-        for &(split, evidence) in suspects {
-            let earlier = self.earlier.entry(split).or_default();
-            if !earlier.contains(&evidence) {
-                earlier.push(evidence);
-                chosen.push(split);
-            }
-        }
-        if chosen.is_empty() {
-            chosen.extend(suspects.iter().map(|(split, _)| split));
-        }
-        chosen
     }
 }
 
@@ -217,21 +186,5 @@ mod tests {
         assert_eq!(verdict(&all, 5..6), Verdict::ReadAgain(vec![5]));
         all[4..].fill(read_right()[3]);
         assert_eq!(verdict(&all, 2..3), Verdict::ReadAgain(vec![1, 2, 3, 4, 5]));
-    }
-
-    #[test]
-    fn only_splits_that_have_not_said_the_same_twice_are_read_again() {
-        let mut rereads = Rereads::default();
-        let mut choose = |residues: [u64; 3]| {
-            let evidence = residues.map(|residue| Evidence {
-                continued: Some(residue),
-                ..Evidence::default()
-            });
-            rereads.choose(&Vec::from_iter((0..).zip(evidence)))
-        };
-        assert_eq!(choose([1, 9, 3]), [0, 1, 2]);
-        assert_eq!(choose([1, 2, 8]), [1, 2]);
-        assert_eq!(choose([1, 7, 3]), [1]);
-        assert_eq!(choose([1, 2, 3]), [0, 1, 2]);
     }
 }

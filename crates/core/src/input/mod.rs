@@ -29,7 +29,7 @@ mod waivers;
 
 use std::iter::Sum;
 
-pub use evidence::{Evidence, Rereads, Verdict};
+pub use evidence::{Evidence, Verdict};
 pub use file::{CrcKind, InputFile, Piece, StorageClass, is_hidden};
 pub use filter::{Filter, Glob, Matcher};
 pub use foreign::{Foreign, HEAD_BYTES};

@@ -9,7 +9,7 @@ use skysort_core::facts::SplitFacts;
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::input::{Evidence, Input, Rereads, Verdict};
+use skysort_core::input::{Evidence, Input, Verdict};
 use skysort_core::names::{Generation, StageId};
 use skysort_core::report::Report;
 use skysort_core::shape::Shape;
@@ -34,8 +34,6 @@ pub(super) struct Stages<'a> {
     /// Splits that have been read again. A report could be of either reading, so only the label of
     /// the stored object counts.
     reread: BTreeSet<u32>,
-    /// What their earlier readings showed.
-    rereads: Rereads,
     /// The batches whose cells are all stored, and that have no stage yet.
     sorted: BTreeSet<StepId>,
     /// Stages that are being stored.
@@ -62,7 +60,6 @@ impl<'a> Stages<'a> {
             shape: Shape::new(job.layout, Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
-            rereads: Rereads::default(),
             sorted: BTreeSet::new(),
             offered: BTreeSet::new(),
             requests: FuturesUnordered::new(),
@@ -131,13 +128,7 @@ impl<'a> Stages<'a> {
                 Verdict::ReadAgain(suspects) => {
                     let error =
                         "the input as it was read does not match the store's checksum of it";
-                    let open = suspects
-                        .into_iter()
-                        .filter(|&split| self.may_read_again(split));
-                    let open: Vec<_> = open
-                        .filter_map(|split| Some((split, evidence(split)?)))
-                        .collect();
-                    for split in self.rereads.choose(&open) {
+                    for split in suspects {
                         self.read_again(split, error);
                     }
                 }

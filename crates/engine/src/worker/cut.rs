@@ -5,18 +5,21 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use skysort_core::cuts::{self, Window};
-use skysort_core::facts::SplitFacts;
 use skysort_core::formats::frame::Framer;
 use skysort_core::formats::index::{Directory, Index};
 use skysort_core::formats::rows::Rows;
+use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
-use skysort_core::names::Series;
+use skysort_core::names::{Series, StageId};
 use skysort_core::records::Totals;
+use skysort_core::stage::Stage;
 use skysort_core::task::{Group, Stop};
 
 use super::fetch::{self, Intermediate};
 use super::invocation::Invocation;
 use super::outbox::{Cell, Outbox};
+use super::store_stop;
+use crate::store::END;
 
 /// Places the cuts of some shards of `group`, once it has proved that the sources hold the group's records.
 pub(super) async fn run(
@@ -71,7 +74,7 @@ async fn runs(invocation: &Invocation, group: &Group) -> Result<(Vec<Window>, In
     let indexes = fetch::indexes(invocation, runs.clone(), group.source_index_bytes).await?;
     let intake: Intake = indexes.iter().map(|index| index.intake).sum();
     if intake.totals != group.totals {
-        check_spills(invocation, &runs, &indexes).await?;
+        check_splits(invocation, &runs, &indexes).await?;
     }
     let window = |index| Window {
         indexes: vec![index],
@@ -80,32 +83,32 @@ async fn runs(invocation: &Invocation, group: &Group) -> Result<(Vec<Window>, In
     Ok((indexes.into_iter().map(window).collect(), intake))
 }
 
-/// A worker may spill a run and only then find that it misread the input. That run stays in the store, beside the runs
-/// of the worker that finished the split. This asks for the repair of a split whose runs do not add up to its label.
-async fn check_spills(
+/// Asks for the repair of a split whose runs do not add up to what its stage was made from.
+///
+/// The driver checks only the reading that stored a split's last run. A worker that misread the
+/// input may have stored a spill before that, or a run that had been lost after it.
+async fn check_splits(
     invocation: &Invocation,
     runs: &[Intermediate],
     indexes: &[Index],
 ) -> Result<(), Stop> {
+    let context = &invocation.task.context;
+    let (Some(generation), Series::Runs(batch)) = (context.generation, runs[0].series) else {
+        return Ok(());
+    };
+    let name = generation.stage(context.job, StageId::of_batch(batch));
+    let stage = invocation.output.fetch(&name, 0..END, unseal).await;
+    let stage: Stage = stage.map_err(store_stop)?;
     let runs: Vec<_> = runs.iter().zip(indexes).collect();
     for split in runs.chunk_by(|a, b| a.0.cell == b.0.cell) {
-        let [_, .., (own, _)] = split else {
-            continue;
-        };
-        let head = invocation.output.head(&own.name).await;
-        let label = head
-            .map_err(|error| own.stop(error))?
-            .and_then(|head| head.label);
-        let facts = label.and_then(|label| SplitFacts::from_label(&own.name, &label).ok());
+        let Intermediate { name, series, cell } = split[0].0;
         let stored: Totals = split.iter().map(|(_, index)| index.intake.totals).sum();
-        if facts.is_none_or(|facts| facts.totals != stored) {
+        if stage.splits.get(*cell as usize).map(|facts| facts.totals) != Some(stored) {
+            let url = invocation.output.url(name);
             return Err(Stop::Repair {
-                series: own.series,
-                cell: own.cell,
-                error: format!(
-                    "{} and its spills come from different readings of the input",
-                    invocation.output.url(&own.name)
-                ),
+                series: *series,
+                cell: *cell,
+                error: format!("the split of {url} was stored by a worker that misread the input"),
             });
         }
     }

@@ -1,9 +1,10 @@
 //! The life of one invocation: storing its cells, stopping early, and leaving nothing behind a
 //! job that has ended.
 
+mod rehearsal;
 mod uploads;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use skysort_core::budget::Budget;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::lease::{LeaseHolder, Renewal};
-use super::outbox::{Meter, Outbox};
+use super::outbox::{Meter, Outbox, Upload};
 use crate::store::{END, Location, Store, Stores, optional};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
@@ -42,6 +43,8 @@ pub struct Invocation {
     meter: Arc<Meter>,
     /// Every object that this invocation may have written.
     written: Mutex<Vec<String>>,
+    /// The CRCs of the objects that its rehearsal made, if it had one.
+    rehearsed: OnceLock<Vec<u32>>,
     /// Whether the job had an outcome when this invocation began.
     had_ended: OnceCell<bool>,
     halted: CancellationToken,
@@ -66,6 +69,7 @@ impl Invocation {
             report: Mutex::default(),
             meter: Arc::default(),
             written: Mutex::default(),
+            rehearsed: OnceLock::new(),
             had_ended: OnceCell::new(),
             halted: CancellationToken::new(),
         }
@@ -75,7 +79,7 @@ impl Invocation {
     pub async fn run(
         self,
         time_left: Duration,
-        produce: impl AsyncFnOnce(&Self, Outbox) -> Result<(), Stop>,
+        produce: impl AsyncFn(&Self, Outbox) -> Result<(), Stop>,
     ) -> Report {
         let name = self.task.lease.as_ref().map(|lease| lease.name.clone());
         let mut holder = name.map(|name| LeaseHolder::new(self.output.clone(), name));
@@ -139,7 +143,21 @@ impl Invocation {
         }
     }
 
-    async fn work(&self, produce: impl AsyncFnOnce(&Self, Outbox) -> Result<(), Stop>) {
+    async fn work(&self, produce: impl AsyncFn(&Self, Outbox) -> Result<(), Stop>) {
+        if self.needs_rehearsal() {
+            Box::pin(self.pipe(&produce, |queue| self.rehearse(queue))).await;
+        }
+        if self.report().stop.is_none() {
+            self.pipe(&produce, |queue| self.upload_all(queue)).await;
+        }
+    }
+
+    /// Passes all that `produce` makes to `consume`.
+    async fn pipe<F: Future>(
+        &self,
+        produce: &impl AsyncFn(&Self, Outbox) -> Result<(), Stop>,
+        consume: impl FnOnce(mpsc::UnboundedReceiver<Upload>) -> F,
+    ) {
         let (uploads, queue) = mpsc::unbounded_channel();
         let outbox = Outbox {
             uploads,
@@ -153,7 +171,7 @@ impl Invocation {
                 self.report().stop.get_or_insert(stop);
             }
         };
-        futures::future::join(produce, self.upload_all(queue)).await;
+        futures::future::join(produce, consume(queue)).await;
     }
 
     /// Halts the work if the job had ended before it began, or when time is nearly up.

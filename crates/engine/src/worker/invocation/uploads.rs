@@ -114,6 +114,7 @@ impl Invocation {
 
     /// Stores an object of `cell`.
     async fn write(&self, name: String, cell: u32, mut payload: Payload) -> Result<Written, Stop> {
+        self.check_rehearsed(&payload)?;
         payload.abandon = self.halted.clone();
         let damaged = match self.task.work.series() {
             // Another driver may have repaired and committed this part meanwhile.
