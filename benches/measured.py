@@ -29,6 +29,8 @@ WORKER_DATA = {"uniform": ("uniform", "lz4"), "lz4": ("clickstream", "lz4"), "zs
 def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json]]:
     cases = {name: (data, "") for name, data in DATA.items()} | {
         "faults": ("", "--kill 5% --slow 5%"),
+        "stalls": ("", "--stall 1%"),
+        "slow-connections": ("", "--stream-rate 4MiB --round-trip 5ms"),
         "uniform-mission": ("", MISSION_FAULTS),
         "clickstream-mission": (DATA["clickstream"], MISSION_FAULTS),
     }
