@@ -1,6 +1,6 @@
 //! Which invocations were out of the ordinary, why, and what each cost the job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skysort_core::formats::session::Reason;
 use skysort_core::formats::session::{AttemptEntry, Fate};
@@ -15,6 +15,8 @@ const SLOW: f64 = 2.5;
 /// What was out of the ordinary about an invocation, from the least grave to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Incident {
+    /// It ran beside another in case that failed, and that one finished.
+    Backup,
     /// It took over what another had left, and was itself neither slow nor lost.
     Repair,
     /// It was slow, another worker overtook it, or the job was committed without it.
@@ -26,12 +28,19 @@ pub enum Incident {
 }
 
 impl Incident {
-    pub const ALL: [Self; 4] = [Self::Killed, Self::Failed, Self::Straggler, Self::Repair];
+    pub const ALL: [Self; 5] = [
+        Self::Killed,
+        Self::Failed,
+        Self::Straggler,
+        Self::Repair,
+        Self::Backup,
+    ];
 
     pub fn noun(self) -> &'static str {
         match self {
             Self::Straggler => "straggler",
             Self::Repair => "repair",
+            Self::Backup => "backup",
             Self::Failed => "error",
             Self::Killed => "kill",
         }
@@ -59,18 +68,33 @@ pub(super) fn find(attempts: &[AttemptEntry], reached_commit: bool) -> Vec<Optio
             successors.entry(attempt.step).or_default().push(attempt);
         }
     }
+    let norm = |attempt: &AttemptEntry| norms.get(&(attempt.kind, attempt.pass));
+    let slowness = |attempt: &AttemptEntry| {
+        let slowness = seconds(attempt) / norm(attempt)?.usual_s(attempt);
+        (slowness > SLOW).then_some(slowness)
+    };
+    let span = |attempt: &AttemptEntry| (attempt.step, attempt.first_cell, attempt.cells);
+    let untroubled: BTreeSet<_> = attempts
+        .iter()
+        .filter(|it| it.reason != Reason::Speculation && it.fate == Fate::Finished)
+        .filter(|it| slowness(it).is_none())
+        .map(span)
+        .collect();
     let judge = |attempt: &AttemptEntry| {
-        let norm = norms.get(&(attempt.kind, attempt.pass));
-        let slowness = norm.map(|norm| seconds(attempt) / norm.usual_s(attempt));
-        let slowness = slowness.filter(|slowness| *slowness > SLOW);
-        let incident = classify(attempt, slowness.is_some(), reached_commit)?;
-        let norm = norm.copied().unwrap_or_default();
+        let slowness = slowness(attempt);
+        let was_spare =
+            attempt.reason == Reason::Speculation && untroubled.contains(&span(attempt));
+        let incident = match classify(attempt, slowness.is_some(), reached_commit)? {
+            Incident::Repair if was_spare => Incident::Backup,
+            incident => incident,
+        };
+        let norm = norm(attempt).copied().unwrap_or_default();
         let successors = successors.get(&attempt.step).map_or(&[][..], Vec::as_slice);
         let (late_s, wasted_s) = match (incident, attempt.reason) {
             (Incident::Repair, Reason::Repair) => (seconds(attempt), seconds(attempt)),
             // The delay is put down to the invocation that this one took over from.
             (Incident::Repair, _) if attempt.done > 0 => (0.0, 0.0),
-            (Incident::Repair, _) => (0.0, seconds(attempt)),
+            (Incident::Repair | Incident::Backup, _) => (0.0, seconds(attempt)),
             _ => (
                 stored_after_s(attempt, successors) - norm.storing_s(attempt.cells),
                 seconds(attempt) - norm.storing_s(attempt.done),
@@ -204,18 +228,33 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_that_kept_pace_but_lost_is_a_repair_that_delayed_nothing() {
+    fn a_copy_of_a_sound_worker_is_a_backup_that_delayed_nothing() {
         let copy = AttemptEntry {
             reason: Reason::Speculation,
             ..stopped(Fate::Yielded, 3.0, 0)
         };
         let expected = Setback {
-            incident: Incident::Repair,
+            incident: Incident::Backup,
             slowness: None,
             late_s: 0.0,
             wasted_s: 3.0,
         };
         assert_eq!(among_peers(&[copy], true), [Some(expected)]);
+    }
+
+    #[test]
+    fn a_copy_of_a_worker_that_dies_is_a_repair() {
+        let killed = AttemptEntry {
+            first_cell: 5,
+            ..stopped(Fate::Lost, 7.0, 2)
+        };
+        let copy = AttemptEntry {
+            reason: Reason::Speculation,
+            first_cell: 5,
+            ..attempt(0, 1.0, 13.0)
+        };
+        let setbacks = among_peers(&[killed, copy], true);
+        assert_eq!(setbacks[1].unwrap().incident, Incident::Repair);
     }
 
     #[test]

@@ -19,9 +19,10 @@ const CORE_BYTES: f64 = (1769 << 20) as f64;
 pub fn floor_s(history: &History, bulk: &[&Invocation], stored_bytes: f64, limits: &Limits) -> f64 {
     let needed = (stored_bytes / total(bulk, |it| it.record_bytes as f64)).min(1.0);
     let workers = f64::from(limits.workers).max(history.most_workers() as f64);
-    // The limits are guesses, and one that the workers beat is no limit.
+    // The limits are guesses, and one that the workers were measured to beat is no limit.
     let rates = bulk
         .iter()
+        .filter(|it| !it.attempt.estimated)
         .map(|it| link_bytes(it.attempt) / working_s(it.attempt));
     let link = rates.fold(limits.link_bytes_per_s, f64::max);
     let links_s = total(bulk, link_bytes) / link / workers;

@@ -88,7 +88,8 @@ fn cause(attempt: &AttemptEntry, setback: &Setback) -> String {
         (Incident::Repair, ..) if attempt.reason == Reason::Repair => {
             "a temporary file was lost or damaged, and was made again".into()
         }
-        (Incident::Repair, ..) => "it was started as a stand-by, and was not needed".into(),
+        (Incident::Repair, ..) => "it took over from another, and stored nothing".into(),
+        (Incident::Backup, ..) => "it was started as a stand-by, and was not needed".into(),
     };
     if attempt.throttled > 0 {
         let requests = human::count(attempt.throttled, "request");

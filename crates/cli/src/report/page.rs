@@ -127,7 +127,8 @@ fn workers(history: &History, numbered: &[&Invocation]) -> Markup {
         (timeline::draw(history, numbered))
         p.note {
             "Each bar is one invocation of a worker. A straggler was slow or overtaken. "
-            "A repair took over what another had left."
+            "A repair took over what another had left. "
+            "A backup ran beside a worker in case that failed, and was not needed."
             @if !numbered.is_empty() { " The numbers are those of the table below." }
             @if history.runs.len() > 1 {
                 " A dashed line marks each time that another driver began. "

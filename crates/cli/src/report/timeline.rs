@@ -42,7 +42,7 @@ pub fn draw(history: &History, numbered: &[&Invocation]) -> Markup {
         if let Some(incident) = invocation.setback.map(|setback| setback.incident) {
             let shapes = incidents.entry(incident).or_default();
             _ = match incident {
-                Incident::Repair => write!(shapes, "{bar}"),
+                Incident::Repair | Incident::Backup => write!(shapes, "{bar}"),
                 Incident::Straggler => write!(shapes, "M{left} {middle}H{right}"),
                 // A line of no length, whose round ends make a dot that stretching leaves round.
                 Incident::Failed | Incident::Killed => write!(shapes, "M{right} {middle}h0"),
