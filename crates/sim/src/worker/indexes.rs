@@ -1,12 +1,14 @@
 //! The brief steps between passes, which read indexes and never records.
 
-use skysort_core::facts::SplitFacts;
 use skysort_core::formats::index::Index;
 use skysort_core::formats::rows::Rows;
+use skysort_core::formats::sealed::unseal;
 use skysort_core::group::{Group, Sources};
-use skysort_core::names::Series;
+use skysort_core::names::{Series, StageId};
+use skysort_core::stage::Stage;
 use skysort_core::task::Stop;
-use skysort_engine::worker::{Cell, intermediate_stop};
+use skysort_engine::store::END;
+use skysort_engine::worker::{Cell, store_stop};
 
 use super::Worker;
 use super::costs::Cost;
@@ -62,32 +64,24 @@ impl Worker<'_> {
         self.send_index(0, bytes)
     }
 
-    /// A worker may spill a run and only then find that it misread the input. Such a split is made
-    /// again. Any other flaw that shows in the sources' checksums ends the job.
+    /// A misread run is made again if its stage was made from a right reading. Otherwise the
+    /// misread ends the job.
     async fn prove(&self, group: &Group, sources: Vec<(u32, Flaws)>) -> Result<(), Stop> {
-        if let Sources::Runs { batch, spills, .. } = &group.sources {
-            for &(cell, _) in spills {
-                if !sources
-                    .iter()
-                    .any(|&(of, flaws)| of == cell && flaws.has(Flaws::MISREAD))
-                {
-                    continue;
-                }
-                let series = Series::Runs(*batch);
-                let name = self.invocation.name(series, cell);
-                let head = self.invocation.output.head(&name).await;
-                let label = head
-                    .map_err(intermediate_stop(series, cell))?
-                    .and_then(|head| head.label);
-                let facts = label.and_then(|label| SplitFacts::from_label(&name, &label).ok());
-                if facts.is_none_or(|facts| facts.totals == self.totals(facts.bytes, Flaws::NONE)) {
-                    let error = "a split and its spills come from different readings".to_owned();
-                    return Err(Stop::Repair {
-                        series,
-                        cell,
-                        error,
-                    });
-                }
+        let context = &self.invocation.task.context;
+        let misread = sources.iter().find(|(_, flaws)| flaws.has(Flaws::MISREAD));
+        if let (&Sources::Runs { batch, .. }, Some(&(cell, _)), Some(generation)) =
+            (&group.sources, misread, context.generation)
+        {
+            let name = generation.stage(context.job, StageId::of_batch(batch));
+            let stage = self.invocation.output.fetch(&name, 0..END, unseal).await;
+            let stage: Stage = stage.map_err(store_stop)?;
+            let facts = &stage.splits[cell as usize];
+            if facts.totals == self.totals(facts.bytes, Flaws::NONE) {
+                return Err(Stop::Repair {
+                    series: Series::Runs(batch),
+                    cell,
+                    error: "a run was stored by a worker that misread the input".to_owned(),
+                });
             }
         }
         if self.flaws().has(Flaws::MISREAD) {

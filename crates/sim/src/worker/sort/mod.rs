@@ -100,6 +100,10 @@ impl Worker<'_> {
                 continue;
             }
             let mut object = cell.object.expect("a run is stored");
+            if run.flaws.has(Flaws::MISREAD) {
+                // No two misreads give the same bytes.
+                object.crc32 = self.machine.world().dice().random();
+            }
             facts.totals = [facts.totals, self.totals(run.bytes, run.flaws)]
                 .into_iter()
                 .sum();
