@@ -99,7 +99,7 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
             .collect();
         let commands: Vec<_> = tenants.iter().map(Command::new).collect();
         let results = try_join_all(commands.iter().map(|command| sort(&world, command))).await?;
-        world.launcher.drain().await;
+        world.settle().await;
 
         let (plan, forecast) = commands[0].plan().expect("a new job is planned");
         let mut figures = Figures {

@@ -10,10 +10,12 @@ use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 
 use crate::functions::Launcher;
 use crate::scenario::Scenario;
 use crate::store::RateLimits;
+use crate::time::sleep;
 
 /// Latency is log-normal, with the 95th percentile at 2.5 medians, and a rare tail far beyond that.
 /// As on the stand-in.
@@ -27,6 +29,8 @@ pub struct World {
     pub scenario: Scenario,
     pub limits: RateLimits,
     pub launcher: Launcher,
+    /// The writes that have been sent whole, and have yet to take effect.
+    pub writes: TaskTracker,
     faults: Mutex<Arc<Faults>>,
     dice: Mutex<SmallRng>,
     origin: Instant,
@@ -58,6 +62,7 @@ impl World {
         Arc::new(Self {
             limits: RateLimits::new(conditions),
             launcher: Launcher::new(&conditions.functions),
+            writes: TaskTracker::new(),
             faults: Mutex::new(Arc::new(conditions.into())),
             dice: Mutex::new(SmallRng::seed_from_u64(conditions.seed)),
             origin: Instant::now(),
@@ -80,6 +85,13 @@ impl World {
     /// The time since the simulation began.
     pub fn elapsed(&self) -> Duration {
         self.origin.elapsed()
+    }
+
+    /// Waits until the last worker has stopped, and the last write has taken effect.
+    pub async fn settle(&self) {
+        while self.launcher.running() > 0 || !self.writes.is_empty() {
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 
     /// The source of every random draw.

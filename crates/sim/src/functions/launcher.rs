@@ -6,8 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skysort_local_cloud::FunctionConditions;
 
-use crate::time::sleep;
-
 /// From an invocation's admission to its first request, on a warm worker. Assumed.
 const WARM_START: Duration = Duration::from_millis(10);
 /// The same on a new worker. Assumed.
@@ -90,11 +88,9 @@ impl Launcher {
         self.state.lock().longest
     }
 
-    /// Waits until the last worker has stopped.
-    pub async fn drain(&self) {
-        while self.state.lock().running > 0 {
-            sleep(Duration::from_secs(1)).await;
-        }
+    /// How many invocations are under way.
+    pub fn running(&self) -> u32 {
+        self.state.lock().running
     }
 }
 

@@ -82,8 +82,8 @@ impl<'a> Play<'a> {
             ));
         }
         // A worker that is killed between a late write and its look at the outcome leaves that
-        // write for `clean`.
-        self.tenant.world.launcher.drain().await;
+        // write for `clean`. So does one whose hedged write lands after it has ended.
+        self.tenant.world.settle().await;
         if let Err(error) = self.act(&self.command(), Action::Clean).await {
             self.fail(format!("the clean-up failed: {error}"));
         }

@@ -236,6 +236,7 @@ impl Backend for Folder {
         }
         let etag = object.etag();
         let write = write(request.clone(), latency, object, condition.clone());
+        let write = self.machine.world().writes.track_future(write);
         if let Err(fault) = unstoppable(write).await {
             request.reply(0).await;
             return Err(fault);
