@@ -22,16 +22,16 @@ pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Er
 pub struct Decoder(Kind);
 
 enum Kind {
-    Text(text::Decoder),
-    Parquet(parquet::Decoder),
+    Text(Box<text::Decoder>),
+    Parquet(Box<parquet::Decoder>),
 }
 
 impl Decoder {
     /// A decoder that holds at most `memory_bytes`.
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
         Self(match table.format {
-            Format::Parquet => Kind::Parquet(parquet::Decoder::new(table, memory_bytes)),
-            _ => Kind::Text(text::Decoder::new(table, memory_bytes)),
+            Format::Parquet => Kind::Parquet(Box::new(parquet::Decoder::new(table, memory_bytes))),
+            _ => Kind::Text(Box::new(text::Decoder::new(table, memory_bytes))),
         })
     }
 

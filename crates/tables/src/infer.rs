@@ -1,9 +1,10 @@
 //! Completing a request from a little of a few files.
 
 use bytes::Bytes;
-use skysort_core::table::{Request, Table};
+use skysort_core::table::{Format, Request, Table};
 
 use crate::Error;
+use crate::text::{self, Head};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -21,7 +22,19 @@ pub struct Sample {
 impl Sample {
     /// How many of the file's last bytes [`infer`] needs, as far as those that are here can tell.
     pub fn wanted_tail_bytes(&self) -> u64 {
-        0
+        if self.is_parquet() { 8 } else { 0 }
+    }
+
+    /// Whether it starts as Parquet does. In text, a header could start with the same letters, but
+    /// would go on with something that can be printed.
+    fn is_parquet(&self) -> bool {
+        match self.head[..] {
+            [b'P', b'A', b'R', b'1' | b'E', next, ..] => {
+                !next.is_ascii_graphic() && !next.is_ascii_whitespace()
+                    || self.name.ends_with(".parquet")
+            }
+            _ => false,
+        }
     }
 }
 
@@ -39,6 +52,43 @@ pub struct Inferred {
 }
 
 /// The table that `request` means, for an input with these `samples`. The first is of its first file.
-pub fn infer(_request: &Request, _samples: &[Sample]) -> Result<Inferred, Error> {
-    unimplemented!()
+pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
+    let parquet = samples.iter().find(|sample| sample.is_parquet());
+    let other = samples.iter().find(|sample| !sample.is_parquet());
+    match (request.format, parquet, other) {
+        (Some(Format::Parquet), ..) | (None, Some(_), None) => unimplemented!(),
+        (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
+        _ => infer_text(request, samples),
+    }
+}
+
+fn infer_text(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
+    let heads = samples
+        .iter()
+        .map(|sample| Head::new(sample, samples.len()));
+    let heads = heads.collect::<Result<Vec<_>, _>>()?;
+    let seems = |format| {
+        heads
+            .iter()
+            .find(|head| head.apparent_format() == Some(format))
+    };
+    let format = match (request.format, seems(Format::Jsonl), seems(Format::Csv)) {
+        (Some(format), ..) => format,
+        (None, Some(json), Some(other)) => return Err(mixed(json.name(), "JSON", other.name())),
+        (None, Some(_), None) => Format::Jsonl,
+        (None, None, Some(_)) => Format::Csv,
+        (None, None, None) => heads
+            .iter()
+            .find_map(Head::named_format)
+            .unwrap_or(Format::Csv),
+    };
+    text::infer(request, format, &heads)
+}
+
+/// The error for an input in which the file `one` is in `format`, and the `other` is not.
+fn mixed(one: &str, format: &str, other: &str) -> Error {
+    Error::Input(format!(
+        "the input mixes formats: {one} is {format}, and {other} is not. Leave the files of one \
+         format out"
+    ))
 }

@@ -1,48 +1,26 @@
 //! CSV, TSV, JSON Lines and plain lines.
-#![allow(unused_variables)]
+//!
+//! Bytes pass through a [`source`], which decompresses them, into a [`window`]. A [`scanner`] finds
+//! the records there, checks them, and locates the values of the [`keys`]. Nothing else in a record
+//! is parsed: its bytes are the row's payload.
 
-use std::io::{BufRead, Write};
-use std::ops::Range;
-use std::sync::Arc;
+mod align;
+pub(crate) mod csv;
+mod decoder;
+mod encoder;
+mod fault;
+mod guess;
+mod head;
+mod infer;
+pub(crate) mod json;
+mod keys;
+mod lines;
+mod scanner;
+mod source;
+mod window;
 
-use skysort_core::table::{Profile, Table};
-
-use crate::{Error, File, Rows};
-
-pub(crate) fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Error> {
-    unimplemented!()
-}
-
-pub(crate) struct Decoder;
-
-impl Decoder {
-    pub fn new(table: &Table, memory_bytes: u64) -> Self {
-        unimplemented!()
-    }
-    pub fn decode(
-        &mut self,
-        file: &Arc<dyn File>,
-        range: Range<u64>,
-        body: &mut dyn BufRead,
-        rows: &mut Rows<'_>,
-    ) -> Result<(), Error> {
-        unimplemented!()
-    }
-    pub fn take_profile(&mut self) -> Option<Profile> {
-        unimplemented!()
-    }
-}
-
-pub(crate) struct Encoder<W>(W);
-
-impl<W: Write + Send> Encoder<W> {
-    pub fn new(table: &Table, out: W) -> Result<Self, Error> {
-        unimplemented!()
-    }
-    pub fn push(&mut self, payload: &[u8]) -> Result<(), Error> {
-        unimplemented!()
-    }
-    pub fn finish(self) -> Result<W, Error> {
-        unimplemented!()
-    }
-}
+pub(crate) use align::align;
+pub(crate) use decoder::Decoder;
+pub(crate) use encoder::Encoder;
+pub(crate) use head::Head;
+pub(crate) use infer::infer;

@@ -1,0 +1,252 @@
+//! Finding and checking the records of CSV, 64 bytes at a time.
+//!
+//! Each block gives masks with one bit a byte. In well-formed CSV, a byte is inside quotes exactly
+//! if an odd number of quotes precede it, so separators and line endings in quotes are masked out
+//! without a branch. Langdale and Lemire describe the method for JSON (arXiv 1902.08318).
+
+use std::ops::Range;
+
+use skysort_core::table::Key;
+use wide::u8x64;
+
+use super::Syntax;
+use crate::text::fault::{Stop, excerpt};
+use crate::text::lines::without_ending;
+use crate::text::scanner::{Record, Visit};
+
+const BLOCK_BYTES: usize = 64;
+
+/// Finds the records of CSV or TSV.
+pub struct Scanner {
+    syntax: Syntax,
+    /// How many fields a record has.
+    width: usize,
+    /// Whether the next record may have fewer, because its start is unknown.
+    starts_in_record: bool,
+    /// The column of each key.
+    columns: Vec<usize>,
+    /// Where the fields of the current record start, up to the one after the last key.
+    starts: Vec<usize>,
+    values: Vec<Range<usize>>,
+}
+
+impl Scanner {
+    /// For records whose columns have these `names`, among which are those of the `keys`.
+    pub fn new(syntax: Syntax, names: &[String], keys: &[Key]) -> Self {
+        let column = |key: &Key| names.iter().position(|name| *name == key.name);
+        let columns: Vec<usize> = keys.iter().filter_map(column).collect();
+        assert_eq!(columns.len(), keys.len(), "every key is a column");
+        Self {
+            syntax,
+            width: names.len(),
+            starts_in_record: false,
+            starts: vec![0; columns.iter().max().map_or(1, |last| last + 2)],
+            values: vec![0..0; columns.len()],
+            columns,
+        }
+    }
+
+    /// For text that starts with any field of a record, and has no keys.
+    pub fn starting_in_record(syntax: Syntax, names: &[String]) -> Self {
+        Self {
+            starts_in_record: true,
+            ..Self::new(syntax, names, &[])
+        }
+    }
+
+    /// Visits each whole record from `start` that is not blank, and returns where the rest starts.
+    pub fn scan(
+        &mut self,
+        text: &[u8],
+        start: usize,
+        is_last: bool,
+        visit: &mut impl Visit,
+    ) -> Result<usize, Stop> {
+        let mut quotes = Quotes {
+            separator: self.syntax.separator,
+            inside: 0,
+            may_open: 1,
+        };
+        let mut fields = 1;
+        self.starts[0] = start;
+        for base in (start..text.len()).step_by(BLOCK_BYTES) {
+            let mut block = Block::at(&text[base..], self.syntax);
+            let stray = quotes.apply(&mut block, &text[base..]);
+            let mut endings = block.endings & below_lowest(stray);
+            while endings != 0 {
+                let before = below_lowest(endings);
+                fields = self.add_fields(fields, base, block.separators & before);
+                block.separators &= !before;
+                let end = base + endings.trailing_zeros() as usize;
+                self.end_record(text, end, fields, visit)?;
+                (self.starts[0], fields) = (end + 1, 1);
+                endings &= endings - 1;
+            }
+            if stray != 0 {
+                let at = base + stray.trailing_zeros() as usize;
+                return Err(stray_quote(text, self.starts[0], at));
+            }
+            fields = self.add_fields(fields, base, block.separators);
+        }
+        let rest = self.starts[0];
+        if !is_last || rest == text.len() {
+            return Ok(rest);
+        }
+        if quotes.inside != 0 {
+            let record = excerpt(&text[rest..]);
+            let what = format!("a quote is never closed, in the record that starts {record}");
+            return Err(Stop::fault(rest, what));
+        }
+        self.end_record(text, text.len(), fields, visit)?;
+        Ok(text.len())
+    }
+
+    /// Adds the fields that follow `separators` in the block at `base` to the `count` before them.
+    #[inline(always)]
+    fn add_fields(&mut self, mut count: usize, base: usize, mut separators: u64) -> usize {
+        while separators != 0 && count < self.starts.len() {
+            self.starts[count] = base + separators.trailing_zeros() as usize + 1;
+            separators &= separators - 1;
+            count += 1;
+        }
+        count + separators.count_ones() as usize
+    }
+
+    /// Visits the current record, which has so many `fields`, and whose line stops at `end`.
+    #[inline(always)]
+    fn end_record(
+        &mut self,
+        text: &[u8],
+        end: usize,
+        fields: usize,
+        visit: &mut impl Visit,
+    ) -> Result<(), Stop> {
+        let start = self.starts[0];
+        let record = without_ending(&text[start..end]);
+        let end = start + record.len();
+        let is_partial = std::mem::take(&mut self.starts_in_record);
+        if fields != self.width || record.is_empty() {
+            if record.trim_ascii().is_empty() {
+                return Ok(());
+            }
+            if !is_partial || fields > self.width {
+                return Err(self.wrong_width(record, fields));
+            }
+        }
+        if let Some(after_last) = self.starts.get_mut(fields) {
+            *after_last = end + 1;
+        }
+        for (value, &column) in self.values.iter_mut().zip(&self.columns) {
+            *value = self.starts[column]..self.starts[column + 1] - 1;
+        }
+        visit(Record::new(text, start..end, &self.values))
+    }
+
+    #[cold]
+    fn wrong_width(&self, record: &[u8], fields: usize) -> Stop {
+        let advice = match (fields > self.width, self.syntax.quoting) {
+            (true, true) => "Put quotes around a field that holds the separator",
+            (true, false) => "TSV has no quoting: if this file has, pass --format csv",
+            (false, _) => "Complete the record, or remove it",
+        };
+        let (width, record) = (self.width, excerpt(record));
+        let plural = if fields == 1 { "" } else { "s" };
+        let what = format!("{record} has {fields} field{plural}, and a row has {width}. {advice}");
+        Stop::fault(self.starts[0], what)
+    }
+}
+
+/// The bits below the lowest one of `mask`, which is all of them if it has none.
+#[inline]
+fn below_lowest(mask: u64) -> u64 {
+    !mask & mask.wrapping_sub(1)
+}
+
+/// Where some bytes are in a block. The lowest bit stands for its first byte.
+struct Block {
+    separators: u64,
+    endings: u64,
+    quotes: u64,
+}
+
+impl Block {
+    /// The block that `text` starts with.
+    #[inline(always)]
+    fn at(text: &[u8], syntax: Syntax) -> Self {
+        let bytes = u8x64::from_array(text.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; BLOCK_BYTES];
+            padded[..text.len()].copy_from_slice(text);
+            padded
+        }));
+        let find = |byte| bytes.simd_eq(u8x64::splat(byte)).to_bitmask();
+        Self {
+            separators: find(syntax.separator),
+            endings: find(b'\n'),
+            quotes: if syntax.quoting { find(b'"') } else { 0 },
+        }
+    }
+}
+
+/// What one block tells the next about quotes.
+struct Quotes {
+    separator: u8,
+    /// All ones if it ended inside quotes, or else 0.
+    inside: u64,
+    /// 1 if an opening quote may follow its last byte, or else 0.
+    may_open: u64,
+}
+
+impl Quotes {
+    /// Removes from `block`, which `text` starts with, whatever is in quotes. Returns the quotes
+    /// that neither start a field, nor end one, nor are doubled.
+    #[inline(always)]
+    fn apply(&mut self, block: &mut Block, text: &[u8]) -> u64 {
+        let special = block.separators | block.endings | block.quotes;
+        let may_open = special << 1 | std::mem::replace(&mut self.may_open, special >> 63);
+        if block.quotes | self.inside == 0 {
+            return 0;
+        }
+        let parity = [1, 2, 4, 8, 16, 32]
+            .iter()
+            .fold(block.quotes, |sum, by| sum ^ sum << by);
+        let inside = parity ^ self.inside;
+        self.inside = (inside as i64 >> 63) as u64;
+        block.separators &= !inside;
+        block.endings &= !inside;
+
+        let mut stray = block.quotes & inside & !may_open;
+        // These may yet be followed by CRLF, by the end of the text, or by the next block.
+        let mut doubtful = block.quotes & !inside & !(special >> 1);
+        while doubtful != 0 {
+            let at = doubtful.trailing_zeros();
+            stray |= u64::from(!self.may_follow_quote(&text[at as usize + 1..])) << at;
+            doubtful &= doubtful - 1;
+        }
+        stray
+    }
+
+    fn may_follow_quote(&self, after: &[u8]) -> bool {
+        match after.first() {
+            Some(&byte) if byte == b'"' || byte == self.separator => true,
+            _ => matches!(after.iter().find(|&&b| b != b'\r'), None | Some(b'\n')),
+        }
+    }
+}
+
+/// The fault of the quote `at` in `text`, in the record that begins at `start`.
+#[cold]
+fn stray_quote(text: &[u8], start: usize, at: usize) -> Stop {
+    let line_start = memchr::memrchr(b'\n', &text[start..at]).map(|ending| start + ending + 1);
+    let (record, rule) = (
+        excerpt(&text[start..]),
+        "A field that holds a quote must be in quotes, with that one doubled",
+    );
+    let what = match line_start.map(|line_start| excerpt(&text[line_start..])) {
+        None => format!("{record} has a quote in the middle of a field. {rule}"),
+        Some(line) => format!(
+            "{record} opens a quote that is not closed, or else the later line {line} has one in \
+             the middle of a field. {rule}"
+        ),
+    };
+    Stop::fault(start, what)
+}

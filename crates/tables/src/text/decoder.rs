@@ -1,0 +1,171 @@
+//! Turning a stretch of a file of text into rows.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use skysort_core::records::Row;
+use skysort_core::table::{Profile, Table};
+
+use super::csv::{Syntax, header};
+use super::fault::Stop;
+use super::keys::RowMaker;
+use super::scanner::{Record, Scanner};
+use super::source::{self, BOM, Source};
+use super::window::Window;
+use crate::{Error, File, MAX_RECORD_BYTES, Rows};
+
+/// How far into a file a fault can be and still get the number of its line. Reading that much
+/// again takes a function about half a minute.
+const MAX_DIAGNOSED_BYTES: u64 = 2 << 30;
+
+/// See [`crate::Decoder`].
+pub struct Decoder {
+    table: Table,
+    memory_bytes: u64,
+    window: Window,
+    scanner: Scanner,
+    maker: RowMaker,
+}
+
+impl Decoder {
+    pub fn new(table: &Table, memory_bytes: u64) -> Self {
+        Self {
+            table: table.clone(),
+            memory_bytes,
+            window: Window::default(),
+            scanner: Scanner::new(table),
+            maker: RowMaker::new(table),
+        }
+    }
+
+    pub fn decode(
+        &mut self,
+        file: &Arc<dyn File>,
+        range: Range<u64>,
+        body: &mut dyn BufRead,
+        rows: &mut Rows<'_>,
+    ) -> Result<(), Error> {
+        let is_start = range.start == 0;
+        let source = match is_start {
+            true => Source::open(&mut *body, self.memory_bytes)?,
+            false => Source::plain(&mut *body),
+        };
+        match self.read(source, is_start, |row| rows.push(row)) {
+            Ok(()) => Ok(()),
+            Err(Stop::Fault { at, what }) if range != (0..file.bytes()) => {
+                // If the bytes were damaged on the way, their end says so.
+                io::copy(body, &mut io::sink())?;
+                let offset = range.start + self.window.bytes_before + at as u64;
+                Err(self.diagnose(file.as_ref(), offset, what))
+            }
+            Err(stop) => Err(self.locate(stop, file.as_ref())),
+        }
+    }
+
+    pub fn take_profile(&mut self) -> Option<Profile> {
+        None
+    }
+
+    /// Gives `take` the rows of `source`, which `is_start` of a file, or else starts with a record.
+    fn read(
+        &mut self,
+        mut source: Source<'_>,
+        is_start: bool,
+        mut take: impl FnMut(Row<'_>) -> io::Result<()>,
+    ) -> Result<(), Stop> {
+        let Self {
+            table,
+            window,
+            scanner,
+            maker,
+            ..
+        } = self;
+        window.clear();
+        let mut start = loop {
+            window.advance(0, &mut source)?;
+            if !is_start {
+                break 0;
+            }
+            if let Some(start) = rows_start(table, window.text(), window.is_last)? {
+                break start;
+            }
+        };
+        loop {
+            let visit = |record: Record<'_>| Ok(take(maker.row(&record)?)?);
+            let rest = scanner.scan(window.text(), start, window.is_last, visit)?;
+            if window.is_last {
+                return Ok(());
+            }
+            window.advance(rest, &mut source)?;
+            start = 0;
+        }
+    }
+
+    /// The error for what stopped the last read, which began at the start of `file`.
+    fn locate(&self, stop: Stop, file: &dyn File) -> Error {
+        stop.in_file(file.name(), self.window.lines_before, self.window.text())
+    }
+
+    /// The error for a part of `file` in which `what` seemed wrong at `offset`.
+    ///
+    /// The file is read from its start. That counts the lines, and finds the first fault, which
+    /// may have misplaced the ends of the part.
+    pub(super) fn diagnose(&mut self, file: &dyn File, offset: u64, what: String) -> Error {
+        if offset <= MAX_DIAGNOSED_BYTES {
+            // A misplaced end is misplaced because of a fault in the next record or two.
+            let end = file.bytes().min(offset + 4 * MAX_RECORD_BYTES as u64);
+            let again = BufReader::with_capacity(
+                MAX_RECORD_BYTES,
+                Again {
+                    file,
+                    range: 0..end,
+                },
+            );
+            match self.read(Source::plain(again), true, |_| Ok(())) {
+                // A record that was cut at `end` is no fault of the file's.
+                Err(Stop::Fault { at, .. })
+                    if end < file.bytes()
+                        && self.window.bytes_before + (at + MAX_RECORD_BYTES) as u64 >= end => {}
+                Err(stop) => return self.locate(stop, file),
+                Ok(()) => {}
+            }
+        }
+        Error::Input(format!("{}, after byte {offset}: {what}", file.name()))
+    }
+}
+
+/// Where the rows begin in a file that starts with `text`, or nothing if more is needed to tell.
+pub fn rows_start(table: &Table, text: &[u8], is_last: bool) -> Result<Option<usize>, Stop> {
+    if let Some(what) = source::refusal(text) {
+        return Err(Stop::fault(0, what));
+    }
+    let start = after_bom(text);
+    match Syntax::of(table).zip(table.dialect.as_ref()) {
+        Some((syntax, dialect)) => header::skip(text, start, is_last, syntax, dialect),
+        None => Ok(Some(start)),
+    }
+}
+
+/// Where `text` starts, after any byte order mark.
+pub fn after_bom(text: &[u8]) -> usize {
+    if text.starts_with(BOM) { BOM.len() } else { 0 }
+}
+
+/// Reads a range of a file. Its bytes can only change the text of an error, so they go unchecked.
+struct Again<'a> {
+    file: &'a dyn File,
+    range: Range<u64>,
+}
+
+impl Read for Again<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let end = self.range.end.min(self.range.start + buffer.len() as u64);
+        if self.range.start == end {
+            return Ok(0);
+        }
+        let bytes = self.file.read_unchecked(self.range.start..end)?;
+        self.range.start = end;
+        bytes.as_ref().read(buffer)
+    }
+}

@@ -1,0 +1,90 @@
+//! Writing a file of text.
+
+use std::io::{self, Write};
+
+use flate2::write::GzEncoder;
+use skysort_core::table::{Compression, Table};
+
+use super::source::{self, BOM};
+use crate::Error;
+
+/// How much text is gathered for one call of the compressor: one block of zstd.
+const BUFFER_BYTES: usize = 128 << 10;
+/// The levels of compression. `journal/text-compression.md` has the measurements behind them.
+const GZIP_LEVEL: u32 = 2;
+const ZSTD_LEVEL: i32 = 1;
+
+/// See [`crate::Encoder`].
+pub struct Encoder<W: Write> {
+    sink: Sink<W>,
+    buffer: Vec<u8>,
+    is_empty: bool,
+}
+
+enum Sink<W: Write> {
+    Plain(W),
+    Gzip(Box<GzEncoder<W>>),
+    Zstd(zstd::Encoder<'static, W>),
+}
+
+impl<W: Write> Encoder<W> {
+    pub fn new(table: &Table, out: W) -> Result<Self, Error> {
+        let sink = match table.compression {
+            Compression::None => Sink::Plain(out),
+            Compression::Gzip => Sink::Gzip(Box::new(GzEncoder::new(
+                out,
+                flate2::Compression::new(GZIP_LEVEL),
+            ))),
+            Compression::Zstd => {
+                let mut encoder = zstd::Encoder::new(out, ZSTD_LEVEL)?;
+                encoder.include_checksum(true)?;
+                Sink::Zstd(encoder)
+            }
+        };
+        let buffer = Vec::with_capacity(BUFFER_BYTES);
+        let mut encoder = Self {
+            sink,
+            buffer,
+            is_empty: true,
+        };
+        if let Some(header) = (table.dialect.as_ref()).and_then(|dialect| dialect.header.as_ref()) {
+            encoder.push(header.as_bytes())?;
+        }
+        Ok(encoder)
+    }
+
+    #[inline]
+    pub fn push(&mut self, payload: &[u8]) -> Result<(), Error> {
+        // A reader takes a mark of ours away, and leaves the record whole, whatever it starts with.
+        if std::mem::take(&mut self.is_empty)
+            && (payload.starts_with(BOM) || source::refusal(payload).is_some())
+        {
+            self.buffer.extend_from_slice(BOM);
+        }
+        if self.buffer.len() + payload.len() >= BUFFER_BYTES {
+            self.drain()?;
+        }
+        self.buffer.extend_from_slice(payload);
+        self.buffer.push(b'\n');
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<W, Error> {
+        self.drain()?;
+        Ok(match self.sink {
+            Sink::Plain(out) => out,
+            Sink::Gzip(encoder) => encoder.finish()?,
+            Sink::Zstd(encoder) => encoder.finish()?,
+        })
+    }
+
+    fn drain(&mut self) -> io::Result<()> {
+        match &mut self.sink {
+            Sink::Plain(out) => out.write_all(&self.buffer),
+            Sink::Gzip(encoder) => encoder.write_all(&self.buffer),
+            Sink::Zstd(encoder) => encoder.write_all(&self.buffer),
+        }?;
+        self.buffer.clear();
+        Ok(())
+    }
+}

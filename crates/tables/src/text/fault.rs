@@ -1,0 +1,88 @@
+//! What is wrong with some text, and where.
+
+use std::io;
+
+use crate::{Error, MAX_RECORD_BYTES};
+
+/// Why reading stopped early.
+#[derive(Debug)]
+pub enum Stop {
+    /// The text is at fault.
+    Fault {
+        /// Where, in the text that was being scanned.
+        at: usize,
+        /// What is wrong, and what to do.
+        what: String,
+    },
+    /// The caller's reader or writer failed.
+    Io(io::Error),
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl Stop {
+    #[cold]
+    pub fn fault(at: usize, what: impl Into<String>) -> Self {
+        let what = what.into();
+        Self::Fault { at, what }
+    }
+
+    /// The fault of the record that starts at `at` in `text`, and is too long.
+    #[cold]
+    pub fn too_long(text: &[u8], at: usize) -> Self {
+        let (limit, start) = (MAX_RECORD_BYTES >> 20, excerpt(&text[at..]));
+        let what = format!(
+            "a record is longer than the limit of {limit} MiB, or lacks a closing quote or a line \
+             ending. It starts {start}"
+        );
+        Self::fault(at, what)
+    }
+
+    /// The error, if `text` was being scanned, and `lines_before` lines of `file` precede that.
+    pub fn in_file(self, file: &str, lines_before: u64, text: &[u8]) -> Error {
+        match self {
+            Self::Io(error) => Error::Io(error),
+            Self::Fault { at, what } => {
+                let line = lines_before + count_lines(&text[..at]) + 1;
+                Error::Input(format!("{file}, line {line}: {what}"))
+            }
+        }
+    }
+}
+
+/// How many lines end in `text`.
+pub fn count_lines(text: &[u8]) -> u64 {
+    memchr::memchr_iter(b'\n', text).count() as u64
+}
+
+/// The start of the first line of `text`, in backticks, and safe to print.
+pub fn excerpt(text: &[u8]) -> String {
+    const BYTES: usize = 160;
+    let line = text.split(|&byte| byte == b'\n').next().unwrap_or(text);
+    let line = super::lines::without_ending(line);
+    let mut shown = String::new();
+    for c in String::from_utf8_lossy(&line[..line.len().min(BYTES)]).chars() {
+        if c.is_control() || c == '\u{feff}' {
+            shown.extend(c.escape_default());
+        } else {
+            shown.push(c);
+        }
+    }
+    let more = if line.len() > BYTES { "..." } else { "" };
+    format!("`{shown}{more}`")
+}
+
+/// The first of `names`, in backticks, with commas between them.
+pub fn list(names: &[String]) -> String {
+    const SHOWN: usize = 40;
+    let shown = names.iter().take(SHOWN);
+    let mut shown: Vec<String> = shown.map(|name| excerpt(name.as_bytes())).collect();
+    if names.len() > SHOWN {
+        shown.push(format!("and {} more", names.len() - SHOWN));
+    }
+    shown.join(", ")
+}

@@ -1,0 +1,122 @@
+//! The text that a sampled file starts with.
+
+use bytes::Bytes;
+use skysort_core::table::{Compression, Format, Table};
+
+use super::decoder::{after_bom, rows_start};
+use super::fault::Stop;
+use super::scanner::{MAX_REST_BYTES, Scanner, Visit};
+use super::source::{self, Source};
+use crate::{Error, Sample};
+
+/// How much text is looked at, in all the files together. That takes about 20 ms.
+const ALL_TEXT_BYTES: usize = 4 << 20;
+/// What a sample's decompressor may take, which allows zstd's usual long window of 128 MiB.
+const MEMORY_BYTES: u64 = 256 << 20;
+
+/// The first text of a file.
+pub struct Head<'a> {
+    sample: &'a Sample,
+    text: Bytes,
+    /// Whether that is all of it.
+    pub is_last: bool,
+    /// How many bytes of text a stored byte gave.
+    pub ratio: f64,
+}
+
+impl<'a> Head<'a> {
+    /// That of `sample`, which is one of so many `files`.
+    pub fn new(sample: &'a Sample, files: usize) -> Result<Self, Error> {
+        let head = Self::with_limit(sample, ALL_TEXT_BYTES / files)?;
+        // A header and a long record may need more.
+        if head.is_last || memchr::memchr_iter(b'\n', &head.text).nth(1).is_some() {
+            return Ok(head);
+        }
+        Self::with_limit(sample, ALL_TEXT_BYTES.max(MAX_REST_BYTES + 1))
+    }
+
+    fn with_limit(sample: &'a Sample, limit: usize) -> Result<Self, Error> {
+        let is_whole = sample.head.len() as u64 == sample.file_bytes;
+        let (text, is_last, ratio) = if source::compression(&sample.head) == Compression::None {
+            let text = sample.head.slice(..sample.head.len().min(limit));
+            (text, is_whole && sample.head.len() <= limit, 1.0)
+        } else {
+            let mut stored = &sample.head[..];
+            let (mut text, mut filled) = (vec![0; limit], 0);
+            let has_ended = Source::open(&mut stored, MEMORY_BYTES)?.fill(&mut text, &mut filled);
+            let has_ended = match has_ended {
+                Ok(has_ended) => has_ended && is_whole,
+                Err(_) if !is_whole && stored.is_empty() => false,
+                Err(stop) => return Err(stop.in_file(&sample.name, 0, &text)),
+            };
+            text.truncate(filled);
+            let ratio = filled as f64 / (sample.head.len() - stored.len()) as f64;
+            (text.into(), has_ended, ratio)
+        };
+        match source::refusal(&text) {
+            Some(what) => Err(Error::Input(format!("{}: {what}", sample.name))),
+            None => Ok(Self {
+                sample,
+                text,
+                is_last,
+                ratio,
+            }),
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.sample.name
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.sample.file_bytes
+    }
+
+    pub fn compression(&self) -> Compression {
+        source::compression(&self.sample.head)
+    }
+
+    /// The text, after any byte order mark.
+    pub fn text(&self) -> &[u8] {
+        &self.text[after_bom(&self.text)..]
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.text().trim_ascii_start().is_empty()
+    }
+
+    /// The format that the file's name ends in, before that of its compression.
+    pub fn named_format(&self) -> Option<Format> {
+        let mut extensions = self.name().rsplit('.');
+        let extension = extensions.find(|extension| extension.parse::<Compression>().is_err())?;
+        let format = extension.parse().ok();
+        format.filter(|format| matches!(format, Format::Csv | Format::Tsv | Format::Jsonl))
+    }
+
+    /// JSON Lines if the text or the name suggests that, and otherwise CSV. Blank text could be any.
+    pub fn apparent_format(&self) -> Option<Format> {
+        let mut marks = self
+            .text()
+            .iter()
+            .filter(|byte| !byte.is_ascii_whitespace());
+        match (marks.next()?, marks.next(), self.named_format()) {
+            (b'{', Some(b'"' | b'}'), _) | (b'[', Some(b'{'), _) => Some(Format::Jsonl),
+            (b'{' | b'[', _, Some(Format::Jsonl)) => Some(Format::Jsonl),
+            _ => Some(Format::Csv),
+        }
+    }
+
+    /// Visits its whole records as those of `table`, and returns where the last one ends.
+    pub fn scan(&self, table: &Table, visit: impl Visit) -> Result<usize, Error> {
+        let scanned = match rows_start(table, &self.text, self.is_last) {
+            Ok(Some(start)) => Scanner::new(table).scan(&self.text, start, self.is_last, visit),
+            other => other.map(|_| 0),
+        };
+        scanned.map_err(|stop| self.locate(stop))
+    }
+
+    /// The error for what stopped a [scan](Self::scan).
+    pub fn locate(&self, stop: Stop) -> Error {
+        stop.in_file(self.name(), 0, &self.text)
+    }
+}

@@ -1,0 +1,245 @@
+//! Completing a request from the first bytes of a few files of text.
+
+use std::collections::HashSet;
+
+use skysort_core::table::{
+    Compression, Dialect, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
+    is_same_name,
+};
+
+use super::csv::{Syntax, dialect};
+use super::fault::{Stop, excerpt, list};
+use super::guess::Guess;
+use super::head::Head;
+use super::json;
+use super::keys::{RowMaker, Value, by_with};
+use super::scanner::Record;
+use crate::{Error, Inferred};
+
+/// How many bytes of rows are returned, from all the files together.
+const SAMPLED_ROW_BYTES: usize = 256 << 10;
+
+/// The table that `request` means, for files with these `heads`, which are in `format`. CSV stands
+/// for TSV too, unless the request names it.
+pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<Inferred, Error> {
+    let compressed = heads
+        .iter()
+        .map(Head::compression)
+        .find(|&c| c != Compression::None);
+    let usual = if request.to_parquet {
+        Some(Compression::Zstd)
+    } else {
+        compressed
+    };
+    let asked = request.keys_or_line();
+    let (format, dialect) = match format {
+        Format::Csv | Format::Tsv => detect_dialect(request, heads)?,
+        _ => (format, None),
+    };
+    let mut table = Table {
+        format,
+        dialect,
+        keys: Vec::new(),
+        output: if request.to_parquet {
+            Format::Parquet
+        } else {
+            format
+        },
+        compression: request.compression.or(usual).unwrap_or(Compression::None),
+    };
+    table.keys = name_keys(&table, &asked, heads)?;
+    guess_types(&mut table, &asked, heads)?;
+    let (rows, expansion) = sample_rows(&table, heads)?;
+    let is_compressed = compressed.is_some();
+    Ok(Inferred {
+        table,
+        rows,
+        expansion,
+        is_compressed,
+    })
+}
+
+/// Whether the first file that is not blank is CSV or TSV, and its dialect, or else whether the
+/// user means its lines.
+fn detect_dialect(
+    request: &Request,
+    heads: &[Head<'_>],
+) -> Result<(Format, Option<Dialect>), Error> {
+    let Some(head) = heads.iter().find(|head| !head.is_blank()) else {
+        let what = "the files that were sampled are empty, so the columns are unknown";
+        return Err(Error::Input(format!("{what}. Leave empty files out")));
+    };
+    let named = request.format.or(head.named_format());
+    // Spreadsheets write tabs with quoting too, and call that CSV.
+    let tab = Syntax {
+        separator: b'\t',
+        quoting: named == Some(Format::Csv),
+    };
+    let [comma, semicolon, bar] = b",;|".map(|separator| Syntax {
+        separator,
+        quoting: true,
+    });
+    let syntaxes = match (request.format, named) {
+        (Some(Format::Tsv), _) => &[tab][..],
+        (_, Some(Format::Tsv)) => &[tab, comma, semicolon, bar],
+        _ => &[comma, semicolon, bar, tab],
+    };
+    let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
+    match dialect::detect(head.text(), head.is_last, syntaxes, &request.keys) {
+        Ok((syntax, dialect)) => Ok((
+            if syntax.quoting {
+                Format::Csv
+            } else {
+                Format::Tsv
+            },
+            Some(dialect),
+        )),
+        Err(_) if named.is_none() && request.keys.iter().all(means_lines) => {
+            Ok((Format::Lines, None))
+        }
+        Err(stop) => Err(stop.in_file(head.name(), 0, head.text())),
+    }
+}
+
+/// The keys that were `asked` for, spelt as in the input. One without a type is text for now.
+fn name_keys(table: &Table, asked: &[KeyRequest], heads: &[Head<'_>]) -> Result<Vec<Key>, Error> {
+    let names = match (&table.dialect, table.format) {
+        (Some(dialect), _) => dialect.names.clone(),
+        (None, Format::Jsonl) => member_names(table, asked, heads)?,
+        (None, _) => vec![Request::LINE.to_owned()],
+    };
+    let file = heads.first().map_or("the input", Head::name);
+    let name_key = |key: &KeyRequest| {
+        let wanted = &key.name;
+        let name = match find_columns(&names, wanted)[..] {
+            [column] => Ok(names[column].clone()),
+            // Without a whole record to look at, the user's word stands.
+            [] if names.is_empty() => Ok(wanted.clone()),
+            [] if table.format == Format::Lines => Err(format!(
+                "lines have no column `{wanted}`. Their one column is named `line`"
+            )),
+            [] => Err(format!(
+                "no column is named `{wanted}`. The records that were sampled have {}. A key must \
+                 be at their top level",
+                list(&names)
+            )),
+            ref columns => {
+                let same: Vec<String> = columns.iter().map(|&i| names[i].clone()).collect();
+                let same = list(&same);
+                Err(format!(
+                    "`{wanted}` could be any of the columns {same}. Spell it exactly, or rename one"
+                ))
+            }
+        };
+        Ok(Key {
+            name: name.map_err(|what| Error::Input(format!("{file}: {what}")))?,
+            key_type: key.key_type.unwrap_or(KeyType::Text),
+            descending: key.descending,
+        })
+    };
+    asked.iter().map(name_key).collect()
+}
+
+/// The names of the members of JSON records, until all that were `asked` for are among them.
+fn member_names(
+    table: &Table,
+    asked: &[KeyRequest],
+    heads: &[Head<'_>],
+) -> Result<Vec<String>, Error> {
+    let (mut names, mut seen) = (Vec::new(), HashSet::new());
+    for head in heads {
+        head.scan(table, |record: Record<'_>| {
+            if !asked.iter().all(|key| seen.contains(key.name.as_bytes())) {
+                for (name, _) in json::members(record.bytes()) {
+                    if !seen.contains(name.as_ref()) {
+                        names.push(String::from_utf8_lossy(&name).into_owned());
+                        seen.insert(name.into_owned());
+                    }
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(names)
+}
+
+/// Gives a type to each key of `table` that was `asked` for without one.
+fn guess_types(table: &mut Table, asked: &[KeyRequest], heads: &[Head<'_>]) -> Result<(), Error> {
+    let header = (table.dialect.as_ref()).and_then(|dialect| dialect.header.clone());
+    let has_numbered_columns = table.dialect.is_some() && header.is_none();
+    let mut doubts = Vec::new();
+    for index in (0..asked.len()).filter(|&index| asked[index].key_type.is_none()) {
+        // The second guess leaves out the first record of each file, which may be a header.
+        let (mut guess, mut below_first) = (Guess::new(), Guess::new());
+        let mut decisive = None;
+        for head in heads {
+            let mut is_first = true;
+            head.scan(table, |record: Record<'_>| {
+                let written = record.values().nth(index).unwrap_or_default();
+                let value = Value::new(written, table.format, KeyType::Number);
+                let is_header = |header: &String| record.bytes().ends_with(header.as_bytes());
+                if !header.as_ref().is_some_and(is_header) && guess.observe(&value) {
+                    decisive = Some((head, record.start(), excerpt(written)));
+                }
+                if has_numbered_columns && !std::mem::take(&mut is_first) {
+                    below_first.observe(&value);
+                }
+                Ok(())
+            })?;
+        }
+        table.keys[index].key_type = guess.key_type();
+        let seems_header = guess.key_type() == KeyType::Text && below_first.is_typed();
+        let doubt = guess
+            .lookalike()
+            .map(|kind| kind.advice())
+            .or(seems_header.then_some(
+                "looks like a header. If it is, name the columns in --by rather than number them",
+            ));
+        doubts.extend(
+            doubt
+                .zip(decisive)
+                .map(|(doubt, decisive)| (index, doubt, decisive)),
+        );
+    }
+    let Some((index, doubt, (head, at, value))) = doubts.into_iter().next() else {
+        return Ok(());
+    };
+    let (name, by) = (
+        &table.keys[index].name,
+        by_with(&table.keys, index, KeyType::Text),
+    );
+    let what = format!("`{name}` is {value}, which {doubt}, or sort the column as text with {by}");
+    Err(head.locate(Stop::fault(at, what)))
+}
+
+/// The first rows of each file, and how many bytes of rows a stored byte gives.
+fn sample_rows(table: &Table, heads: &[Head<'_>]) -> Result<(Vec<u8>, f64), Error> {
+    let mut maker = RowMaker::new(table);
+    let mut rows = Vec::new();
+    let (mut all_row_bytes, mut all_stored_bytes) = (0.0, 0.0);
+    for head in heads {
+        let mut row_bytes = 0;
+        let scanned_bytes = head.scan(table, |record: Record<'_>| {
+            let row = maker.row(&record)?;
+            if row_bytes < SAMPLED_ROW_BYTES / heads.len() && rows.len() < SAMPLED_ROW_BYTES {
+                row.write(&mut rows);
+            }
+            row_bytes += row.bytes();
+            Ok(())
+        })?;
+        let is_known = row_bytes > 0 || head.is_last;
+        let per_text_byte = if is_known {
+            row_bytes as f64 / scanned_bytes.max(1) as f64
+        } else {
+            1.0
+        };
+        all_row_bytes += head.file_bytes() as f64 * head.ratio * per_text_byte;
+        all_stored_bytes += head.file_bytes() as f64;
+    }
+    let expansion = if all_row_bytes > 0.0 {
+        all_row_bytes / all_stored_bytes
+    } else {
+        1.0
+    };
+    Ok((rows, expansion))
+}

@@ -1,0 +1,83 @@
+//! Proving where a JSON object ends, from the bytes that follow an offset.
+//!
+//! Outside strings, `{` follows `}` only between two records. An offset is either outside a string
+//! or inside one. The text after it is read both ways, until one of them is not JSON: that is at
+//! the next line ending, or the end of the file, and usually within the next name.
+
+use std::io;
+
+use super::grammar::is_space;
+use crate::MAX_RECORD_BYTES;
+use crate::text::align::Lookahead;
+
+/// One reading of the text.
+#[derive(Default)]
+struct Hypothesis {
+    is_in_string: bool,
+    is_escaped: bool,
+    /// Where a `}` ended, if only space has followed it.
+    closed: Option<u64>,
+    /// How much of the current record has been seen, at least.
+    record_bytes: usize,
+    /// Where the first record ends.
+    boundary: Option<u64>,
+}
+
+impl Hypothesis {
+    /// Reads the `byte` at `offset`, and says whether it can be there.
+    fn survives(&mut self, byte: u8, offset: u64) -> bool {
+        if self.is_in_string {
+            self.is_in_string = byte != b'"' || self.is_escaped;
+            self.is_escaped = byte == b'\\' && !self.is_escaped;
+            self.record_bytes += 1;
+            return byte >= b' ' && self.record_bytes <= MAX_RECORD_BYTES;
+        }
+        if is_space(byte) {
+            return true;
+        }
+        if byte == b'{' && self.closed.is_some() {
+            self.boundary = self.boundary.or(self.closed);
+            self.record_bytes = 0;
+        }
+        self.closed = (byte == b'}').then_some(offset + 1);
+        self.is_in_string = byte == b'"';
+        self.record_bytes += 1;
+        b"{}[]:,\"0123456789+-.Etruefalsenull".contains(&byte)
+            && self.record_bytes <= MAX_RECORD_BYTES
+    }
+}
+
+/// Where the first record ends whose `}` is in `ahead` or after it, or the end of the file if that
+/// is the last record. If the file is malformed there, the answer may be nothing.
+pub fn prove(mut ahead: Lookahead<'_>) -> io::Result<Option<u64>> {
+    // Whether any other byte is escaped makes no difference.
+    if !ahead.skip_to(|byte| byte != b'"' && byte != b'\\')? {
+        return Ok(None);
+    }
+    let hypothesis = |is_in_string| Hypothesis {
+        is_in_string,
+        ..Hypothesis::default()
+    };
+    let mut alive = vec![hypothesis(false), hypothesis(true)];
+    loop {
+        for (offset, &byte) in (ahead.offset..).zip(&ahead.text) {
+            alive.retain_mut(|hypothesis| hypothesis.survives(byte, offset));
+            match alive[..] {
+                [] => return Ok(None),
+                [
+                    Hypothesis {
+                        boundary: Some(boundary),
+                        ..
+                    },
+                ] => return Ok(Some(boundary)),
+                _ => {}
+            }
+        }
+        let is_last = ahead.is_last();
+        ahead.advance(ahead.text.len())?;
+        if is_last {
+            let survivor = alive.iter().find(|hypothesis| !hypothesis.is_in_string);
+            return Ok(survivor.map(|survivor| survivor.boundary.unwrap_or(ahead.offset)));
+        }
+    }
+}

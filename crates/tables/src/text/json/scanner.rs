@@ -1,0 +1,217 @@
+//! Finding and checking JSON objects, and the members that are keys.
+//!
+//! Records mostly repeat the names of the one before, in the same order. So the bytes that led to
+//! each value are kept, and one comparison usually stands for parsing a name and looking it up.
+
+use std::ops::Range;
+
+use serde::de::IgnoredAny;
+use skysort_core::table::{Key, is_same_name};
+use wide::u8x32;
+
+use super::grammar::{Skipped, is_space, padded, skip_byte, skip_name, skip_space, skip_value};
+use super::unescape;
+use crate::text::fault::{Stop, excerpt};
+use crate::text::scanner::{Record, Visit};
+
+/// How many members of a record are remembered, which bounds the memory for that.
+const REMEMBERED_MEMBERS: usize = 4096;
+
+/// What a member's name is to the sort. The number is that of the first key of that name.
+#[derive(Clone, Copy)]
+enum Role {
+    Other,
+    Key(usize),
+    /// The name of this key, but for case.
+    Misspelt(usize),
+}
+
+/// The bytes from the end of one value to the start of the next, like `,"user_id":`.
+struct Lead {
+    bytes: u8x32,
+    /// A bit for each of the bytes that count.
+    mask: u32,
+    length: usize,
+    role: Role,
+}
+
+impl Lead {
+    /// The lead that is `written` so, if it is short enough to keep.
+    fn new(written: &[u8], role: Role) -> Option<Self> {
+        (written.len() <= 32).then(|| Self {
+            bytes: u8x32::from_array(padded(written)),
+            mask: u32::MAX >> (32 - written.len()),
+            length: written.len(),
+            role,
+        })
+    }
+
+    #[inline(always)]
+    fn starts(&self, text: &[u8]) -> bool {
+        text.first_chunk().is_some_and(|&next| {
+            !u8x32::from_array(next).simd_eq(self.bytes).to_bitmask() & self.mask == 0
+        })
+    }
+}
+
+/// Finds the records of JSON Lines.
+pub struct Scanner {
+    names: Vec<String>,
+    /// For each key, the first that has the same name.
+    firsts: Vec<usize>,
+    /// What led to each member, the last time that there was one in its place.
+    leads: Vec<Option<Lead>>,
+    values: Vec<Range<usize>>,
+    /// The keys that the current record has twice, or in other letters.
+    doubts: Vec<Role>,
+}
+
+impl Scanner {
+    pub fn new(keys: &[Key]) -> Self {
+        let first = |key: &Key| keys.iter().position(|other| other.name == key.name);
+        Self {
+            names: keys.iter().map(|key| key.name.clone()).collect(),
+            firsts: keys.iter().filter_map(first).collect(),
+            leads: Vec::new(),
+            values: vec![0..0; keys.len()],
+            doubts: Vec::new(),
+        }
+    }
+
+    /// Visits each whole object from `start`, and returns where the rest starts.
+    pub fn scan(
+        &mut self,
+        text: &[u8],
+        mut start: usize,
+        is_last: bool,
+        visit: &mut impl Visit,
+    ) -> Result<usize, Stop> {
+        loop {
+            start = skip_space(text, start);
+            let end = match self.skip_object(text, start) {
+                Ok(end) => end,
+                Err(at) if at == text.len() && (!is_last || start == at) => return Ok(start),
+                Err(at) => return Err(malformed(text, start, at)),
+            };
+            if !self.doubts.is_empty() {
+                self.settle_doubts(&text[start..end])
+                    .map_err(|what| Stop::fault(start, what))?;
+            }
+            for (key, &first) in self.firsts.iter().enumerate().filter(|(k, f)| k != *f) {
+                self.values[key] = self.values[first].clone();
+            }
+            visit(Record::new(text, start..end, &self.values))?;
+            start = end;
+        }
+    }
+
+    /// Skips the object that starts `at`, and notes the values of its keys.
+    #[inline(always)]
+    fn skip_object(&mut self, text: &[u8], mut at: usize) -> Skipped {
+        self.values.fill(0..0);
+        self.doubts.clear();
+        let mut member = 0;
+        loop {
+            let (role, start) = match self.leads.get(member) {
+                Some(Some(lead)) if lead.starts(&text[at..]) => (lead.role, at + lead.length),
+                _ if member > 0 && text.get(at) == Some(&b'}') => return Ok(at + 1),
+                _ => match self.skip_lead(text, at, member)? {
+                    (Some(role), start) => (role, start),
+                    (None, end) => return Ok(end),
+                },
+            };
+            let start = skip_space(text, start);
+            at = skip_value(text, start)?;
+            match role {
+                Role::Other => {}
+                Role::Key(key) if self.values[key].end == 0 => self.values[key] = start..at,
+                _ => self.doubts.push(role),
+            }
+            member += 1;
+        }
+    }
+
+    /// Skips to the value of the given `member` and returns its role, or else skips the closing brace.
+    fn skip_lead(
+        &mut self,
+        text: &[u8],
+        at: usize,
+        member: usize,
+    ) -> Skipped<(Option<Role>, usize)> {
+        let next = match member {
+            0 => skip_space(text, skip_byte(text, at, b'{')?),
+            _ => skip_space(text, at),
+        };
+        if let Ok(end) = skip_byte(text, next, b'}') {
+            return Ok((None, end));
+        }
+        let next = if member == 0 {
+            next
+        } else {
+            skip_byte(text, next, b',')?
+        };
+        let (name, start) = skip_name(text, next)?;
+        let role = self.role(&unescape(&text[name]));
+        if member < REMEMBERED_MEMBERS {
+            self.leads
+                .resize_with(self.leads.len().max(member + 1), || None);
+            self.leads[member] = Lead::new(&text[at..start], role);
+        }
+        Ok((Some(role), start))
+    }
+
+    fn role(&self, name: &[u8]) -> Role {
+        let is_misspelt = |key: &String| match key.is_ascii() {
+            true => key.as_bytes().eq_ignore_ascii_case(name),
+            false => str::from_utf8(name).is_ok_and(|name| is_same_name(key, name)),
+        };
+        let exact = self.names.iter().position(|key| key.as_bytes() == name);
+        (exact.map(Role::Key))
+            .or_else(|| self.names.iter().position(is_misspelt).map(Role::Misspelt))
+            .unwrap_or(Role::Other)
+    }
+
+    /// Refuses a `record` that leaves open what a key's value is.
+    #[cold]
+    fn settle_doubts(&self, record: &[u8]) -> Result<(), String> {
+        self.doubts.iter().try_for_each(|&doubt| {
+            let (key, fault, advice) = match doubt {
+                Role::Key(key) => (key, "twice", "Keep one of them"),
+                Role::Misspelt(key) if self.values[key].is_empty() => (
+                    key,
+                    "in a different case from other records",
+                    "Spell it one way",
+                ),
+                _ => return Ok(()),
+            };
+            let (record, name) = (excerpt(record), &self.names[key]);
+            Err(format!("{record} has the key `{name}` {fault}. {advice}"))
+        })
+    }
+}
+
+/// The fault of the record that begins at `start` in `text`, and cannot go on `at`.
+#[cold]
+fn malformed(text: &[u8], start: usize, at: usize) -> Stop {
+    if at == start {
+        let advice = match text[start] {
+            b'[' => "Turn an array into one object a line with `jq -c '.[]'`",
+            _ => "Only white space may stand between the objects",
+        };
+        let found = excerpt(&text[start..]);
+        return Stop::fault(at, format!("{found} is not a JSON object. {advice}"));
+    }
+    // What is missing is at the end of a line, rather than at the start of the next.
+    let last = (start..at)
+        .rfind(|&at| !is_space(text[at]))
+        .unwrap_or(start);
+    let line_start = memchr::memrchr(b'\n', &text[start..last]).map_or(start, |at| start + at + 1);
+    let shown = excerpt(&text[line_start.max(last.saturating_sub(100))..]);
+    let cause = serde_json::from_slice::<IgnoredAny>(&text[start..]).err();
+    let cause = cause.map(|error| error.to_string()).unwrap_or_default();
+    let cause = cause.split(" at line ").next().unwrap_or_default();
+    Stop::fault(
+        last,
+        format!("the JSON is malformed ({cause}) in {shown}. Correct it, or remove the record"),
+    )
+}

@@ -1,0 +1,132 @@
+//! Finding the records in some text, whatever its format.
+
+use std::ops::Range;
+
+use skysort_core::table::{Format, Table};
+
+use super::fault::{Stop, excerpt};
+use super::{csv, json, lines};
+use crate::MAX_RECORD_BYTES;
+
+/// The most that can be left after the last whole record: the longest one, and a CR.
+pub const MAX_REST_BYTES: usize = MAX_RECORD_BYTES + 1;
+
+/// One well-formed record.
+pub struct Record<'a> {
+    text: &'a [u8],
+    range: Range<usize>,
+    values: &'a [Range<usize>],
+}
+
+impl<'a> Record<'a> {
+    /// The record in `range` of `text`. The `values` of its keys are ranges of `text` too.
+    #[inline]
+    pub fn new(text: &'a [u8], range: Range<usize>, values: &'a [Range<usize>]) -> Self {
+        Self {
+            text,
+            range,
+            values,
+        }
+    }
+
+    /// Where it starts in the text.
+    pub fn start(&self) -> usize {
+        self.range.start
+    }
+
+    /// Its bytes, without a line ending.
+    #[inline]
+    pub fn bytes(&self) -> &'a [u8] {
+        &self.text[self.range.clone()]
+    }
+
+    /// The value of each key as it is written, with any quotes. A missing one is empty.
+    #[inline]
+    pub fn values(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.values.iter().map(|range| &self.text[range.clone()])
+    }
+}
+
+/// Takes each record in turn.
+pub trait Visit: FnMut(Record<'_>) -> Result<(), Stop> {}
+
+impl<F: FnMut(Record<'_>) -> Result<(), Stop>> Visit for F {}
+
+/// Finds and checks the records of one table.
+pub struct Scanner {
+    kind: Kind,
+    /// JSON is UTF-8 by definition, and so is text in Parquet. Other text is carried as it is.
+    needs_utf8: bool,
+}
+
+enum Kind {
+    Lines { keys: usize },
+    Csv(csv::Scanner),
+    Json(json::Scanner),
+}
+
+impl Scanner {
+    pub fn new(table: &Table) -> Self {
+        let keys = table.keys.len();
+        let kind = match csv::Syntax::of(table).zip(table.dialect.as_ref()) {
+            Some((syntax, dialect)) => {
+                Kind::Csv(csv::Scanner::new(syntax, &dialect.names, &table.keys))
+            }
+            None if table.format == Format::Jsonl => Kind::Json(json::Scanner::new(&table.keys)),
+            None => Kind::Lines { keys },
+        };
+        let needs_utf8 = table.format == Format::Jsonl || table.output == Format::Parquet;
+        Self { kind, needs_utf8 }
+    }
+
+    /// Visits each whole record of `text` from `start`, which lies between two records, and returns
+    /// where the rest starts. If the text `is_last`, there is no rest.
+    pub fn scan(
+        &mut self,
+        text: &[u8],
+        start: usize,
+        is_last: bool,
+        mut visit: impl Visit,
+    ) -> Result<usize, Stop> {
+        let not_utf8 = (self
+            .needs_utf8
+            .then(|| find_not_utf8(&text[start..], is_last)))
+        .flatten();
+        let end = not_utf8.map_or(text.len(), |at| start + at);
+        let (valid, is_last) = (&text[..end], is_last && not_utf8.is_none());
+        let visit = &mut |record: Record<'_>| {
+            if record.range.len() > MAX_RECORD_BYTES {
+                return Err(Stop::too_long(text, record.start()));
+            }
+            visit(record)
+        };
+        let rest = match &mut self.kind {
+            Kind::Lines { keys } => lines::scan(valid, start, is_last, *keys, visit),
+            Kind::Csv(scanner) => scanner.scan(valid, start, is_last, visit),
+            Kind::Json(scanner) => scanner.scan(valid, start, is_last, visit),
+        }?;
+        if end - rest > MAX_REST_BYTES {
+            return Err(Stop::too_long(text, rest));
+        }
+        match not_utf8 {
+            Some(_) => Err(not_utf8_at(text, rest, end)),
+            None => Ok(rest),
+        }
+    }
+}
+
+/// Where `text` stops being UTF-8. Unless it `is_last`, its last character may be cut short.
+fn find_not_utf8(text: &[u8], is_last: bool) -> Option<usize> {
+    let error = simdutf8::compat::from_utf8(text).err()?;
+    (is_last || error.error_len().is_some()).then_some(error.valid_up_to())
+}
+
+/// The fault of the byte `at` in `text`, in the record that begins at `start`.
+pub fn not_utf8_at(text: &[u8], start: usize, at: usize) -> Stop {
+    let (byte, before) = (text[at], excerpt(&text[start..at]));
+    let what = format!(
+        "the byte {byte:#04x} after {before} is not UTF-8. Convert the file to that encoding, for \
+         example with `iconv -f WINDOWS-1252 -t UTF-8`"
+    );
+    Stop::fault(at, what)
+}

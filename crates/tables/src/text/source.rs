@@ -1,0 +1,158 @@
+//! The text in a file: telling what its first bytes mean, and decompressing it.
+
+use std::io::{self, BufRead, Read};
+
+use flate2::bufread::MultiGzDecoder;
+use skysort_core::table::Compression;
+
+use super::fault::Stop;
+
+/// The byte order mark, which some programs start UTF-8 with.
+pub const BOM: &[u8] = "\u{feff}".as_bytes();
+
+/// How many first bytes tell a file's compression.
+const MAGIC_BYTES: u64 = 4;
+
+/// How a file that starts with `head` is compressed.
+pub fn compression(head: &[u8]) -> Compression {
+    match head {
+        [0x1f, 0x8b, ..] => Compression::Gzip,
+        // The second is a frame to skip, which parallel compressors start with.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Compression::Zstd,
+        _ => Compression::None,
+    }
+}
+
+/// Why what starts with `head` cannot be read as text, if its first bytes show that.
+pub fn refusal(head: &[u8]) -> Option<String> {
+    const RECOMPRESS: &str = "Decompress it, or use gzip or zstd";
+    const UNPACK: &str = "Unpack it, or save it as CSV";
+    const CONVERT: &str = "Convert it to UTF-8, for example with `iconv -f UTF-16 -t UTF-8`";
+    const LEAVE_OUT: &str = "Leave it out, or convert it";
+    let (kind, advice) = match head {
+        [0xff, 0xfe, 0, 0, ..] | [0, 0, 0xfe, 0xff, ..] => ("UTF-32", "Convert it to UTF-8"),
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => ("UTF-16", CONVERT),
+        [b' '..=b'~', 0, b'\t'..=b'~', 0, ..] | [0, b' '..=b'~', 0, b'\t'..=b'~', ..] => {
+            ("UTF-16", CONVERT)
+        }
+        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', ..] => ("compressed with bzip2", RECOMPRESS),
+        [0xfd, b'7', b'z', b'X', b'Z', ..] => ("compressed with xz", RECOMPRESS),
+        [0x04, 0x22, 0x4d, 0x18, ..] => ("compressed with LZ4", RECOMPRESS),
+        [0xff, 0x06, 0, 0, b's', b'N', ..] => ("compressed with Snappy", RECOMPRESS),
+        [b'P', b'K', 3, 4, ..] => ("a ZIP archive or an Excel workbook", UNPACK),
+        [0xd0, 0xcf, 0x11, 0xe0, ..] => ("an Excel workbook", "Save it as CSV"),
+        [b'P', b'A', b'R', b'1', 0x15, ..] => ("Parquet, where text was expected", LEAVE_OUT),
+        [b'O', b'b', b'j', 1, ..] => ("Avro", LEAVE_OUT),
+        _ if head.get(257..262) == Some(b"ustar") && head[99] == 0 => {
+            ("a tar archive", "Unpack it")
+        }
+        _ if compression(head) != Compression::None => ("compressed twice", "Decompress it once"),
+        _ => return None,
+    };
+    Some(format!("the file is {kind}. {advice}"))
+}
+
+/// The text in some stored bytes.
+pub struct Source<'a> {
+    reader: Box<dyn Read + 'a>,
+    compression: Compression,
+    /// The largest window that a frame of zstd may have, as a power of 2.
+    window_log: u32,
+}
+
+impl<'a> Source<'a> {
+    /// The text of a whole file. Half of `memory_bytes` may go to decompressing it.
+    pub fn open(mut stored: impl BufRead + 'a, memory_bytes: u64) -> io::Result<Self> {
+        let mut magic = Vec::new();
+        stored.by_ref().take(MAGIC_BYTES).read_to_end(&mut magic)?;
+        let compression = compression(&magic);
+        let stored = Stored(io::Cursor::new(magic).chain(stored));
+        // Every level of zstd up to 19 has a window of at most 2^23 bytes, and none passes 2^31.
+        let window_log = (memory_bytes / 2).clamp(1 << 23, 1 << 31).ilog2();
+        let reader: Box<dyn Read> = match compression {
+            Compression::None => Box::new(stored),
+            Compression::Gzip => Box::new(MultiGzDecoder::new(stored)),
+            Compression::Zstd => {
+                let mut decoder = zstd::Decoder::with_buffer(stored)?;
+                decoder.window_log_max(window_log)?;
+                Box::new(decoder)
+            }
+        };
+        Ok(Self {
+            reader,
+            compression,
+            window_log,
+        })
+    }
+
+    /// Text that is stored as it is.
+    pub fn plain(stored: impl BufRead + 'a) -> Self {
+        Self {
+            reader: Box::new(Stored(stored)),
+            compression: Compression::None,
+            window_log: 0,
+        }
+    }
+
+    /// Reads into `buffer` after the bytes that are `filled`, until it is full, and says whether
+    /// the text ended first.
+    pub fn fill(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<bool, Stop> {
+        while *filled < buffer.len() {
+            match self.reader.read(&mut buffer[*filled..]) {
+                Ok(0) => return Ok(true),
+                Ok(bytes) => *filled += bytes,
+                Err(error) => {
+                    return Err(match error.downcast::<StoreFailed>() {
+                        Ok(StoreFailed(error)) => Stop::Io(error),
+                        Err(error) => Stop::fault(*filled, self.explain(&error)),
+                    });
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// What the decompressor's `error` means.
+    fn explain(&self, error: &io::Error) -> String {
+        let codec = self.compression;
+        if error.kind() == io::ErrorKind::UnexpectedEof {
+            format!("the {codec} stream is cut short. Replace the file, or leave it out")
+        } else if error.to_string().contains("too much memory") {
+            format!(
+                "the zstd stream needs a window of more than {} MiB. Compress it without --long or \
+                 --ultra, or raise --memory to about 10 times its window, which is usually 128 MiB",
+                1 << (self.window_log - 20)
+            )
+        } else {
+            format!("the {codec} stream is damaged ({error}). Replace the file, or leave it out")
+        }
+    }
+}
+
+/// An error of the stored bytes' reader, marked so as to be known after a decompressor passes it on.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct StoreFailed(io::Error);
+
+fn marked(error: io::Error) -> io::Error {
+    io::Error::other(StoreFailed(error))
+}
+
+/// A reader whose errors are [marked](StoreFailed).
+struct Stored<R>(R);
+
+impl<R: Read> Read for Stored<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).map_err(marked)
+    }
+}
+
+impl<R: BufRead> BufRead for Stored<R> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        self.0.fill_buf().map_err(marked)
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.0.consume(bytes);
+    }
+}
