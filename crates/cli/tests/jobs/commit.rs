@@ -122,6 +122,18 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
 }
 
 #[test]
+fn the_driver_publishes_many_parts_itself_if_the_workers_links_are_slower() {
+    let world = World::cloud("--reads-per-second 50000 --writes-per-second 50000");
+    let expected = world.input(30_000);
+    let line = "sort @in/ @out/ --passes 2 --file-size 1kB --worker-link 1MiB";
+    world.run(line).ok();
+    assert!(world.assert_result("out", &expected).files.len() > 2500);
+    let requests = world.requests();
+    let is_manifest = |it: &&Value| it["op"] == "put" && it["key"] == "out/_manifest.json";
+    assert!(requests.iter().find(is_manifest).unwrap()["worker"].is_null());
+}
+
+#[test]
 fn a_result_outlives_the_loss_of_any_of_its_records() {
     let lose: Harm = |world, names| world.delete(&names[0]);
     let damage: Harm = |world, names| world.put(&names[0], b"{}");

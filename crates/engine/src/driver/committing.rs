@@ -38,11 +38,13 @@ const MAX_REPAIRS: u32 = 5;
 const LISTED_PART_BYTES: f64 = 500.0;
 /// What a part without a receipt adds to that: a HEAD and its answer.
 const INSPECTED_PART_BYTES: f64 = 1500.0;
+/// What a part adds to a worker's traffic besides: its receipt, which is read twice and stored once.
+const RECEIPT_TRAFFIC_BYTES: f64 = 400.0;
 /// A generous bound on what a part takes of a worker's memory: its line of the listing, its
 /// receipt, and its entry in the manifest, each both parsed and as text.
 const PART_MEMORY_BYTES: u64 = 4000;
-/// Above this much traffic, two invocations are sooner done. Simulated, the two ways are level at
-/// a little over 1,500 parts (journal/checking-the-parts.md).
+/// A worker's link must save this much time to make up for two invocations. Simulated, the two ways
+/// are level at a little over 1,500 parts (journal/checking-the-parts.md).
 const DELEGATION_S: f64 = 0.4;
 
 /// What the error of a job starts with if its parts are not its input. Any other job that has
@@ -312,8 +314,11 @@ impl<'a> Committer<'a> {
             .filter(|it| !it.etag.is_empty());
         let unvouched = f64::from(count) - vouched.count() as f64;
         let bytes = f64::from(count) * LISTED_PART_BYTES + unvouched * INSPECTED_PART_BYTES;
-        let is_delegated = bytes / self.fleet.platform.driver_bytes_per_s > DELEGATION_S
-            && self.ledger.has_free_slot();
+        let platform = &self.fleet.platform;
+        let driver_s = bytes / platform.driver_bytes_per_s;
+        let worker_s =
+            (bytes + f64::from(count) * RECEIPT_TRAFFIC_BYTES) / platform.link_bytes_per_s;
+        let is_delegated = driver_s > worker_s + DELEGATION_S && self.ledger.has_free_slot();
         let finding = match publish {
             _ if is_delegated => self.delegate(publish).await?,
             Some(crc32) => self.parts.publish(crc32).await?,
