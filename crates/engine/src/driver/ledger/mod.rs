@@ -168,22 +168,16 @@ impl Ledger {
     }
 
     /// How many workers may be running that the present run did not start: those of other drivers,
-    /// and this driver's stragglers. Nobody listens to the latter any more, so they leave one slot.
+    /// and this driver's stragglers.
     pub fn orphans(&self) -> u32 {
-        let stragglers = self.attempts.stragglers().min(self.most_workers() - 1);
-        stragglers + self.others.iter().map(|other| other.running).sum::<u32>()
+        let others: u32 = self.others.iter().map(|other| other.running).sum();
+        self.attempts.stragglers() + others
     }
 
     /// Whether another worker can be started without waiting for stragglers or for other drivers'.
     pub fn has_free_slot(&self) -> bool {
-        let others: u32 = self.others.iter().map(|other| other.running).sum();
-        self.attempts.stragglers() + others < self.most_workers()
-    }
-
-    fn most_workers(&self) -> u32 {
-        self.session
-            .limits
-            .map_or(1, |limits| limits.workers.max(1))
+        let limits = self.session.limits;
+        self.orphans() < limits.map_or(1, |limits| limits.workers.max(1))
     }
 
     /// Notes that a run is over, though some of its workers may not be.
