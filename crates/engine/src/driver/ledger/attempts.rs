@@ -7,6 +7,7 @@ use skysort_core::cost::{Bill, Prices};
 use skysort_core::formats::session::{AttemptEntry, Fate, Launch};
 use skysort_core::report::{Phase, Report};
 use skysort_core::scheduler::Reply;
+use skysort_core::step::Kind;
 
 use super::account::AttemptId;
 use super::estimate::{Course, Peers, pause_s, reported, shorten, silence_s};
@@ -255,12 +256,18 @@ impl Attempts {
         let Some(running) = self.running.get(&ticket) else {
             return;
         };
-        let attempt = match self.has_slept_since(&running.known) {
+        let mut attempt = match self.has_slept_since(&running.known) {
             true => self.lost(running),
             false => self
                 .course(running)
                 .extend(&running.known, self.age_s(running)),
         };
+        // A merger makes most of its reads before its first record, so one that has left none died
+        // among them.
+        if attempt.kind == Kind::Merge && running.known.opened_s == 0.0 {
+            let half = self.course(running).gets / 2.0;
+            attempt.requests.get = attempt.requests.get.max(half as u64);
+        }
         self.settle(AttemptEntry {
             fate: Fate::Lost,
             error: Some(shorten(error)),
@@ -403,6 +410,20 @@ mod tests {
         attempts.outlive();
         assert_eq!(attempts.bill().usage.requests.get, 24);
         assert_eq!(gb_seconds(&attempts), 2.0);
+    }
+
+    #[test]
+    fn a_merger_that_dies_before_its_first_record_is_billed_for_half_of_its_openings() {
+        let mut attempts = Attempts::new(Prices::default(), 900.0);
+        let planned = Course {
+            seconds: 100.0,
+            gets: 24.0,
+            ..Course::default()
+        };
+        attempts.start(Running::new(launch(0, 4), true, planned));
+        stay_awake_until(&mut attempts, 2);
+        attempts.reply(0, &Reply::Died("killed".to_owned()));
+        assert_eq!(attempts.bill().usage.requests.get, 12);
     }
 
     #[test]
