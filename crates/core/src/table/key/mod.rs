@@ -6,6 +6,7 @@
 //! same bytes whichever format it came from.
 
 mod number;
+mod packed;
 mod text;
 mod timestamp;
 

@@ -6,7 +6,7 @@
 
 use std::io::Write;
 
-use super::mask;
+use super::{mask, packed};
 
 const ZERO: u8 = 0x80;
 /// The tag of an exponent below those that have a tag of their own. It follows in four bytes.
@@ -30,32 +30,35 @@ pub fn integer(value: i128, descending: bool, out: &mut Vec<u8>) {
 /// Appends `unscaled` × 10^-`scale`.
 #[inline]
 pub fn decimal(unscaled: i128, scale: i8, descending: bool, out: &mut Vec<u8>) {
-    if unscaled == 0 {
-        return out.push(ZERO ^ mask(descending));
-    }
     // Digits in base 100 need an even scale.
     let factor = if scale % 2 == 0 { 1 } else { 10 };
     let small = u64::try_from(unscaled.unsigned_abs()).ok();
-    let Some(mut magnitude) = small.and_then(|small| small.checked_mul(factor)) else {
-        let written = format!("{unscaled}e{}", -i32::from(scale));
-        return assert!(number(written.as_bytes(), descending, out));
-    };
-    let mask = mask(descending != (unscaled < 0));
-    let mut exponent = (-i32::from(scale)).div_euclid(2);
-    while magnitude % 100 == 0 {
-        magnitude /= 100;
-        exponent += 1;
+    match small.and_then(|small| small.checked_mul(factor)) {
+        Some(magnitude) => {
+            let exponent = (-i32::from(scale)).div_euclid(2);
+            push_packed(packed::from_integer(magnitude), exponent, unscaled < 0, descending, out);
+        }
+        None => {
+            let written = format!("{unscaled}e{}", -i32::from(scale));
+            assert!(number(written.as_bytes(), descending, out));
+        }
     }
-    let count = (magnitude.ilog10() / 2 + 1) as usize;
-    push_exponent(exponent + count as i32, mask, out);
-    let end = out.len() + count;
-    out.extend_from_slice(&[0; 10]);
+}
+
+/// Appends the [`packed`] `digits` × 100^`exponent`. No branch depends on how many there are.
+#[inline(always)]
+fn push_packed(digits: u128, exponent: i32, is_negative: bool, descending: bool, out: &mut Vec<u8>) {
+    const ONES: u128 = u128::MAX / 0xff;
+    if digits == 0 {
+        return out.push(ZERO ^ mask(descending));
+    }
+    let mask = mask(descending != is_negative);
+    let (leading, trailing) = (digits.leading_zeros() / 8, digits.trailing_zeros() / 8);
+    push_exponent(exponent + 16 - leading as i32, mask, out);
+    let marked = (digits << 1 | ONES) ^ (1 << (8 * trailing));
+    let end = out.len() + (16 - leading - trailing) as usize;
+    out.extend_from_slice(&((marked << (8 * leading)) ^ (ONES * u128::from(mask))).to_be_bytes());
     out.truncate(end);
-    for byte in out[end - count..].iter_mut().rev() {
-        *byte = (2 * (magnitude % 100) as u8 + 1) ^ mask;
-        magnitude /= 100;
-    }
-    out[end - 1] ^= 1;
 }
 
 /// Appends a float, as the shortest decimal that reads back as it. So 0.1 has the same key in a
@@ -73,26 +76,18 @@ pub fn float(value: f64, descending: bool, out: &mut Vec<u8>) {
 #[inline]
 #[must_use]
 pub fn number(written: &[u8], descending: bool, out: &mut Vec<u8>) -> bool {
-    let (is_negative, unsigned) = split_sign(written.trim_ascii());
-    let (whole, rest) = split_digits(unsigned);
-    // Up to 18 digits fit an `i64`.
-    if rest.is_empty() && (1..=18).contains(&whole.len()) {
-        let magnitude = (whole.iter()).fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0'));
-        let value = if is_negative { -magnitude } else { magnitude };
-        integer(value.into(), descending, out);
-        return true;
-    }
-    push_any(is_negative, whole, rest, descending, out).is_some()
+    let (is_negative, unsigned) = split_sign(written);
+    let Some(digits) = packed::from_text(unsigned) else {
+        return push_any(written, descending, out).is_some();
+    };
+    push_packed(digits.into(), 0, is_negative, descending, out);
+    true
 }
 
-/// Appends the number that is written as a sign, the digits `whole`, and then `rest`.
-fn push_any(
-    is_negative: bool,
-    whole: &[u8],
-    rest: &[u8],
-    descending: bool,
-    out: &mut Vec<u8>,
-) -> Option<()> {
+/// As [`number`], for one that need not be a short integer.
+fn push_any(written: &[u8], descending: bool, out: &mut Vec<u8>) -> Option<()> {
+    let (is_negative, unsigned) = split_sign(written.trim_ascii());
+    let (whole, rest) = split_digits(unsigned);
     let signed_mask = mask(descending != is_negative);
     let (fraction, suffix) = match rest {
         [b'.', rest @ ..] => split_digits(rest),
