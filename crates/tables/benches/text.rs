@@ -27,25 +27,43 @@ fn cells(shape: &str, random: &mut SmallRng) -> Vec<Cell> {
     let cell = |name: &str, value, is_string| (name.to_owned(), value, is_string);
     let user = (5e7f64.powf(random.random()) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 31;
     let mut cells = vec![cell("user_id", user.to_string(), false)];
-    cells.push(cell("duration_ms", random.random_range(0..600_000).to_string(), false));
+    cells.push(cell(
+        "duration_ms",
+        random.random_range(0..600_000).to_string(),
+        false,
+    ));
     if shape == "narrow" {
         return cells;
     }
-    let [day, hour, minute, second, milli] = [7, 24, 60, 60, 1000].map(|n| random.random_range(0..n));
+    let [day, hour, minute, second, milli] =
+        [7, 24, 60, 60, 1000].map(|n| random.random_range(0..n));
     let time = format!("2026-12-2{day} {hour:02}:{minute:02}:{second:02}.{milli:03}");
-    let event = ["page_view", "scroll", "click", "search", "add_to_cart"][random.random_range(0..5)];
+    let event =
+        ["page_view", "scroll", "click", "search", "add_to_cart"][random.random_range(0..5)];
     let product = 1e6f64.powf(random.random()) as u64;
     cells.extend([
         cell("ts", time, true),
-        cell("event_id", format!("e{:015x}", random.random::<u64>() >> 4), true),
+        cell(
+            "event_id",
+            format!("e{:015x}", random.random::<u64>() >> 4),
+            true,
+        ),
         cell("event", event.to_owned(), true),
-        cell("url", format!("https://shop.example.com/catalogue/products/{product}"), true),
+        cell(
+            "url",
+            format!("https://shop.example.com/catalogue/products/{product}"),
+            true,
+        ),
     ]);
     for column in (0..50).filter(|_| shape == "wide") {
         let value = random.random_range(0..10u128.pow(1 + column % 6));
         cells.push(match column {
             ..30 => cell(&format!("measure_{column}"), value.to_string(), false),
-            _ => cell(&format!("label_{column}"), format!("{:032x}", value.wrapping_mul(u128::MAX / 1009)), true),
+            _ => cell(
+                &format!("label_{column}"),
+                format!("{:032x}", value.wrapping_mul(u128::MAX / 1009)),
+                true,
+            ),
         });
     }
     cells
@@ -56,7 +74,8 @@ fn generate(shape: &str, format: Format) -> Bytes {
     let mut text = String::new();
     while text.len() < BYTES {
         let cells = cells(shape, &mut random);
-        let join = |write: &dyn Fn(&Cell) -> String| cells.iter().map(write).collect::<Vec<_>>().join(",");
+        let join =
+            |write: &dyn Fn(&Cell) -> String| cells.iter().map(write).collect::<Vec<_>>().join(",");
         let quoted = |(_, value, is_string): &Cell| match is_string {
             true => format!("\"{value}\""),
             false => value.clone(),
@@ -65,7 +84,10 @@ fn generate(shape: &str, format: Format) -> Bytes {
             text = join(&|cell| cell.0.clone()) + "\n";
         }
         text += &match format {
-            Format::Jsonl => format!("{{{}}}", join(&|cell| format!("\"{}\":{}", cell.0, quoted(cell)))),
+            Format::Jsonl => format!(
+                "{{{}}}",
+                join(&|cell| format!("\"{}\":{}", cell.0, quoted(cell)))
+            ),
             _ if shape == "quoted" => join(&quoted),
             _ => join(&|cell| cell.1.clone()),
         };
@@ -76,7 +98,11 @@ fn generate(shape: &str, format: Format) -> Bytes {
 
 fn table(text: &Bytes, format: Format, by: &str) -> Table {
     let keys = by.split(',').map(|key| key.parse().unwrap()).collect();
-    let request = Request { format: Some(format), keys, ..Request::default() };
+    let request = Request {
+        format: Some(format),
+        keys,
+        ..Request::default()
+    };
     let sample = Sample {
         name: "text".to_owned(),
         file_bytes: text.len() as u64,
@@ -95,7 +121,9 @@ fn decode(table: &Table, stored: &Bytes, mut take: impl FnMut(&[u8])) {
     };
     let mut rows = Rows::new(CHUNK_BYTES, &mut deliver);
     let mut decoder = Decoder::new(table, 64 << 20);
-    decoder.decode(&file, 0..file.bytes(), &mut &stored[..], &mut rows).unwrap();
+    decoder
+        .decode(&file, 0..file.bytes(), &mut &stored[..], &mut rows)
+        .unwrap();
     rows.flush().unwrap();
 }
 
@@ -117,7 +145,8 @@ fn run(shape: &str, format: Format, by: &str, filter: &str) {
         };
         if name.contains(filter) {
             let (best, stored_bytes) = (0..5).map(&mut round).min().unwrap();
-            let ratio = stored_bytes.map(|bytes| format!("  {:.2} to 1", text.len() as f64 / bytes as f64));
+            let ratio =
+                stored_bytes.map(|bytes| format!("  {:.2} to 1", text.len() as f64 / bytes as f64));
             let cost = best.as_secs_f64() * 1e9 / text.len() as f64;
             println!("{name:45}{cost:6.2}{}", ratio.unwrap_or_default());
         }
@@ -132,7 +161,10 @@ fn run(shape: &str, format: Format, by: &str, filter: &str) {
 
     let mut out = Vec::new();
     for compression in [Compression::None, Compression::Gzip, Compression::Zstd] {
-        let table = Table { compression, ..table.clone() };
+        let table = Table {
+            compression,
+            ..table.clone()
+        };
         encode(&table, &unsorted, &mut out);
         let stored = Bytes::copy_from_slice(&out);
         measure(&format!("decode {compression}"), &mut || {
@@ -144,7 +176,10 @@ fn run(shape: &str, format: Format, by: &str, filter: &str) {
             Some(out.len())
         });
     }
-    let keyless = Table { keys: Vec::new(), ..table };
+    let keyless = Table {
+        keys: Vec::new(),
+        ..table
+    };
     measure("decode without keys", &mut || {
         decode(&keyless, &text, |_| {});
         None
@@ -178,7 +213,9 @@ fn cpu_time() -> Duration {
 }
 
 fn main() {
-    let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    let filter = std::env::args()
+        .skip(1)
+        .find(|argument| !argument.starts_with('-'));
     let filter = filter.unwrap_or_default();
     for (shape, by) in [
         ("clicks", "user_id,ts:desc"),

@@ -36,7 +36,13 @@ pub fn decimal(unscaled: i128, scale: i8, descending: bool, out: &mut Vec<u8>) {
     match small.and_then(|small| small.checked_mul(factor)) {
         Some(magnitude) => {
             let exponent = (-i32::from(scale)).div_euclid(2);
-            push_packed(packed::from_integer(magnitude), exponent, unscaled < 0, descending, out);
+            push_packed(
+                packed::from_integer(magnitude),
+                exponent,
+                unscaled < 0,
+                descending,
+                out,
+            );
         }
         None => {
             let written = format!("{unscaled}e{}", -i32::from(scale));
@@ -47,7 +53,13 @@ pub fn decimal(unscaled: i128, scale: i8, descending: bool, out: &mut Vec<u8>) {
 
 /// Appends the [`packed`] `digits` × 100^`exponent`. No branch depends on how many there are.
 #[inline(always)]
-fn push_packed(digits: u128, exponent: i32, is_negative: bool, descending: bool, out: &mut Vec<u8>) {
+fn push_packed(
+    digits: u128,
+    exponent: i32,
+    is_negative: bool,
+    descending: bool,
+    out: &mut Vec<u8>,
+) {
     const ONES: u128 = u128::MAX / 0xff;
     if digits == 0 {
         return out.push(ZERO ^ mask(descending));

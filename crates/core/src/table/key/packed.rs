@@ -11,9 +11,12 @@ const ASCII_ZEROS: u64 = ONES * b'0' as u64;
 pub fn from_integer(value: u64) -> u128 {
     const EIGHT_PLACES: u64 = 100_000_000;
     let two = |value: u32| (value / 100) << 8 | (value % 100);
-    let four = |value: u64| u128::from(two(value as u32 / 10_000) << 16 | two(value as u32 % 10_000));
+    let four =
+        |value: u64| u128::from(two(value as u32 / 10_000) << 16 | two(value as u32 % 10_000));
     let (high, low) = (value / EIGHT_PLACES, value % EIGHT_PLACES);
-    u128::from(two((high / EIGHT_PLACES) as u32)) << 64 | four(high % EIGHT_PLACES) << 32 | four(low)
+    u128::from(two((high / EIGHT_PLACES) as u32)) << 64
+        | four(high % EIGHT_PLACES) << 32
+        | four(low)
 }
 
 /// The digits of a number that is `written` as 1 to 16 decimal digits and nothing else.
@@ -27,7 +30,8 @@ pub fn from_text(written: &[u8]) -> Option<u64> {
             (0, digit(0) | digit(length / 2) | digit(length - 1))
         }
         4..=8 => {
-            let digits = |bytes: &[u8; 4]| u64::from(u32::from_be_bytes(*bytes) ^ ASCII_ZEROS as u32);
+            let digits =
+                |bytes: &[u8; 4]| u64::from(u32::from_be_bytes(*bytes) ^ ASCII_ZEROS as u32);
             let first = digits(written.first_chunk()?) << (8 * (length - 4));
             (0, first | digits(written.last_chunk()?))
         }

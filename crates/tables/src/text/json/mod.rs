@@ -22,6 +22,19 @@ pub fn members(object: &[u8]) -> impl Iterator<Item = (Cow<'_, [u8]>, &[u8])> {
     })
 }
 
+/// The values in a well-formed `array`, as they are written.
+#[inline]
+#[allow(dead_code)]
+pub fn elements(array: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        let start = skip_space(array, at + 1);
+        let end = skip_value(array, start).ok()?;
+        at = skip_space(array, end);
+        Some(&array[start..end])
+    })
+}
+
 /// The value of the string that is `written` so, with its quotes. That is UTF-8, unless half of a
 /// surrogate pair stands alone.
 #[inline]
