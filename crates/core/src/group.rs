@@ -68,6 +68,15 @@ impl Sources {
             Self::Groups(numbers) => numbers.len() as u32,
         }
     }
+
+    /// How many reads it takes to place one shard of cuts. A digest is read twice: for its
+    /// directory, and for a window of its indexes.
+    pub fn reads_per_shard(&self) -> u32 {
+        match self {
+            Self::Runs { .. } => self.count(),
+            Self::Groups(_) => 2 * self.count(),
+        }
+    }
 }
 
 impl Group {

@@ -308,15 +308,18 @@ impl Shape {
         };
         let is_first = matches!(group.sources, Sources::Runs { .. });
         let index_bytes = Index::size_hint(&self.layout, group.bytes, group.block_bytes);
+        // Every shard reads the indexes of runs whole, but only its own part of a digest.
+        let read_bytes = index_bytes * u64::from(if is_first { group.shards() } else { 1 });
         let cut = Step {
-            // A digest is read twice: for its directory, and for a window of its indexes.
-            opens: if is_first { fan_in } else { 2 * fan_in },
+            opens: group.sources.reads_per_shard(),
+            // The whole merge waits for this, and a larger worker has more of a processor.
+            memory_bytes: Some(self.plan.most_memory_bytes()),
             needs: indexed,
             ..step(
                 Kind::Cut,
                 Series::Cuts(group.id),
                 group.shards(),
-                index_bytes,
+                read_bytes,
             )
         };
         let cut = self.push(cut, Work::Cut(group.clone()));

@@ -23,12 +23,9 @@ use crate::plan::{Blocks, MergePass, Plan};
 use crate::planner::Ratios;
 use crate::records::{Layout, Totals};
 
-/// The bytes of index and cuts that one worker should handle, since the whole fleet may be waiting
-/// for it: a cell's worth, since cells are sized to the link, but within these bounds.
-const LEAST_SHARD_BYTES: u64 = 256 << 10;
-const MOST_SHARD_BYTES: u64 = 8 << 20;
-/// More shards than this would each spend longer opening their sources than reading them.
-const USEFUL_SHARDS: u64 = 64;
+/// A worker places cuts from this much index, or stores this much of them, in the time that one
+/// bucket takes to serve a read: 30 ms a MB, against 5,500 reads a second.
+const INDEX_BYTES_PER_READ: u64 = 6000;
 
 /// Some merges of one pass.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,15 +182,7 @@ impl StagePlanner<'_> {
         // Cuts fall between blocks, so cells smaller than a block could come out empty.
         let cells = bytes.div_ceil(cell_bytes).min(bytes / block_bytes).max(1) as u32;
 
-        let rows_bytes = u64::from(cells) * Rows::new(&self.layout, sources.count()).row_bytes();
-        let divisible_bytes = match sources {
-            // A run has one index, which every shard would have to read whole.
-            Sources::Runs { .. } => rows_bytes,
-            Sources::Groups(_) => rows_bytes + Index::size_hint(&self.layout, bytes, block_bytes),
-        };
-        let shard_bytes = (divisible_bytes / USEFUL_SHARDS)
-            .max(cell_bytes.clamp(LEAST_SHARD_BYTES, MOST_SHARD_BYTES))
-            .min(budget.index_bytes() / 2);
+        let shards = self.shards(id.pass, &sources, bytes, cells);
         let series = if blocks.is_some() {
             Series::Merged(id)
         } else {
@@ -207,9 +196,25 @@ impl StagePlanner<'_> {
             totals,
             bytes,
             cells,
-            cuts_per_shard: (cells + 1).div_ceil(divisible_bytes.div_ceil(shard_bytes) as u32),
+            cuts_per_shard: (cells + 1).div_ceil(shards),
             target: Target { series, blocks },
         }
+    }
+
+    /// How many workers share the placing of a merge's cuts. Each reads every source, so the best
+    /// number makes the time of all their reads equal to that of one's share of the work.
+    fn shards(&self, pass: u8, sources: &Sources, bytes: u64, cells: u32) -> u32 {
+        let mut divisible_bytes =
+            u64::from(cells) * Rows::new(&self.layout, sources.count()).row_bytes();
+        // A run has one index, which every shard reads whole. A digest can be read in part.
+        if let Sources::Groups(_) = sources {
+            let block_bytes = self.expected(pass).blocks.bytes;
+            divisible_bytes += Index::size_hint(&self.layout, bytes, block_bytes);
+        }
+        let reads = u64::from(sources.reads_per_shard());
+        let fastest = (divisible_bytes / (reads * INDEX_BYTES_PER_READ)).isqrt();
+        let fewest = divisible_bytes.div_ceil(self.budget(pass).index_bytes() / 2);
+        fastest.max(fewest) as u32
     }
 
     /// What the plan says of `pass`. One that it did not foresee is like its last.
@@ -367,6 +372,18 @@ mod tests {
         let first = [0, 1].map(|batch| planner.after_batch(batch, &[split(3, 3); 8]));
         let last = planner.after_pass(&first.each_ref());
         assert_eq!(last.groups[0].sources, Sources::Groups(vec![0, 2, 1, 3]));
+    }
+
+    #[test]
+    fn a_wide_merge_is_cut_in_few_shards_since_each_reads_every_source() {
+        let plan = plan(&[800]);
+        let planner = StagePlanner {
+            streams: 880,
+            ..planner(&plan)
+        };
+        let stage = planner.after_batch(0, &[split(0, 1); 800]);
+        assert_eq!(stage.groups[0].cells, 4000);
+        assert_eq!(stage.groups[0].shards(), 3);
     }
 
     #[test]
