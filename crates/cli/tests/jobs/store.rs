@@ -131,7 +131,10 @@ fn no_version_of_an_intermediate_is_left() {
         listing.versions().len() + listing.delete_markers().len()
     };
     until(|| versions("out/_work/") == 0);
+    assert_eq!(versions("out/_job/"), world.names("out/_job/").len());
     assert_eq!(versions("in/"), 3);
+    let status = world.run("status @out --json").ok().json();
+    assert!(status["invocations"].as_u64() > Some(0), "{status}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Deleting objects.
 //!
 //! In a versioned bucket a plain delete only hides an object, and its bytes are still billed. So intermediates are
-//! deleted version by version. Nothing else is: the old versions of a result are the user's safeguard.
+//! deleted version by version. A result never is: its old versions are the user's safeguard.
 
 use std::collections::BTreeSet;
 use std::ptr;
@@ -47,6 +47,23 @@ impl Store {
         }
         self.tidy(prefix).await?;
         Ok(names.len() as u64)
+    }
+
+    /// Deletes all but the newest version of each record whose name starts with `prefix`, if the bucket keeps any.
+    pub async fn delete_old_versions(&self, prefix: &str) -> Result<()> {
+        let stripe = &self.stripes.home;
+        if !stripe.backend.keeps_versions() {
+            return Ok(());
+        }
+        let everything = Selection {
+            prefix,
+            names: None,
+        };
+        let mut versions = self.list_versions(stripe, &everything).await?;
+        // The versions of a name are listed newest first.
+        let mut seen = BTreeSet::new();
+        versions.retain(|version| !seen.insert(version.name.clone()));
+        self.delete_listed(stripe, &versions).await
     }
 
     async fn delete_from(&self, stripe: &Stripe, mut names: Vec<String>) -> Result<()> {
@@ -104,8 +121,17 @@ impl Store {
     }
 
     async fn try_delete_versions(&self, stripe: &Stripe, selection: &Selection<'_>) -> Result<()> {
-        let url = || stripe.url(selection.prefix);
         // A listing cannot go on after a version that has been deleted, so all are listed first.
+        let versions = self.list_versions(stripe, selection).await?;
+        self.delete_listed(stripe, &versions).await
+    }
+
+    async fn list_versions(
+        &self,
+        stripe: &Stripe,
+        selection: &Selection<'_>,
+    ) -> Result<Vec<Version>> {
+        let url = || stripe.url(selection.prefix);
         let mut versions = Vec::new();
         let mut after = selection.start();
         loop {
@@ -114,10 +140,14 @@ impl Store {
             versions.extend(page.into_iter().filter(|it| selection.contains(&it.name)));
             after = next.filter(|next| !selection.ends_before(&next.name));
             if after.is_none() {
-                break;
+                return Ok(versions);
             }
         }
+    }
+
+    async fn delete_listed(&self, stripe: &Stripe, versions: &[Version]) -> Result<()> {
         for batch in versions.chunks(PAGE_KEYS) {
+            let url = || stripe.url(&batch[0].name);
             let mut left = batch.to_vec();
             let mut backoff = Backoff::new(self.policy());
             while !left.is_empty() {

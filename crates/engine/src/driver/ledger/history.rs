@@ -55,7 +55,18 @@ impl History {
     /// Keeps what the workers' records say, so that they can be deleted.
     pub async fn archive(&mut self, writer: u32) -> Result<()> {
         let accounts = self.read(None, Purpose::Archive).await?;
-        self.save_amendments(&accounts, writer).await
+        self.save_amendments(&accounts, writer).await?;
+        self.prune().await;
+        Ok(())
+    }
+
+    /// A versioned bucket keeps every save of a session. This deletes all but the last, if the
+    /// caller has the right to. They are small, so it is no failure if they stay.
+    pub(super) async fn prune(&self) {
+        let sessions = self.generation.sessions();
+        if let Err(error) = self.store.delete_old_versions(&sessions).await {
+            tracing::info!(%error, "old versions of the sessions stay");
+        }
     }
 
     /// Every session. The caller's `own` stands in for what the store has of it.

@@ -32,7 +32,7 @@ use skysort_core::scheduler::{PassProgress, Reply, Ticket};
 use skysort_core::step::{Span, Step};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
-use writer::{ATTEMPTS_PER_PAGE, SessionWriter};
+use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, SessionWriter};
 
 use super::{Access, Check, Client, Progress};
 use crate::error::{ErrorKind, Remedy, Result};
@@ -346,6 +346,7 @@ impl Ledger {
             job.looking = None;
             job.writer.extend(self.attempts.take_unsaved());
             job.writer.save(session).await;
+            let _ = tokio::time::timeout(CLOSING_PATIENCE, job.history.prune()).await;
         }
     }
 

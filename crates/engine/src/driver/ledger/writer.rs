@@ -14,7 +14,7 @@ use crate::store::{Condition, Payload, Store};
 /// At about 400 bytes each, this many take 2% of a 20 Mbit/s link when they are saved every 2 s.
 pub(super) const ATTEMPTS_PER_PAGE: usize = 256;
 /// How long a driver that is leaving waits to save its session, which no result depends on.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Writes the record and the pages of one session.
 pub(super) struct SessionWriter {
