@@ -57,6 +57,7 @@ impl FilterFlags {
     pub fn select(self, locations: Vec<Location>) -> Inputs {
         let Self { include, exclude } = self;
         Inputs {
+            table: None,
             locations,
             filter: Filter { include, exclude },
         }

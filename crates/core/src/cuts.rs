@@ -17,7 +17,8 @@ use crate::records::{Place, Point};
 pub struct Cut {
     /// Where it lies in the order. The end has no point.
     pub point: Option<Point>,
-    /// For each source, the block that may have records on both sides, or an empty range between two blocks.
+    /// For each source, the block that may have records on both sides, or an empty range between two blocks. In
+    /// the point's own source it is the block that the point names.
     pub straddles: Vec<Range<Place>>,
 }
 
@@ -113,16 +114,15 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
             }
             Some(block) => block.extent.end..block.extent.end,
         };
-        let straddles: Vec<_> = latest.iter().enumerate().map(straddle).collect();
-        let point = |(key, source): (&[u8], usize)| Point {
-            key: key.to_vec(),
-            source: source as u32,
-            place: straddles[source].start,
-        };
-        cuts.push(Cut {
-            point: next.map(point),
-            straddles,
+        let mut straddles: Vec<_> = latest.iter().enumerate().map(straddle).collect();
+        let point = next.and_then(|(_, source)| {
+            straddles[source] = blocks[source].peek()?.extent.clone();
+            Some(Point {
+                source: source as u32,
+                place: straddles[source].start,
+            })
         });
+        cuts.push(Cut { point, straddles });
     }
     cuts
 }
@@ -131,7 +131,7 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
 #[derive(Clone)]
 struct IndexedBlock<'a> {
     key: &'a [u8],
-    /// Known only for the last block of an object.
+    /// Known at most for the last block of an object.
     last_key: Option<&'a [u8]>,
     record_bytes: u64,
     extent: Range<Place>,
@@ -140,10 +140,8 @@ struct IndexedBlock<'a> {
 impl IndexedBlock<'_> {
     /// Whether this block of `source`, which starts before the sample `next`, may have records after it.
     fn may_reach(&self, source: usize, next: (&[u8], usize)) -> bool {
-        source != next.1
-            && self
-                .last_key
-                .is_none_or(|last_key| (last_key, source) > next)
+        self.last_key
+            .is_none_or(|last_key| (last_key, source) > next)
     }
 }
 
@@ -156,13 +154,14 @@ fn blocks(window: &Window) -> impl Iterator<Item = IndexedBlock<'_>> {
             let mut samples = index.samples().peekable();
             std::iter::from_fn(move || {
                 let sample = samples.next()?;
-                let last_key = samples.peek().is_none().then(|| index.last_key());
-                let end = match last_key {
-                    Some(_) => Place {
+                let is_last = samples.peek().is_none();
+                let last_key = index.last_key().filter(|_| is_last);
+                let end = match is_last {
+                    true => Place {
                         object: object + 1,
                         offset: 0,
                     },
-                    None => Place {
+                    false => Place {
                         object,
                         offset: sample.extent.end,
                     },

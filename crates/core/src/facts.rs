@@ -10,7 +10,7 @@ use crate::records::Totals;
 ///
 /// Its stored form is a short text, because it travels in every report, and as the label of the
 /// split's object in case the report is lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct SplitFacts {
     /// The count and checksum of its records.
@@ -23,6 +23,58 @@ pub struct SplitFacts {
     pub spills: u32,
     /// What it takes to tell whether the files that it shares with its neighbours were read right.
     pub evidence: Evidence,
+    /// What only a table leaves to be found out. It is zero for fixed-width records.
+    pub rows: RowFacts,
+    /// Its runs in a few stretches, if it has so many that one merge might not take them all.
+    pub bundles: Vec<Bundle>,
+}
+
+/// Consecutive runs of one split.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// How many.
+    pub runs: u32,
+    /// The count and checksum of their records.
+    pub totals: Totals,
+    /// The size of their records.
+    pub bytes: u64,
+}
+
+impl Bundle {
+    /// So many runs can nearly always be merged at once.
+    const FEWEST_RUNS: usize = 4;
+    /// As many as fit in an object's 2 KB of metadata.
+    const MOST: usize = 32;
+
+    /// The bundles of a split with these `runs`.
+    pub fn gather(runs: &[Self]) -> Vec<Self> {
+        if runs.len() <= Self::FEWEST_RUNS {
+            return Vec::new();
+        }
+        let size = runs.len().div_ceil(Self::MOST).max(Self::FEWEST_RUNS);
+        runs.chunks(size).map(Self::join).collect()
+    }
+
+    /// All of `bundles` as one.
+    pub fn join(bundles: &[Self]) -> Self {
+        Self {
+            runs: bundles.iter().map(|bundle| bundle.runs).sum(),
+            totals: bundles.iter().map(|bundle| bundle.totals).sum(),
+            bytes: bundles.iter().map(|bundle| bundle.bytes).sum(),
+        }
+    }
+}
+
+/// What the rows of one split of a table showed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowFacts {
+    /// The size of the largest.
+    pub longest_bytes: u32,
+    /// The size of the largest index of the split's runs.
+    pub index_bytes: u32,
+    /// The [id](crate::table::Witness::id) of the witnesses to their columns, if the result is
+    /// Parquet. Those are stored before the split's object.
+    pub witnesses: Option<u64>,
 }
 
 impl SplitFacts {
@@ -87,10 +139,13 @@ mod tests {
             bytes: 730_000_000,
             stored_bytes: 210_000_000,
             spills: 2,
-            evidence: Evidence::default(),
+            ..SplitFacts::default()
         };
         let label = facts.label("runs-0/1");
-        assert_eq!(SplitFacts::from_label("runs-0/1", &label), Ok(facts));
+        assert_eq!(
+            SplitFacts::from_label("runs-0/1", &label),
+            Ok(facts.clone())
+        );
         let json = serde_json::to_string(&facts).unwrap();
         assert!(json.len() < 100, "{json}");
         assert_eq!(serde_json::from_str::<SplitFacts>(&json).unwrap(), facts);

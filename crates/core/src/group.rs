@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::{GroupId, JobId, Series};
 use crate::plan::Blocks;
-use crate::records::Totals;
+use crate::records::{Ties, Totals};
+use crate::table::Profile;
 
 /// One merge, of neighbouring runs or of neighbouring groups of the pass before.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,8 +16,11 @@ pub struct Group {
     pub id: GroupId,
     /// What it merges.
     pub sources: Sources,
-    /// The size of the sources' blocks.
+    /// The size that the sources' blocks can have.
     pub block_bytes: u64,
+    /// The size of its largest record, if they differ in size.
+    #[serde(default)]
+    pub longest_bytes: u32,
     /// About how large the first frame is of each source's run or digest.
     pub source_index_bytes: u64,
     /// What its records must add up to.
@@ -29,6 +33,12 @@ pub struct Group {
     pub cuts_per_shard: u32,
     /// Where its cells go.
     pub target: Target,
+    /// What it does about equal keys. Only the last merge does anything.
+    #[serde(default, skip_serializing_if = "Ties::are_ignored")]
+    pub ties: Ties,
+    /// What its rows showed of their columns, if it is the last merge and writes Parquet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profile: Option<Profile>,
 }
 
 /// The sorted sources of a merge, in the order of the input.
@@ -43,6 +53,9 @@ pub enum Sources {
         cells: Range<u32>,
         /// Those of them that spilled, in order, and how many runs each did.
         spills: Vec<(u32, u32)>,
+        /// Which of their runs, if there are too many for one merge.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        only: Option<Range<u32>>,
     },
     /// The groups of the pass before that have these numbers.
     Groups(Vec<u32>),
@@ -61,6 +74,9 @@ impl Sources {
     /// How many there are.
     pub fn count(&self) -> u32 {
         match self {
+            Self::Runs {
+                only: Some(runs), ..
+            } => runs.len() as u32,
             Self::Runs { cells, spills, .. } => {
                 let spilled = spills.iter().map(|&(_, runs)| runs);
                 spilled.fold(cells.len() as u32, u32::saturating_add)
@@ -126,6 +142,7 @@ impl Group {
             batch,
             cells,
             spills,
+            only,
         } = &self.sources
         else {
             let group = self.source_group(source).expect("the sources are groups");
@@ -133,7 +150,7 @@ impl Group {
         };
         let series = Series::Runs(*batch);
         // The cell that `source` would be if none of the cells still to be looked at had spilled.
-        let mut cell = cells.start + source;
+        let mut cell = cells.start + source + only.as_ref().map_or(0, |runs| runs.start);
         for &(spiller, runs) in spills {
             match cell.checked_sub(spiller) {
                 None => break,
@@ -157,8 +174,12 @@ mod tests {
                 batch: 7,
                 cells: 2..6,
                 spills: vec![(3, 2), (5, 1)],
+                only: None,
             },
             block_bytes: 1,
+            longest_bytes: 0,
+            ties: Ties::default(),
+            profile: None,
             source_index_bytes: 1,
             totals: Totals::default(),
             bytes: 1,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! _manifest.json                             the result
-//! part-JOB-00000000.dat                      its files
+//! part-JOB-00000000.dat                      its files, or .csv.gz, .parquet and so on
 //! _job/000001.job.json                       one generation: what it is,
 //! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
@@ -14,6 +14,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+use crate::table::Table;
 
 /// The name of the manifest.
 pub const MANIFEST: &str = "_manifest.json";
@@ -39,6 +41,11 @@ impl JobId {
     /// The folder of the records that this job's workers keep of themselves.
     pub fn attempts_folder(self) -> String {
         format!("{}attempts/", self.work_folder())
+    }
+
+    /// The name of the [`Witness`](crate::table::Witness)es that have `id`.
+    pub fn witnesses(self, id: u64) -> String {
+        format!("{}witnesses/{id:016x}", self.work_folder())
     }
 
     /// The name of the record of the invocation that had `ticket` in the driver's `session`.
@@ -127,6 +134,8 @@ pub enum Series {
     Digest(GroupId),
     /// The files of the result.
     Parts,
+    /// What stands for each file of the result that came out with no records.
+    Blanks,
     /// Files of test data.
     Generated,
 }
@@ -167,13 +176,29 @@ impl Series {
             Self::Merged(group) => folder("merged", group),
             Self::Digest(group) => folder("digest", group),
             Self::Parts => format!("{PART}{job}-"),
+            Self::Blanks => format!("{WORK}{job}/blanks/"),
             Self::Generated => format!("data-{job}-"),
         }
     }
 
-    /// The name of the object of `cell`. Names sort as their cells do.
+    /// The name of the object of `cell`, unless it is a file of a table. Names sort as their cells do.
     pub fn name(self, job: JobId, cell: u32) -> String {
-        format!("{}{cell:08}{}", self.prefix(job), self.suffix())
+        self.file_name(job, cell, None)
+    }
+
+    /// The name of the object of `cell`, in a job that may write a `table`.
+    pub fn file_name(self, job: JobId, cell: u32, table: Option<&Table>) -> String {
+        let extension = match table {
+            _ if self.is_intermediate() => String::new(),
+            Some(table) => table.extension(),
+            None => ".dat".to_owned(),
+        };
+        format!("{}{extension}", self.stem(job, cell))
+    }
+
+    /// The name of the object of `cell`, without any extension.
+    pub fn stem(self, job: JobId, cell: u32) -> String {
+        format!("{}{cell:08}", self.prefix(job))
     }
 
     /// The name of a run that `cell` spilled. They count from 0.
@@ -183,9 +208,10 @@ impl Series {
 
     /// The cell whose object is called `name`, if it is of this series.
     pub fn cell(self, job: JobId, name: &str) -> Option<u32> {
-        let digits = name
-            .strip_prefix(&self.prefix(job))?
-            .strip_suffix(self.suffix())?;
+        let mut digits = name.strip_prefix(&self.prefix(job))?;
+        if !self.is_intermediate() {
+            digits = without_extension(digits)?;
+        }
         digits
             .parse()
             .ok()
@@ -196,8 +222,14 @@ impl Series {
     pub fn is_intermediate(self) -> bool {
         !matches!(self, Self::Parts | Self::Generated)
     }
+}
 
-    fn suffix(self) -> &'static str {
-        if self.is_intermediate() { "" } else { ".dat" }
-    }
+/// `name` without its extension, if that is one that skysort gives its files.
+pub fn without_extension(name: &str) -> Option<&str> {
+    let (stem, extension) = name.split_once('.')?;
+    let format = (extension.strip_suffix(".gz"))
+        .or_else(|| extension.strip_suffix(".zst"))
+        .unwrap_or(extension);
+    let is_text = matches!(format, "txt" | "csv" | "tsv" | "jsonl");
+    (is_text || matches!(extension, "dat" | "parquet")).then_some(stem)
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::formats::frame::Codec;
+use crate::records::Ties;
 
 /// How a job's first pass is done, and what its merges are expected to be. It is stored with the job.
 /// Each merge is decided later, as a [`Stage`](crate::stage::Stage).
@@ -18,6 +19,9 @@ pub struct Plan {
     pub run_bytes: Option<u64>,
     /// The passes after the first.
     pub merges: Vec<MergePass>,
+    /// What the last of them does about equal keys.
+    #[serde(default, skip_serializing_if = "Ties::are_ignored")]
+    pub ties: Ties,
 }
 
 /// One pass that merges groups of what the pass before it made.

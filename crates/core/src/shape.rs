@@ -22,6 +22,7 @@ use crate::plan::Plan;
 use crate::records::{Layout, Totals};
 use crate::stage::{Stage, StagePlanner};
 use crate::step::{Kind, PassOutlook, Span, Step, StepId};
+use crate::table::Profile;
 use crate::task::Work;
 
 /// The steps of a sort, as far as its stages have been decided.
@@ -132,9 +133,14 @@ impl Shape {
         Some(self.last_stage()?.groups[0].totals)
     }
 
+    /// What the input's rows showed of their columns, once the last merge is decided.
+    pub fn profile(&self) -> Option<&Profile> {
+        self.last_stage()?.groups[0].profile.as_ref()
+    }
+
     /// What each pass is expected to be.
     pub fn outlook(&self) -> Vec<PassOutlook> {
-        let bytes = self.input.bytes();
+        let bytes = self.layout.decoded_bytes(self.input.bytes());
         let sort = PassOutlook {
             bytes: self.input.weight(),
             cells: self.splits.count().into(),
@@ -304,7 +310,7 @@ impl Shape {
             pass: group.id.pass,
             series: Some(series),
             memory_bytes: Some(stage.memory_bytes),
-            ..Step::new(kind, cells, bytes / u64::from(cells))
+            ..Step::new(kind, cells, (bytes / u64::from(cells)).max(1))
         };
         let is_first = matches!(group.sources, Sources::Runs { .. });
         let index_bytes = Index::size_hint(&self.layout, group.bytes, group.block_bytes);

@@ -13,7 +13,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
-use crate::facts::SplitFacts;
+use crate::facts::{Bundle, SplitFacts};
 use crate::formats::frame::Codec;
 use crate::formats::index::{Directory, Index};
 use crate::formats::rows::Rows;
@@ -21,7 +21,8 @@ use crate::group::{Group, Sources, Target};
 use crate::names::{GroupId, Series, StageId};
 use crate::plan::{Blocks, MergePass, Plan};
 use crate::planner::Ratios;
-use crate::records::{Layout, Totals};
+use crate::records::{Layout, Ties, Totals};
+use crate::table::{Profile, Witness};
 
 /// A worker places cuts from this much index, or stores this much of them, in the time that one
 /// bucket takes to serve a read: 30 ms a MB, against 5,500 reads a second.
@@ -38,9 +39,21 @@ pub struct Stage {
     pub groups: Vec<Group>,
     /// In the first merge pass, the facts about its batch that it was made from.
     pub splits: Vec<SplitFacts>,
+    /// If the result is Parquet, the files whose columns make up those of all its rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<Witness>,
 }
 
 impl Stage {
+    /// The same stage, for rows whose `witnesses` add up to `profile`.
+    #[must_use]
+    pub fn with_columns(mut self, witnesses: Vec<Witness>, profile: Profile) -> Self {
+        if self.is_last() {
+            self.groups[0].profile = Some(profile);
+        }
+        Self { witnesses, ..self }
+    }
+
     /// Whether it makes the job's result.
     pub fn is_last(&self) -> bool {
         self.groups
@@ -67,37 +80,75 @@ struct Inflow {
     sources: Sources,
     totals: Totals,
     bytes: u64,
+    longest_bytes: u32,
     source_index_bytes: u64,
 }
 
 impl StagePlanner<'_> {
     /// The stage that merges the runs of `batch`, whose splits showed these `facts`.
     pub fn after_batch(&self, batch: u32, facts: &[SplitFacts]) -> Stage {
-        let id = StageId::of_batch(batch);
-        let block_bytes = self.expected(1).blocks.bytes;
+        let rows = || facts.iter().map(|split| split.rows);
+        let longest_bytes = rows().map(|rows| rows.longest_bytes).max().unwrap_or(0);
+        // Keys that are longer than the sample's make larger indexes, and one worker reads them all.
+        let index_bytes = rows().map(|rows| rows.index_bytes).max().unwrap_or(0);
+        let indexes = self.budget(1).index_bytes() / u64::from(index_bytes.max(1));
+        let fan_in = u64::from(self.widest_fan_in(1, longest_bytes)).min(indexes.max(2)) as u32;
         let runs: Vec<_> = facts.iter().map(|split| 1 + split.spills).collect();
-        let inflow = |cells: Range<usize>| {
-            let splits = &facts[cells.clone()];
-            let cells = cells.start as u32..cells.end as u32;
-            let spills = cells.clone().zip(splits.iter().map(|split| split.spills));
-            let spills = spills.filter(|&(_, runs)| runs > 0).collect();
-            let largest = splits.iter().map(|split| split.bytes).max().unwrap_or(0);
-            let largest = largest.min(self.plan.run_bytes.unwrap_or(u64::MAX));
-            Inflow {
-                sources: Sources::Runs {
-                    batch,
-                    cells,
-                    spills,
-                },
-                totals: splits.iter().map(|split| split.totals).sum(),
-                bytes: splits.iter().map(|split| split.bytes).sum(),
-                source_index_bytes: Index::size_hint(&self.layout, largest, block_bytes),
-            }
-        };
-        let inflows = divide(&runs, self.widest_fan_in(1)).into_iter().map(inflow);
+        let inflows = divide(&runs, fan_in)
+            .into_iter()
+            .flat_map(|cells| self.inflows_of_runs(batch, facts, cells, fan_in));
         Stage {
             splits: facts.to_vec(),
-            ..self.stage(id, inflows.collect(), compresses(facts))
+            ..self.stage(
+                StageId::of_batch(batch),
+                inflows.collect(),
+                compresses(facts),
+            )
+        }
+    }
+
+    /// The runs of `cells` as one merge takes them in, or if they are one split with more than
+    /// `fan_in` runs, as several do.
+    fn inflows_of_runs(
+        &self,
+        batch: u32,
+        facts: &[SplitFacts],
+        cells: Range<usize>,
+        fan_in: u32,
+    ) -> Vec<Inflow> {
+        let splits = &facts[cells.clone()];
+        let cells = cells.start as u32..cells.end as u32;
+        let spills = cells.clone().zip(splits.iter().map(|split| split.spills));
+        let spills: Vec<_> = spills.filter(|&(_, runs)| runs > 0).collect();
+        let most = |of: fn(&SplitFacts) -> u64| splits.iter().map(of).max().unwrap_or(0);
+        let run_bytes = most(|split| split.bytes).min(self.plan.run_bytes.unwrap_or(u64::MAX));
+        let index_bytes = Index::size_hint(&self.layout, run_bytes, self.expected(1).blocks.bytes);
+        let inflow = |only, totals, bytes| Inflow {
+            sources: Sources::Runs {
+                batch,
+                cells: cells.clone(),
+                spills: spills.clone(),
+                only,
+            },
+            totals,
+            bytes,
+            longest_bytes: most(|split| split.rows.longest_bytes.into()) as u32,
+            source_index_bytes: index_bytes.max(most(|split| split.rows.index_bytes.into())),
+        };
+        match splits {
+            [split] if split.spills >= fan_in && !split.bundles.is_empty() => {
+                let runs: Vec<_> = split.bundles.iter().map(|bundle| bundle.runs).collect();
+                let of_bundles = |bundles: Range<usize>| {
+                    let first = runs[..bundles.start].iter().sum();
+                    let all = Bundle::join(&split.bundles[bundles]);
+                    inflow(Some(first..first + all.runs), all.totals, all.bytes)
+                };
+                divide(&runs, fan_in).into_iter().map(of_bundles).collect()
+            }
+            _ => {
+                let totals = splits.iter().map(|split| split.totals).sum();
+                vec![inflow(None, totals, splits.iter().map(|it| it.bytes).sum())]
+            }
         }
     }
 
@@ -115,14 +166,14 @@ impl StagePlanner<'_> {
                 sources: Sources::Groups(sources.iter().map(|group| group.id.number).collect()),
                 totals: sources.iter().map(|group| group.totals).sum(),
                 bytes: sources.iter().map(|group| group.bytes).sum(),
+                longest_bytes: longest_bytes(sources),
                 source_index_bytes: Directory::size_hint(&self.layout, most_cells),
             }
         };
-        let fan_in = if self.could_be_last(id.pass) {
-            self.widest_fan_in(id.pass)
-        } else {
-            self.expected(id.pass).fan_in
-        };
+        let mut fan_in = self.widest_fan_in(id.pass, longest_bytes(&sources));
+        if !self.could_be_last(id.pass) {
+            fan_in = fan_in.min(self.expected(id.pass).fan_in);
+        }
         let inflows = divide(&vec![1; sources.len()], fan_in)
             .into_iter()
             .map(inflow);
@@ -163,6 +214,7 @@ impl StagePlanner<'_> {
             memory_bytes: self.memory_bytes(id.pass),
             groups: inflows.into_iter().zip(numbers).map(group).collect(),
             splits: Vec::new(),
+            witnesses: Vec::new(),
         }
     }
 
@@ -172,12 +224,16 @@ impl StagePlanner<'_> {
             sources,
             totals,
             bytes,
+            longest_bytes,
             source_index_bytes,
         } = inflow;
         let expected = self.expected(id.pass);
         let budget = self.budget(id.pass);
-        let block_bytes = expected.blocks.bytes;
-        let room = budget.merge_cell_bytes(sources.count(), block_bytes);
+        let block_bytes = expected.blocks.bytes.max(longest_bytes.into());
+        let ties = blocks.map_or(self.plan.ties, |_| Ties::default());
+        // A cell that keeps a group together can take all the next one's share as well.
+        let shares = if ties.keep_together { 2 } else { 1 };
+        let room = budget.merge_cell_bytes(sources.count(), block_bytes) / shares;
         let cell_bytes = expected.cell_bytes.min(room).max(block_bytes);
         // Cuts fall between blocks, so cells smaller than a block could come out empty.
         let cells = bytes.div_ceil(cell_bytes).min(bytes / block_bytes).max(1) as u32;
@@ -192,20 +248,22 @@ impl StagePlanner<'_> {
             id,
             sources,
             block_bytes,
+            longest_bytes,
             source_index_bytes,
             totals,
             bytes,
             cells,
             cuts_per_shard: (cells + 1).div_ceil(shards),
             target: Target { series, blocks },
+            ties,
+            profile: None,
         }
     }
 
     /// How many workers share the placing of a merge's cuts. Each reads every source, so the best
     /// number makes the time of all their reads equal to that of one's share of the work.
     fn shards(&self, pass: u8, sources: &Sources, bytes: u64, cells: u32) -> u32 {
-        let mut divisible_bytes =
-            u64::from(cells) * Rows::new(&self.layout, sources.count()).row_bytes();
+        let mut divisible_bytes = u64::from(cells) * Rows::new(sources.count()).row_bytes();
         // A run has one index, which every shard reads whole. A digest can be read in part.
         if let Sources::Groups(_) = sources {
             let block_bytes = self.expected(pass).blocks.bytes;
@@ -236,20 +294,27 @@ impl StagePlanner<'_> {
     }
 
     /// The most sources that a merge of `pass` can take. More than planned are better than another
-    /// pass, for as long as they leave room for cells of half the planned size.
-    fn widest_fan_in(&self, pass: u8) -> u32 {
+    /// pass, for as long as they leave room for cells of half the planned size. It is fewer than
+    /// planned if records of `longest_bytes` leave no room at all.
+    fn widest_fan_in(&self, pass: u8, longest_bytes: u32) -> u32 {
         let MergePass {
             fan_in,
             blocks,
             cell_bytes,
             ..
         } = self.expected(pass);
-        let needed = (cell_bytes / 2).max(2 * blocks.bytes);
-        let fits =
-            |&fan_in: &u32| self.budget(pass).merge_cell_bytes(fan_in, blocks.bytes) >= needed;
-        let wider = (fan_in..=self.streams).take_while(fits);
-        wider.last().unwrap_or(fan_in).max(2)
+        let block_bytes = blocks.bytes.max(longest_bytes.into());
+        let room = |fan_in| self.budget(pass).merge_cell_bytes(fan_in, block_bytes);
+        let needed = (cell_bytes / 2).max(2 * block_bytes);
+        let wider = (fan_in..=self.streams).take_while(|&fan_in| room(fan_in) >= needed);
+        let narrower = || (2..=fan_in).rfind(|&fan_in| room(fan_in) >= 2 * block_bytes);
+        wider.last().or_else(narrower).unwrap_or(2).max(2)
     }
+}
+
+fn longest_bytes(groups: &[&Group]) -> u32 {
+    let longest = groups.iter().map(|group| group.longest_bytes).max();
+    longest.unwrap_or(0)
 }
 
 /// Whether the runs of these splits came out enough smaller to go on compressing their records.
@@ -301,6 +366,7 @@ mod tests {
             runs: fan_ins.iter().product(),
             run_bytes: Some(SPLIT_BYTES),
             merges: fan_ins.iter().map(merge).collect(),
+            ties: Ties::default(),
         }
     }
 
@@ -332,7 +398,7 @@ mod tests {
     fn facts_that_match_the_plan_give_its_passes() {
         let plan = plan(&[8, 3]);
         let planner = planner(&plan);
-        let first = [0, 1, 2].map(|batch| planner.after_batch(batch, &[split(0, 3); 8]));
+        let first = [0, 1, 2].map(|batch| planner.after_batch(batch, &vec![split(0, 3); 8]));
         assert!(
             first
                 .iter()
@@ -347,7 +413,7 @@ mod tests {
     #[test]
     fn a_few_spills_widen_the_merge() {
         let plan = plan(&[8]);
-        let stage = planner(&plan).after_batch(0, &[split(1, 3); 8]);
+        let stage = planner(&plan).after_batch(0, &vec![split(1, 3); 8]);
         assert!(stage.is_last());
         assert_eq!(stage.groups[0].fan_in(), 16);
     }
@@ -356,7 +422,7 @@ mod tests {
     fn more_runs_than_a_worker_can_open_add_a_pass() {
         let plan = plan(&[8]);
         let planner = planner(&plan);
-        let first = planner.after_batch(0, &[split(5, 3); 8]);
+        let first = planner.after_batch(0, &vec![split(5, 3); 8]);
         let fan_ins: Vec<_> = first.groups.iter().map(Group::fan_in).collect();
         assert_eq!(fan_ins, [18, 18, 12]);
         assert!(!first.is_last());
@@ -369,7 +435,7 @@ mod tests {
     fn groups_of_different_batches_never_share_a_number_and_keep_input_order() {
         let plan = plan(&[8, 2]);
         let planner = planner(&plan);
-        let first = [0, 1].map(|batch| planner.after_batch(batch, &[split(3, 3); 8]));
+        let first = [0, 1].map(|batch| planner.after_batch(batch, &vec![split(3, 3); 8]));
         let last = planner.after_pass(&first.each_ref());
         assert_eq!(last.groups[0].sources, Sources::Groups(vec![0, 2, 1, 3]));
     }
@@ -381,7 +447,7 @@ mod tests {
             streams: 880,
             ..planner(&plan)
         };
-        let stage = planner.after_batch(0, &[split(0, 1); 800]);
+        let stage = planner.after_batch(0, &vec![split(0, 1); 800]);
         assert_eq!(stage.groups[0].cells, 4000);
         assert_eq!(stage.groups[0].shards(), 3);
     }
@@ -390,7 +456,9 @@ mod tests {
     fn a_batch_that_did_not_shrink_is_not_compressed_again() {
         let plan = plan(&[8, 3]);
         let codec = |ratio| {
-            planner(&plan).after_batch(0, &[split(0, ratio); 8]).groups[0]
+            planner(&plan)
+                .after_batch(0, &vec![split(0, ratio); 8])
+                .groups[0]
                 .target
                 .blocks
                 .unwrap()

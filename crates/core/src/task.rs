@@ -12,6 +12,7 @@ pub use crate::group::{Group, Target};
 use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
 use crate::records::{Checksum, Generator, Layout};
+use crate::table::Table;
 
 /// Long enough for a worker to be stopped many times, if it has only a share of a processor.
 pub const PROBE_TIME: Duration = Duration::from_millis(300);
@@ -66,6 +67,9 @@ pub struct Context {
     pub generation: Option<Generation>,
     /// How bytes divide into records.
     pub layout: Layout,
+    /// How those are read and written, if they are rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<Table>,
     /// The checks of the input that the user has waived.
     pub waivers: Waivers,
     /// The memory that the worker may use.

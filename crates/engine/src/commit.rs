@@ -68,7 +68,7 @@ impl Parts {
         }
         if let Some((&cell, damage)) = damaged.first_key_value() {
             return Ok(Finding::Damaged {
-                error: format!("{} {damage}", self.store.url(&self.name(cell))),
+                error: format!("{} {damage}", self.store.url(&self.expected.name(cell))),
                 cells: damaged
                     .into_keys()
                     .map(|cell| (cell, listed.get(&cell).map(|it| it.etag.clone())))
@@ -120,10 +120,6 @@ impl Parts {
         Ok(is_stored)
     }
 
-    fn name(&self, cell: u32) -> String {
-        Series::Parts.name(self.expected.job, cell)
-    }
-
     fn receipts_name(&self) -> String {
         format!("{}receipts", self.expected.job.work_folder())
     }
@@ -142,10 +138,9 @@ impl Parts {
             Some(receipt) if receipt.etag == object.etag => Some(receipt.summary.clone()),
             _ => optional(self.inspect(cell, object).await)?.flatten(),
         };
-        let record_bytes = self.expected.layout.record_size() as u64;
         let summary = summary
             .filter(|summary| known.is_none_or(|receipt| receipt.summary == *summary))
-            .filter(|summary| summary.totals.records.saturating_mul(record_bytes) == object.bytes);
+            .filter(|summary| summary.file_bytes(&self.expected.layout) == object.bytes);
         let etag = object.etag.clone();
         Ok(summary
             .map(|summary| Receipt { summary, etag })
@@ -159,30 +154,46 @@ impl Parts {
         };
         let label = head.label.and_then(|label| label.parse::<Label>().ok());
         // A local file can be changed in place, and its label lies beside it until the clean-up.
-        if !self.store.url("").starts_with("s3://") {
+        let is_local = !self.store.url("").starts_with("s3://");
+        if is_local && self.expected.is_plain() {
             let summary = self.summarize(object).await?;
             return Ok(Some(summary).filter(|it| label.is_none_or(|label| label.summary == *it)));
         }
-        let stored_crc32 = head.crc.filter(|crc| crc.kind == CrcKind::Crc32);
+        let stored_crc32 = match head.crc.filter(|crc| crc.kind == CrcKind::Crc32) {
+            _ if is_local => Some(self.crc32(object).await?),
+            crc => crc.map(|crc| crc.value as u32),
+        };
         let fits = |label: &Label| {
             label.seal.is_none_or(|seal| {
-                seal.cell == cell
-                    && stored_crc32.is_none_or(|crc| crc.value == u64::from(seal.crc32))
+                seal.cell == cell && stored_crc32.is_none_or(|crc| crc == seal.crc32)
             })
         };
         Ok(label.filter(fits).map(|label| label.summary))
     }
 
     async fn summarize(&self, object: &Object) -> Result<Summary> {
+        let mut summary = Summary::default();
+        let absorb = |records: &[u8]| summary.absorb(&self.expected.layout, records);
+        self.read_through(object, absorb).await?;
+        Ok(summary)
+    }
+
+    async fn crc32(&self, object: &Object) -> Result<u32> {
+        let mut crc = crc32fast::Hasher::new();
+        self.read_through(object, |bytes| crc.update(bytes)).await?;
+        Ok(crc.finalize())
+    }
+
+    /// Gives `take` the bytes of `object`, in whole records if those have a fixed width.
+    async fn read_through(&self, object: &Object, mut take: impl FnMut(&[u8])) -> Result<()> {
         let layout = &self.expected.layout;
         let mut reader = self.store.open(&object.path, 0..END, None).await?;
         let mut buffer = vec![0; layout.fit(READ_BYTES) as usize];
-        let mut summary = Summary::default();
         while let bytes @ 1.. = layout.floor(reader.remaining()).min(buffer.len() as u64) as usize {
             reader.read_exact(&mut buffer[..bytes]).await?;
-            summary.absorb(layout, &buffer[..bytes]);
+            take(&buffer[..bytes]);
         }
-        Ok(summary)
+        Ok(())
     }
 }
 

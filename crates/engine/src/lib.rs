@@ -4,6 +4,7 @@
 //! workers, and commits. [`worker`] is the other end of an invocation. They meet only in the store.
 
 pub mod aws;
+mod columns;
 mod commit;
 mod driver;
 mod error;

@@ -68,6 +68,7 @@ impl Display {
             ),
             Event::Leftovers(error) => screen.leftovers = Some(error),
             Event::Planned {
+                table: _,
                 plan,
                 forecast,
                 bill,

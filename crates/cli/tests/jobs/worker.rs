@@ -74,7 +74,7 @@ fn a_spill_of_misread_input_is_made_again() {
             totals,
             ..Intake::default()
         }))
-        .unwrap();
+        ;
     world.put(name, &[head.index_frame, frames].concat());
 
     world.run(&line).ok();

@@ -315,7 +315,7 @@ impl World {
             assert_eq!(file.first_key, manifest.layout.key(&bytes));
             assert_eq!(
                 file.last_key,
-                manifest.layout.key(records().next_back().unwrap())
+                manifest.layout.key(records().last().unwrap())
             );
         }
         assert!(rest.is_empty(), "{} bytes are missing", rest.len());

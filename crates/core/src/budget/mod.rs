@@ -3,7 +3,7 @@
 //!
 //! | work | what takes memory |
 //! | --- | --- |
-//! | all | the program; a block that is being written, and its compressed form |
+//! | all | the program; a block that is being written, and its compressed form; a table's decoder or encoder |
 //! | sort | chunks that are downloading; a pool of pages, for sorted chunks and for runs |
 //! | merge | two blocks and a connection for each source; a pool of pages, for cells, [sips](SIP_PERIOD) and [stripes](Striping) |
 
@@ -149,12 +149,14 @@ impl Budget {
         let tag_bytes = 2 * 16 * self.layout.count(self.chunk_bytes());
         let chunks = (self.chunks_ahead() + 1) * self.chunk_bytes();
         self.usable_bytes()
-            .saturating_sub(chunks + tag_bytes + self.writer_bytes())
+            .saturating_sub(chunks + tag_bytes + self.writer_bytes() + self.codec_bytes())
     }
 
     /// The largest run if a worker holds `at_once` of them: two, for one to upload while the next downloads.
     /// The ninth that is left covers the [reserve](Self::reserve_pages), and what arrives while a run is merged.
+    /// A run of rows is merged beside itself, and so always takes the room of two.
     pub fn run_bytes(&self, at_once: u64) -> u64 {
+        let at_once = at_once.max(if self.layout.is_fixed() { 1 } else { 2 });
         let odd_bytes = ODD_PAGES * self.page_bytes();
         let pages = self.sort_pool_bytes().saturating_sub(odd_bytes);
         (pages / at_once * 8 / 9).min(Self::MAX_CELL_BYTES)
@@ -172,8 +174,9 @@ impl Budget {
         let connection_bytes = self.merge_buffers(fan_in).held_bytes() + PROTOCOL_BYTES;
         // One more block holds a payload while it is expanded.
         let blocks = (2 * u64::from(fan_in) + 1) * block_bytes;
+        let beside = self.writer_bytes() + self.codec_bytes();
         self.usable_bytes()
-            .saturating_sub(connections * connection_bytes + blocks + self.writer_bytes())
+            .saturating_sub(connections * connection_bytes + blocks + beside)
     }
 
     /// The largest size that a merge's cells may be cut to, so that two usual ones fit, and the largest possible.
@@ -190,7 +193,8 @@ impl Budget {
     pub fn merge(&self, group: &Group) -> MergeMemory {
         let pool_bytes = self.merge_pool_bytes(group.fan_in(), group.block_bytes);
         let usual = group.bytes.div_ceil(group.cells.into());
-        let largest = usual + excess_bytes(group.fan_in(), group.block_bytes);
+        let shares = if group.ties.keep_together { 2 } else { 1 };
+        let largest = shares * usual + excess_bytes(group.fan_in(), group.block_bytes);
         let spare_beside = |record_bytes: u64| {
             pool_bytes.saturating_sub(record_bytes / 15 * 16 + ODD_PAGES * self.page_bytes())
         };
@@ -211,6 +215,14 @@ impl Budget {
     /// The most index that one worker takes in. It is held as stored bytes, and again parsed.
     pub fn index_bytes(&self) -> u64 {
         self.usable_bytes() / 4
+    }
+
+    /// The memory for decoding or encoding a table.
+    pub fn codec_bytes(&self) -> u64 {
+        match self.layout {
+            Layout::Fixed(_) => 0,
+            Layout::Rows { .. } => (self.usable_bytes() / 4).max(16 << 20),
+        }
     }
 
     /// A block that is being written, and room to compress it, which in the worst case is a tenth more.

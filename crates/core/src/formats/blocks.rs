@@ -17,6 +17,8 @@ const COMPRESSION_TRIES: u32 = 3;
 /// Makes objects. An object's bytes depend on its name, its records, the block size and the codec, and nothing else.
 pub struct BlockEncoder {
     layout: Layout,
+    block_bytes: usize,
+    /// Room for a block, or for a record that is larger.
     block: Vec<u8>,
     compressor: Compressor,
 }
@@ -43,9 +45,16 @@ impl BlockEncoder {
     pub fn new(layout: Layout, block_bytes: usize, codec: Codec) -> Self {
         Self {
             layout,
+            block_bytes,
             block: vec![0; block_bytes],
             compressor: Compressor::new(codec),
         }
+    }
+
+    /// Allows for records of up to `longest_bytes` from now on. A block that starts with a record
+    /// that is larger than the usual block can be as large as this.
+    pub fn allow(&mut self, longest_bytes: usize) {
+        self.block.resize(self.block_bytes.max(longest_bytes), 0);
     }
 
     /// Takes records from `fill` until it gives none, and gives `write` the frames that follow the object's index.
@@ -64,7 +73,14 @@ impl BlockEncoder {
         };
         let mut room = self.first_block_bytes(name);
         let mut failed_tries = 0;
-        while let filled @ 1.. = fill(&mut self.block[..room])? {
+        loop {
+            let filled = match fill(&mut self.block[..room])? {
+                0 => fill(&mut self.block)?,
+                filled => filled,
+            };
+            if filled == 0 {
+                break;
+            }
             let records = &self.block[..filled];
             let mut compressed = None;
             if failed_tries < COMPRESSION_TRIES {
@@ -74,7 +90,7 @@ impl BlockEncoder {
             let (kind, payload) = compressed.unwrap_or((FrameKind::Plain, records));
             index.push(&self.layout, records, payload.len());
             write_frame(kind, payload)?;
-            room = self.block.len();
+            room = self.block_bytes;
         }
         write_frame(FrameKind::End, &[])?;
         Ok(Body { framer, index, crc })
@@ -84,16 +100,13 @@ impl BlockEncoder {
     /// the first block is cut short by a fraction that is drawn from the object's name.
     fn first_block_bytes(&self, name: &str) -> usize {
         let fraction = u64::from(crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b9));
-        self.layout.fit((self.block.len() as u64 * fraction) >> 32) as usize
+        self.layout.fit((self.block_bytes as u64 * fraction) >> 32) as usize
     }
 }
 
 impl Body {
-    /// Completes the object, unless it has no records. A run gives the `intake` that it was made from.
-    pub fn finish(mut self, intake: Option<Intake>) -> Option<Head> {
-        if self.index.records() == 0 {
-            return None;
-        }
+    /// Completes the object. A run gives the `intake` that it was made from.
+    pub fn finish(mut self, intake: Option<Intake>) -> Head {
         if let Some(intake) = intake {
             self.index.intake = intake;
         }
@@ -102,10 +115,10 @@ impl Body {
         let mut crc = Hasher::new();
         crc.update(&index_frame);
         crc.combine(&self.crc);
-        Some(Head {
+        Head {
             index_frame,
             object_crc32: crc.finalize(),
-        })
+        }
     }
 }
 
@@ -215,10 +228,9 @@ impl BlockDecoder {
             return Ok(Decoded::End);
         }
         let record_bytes = expander.expand(header.kind, buffer, header.payload_bytes)?;
-        let record_size = self.layout.record_size();
-        if record_bytes == 0 || record_bytes % record_size != 0 {
+        if record_bytes == 0 || !self.layout.are_whole(&buffer[..record_bytes]) {
             return Err(Damage::new(format!(
-                "a block holds {record_bytes} bytes, and not one or more records of {record_size}"
+                "a block holds {record_bytes} bytes, and not one or more whole records"
             )));
         }
         Ok(Decoded::Block { record_bytes })

@@ -10,14 +10,16 @@ use serde::{Deserialize, Serialize};
 use super::Damage;
 use super::frame::{Framer, HEADER_BYTES};
 use crate::input::Intake;
-use crate::records::Layout;
+use crate::records::{Layout, Row};
 
 /// The first key and the size of every block of one object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
     /// In a run, the input that it was made from. In a merged cell, only the count of its records.
     pub intake: Intake,
+    /// End to end. Keys of rows differ in size, so each is kept as a row without a payload.
     first_keys: Vec<u8>,
+    /// Empty for rows, whose keys can be too long to be worth it.
     last_key: Vec<u8>,
     blocks: Vec<BlockSize>,
 }
@@ -42,18 +44,30 @@ pub struct Sample<'a> {
 impl Index {
     /// About how many bytes the index of `record_bytes` of records takes, and seldom fewer than it does.
     pub fn size_hint(layout: &Layout, record_bytes: u64, block_bytes: u64) -> u64 {
-        (record_bytes / block_bytes + 4) * (layout.key_size() as u64 + 6) + 96
+        (record_bytes / block_bytes + 4) * Self::entry_bytes(layout) + 96
+    }
+
+    /// About how many bytes each block adds to an index.
+    pub fn entry_bytes(layout: &Layout) -> u64 {
+        let header_bytes = if layout.is_fixed() {
+            0
+        } else {
+            Row::HEADER_BYTES
+        };
+        (header_bytes + layout.key_size() + 6) as u64
     }
 
     /// Adds a block of one or more `records` whose frame has a payload of `payload_bytes`.
     pub fn push(&mut self, layout: &Layout, records: &[u8], payload_bytes: usize) {
-        let last = layout
-            .records(records)
-            .next_back()
-            .expect("a block is never empty");
-        self.intake.totals.records += layout.records(records).len() as u64;
-        self.first_keys.extend(layout.key(records));
-        self.last_key = layout.key(last).to_vec();
+        let (count, last) = (layout.count_and_last(records)).expect("a block is never empty");
+        self.intake.totals.records += count;
+        let key = layout.key(records);
+        if layout.is_fixed() {
+            self.first_keys.extend(key);
+            layout.key(last).clone_into(&mut self.last_key);
+        } else {
+            Row { key, payload: &[] }.write(&mut self.first_keys);
+        }
         self.blocks.push(BlockSize {
             record_bytes: records.len() as u32,
             payload_bytes: payload_bytes as u32,
@@ -63,10 +77,18 @@ impl Index {
     /// Takes an index frame off the front of `bytes`.
     pub fn take(framer: Framer, layout: &Layout, bytes: &mut &[u8]) -> Result<Self, Damage> {
         let index: Self = framer.take(bytes)?;
-        let sound = !index.blocks.is_empty()
-            && index.blocks.iter().all(|block| block.record_bytes > 0)
-            && index.first_keys.len() == index.blocks.len() * layout.key_size()
-            && index.last_key.len() == layout.key_size();
+        let has_keys = match layout {
+            Layout::Fixed(_) => {
+                index.first_keys.len() == index.blocks.len() * layout.key_size()
+                    && index.last_key.len() == layout.key_size()
+            }
+            Layout::Rows { .. } => {
+                index.last_key.is_empty()
+                    && Row::are_whole(&index.first_keys)
+                    && Row::all(&index.first_keys).count() == index.blocks.len()
+            }
+        };
+        let sound = has_keys && index.blocks.iter().all(|block| block.record_bytes > 0);
         Damage::unless(sound, "an index does not fit the record layout").map(|()| index)
     }
 
@@ -75,8 +97,7 @@ impl Index {
         let own_bytes = postcard::experimental::serialized_size(self).expect("an index serializes")
             + HEADER_BYTES;
         let mut extent = 0..own_bytes as u32;
-        self.first_keys
-            .chunks_exact(self.last_key.len())
+        self.first_keys()
             .zip(&self.blocks)
             .map(move |(key, block)| {
                 let end = extent
@@ -93,14 +114,27 @@ impl Index {
             })
     }
 
-    /// The key of the first record.
+    /// The key of the first record. It is empty if there is none.
     pub fn first_key(&self) -> &[u8] {
-        &self.first_keys[..self.last_key.len()]
+        self.first_keys().next().unwrap_or_default()
     }
 
-    /// The key of the last record.
-    pub fn last_key(&self) -> &[u8] {
-        &self.last_key
+    /// The key of the last record, if the index has it.
+    pub fn last_key(&self) -> Option<&[u8]> {
+        Some(&self.last_key[..]).filter(|key| !key.is_empty())
+    }
+
+    fn first_keys(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.first_keys[..];
+        std::iter::from_fn(move || match self.last_key() {
+            _ if rest.is_empty() => None,
+            Some(last) => rest.split_off(..last.len()),
+            None => {
+                let row = Row::at(rest);
+                rest = &rest[row.bytes()..];
+                Some(row.key)
+            }
+        })
     }
 
     /// How many records there are.

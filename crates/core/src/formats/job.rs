@@ -8,7 +8,8 @@ use crate::input::{Files, Input};
 use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
-use crate::records::Layout;
+use crate::records::{Layout, Ties};
+use crate::table::Table;
 
 /// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub struct Job {
     pub skipped: Vec<String>,
     /// How the input divides into records.
     pub layout: Layout,
+    /// How those are read and written, if they are rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<Table>,
     /// The buckets that its intermediates are spread over.
     #[serde(default)]
     pub scratch: Scratch,
@@ -59,10 +63,22 @@ impl Job {
         self.files.bytes()
     }
 
-    /// How a sort of the files in `input` by `layout` would not be this job, whatever the files are.
-    pub fn difference(&self, layout: &Layout, input: &str) -> Option<String> {
-        if self.layout != *layout {
-            return Some(format!("its layout is {}, not {layout}", self.layout));
+    /// How a sort of the files in `input` would not be this job, whatever the files are.
+    pub fn difference(
+        &self,
+        layout: &Layout,
+        table: Option<&Table>,
+        ties: Ties,
+        input: &str,
+    ) -> Option<String> {
+        match (&self.table, table) {
+            (Some(own), Some(other)) if own == other => {}
+            (Some(own), Some(other)) => return Some(format!("it sorts {own}, not {other}")),
+            _ if self.layout == *layout => {}
+            _ => return Some(format!("its layout is {}, not {layout}", self.layout)),
+        }
+        if self.plan.ties != ties {
+            return Some(format!("it {}, and this {ties}", self.plan.ties));
         }
         (self.input != input).then(|| format!("its input is in {}, not in {input}", self.input))
     }
@@ -88,6 +104,7 @@ impl Job {
                     .is_some_and(|cells| cells < 1 << 31)
         };
         let sound = plan.workers > 0
+            && layout.is_fixed() == self.table.is_none()
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()
             && u64::from(plan.runs) <= Input::from(files).weight().max(1)

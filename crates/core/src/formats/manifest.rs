@@ -5,10 +5,16 @@ use serde::{Deserialize, Serialize};
 use super::Damage;
 use super::job::Job;
 use crate::names::{JobId, Series};
-use crate::records::{Checksum, Layout, Summary, Totals};
+use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
+use crate::table::{Column, Profile, Table, key};
 
 /// The manifest's own version. Other programs read it, so it does not move with the other formats.
-const MANIFEST_FORMAT: u64 = 1;
+/// This is that of a result whose files are the input's fixed-width records, end to end.
+const PLAIN_FORMAT: u64 = 1;
+/// The version of any other: a table, or a result of [`Ties`].
+const ENCODED_FORMAT: u64 = 2;
+/// How much of a key a manifest has, which is all of any fixed-width key.
+pub const KEY_BYTES: usize = Fixed::MAX_KEY_SIZE;
 
 /// The result of a job: its files, which hold the input's records in key order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +30,21 @@ pub struct Manifest {
     /// How the files divide into records.
     #[serde(flatten)]
     pub layout: Layout,
+    /// The table that was sorted, if the records are rows. The files are [its result](Table::of_result).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<Table>,
+    /// Their columns, if they are known.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub schema: Vec<Column>,
+    /// What the input showed of its columns, if the files are Parquet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profile: Option<Profile>,
+    /// What was done about equal keys.
+    #[serde(default, skip_serializing_if = "Ties::are_ignored")]
+    pub ties: Ties,
+    /// The records that were left out, if only the first of each key was to be kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped: Option<Totals>,
     /// Files beside the input that hold bytes but were not sorted.
     pub skipped: Vec<String>,
     /// The files, in order.
@@ -41,12 +62,21 @@ pub struct File {
     pub records: u64,
     /// The checksum of its records.
     pub checksum: Checksum,
-    /// The key of its first record.
+    /// The key of its first record, or its first [`KEY_BYTES`].
     #[serde(with = "hex")]
     pub first_key: Vec<u8>,
-    /// The key of its last record.
+    /// That of its last record.
     #[serde(with = "hex")]
     pub last_key: Vec<u8>,
+    /// The values in `first_key` as text, if the records are rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_values: Vec<Option<String>>,
+    /// Those in `last_key`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_values: Vec<Option<String>>,
+    /// The CRC-32 of its bytes, from format 2 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crc32: Option<u32>,
 }
 
 /// What the parts of a job must add up to.
@@ -56,7 +86,15 @@ pub struct Expected {
     pub job: JobId,
     /// How the parts divide into records.
     pub layout: Layout,
-    /// How many there are.
+    /// The table that they are the result of, if any.
+    pub table: Option<Table>,
+    /// Its columns, if they are known.
+    pub schema: Vec<Column>,
+    /// What its rows showed of their columns, if the parts are Parquet.
+    pub profile: Option<Profile>,
+    /// What was done about equal keys.
+    pub ties: Ties,
+    /// How many there are, with those that came out blank.
     pub parts: u32,
     /// The size of the input.
     pub bytes: u64,
@@ -73,6 +111,10 @@ impl Expected {
         Self {
             job: job.id,
             layout: job.layout,
+            table: job.table.clone(),
+            schema: Vec::new(),
+            profile: None,
+            ties: job.plan.ties,
             parts,
             bytes: job.bytes(),
             read,
@@ -87,27 +129,80 @@ impl Expected {
             parts.iter().all(|part| part.disorder.is_none()),
             "a file is out of order",
         )?;
-        let written = || parts.iter().map(|part| part.totals).sum();
-        let read = self.read.unwrap_or_else(written);
-        let record_bytes = self.layout.record_size() as u64;
-        let file = |(part, cell): (Summary, u32)| File {
-            path: Series::Parts.name(self.job, cell),
-            bytes: part.totals.records.saturating_mul(record_bytes),
-            records: part.totals.records,
-            checksum: part.totals.checksum,
-            first_key: part.first_key,
-            last_key: part.last_key,
-        };
+        let encoded = || parts.iter().filter_map(|part| part.encoded.as_deref());
+        let taken = |part: &Summary| part.encoded.as_ref().map_or(part.totals, |it| it.taken);
+        let taken: Totals = parts.iter().map(taken).sum();
+        if let Some(read) = self.read.filter(|&read| read != taken) {
+            return Err(Damage::new(format!(
+                "the files hold {taken}, but the input had {read}"
+            )));
+        }
+        let kept: Totals = parts.iter().map(|part| part.totals).sum();
+        let dropped: Totals = encoded().map(|encoded| encoded.dropped).sum();
+        Damage::unless(
+            kept.records.checked_add(dropped.records) == Some(taken.records),
+            "the records that were kept and dropped are not those that were read",
+        )?;
+        Damage::unless(
+            !self.layout.is_fixed()
+                || taken.records.checked_mul(self.layout.unit()) == Some(self.bytes),
+            "the count of records does not match the input's size",
+        )?;
+        let files = parts.into_iter().zip(0..);
+        let files: Vec<_> = files
+            .filter(|(part, _)| self.is_plain() || part.totals.records > 0)
+            .map(|(part, cell)| self.file(cell, part))
+            .collect();
         let manifest = Manifest {
-            format: MANIFEST_FORMAT,
-            records: read.records,
-            bytes: self.bytes,
-            checksum: read.checksum,
+            format: if self.is_plain() {
+                PLAIN_FORMAT
+            } else {
+                ENCODED_FORMAT
+            },
+            records: kept.records,
+            bytes: files
+                .iter()
+                .map(|file| file.bytes)
+                .fold(0, u64::saturating_add),
+            checksum: kept.checksum,
             layout: self.layout,
+            table: self.table.clone(),
+            schema: self.schema.clone(),
+            profile: self.profile.clone(),
+            ties: self.ties,
+            dropped: self.ties.unique.then_some(dropped),
             skipped: self.skipped.clone(),
-            files: parts.into_iter().zip(0..).map(file).collect(),
+            files,
         };
         manifest.check().map(|()| manifest)
+    }
+
+    /// Whether the parts are the input's fixed-width records, end to end, and so are never blank.
+    pub fn is_plain(&self) -> bool {
+        self.layout.is_fixed() && self.ties.are_ignored()
+    }
+
+    /// The name of the part of `cell`.
+    pub fn name(&self, cell: u32) -> String {
+        Series::Parts.file_name(self.job, cell, self.table.as_ref())
+    }
+
+    fn file(&self, cell: u32, part: Summary) -> File {
+        let values = |encoded| match &self.table {
+            Some(table) => key::decode(&table.keys, encoded),
+            None => Vec::new(),
+        };
+        File {
+            path: self.name(cell),
+            bytes: part.file_bytes(&self.layout),
+            records: part.totals.records,
+            checksum: part.totals.checksum,
+            first_values: values(&part.first_key),
+            last_values: values(&part.last_key),
+            crc32: part.encoded.map(|encoded| encoded.crc32),
+            first_key: part.first_key,
+            last_key: part.last_key,
+        }
     }
 }
 
@@ -119,6 +214,7 @@ impl File {
             first_key: self.first_key.clone(),
             last_key: self.last_key.clone(),
             disorder: None,
+            encoded: None,
         }
     }
 
@@ -151,9 +247,9 @@ impl Manifest {
             format: u64,
         }
         let Version { format } = serde_json::from_slice(bytes).map_err(Damage::new)?;
-        if format != MANIFEST_FORMAT {
+        if !matches!(format, PLAIN_FORMAT | ENCODED_FORMAT) {
             return Err(Damage::new(format!(
-                "it has format {format}, and this version of skysort reads format {MANIFEST_FORMAT}"
+                "it has format {format}, and this version of skysort reads format {ENCODED_FORMAT}"
             )));
         }
         let manifest: Self = serde_json::from_slice(bytes).map_err(Damage::new)?;
@@ -161,9 +257,13 @@ impl Manifest {
     }
 
     fn check(&self) -> Result<(), Damage> {
-        let holds = |bytes, records| {
-            self.layout.floor(bytes) == bytes && self.layout.count(bytes) == records
+        let holds = |bytes, records: u64| {
+            !self.layout.is_fixed() || records.checked_mul(self.layout.unit()) == Some(bytes)
         };
+        Damage::unless(
+            self.layout.is_fixed() == self.table.is_none(),
+            "its layout does not fit its table",
+        )?;
         let written: Totals = self.files.iter().map(File::totals).sum();
         if written != self.totals() {
             return Err(Damage::new(format!(
@@ -185,7 +285,7 @@ impl Manifest {
             Damage::unless(inside, "a file lies outside the manifest's folder")?;
             let whole_keys = [&file.first_key, &file.last_key]
                 .iter()
-                .all(|key| key.len() == self.layout.key_size());
+                .all(|key| !self.layout.is_fixed() || key.len() == self.layout.key_size());
             Damage::unless(
                 whole_keys && file.first_key <= file.last_key,
                 "a file's keys are not a range",

@@ -7,12 +7,11 @@ use super::Damage;
 use super::frame::{Framer, HEADER_BYTES};
 use crate::cuts::Cut;
 use crate::input::Intake;
-use crate::records::{Layout, Place, Point};
+use crate::records::{Place, Point};
 
 /// Encodes and decodes the rows of one merge.
 #[derive(Clone, Copy, Debug)]
 pub struct Rows {
-    key_size: usize,
     sources: usize,
 }
 
@@ -22,32 +21,23 @@ const NO_POINT: u32 = u32::MAX;
 
 impl Rows {
     /// The codec for a merge of `sources` sources.
-    pub fn new(layout: &Layout, sources: u32) -> Self {
+    pub fn new(sources: u32) -> Self {
         Self {
-            key_size: layout.key_size(),
             sources: sources as usize,
         }
     }
 
     /// Bytes in each row.
     pub fn row_bytes(self) -> u64 {
-        (HEADER_BYTES + self.key_size + 4 + 2 * PLACE_BYTES * self.sources) as u64
+        (HEADER_BYTES + 4 + 2 * PLACE_BYTES * self.sources) as u64
     }
 
     /// A whole shard.
     pub fn encode(self, framer: Framer, cuts: &[Cut], intake: Intake) -> Vec<u8> {
         let mut shard = Vec::new();
         for cut in cuts {
-            let mut row = cut
-                .point
-                .as_ref()
-                .map_or(vec![0; self.key_size], |point| point.key.clone());
-            row.extend(
-                cut.point
-                    .as_ref()
-                    .map_or(NO_POINT, |point| point.source)
-                    .to_le_bytes(),
-            );
+            let source = cut.point.map_or(NO_POINT, |point| point.source);
+            let mut row = source.to_le_bytes().to_vec();
             let places = cut
                 .straddles
                 .iter()
@@ -70,8 +60,7 @@ impl Rows {
             (HEADER_BYTES + row.len()) as u64 == self.row_bytes(),
             "a cut has the wrong size",
         )?;
-        let (key, words) = row.split_at(self.key_size);
-        let words: Vec<u32> = words
+        let words: Vec<u32> = row
             .as_chunks()
             .0
             .iter()
@@ -91,7 +80,6 @@ impl Rows {
                     .get(source as usize)
                     .ok_or_else(|| Damage::new("a cut names no source"))?;
                 Some(Point {
-                    key: key.to_vec(),
                     source,
                     place: own.start,
                 })

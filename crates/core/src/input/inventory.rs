@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{InputFile, Matcher, Refusal, Roster, StorageClass, is_hidden};
 use crate::formats::manifest::Manifest;
-use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK};
+use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK, without_extension};
 use crate::records::Layout;
 
 /// Stands for the name of any part.
@@ -112,7 +112,8 @@ impl<'a> Inventory<'a> {
         layout: &Layout,
     ) -> Result<(), Refusal> {
         let url = format!("{}{folder}", self.folder);
-        if manifest.layout.record_size() != layout.record_size() {
+        let are_fixed = manifest.layout.is_fixed() && layout.is_fixed();
+        if are_fixed && manifest.layout.record_size() != layout.record_size() {
             return Err(Refusal::RecordSize {
                 manifest: format!("{url}{MANIFEST}"),
                 found: manifest.layout.record_size(),
@@ -228,7 +229,7 @@ fn split_name(path: &str) -> (&str, &str) {
 fn is_part(name: &str) -> bool {
     let fields = name
         .strip_prefix(PART)
-        .and_then(|rest| rest.strip_suffix(".dat")?.split_once('-'));
+        .and_then(|rest| without_extension(rest)?.split_once('-'));
     fields.is_some_and(|(job, cell)| {
         job.len() == 12
             && hex::decode(job).is_ok()

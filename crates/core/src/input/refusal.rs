@@ -55,6 +55,8 @@ pub enum Refusal {
         "{0} has no checksum and the endpoint has no TLS, so a byte that changed on the way would go unnoticed"
     )]
     Unchecked(String),
+    #[error("{0}")]
+    Table(String),
 }
 
 fn wildcard_hint(input: &str) -> &'static str {

@@ -67,12 +67,23 @@ impl Sequence {
     }
 
     /// The offset of the record that has `weight` before it. It depends only on the file that it
-    /// falls in.
+    /// falls in. In a table it is only near a row: workers find the exact place.
     pub fn offset(&self, layout: &Layout, weight: u64) -> u64 {
         let number = self.starts.partition_point(|start| start.weight <= weight) - 1;
         let start = self.starts[number];
         let file_bytes = self.files.get(number).map_or(0, |file| file.bytes);
-        start.bytes + layout.floor(weight - start.weight).min(file_bytes)
+        let inside = layout.floor(weight - start.weight).min(file_bytes);
+        match layout {
+            Layout::Rows { rows } if rows.whole_files => {
+                start.bytes
+                    + if inside > file_bytes / 2 {
+                        file_bytes
+                    } else {
+                        0
+                    }
+            }
+            _ => start.bytes + inside,
+        }
     }
 
     /// The pieces of files that make up `bytes`.

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::{Files, Filter, Refusal, Skipped, StoredList};
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
-use crate::records::{Layout, Sorter};
+use crate::records::{Fixed, Layout, Sorter};
+use crate::table::{self, Table};
 
 /// How many keys a [`Sample`] shows.
 const KEYS: usize = 3;
@@ -18,6 +19,8 @@ pub struct SurveyTask {
     pub inputs: Vec<String>,
     /// Which of their files count.
     pub filter: Filter,
+    /// What the user says of them, if they are a table.
+    pub table: Option<table::Request>,
     /// The list that an existing job has pinned, to compare with.
     pub pinned: Option<StoredList>,
     /// Whether to store the list under the job's OUTPUT. Nothing else is ever written.
@@ -29,7 +32,7 @@ pub struct SurveyTask {
 #[serde(rename_all = "snake_case")]
 pub enum Finding {
     /// The input can be sorted.
-    Sound(Survey),
+    Sound(Box<Survey>),
     /// It cannot.
     Refused(Refusal),
     /// It has more files than the surveyor had room for.
@@ -54,6 +57,10 @@ pub struct Survey {
 /// What a few blocks of the input look like.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
+    /// How its records are laid out.
+    pub layout: Layout,
+    /// The table that it is, if one was asked for.
+    pub table: Option<Table>,
     /// The keys of its first records.
     pub keys: Vec<Vec<u8>>,
     /// How many times smaller LZ4 makes the blocks, once each is sorted. It is 1 if they would be
@@ -89,10 +96,12 @@ impl Sample {
             plain.max(1) as f64 / stored.max(1) as f64
         };
         let records = blocks.iter().flat_map(|block| layout.records(block));
+        let keys = records.take(KEYS).map(|record| layout.key(record));
         Self {
-            keys: records
-                .take(KEYS)
-                .map(|record| layout.key(record).to_vec())
+            layout: *layout,
+            table: None,
+            keys: keys
+                .map(|key| key[..key.len().min(Fixed::MAX_KEY_SIZE)].to_vec())
                 .collect(),
             lz4_ratio: ratio(Codec::Lz4),
             zstd_ratio: ratio(Codec::Zstd),

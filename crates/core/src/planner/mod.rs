@@ -18,7 +18,7 @@ use crate::budget::Budget;
 use crate::input::Input;
 use crate::plan::Plan;
 use crate::platform::Platform;
-use crate::records::Layout;
+use crate::records::{Layout, Ties};
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
@@ -30,9 +30,9 @@ pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 8;
 pub struct Problem {
     /// How bytes divide into records.
     pub layout: Layout,
-    /// The input's size.
+    /// The size of the input's records.
     pub bytes: u64,
-    /// Its [weight](Input::weight).
+    /// Its [weight](Input::weight), likewise.
     pub weight: u64,
     /// How many files it has.
     pub files: u64,
@@ -46,6 +46,8 @@ pub struct Problem {
     pub passes: Option<u8>,
     /// The size of the result's files.
     pub file_bytes: Option<u64>,
+    /// What the last merge does about equal keys.
+    pub ties: Ties,
 }
 
 /// Which of time and money matters more.
@@ -93,14 +95,15 @@ impl Problem {
     pub fn new(layout: Layout, input: &Input) -> Self {
         Self {
             layout,
-            bytes: input.bytes(),
-            weight: input.weight(),
+            bytes: layout.decoded_bytes(input.bytes()),
+            weight: layout.decoded_bytes(input.weight()),
             files: input.files(),
             ratios: Ratios::NONE,
             prefer: Prefer::default(),
             workers: None,
             passes: None,
             file_bytes: None,
+            ties: Ties::default(),
         }
     }
 }

@@ -33,13 +33,16 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
         .is_none_or(|bytes| bytes >= problem.bytes);
     let is_one_task =
         problem.bytes <= split_bytes(problem, memory_bytes, 1) && problem.weight <= MAX_TASK_WEIGHT;
-    let fits = memory_bytes <= platform.memory_bytes && is_one_file && is_one_task;
+    // Only a merge can end a table's files, or look at equal keys.
+    let is_plain = problem.layout.is_fixed() && problem.ties.are_ignored();
+    let fits = memory_bytes <= platform.memory_bytes && is_one_file && is_one_task && is_plain;
     (fits || problem.bytes == 0).then_some(Plan {
         workers: 1,
         memory_bytes,
         runs: 1,
         run_bytes: None,
         merges: Vec::new(),
+        ties: problem.ties,
     })
 }
 
@@ -55,6 +58,7 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         runs,
         run_bytes: Some(problem.layout.floor(largest_run)),
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
+        ties: problem.ties,
     })
 }
 
@@ -249,13 +253,13 @@ impl BlockNeeds<'_> {
         } = *self;
         let layout = self.problem.layout;
         let fan_in = u64::from(self.fan_in);
-        let entry_bytes = layout.key_size() as u64 + 6;
+        let entry_bytes = Index::entry_bytes(&layout);
         let most_entries = budget.index_bytes() / entry_bytes / 10 * 9 + 1;
         let least = indexed_bytes
             .div_ceil(most_entries)
             .max(16 * entry_bytes)
             .max(1024);
-        let least = least.next_multiple_of(layout.record_size() as u64);
+        let least = least.next_multiple_of(layout.unit());
         // Larger blocks make a merge read more beyond its range, and smaller ones make more index.
         let best = (entry_bytes * self.source_bytes).isqrt();
         let most = budget

@@ -4,187 +4,221 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// Fixed-width records, ordered by an unsigned bytewise comparison of one field.
+use super::framing::{Framing, Rows};
+use super::{Fixed, LayoutError, Row};
+
+/// The records that runs and merges are made of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Unchecked")]
-pub struct Layout {
-    record_size: usize,
-    key_offset: usize,
-    key_size: usize,
+#[serde(untagged, try_from = "Unchecked")]
+pub enum Layout {
+    /// The input's own.
+    Fixed(Fixed),
+    /// [`Row`]s, decoded from a [table](crate::table).
+    Rows {
+        /// What they are likely to be.
+        rows: RowEstimate,
+    },
 }
 
-/// Why three numbers are not a [`Layout`].
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LayoutError {
-    /// The record is empty or too large.
-    #[error("the record size is {0}, but must be from 1 to {max} bytes", max = Layout::MAX_RECORD_SIZE)]
-    RecordSize(usize),
-    /// The key is empty or too large.
-    #[error("the key size is {0}, but must be from 1 to {max} bytes", max = Layout::MAX_KEY_SIZE)]
-    KeySize(usize),
-    /// The key ends after the record.
-    #[error("a key of {1} bytes at offset {0} lies outside a record of {2} bytes")]
-    KeyOutside(usize, usize, usize),
+/// What a sample of a table showed. Plans are made from it, but no result depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowEstimate {
+    /// The mean size of a row.
+    pub row_bytes: u32,
+    /// The mean size of a key.
+    pub key_bytes: u32,
+    /// The size of the rows, in percent of the size of the input.
+    pub expansion_percent: u32,
+    /// Whether files are compressed as a whole, so that splits had better not divide them.
+    pub whole_files: bool,
 }
-
-/// How many leading bytes of a key a [`tag`] holds.
-const TAG_KEY_BYTES: usize = 12;
 
 impl Layout {
-    /// The largest record, in bytes.
-    pub const MAX_RECORD_SIZE: usize = 1 << 20;
-    /// The largest key, in bytes: two of them, in hex, must fit in an object's 2 KB of metadata.
-    pub const MAX_KEY_SIZE: usize = 256;
-
-    /// Checks that the key lies inside the record, and both within the limits.
+    /// Fixed-width records, if the key lies inside the record and both are within the limits.
     pub fn new(
         record_size: usize,
         key_offset: usize,
         key_size: usize,
     ) -> Result<Self, LayoutError> {
-        if !(1..=Self::MAX_RECORD_SIZE).contains(&record_size) {
-            Err(LayoutError::RecordSize(record_size))
-        } else if !(1..=Self::MAX_KEY_SIZE).contains(&key_size) {
-            Err(LayoutError::KeySize(key_size))
-        } else if key_offset.saturating_add(key_size) > record_size {
-            Err(LayoutError::KeyOutside(key_offset, key_size, record_size))
-        } else {
-            Ok(Self {
-                record_size,
-                key_offset,
-                key_size,
-            })
-        }
+        Fixed::new(record_size, key_offset, key_size).map(Self::Fixed)
     }
 
-    /// Bytes in a record.
+    /// Whether every record has [`record_size`](Self::record_size).
+    pub fn is_fixed(&self) -> bool {
+        matches!(self, Self::Fixed(_))
+    }
+
+    /// Bytes in a record. Of rows it is an estimate.
     pub fn record_size(&self) -> usize {
-        self.record_size
+        match self {
+            Self::Fixed(fixed) => fixed.record_size,
+            Self::Rows { rows } => rows.row_bytes.max(1) as usize,
+        }
     }
 
     /// Bytes before the key in a record.
     pub fn key_offset(&self) -> usize {
-        self.key_offset
+        match self {
+            Self::Fixed(fixed) => fixed.key_offset,
+            Self::Rows { .. } => Row::HEADER_BYTES,
+        }
     }
 
-    /// Bytes in a key.
+    /// Bytes in a key. Of rows it is an estimate.
     pub fn key_size(&self) -> usize {
-        self.key_size
+        match self {
+            Self::Fixed(fixed) => fixed.key_size,
+            Self::Rows { rows } => rows.key_bytes as usize,
+        }
     }
 
-    /// The largest size up to `bytes` that holds whole records.
+    /// What the size of whole records is always a multiple of.
+    pub fn unit(&self) -> u64 {
+        match self {
+            Self::Fixed(fixed) => fixed.record_size as u64,
+            Self::Rows { .. } => 1,
+        }
+    }
+
+    /// The largest size up to `bytes` that whole records can have.
     pub fn floor(&self, bytes: u64) -> u64 {
-        bytes - bytes % self.record_size as u64
+        bytes - bytes % self.unit()
     }
 
-    /// A buffer size near `bytes` that holds whole records, at least one.
+    /// A size near `bytes` that whole records can have, other than 0.
     pub fn fit(&self, bytes: u64) -> u64 {
-        self.floor(bytes).max(self.record_size as u64)
+        self.floor(bytes).max(self.unit())
     }
 
-    /// How many records `bytes` bytes hold.
+    /// How many records `bytes` bytes hold. Of rows it is an estimate.
     pub fn count(&self, bytes: u64) -> u64 {
-        bytes / self.record_size as u64
+        bytes / self.record_size() as u64
     }
 
-    /// The records in `bytes`.
-    pub fn records<'a>(&self, bytes: &'a [u8]) -> std::slice::ChunksExact<'a, u8> {
-        bytes.chunks_exact(self.record_size)
+    /// The size of the records in `input_bytes` of input. Of rows it is an estimate.
+    pub fn decoded_bytes(&self, input_bytes: u64) -> u64 {
+        match self {
+            Self::Fixed(_) => input_bytes,
+            Self::Rows { rows } => {
+                (input_bytes.saturating_mul(rows.expansion_percent.max(1).into())).div_ceil(100)
+            }
+        }
+    }
+
+    /// Whether `bytes` is whole records and nothing else.
+    pub fn are_whole(&self, bytes: &[u8]) -> bool {
+        match self {
+            Self::Fixed(fixed) => bytes.len().is_multiple_of(fixed.record_size),
+            Self::Rows { .. } => Row::are_whole(bytes),
+        }
+    }
+
+    /// The whole records in `bytes`. Rows must all be whole.
+    #[inline]
+    pub fn records<'a>(&self, bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let layout = *self;
+        let mut bytes = &bytes[..self.floor(bytes.len() as u64) as usize];
+        std::iter::from_fn(move || {
+            let record = (!bytes.is_empty()).then(|| layout.record(bytes))?;
+            bytes = &bytes[record.len()..];
+            Some(record)
+        })
+    }
+
+    /// How many records there are in `bytes`, which must be whole, and the last of them.
+    pub fn count_and_last<'a>(&self, bytes: &'a [u8]) -> Option<(u64, &'a [u8])> {
+        match self {
+            Self::Fixed(fixed) => {
+                let mut records = bytes.chunks_exact(fixed.record_size);
+                Some((records.len() as u64, records.next_back()?))
+            }
+            Self::Rows { .. } => (1..).zip(self.records(bytes)).last(),
+        }
     }
 
     /// The record that `bytes` starts with.
     #[inline]
     pub fn record<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
-        &bytes[..self.record_size]
+        match self {
+            Self::Fixed(fixed) => fixed.record(bytes),
+            Self::Rows { .. } => Rows.record(bytes),
+        }
     }
 
     /// The key of the record that `bytes` starts with.
     #[inline]
     pub fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
-        &bytes[self.key_offset..][..self.key_size]
+        match self {
+            Self::Fixed(fixed) => fixed.key(bytes),
+            Self::Rows { .. } => Rows.key(bytes),
+        }
+    }
+
+    /// What the input had of `record`, which is what checksums are of.
+    #[inline]
+    pub fn payload<'a>(&self, record: &'a [u8]) -> &'a [u8] {
+        match self {
+            Self::Fixed(_) => record,
+            Self::Rows { .. } => Row::at(record).payload,
+        }
     }
 
     pub(super) fn key_mut<'a>(&self, record: &'a mut [u8]) -> &'a mut [u8] {
-        &mut record[self.key_offset..][..self.key_size]
+        &mut record[self.key_offset()..][..self.key_size()]
     }
-
-    /// The [`tag`] of the record that `bytes` starts with.
-    #[inline]
-    pub(super) fn tag(&self, bytes: &[u8], tie_break: u32) -> u128 {
-        match bytes[self.key_offset..].first_chunk() {
-            Some(wide) => {
-                let mask = u128::MAX << (128 - 8 * self.key_size.min(TAG_KEY_BYTES));
-                u128::from_be_bytes(*wide) & mask | u128::from(tie_break)
-            }
-            None => tag(self.key(bytes), tie_break),
-        }
-    }
-
-    /// The number of the first record of `bytes` whose key is less than the one before it.
-    pub(super) fn first_disorder(&self, bytes: &[u8]) -> Option<usize> {
-        let (mut before, mut tag_before) = (bytes, 0);
-        self.records(bytes).position(|record| {
-            let tag = self.tag(record, 0);
-            let less = tag < tag_before
-                || !self.tags_decide() && tag == tag_before && self.key(record) < self.key(before);
-            (before, tag_before) = (record, tag);
-            less
-        })
-    }
-
-    /// Whether tags hold whole keys, so that comparing tags is all it takes to order records.
-    #[inline]
-    pub(super) fn tags_decide(&self) -> bool {
-        self.key_size <= TAG_KEY_BYTES
-    }
-}
-
-/// An integer that orders like the start of `key` and then like `tie_break`, which is its low 32 bits.
-pub(super) fn tag(key: &[u8], tie_break: u32) -> u128 {
-    let mut wide = [0; 16];
-    let len = key.len().min(TAG_KEY_BYTES);
-    wide[..len].copy_from_slice(&key[..len]);
-    u128::from_be_bytes(wide) | u128::from(tie_break)
-}
-
-/// Whether two tags come from keys that start alike.
-#[inline]
-pub(super) fn same_start(a: u128, b: u128) -> bool {
-    (a ^ b) >> 32 == 0
 }
 
 impl Default for Layout {
-    /// The Sort Benchmark's layout: 100-byte records that start with a 10-byte key.
+    fn default() -> Self {
+        Self::Fixed(Fixed::default())
+    }
+}
+
+impl Default for RowEstimate {
+    /// For a table of which nothing is known: clicks as plain text.
     fn default() -> Self {
         Self {
-            record_size: 100,
-            key_offset: 0,
-            key_size: 10,
+            row_bytes: 125,
+            key_bytes: 20,
+            expansion_percent: 125,
+            whole_files: false,
         }
+    }
+}
+
+impl From<RowEstimate> for Layout {
+    fn from(rows: RowEstimate) -> Self {
+        Self::Rows { rows }
     }
 }
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "records of {} bytes, with a key of {} bytes at offset {}",
-            self.record_size, self.key_size, self.key_offset
-        )
+        match self {
+            Self::Fixed(fixed) => fixed.fmt(f),
+            Self::Rows { .. } => f.write_str("the rows of a table"),
+        }
     }
 }
 
 #[derive(Deserialize)]
 struct Unchecked {
+    #[serde(default)]
     record_size: usize,
+    #[serde(default)]
     key_offset: usize,
+    #[serde(default)]
     key_size: usize,
+    rows: Option<RowEstimate>,
 }
 
 impl TryFrom<Unchecked> for Layout {
     type Error = LayoutError;
 
     fn try_from(raw: Unchecked) -> Result<Self, LayoutError> {
-        Self::new(raw.record_size, raw.key_offset, raw.key_size)
+        match raw.rows {
+            Some(rows) => Ok(rows.into()),
+            None => Self::new(raw.record_size, raw.key_offset, raw.key_size),
+        }
     }
 }

@@ -4,7 +4,8 @@ use cmov::Cmov as _;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
-use super::layout::{same_start, tag};
+use super::code;
+use super::framing::{Framing, Rows, same_key_bits};
 
 /// Where a block starts in a source, which is a sequence of objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,11 +19,10 @@ pub struct Place {
 /// A point in the total order of a merge: just before the first record of one block.
 ///
 /// Records compare by key, then source, then position in the source. That is input order for equal keys, so a
-/// point can divide the records of one key as well as any others.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// point can divide the records of one key as well as any others. It needs no key: a merge has come to it when that
+/// record is next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Point {
-    /// The key of the block's first record.
-    pub key: Vec<u8>,
     /// The number of the block's source.
     pub source: u32,
     /// Where the block lies in that source.
@@ -46,13 +46,16 @@ const PREFETCH_RECORDS: usize = 3;
 
 /// Merges sorted sources of blocks, stably, with a tree of losers.
 ///
-/// Every node holds the tag of the record that lost there: the start of its key, then its source. So a record
-/// costs one walk from a leaf to the root over integers, and one copy.
+/// Every node holds the tag of the record that lost there: its key, or if that is too long its [`code`] against the
+/// record that beat it, and then its source. So a record costs one walk from a leaf to the root over integers, and
+/// one copy.
 pub struct Merger<S, B> {
     layout: Layout,
     heads: Vec<Head<S, B>>,
     /// The winner at 0 and the losers at `1..heads.len()`. The leaf of source `s` would be at `heads.len() + s`.
     tree: Vec<u128>,
+    /// The key of the last record of a block that has been let go.
+    last_key: Vec<u8>,
 }
 
 struct Head<S, B> {
@@ -68,6 +71,25 @@ impl<S, B: AsRef<[u8]>> Head<S, B> {
             .as_ref()
             .map_or(&[], |block| &block.records.as_ref()[self.at..])
     }
+
+    /// The point at the start of its block, if it is the head of `source`.
+    fn point(&self, source: usize) -> Option<Point> {
+        Some(Point {
+            source: source as u32,
+            place: self.block.as_ref()?.place,
+        })
+    }
+
+    fn next_block<E>(&mut self) -> Result<(), E>
+    where
+        S: Iterator<Item = Result<Block<B>, E>>,
+    {
+        // The source may be waiting for this block's memory.
+        self.block = None;
+        self.block = self.source.next().transpose()?;
+        self.at = 0;
+        Ok(())
+    }
 }
 
 impl<S, B, E> Merger<S, B>
@@ -75,7 +97,7 @@ where
     S: Iterator<Item = Result<Block<B>, E>>,
     B: AsRef<[u8]>,
 {
-    /// Takes the first block of each of one or more sources.
+    /// Takes the first block of each source.
     pub fn new(layout: Layout, sources: impl IntoIterator<Item = S>) -> Result<Self, E> {
         let heads: Vec<_> = sources
             .into_iter()
@@ -85,118 +107,144 @@ where
                 at: 0,
             })
             .collect();
-        let count = heads.len();
         let mut merger = Self {
             layout,
+            tree: vec![SPENT; heads.len().max(1)],
             heads,
-            tree: vec![SPENT; count],
+            last_key: Vec::new(),
         };
-        let mut winners = vec![SPENT; 2 * count];
-        for source in 0..count {
-            winners[count + source] = merger.next_block(source)?;
+        match layout {
+            Layout::Fixed(fixed) => merger.build(fixed)?,
+            Layout::Rows { .. } => merger.build(Rows)?,
         }
-        for node in (1..count).rev() {
-            let (a, b) = (winners[2 * node], winners[2 * node + 1]);
-            (winners[node], merger.tree[node]) = if merger.precedes(a, b) {
-                (a, b)
-            } else {
-                (b, a)
-            };
-        }
-        merger.tree[0] = winners[1];
         Ok(merger)
     }
 
-    /// Copies the next records that come before `until` into `out`, and returns how many bytes that was.
-    /// It leaves room for another record only if there is none.
-    pub fn fill(&mut self, out: &mut [u8], until: Option<&Point>) -> Result<usize, E> {
-        // Tags below this are before `until` for certain. The few others get the full comparison.
-        let surely_before = until.map_or(SPENT, |p| {
-            tag(
-                &p.key,
-                if self.layout.tags_decide() {
-                    p.source
-                } else {
-                    0
-                },
-            )
-        });
+    /// Copies the next records that come before `until` into `out`, and returns how many bytes that was. It stops
+    /// only there, at the end, or at a record that does not fit.
+    pub fn fill(&mut self, out: &mut [u8], until: Option<Point>) -> Result<usize, E> {
         let mut filled = 0;
-        for slot in out.chunks_exact_mut(self.layout.record_size()) {
-            let winner = self.tree[0];
-            let source = winner as u32 as usize;
-            if winner >= surely_before
-                && (winner == SPENT || !until.is_some_and(|p| self.is_before(source, p)))
-            {
-                break;
-            }
-            let head = &mut self.heads[source];
-            let (record, rest) = head.rest().split_at(slot.len());
-            slot.copy_from_slice(record);
-            filled += slot.len();
-            prefetch(rest, PREFETCH_RECORDS * slot.len());
-            let next = (!rest.is_empty()).then(|| self.layout.tag(rest, source as u32));
-            head.at += slot.len();
-            let next = next.map_or_else(|| self.next_block(source), Ok)?;
-            self.replay(source, next);
-        }
+        self.take_while(until, |record| {
+            let slot = out.get_mut(filled..filled + record.len());
+            Ok(slot.is_some_and(|slot| {
+                slot.copy_from_slice(record);
+                filled += record.len();
+                true
+            }))
+        })?;
         Ok(filled)
     }
 
+    /// Offers `take` the records that come before `until`, until it declines one, which stays next. The sources
+    /// must include the block that `until` names.
+    #[inline]
+    pub fn take_while(
+        &mut self,
+        until: Option<Point>,
+        take: impl FnMut(&[u8]) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        match self.layout {
+            Layout::Fixed(fixed) => self.take_with(fixed, until, take),
+            Layout::Rows { .. } => self.take_with(Rows, until, take),
+        }
+    }
+
+    fn build(&mut self, framing: impl Framing) -> Result<(), E> {
+        let count = self.heads.len();
+        let mut winners = vec![SPENT; 2 * count];
+        for (source, head) in self.heads.iter_mut().enumerate() {
+            head.next_block()?;
+            winners[count + source] = tag(framing, head.rest(), None, source);
+        }
+        for node in (1..count).rev() {
+            (winners[node], self.tree[node]) =
+                self.play(framing, winners[2 * node], winners[2 * node + 1]);
+        }
+        self.tree[0] = winners.get(1).copied().unwrap_or(SPENT);
+        Ok(())
+    }
+
+    fn take_with(
+        &mut self,
+        framing: impl Framing,
+        until: Option<Point>,
+        mut take: impl FnMut(&[u8]) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        while self.tree[0] != SPENT {
+            let source = self.tree[0] as u32 as usize;
+            let head = &mut self.heads[source];
+            let record = framing.record(head.rest());
+            if head.at == 0 && head.point(source) == until || !take(record)? {
+                break;
+            }
+            let record_bytes = record.len();
+            let rest = &head.rest()[record_bytes..];
+            prefetch(rest, PREFETCH_RECORDS * record_bytes);
+            let mut winner = if rest.is_empty() {
+                self.leave_block(framing, source)?
+            } else {
+                let next = tag(framing, rest, Some(framing.key(record)), source);
+                head.at += record_bytes;
+                next
+            };
+            let mut node = (self.heads.len() + source) / 2;
+            while node > 0 {
+                (winner, self.tree[node]) = self.play(framing, winner, self.tree[node]);
+                node /= 2;
+            }
+            self.tree[0] = winner;
+        }
+        Ok(())
+    }
+
+    /// Moves `source` past the last record of its block, and returns its next tag.
     #[cold]
-    fn next_block(&mut self, source: usize) -> Result<u128, E> {
+    fn leave_block(&mut self, framing: impl Framing, source: usize) -> Result<u128, E> {
         let head = &mut self.heads[source];
-        // The source may be waiting for this block's memory.
-        head.block = None;
-        head.block = head.source.next().transpose()?;
-        head.at = 0;
-        Ok(if head.block.is_some() {
-            self.layout.tag(head.rest(), source as u32)
-        } else {
-            SPENT
-        })
+        framing.key(head.rest()).clone_into(&mut self.last_key);
+        head.next_block()?;
+        Ok(tag(framing, head.rest(), Some(&self.last_key), source))
     }
 
+    /// The tags of the winner and of the loser.
     #[inline(always)]
-    fn replay(&mut self, source: usize, mut winner: u128) {
-        let mut node = (self.heads.len() + source) / 2;
-        while node > 0 {
-            let rival = self.tree[node];
-            // Who wins is a coin toss. LLVM compiles every plain way to choose between two `u128`s to a branch,
-            // `select_unpredictable` included, and mispredicting that takes as long as all the rest.
-            let rival_wins = self.precedes(rival, winner).into();
-            self.tree[node].cmovnz(&winner, rival_wins);
-            winner.cmovnz(&rival, rival_wins);
-            node /= 2;
+    fn play(&self, framing: impl Framing, a: u128, b: u128) -> (u128, u128) {
+        if !framing.tags_decide() && same_key_bits(a, b) && a != SPENT && !code::is_duplicate(a) {
+            return self.play_by_key(framing, a, b);
         }
-        self.tree[0] = winner;
-    }
-
-    #[inline(always)]
-    fn precedes(&self, a: u128, b: u128) -> bool {
-        if !self.layout.tags_decide() && same_start(a, b) {
-            self.precedes_by_key(a, b)
-        } else {
-            a < b
-        }
+        // Who wins is a coin toss. LLVM compiles every plain way to choose between two `u128`s to a branch,
+        // `select_unpredictable` included, and mispredicting that takes as long as all the rest.
+        let (mut winner, mut loser) = (a, b);
+        let b_wins = (b < a).into();
+        winner.cmovnz(&b, b_wins);
+        loser.cmovnz(&a, b_wins);
+        (winner, loser)
     }
 
     #[inline(never)]
-    fn precedes_by_key(&self, a: u128, b: u128) -> bool {
-        let key = |tag: u128| self.layout.key(self.heads[tag as u32 as usize].rest());
-        if a == SPENT || b == SPENT {
-            a < b
+    fn play_by_key(&self, framing: impl Framing, a: u128, b: u128) -> (u128, u128) {
+        let key = |tag: u128| framing.key(self.heads[tag as u32 as usize].rest());
+        let (order, code) = code::break_tie(a, key(a), key(b));
+        let (winner, loser) = if order.then(a.cmp(&b)).is_lt() {
+            (a, b)
         } else {
-            (key(a), a) < (key(b), b)
-        }
+            (b, a)
+        };
+        (winner, code | u128::from(loser as u32))
     }
+}
 
-    fn is_before(&self, source: usize, point: &Point) -> bool {
-        let head = &self.heads[source];
-        let place = head.block.as_ref().map(|block| block.place);
-        (self.layout.key(head.rest()), source as u32, place)
-            < (&point.key, point.source, Some(point.place))
+/// The tag of the record that `bytes` starts with, if any. It follows the key `before` in `source`.
+#[inline(always)]
+fn tag(framing: impl Framing, bytes: &[u8], before: Option<&[u8]>, source: usize) -> u128 {
+    if bytes.is_empty() {
+        return SPENT;
     }
+    if framing.tags_decide() {
+        return framing.tag(bytes, 0, source as u32);
+    }
+    let key = framing.key(bytes);
+    before.map_or_else(|| code::first(key), |base| code::against(base, key)) | source as u128
 }
 
 /// Starts to load the two cache lines from `bytes[at]` on: hundreds of streams are too many for the processor to

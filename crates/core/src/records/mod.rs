@@ -1,15 +1,21 @@
 //! Records and the computations on them. Only [`Layout`] knows how bytes become records and keys.
 
+mod code;
+mod fixed;
+mod framing;
 mod generate;
 mod layout;
 mod merge;
 mod row;
 mod sort;
 mod summary;
+mod ties;
 
+pub use fixed::{Fixed, LayoutError};
 pub use generate::{Generator, Keys};
-pub use layout::{Layout, LayoutError};
+pub use layout::{Layout, RowEstimate};
 pub use merge::{Block, Merger, Place, Point};
 pub use row::Row;
 pub use sort::{Sorted, Sorter};
-pub use summary::{Checksum, Summary, Totals};
+pub use summary::{Checksum, Encoded, Summary, Totals};
+pub use ties::{Ending, Ties};

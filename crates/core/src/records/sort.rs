@@ -1,13 +1,19 @@
 //! The sort kernel.
 
 use super::Layout;
-use super::layout::same_start;
+use super::framing::{Framing, Rows, TAG_KEY_BYTES, common_prefix, same_key_bits};
+
+/// Fewer tags than this are not worth the tables of a counting sort.
+const FEWEST_COUNTED: usize = 512;
+/// So few records are compared by their keys sooner than they are given new tags.
+const MOST_COMPARED: usize = 4;
 
 /// Sorts chunks of records, stably.
 ///
-/// It sorts 16-byte tags, not records: the start of the key, then the record's offset, which keeps equal keys in
-/// input order. Keys too long for a tag are then put right within each stretch of tags that start alike. A chunk
-/// is meant to fit the processor's cache; a run is many chunks, put together by [`Merger`](super::Merger).
+/// It sorts 16-byte tags, not records: some of the key, then the record's offset, which keeps equal keys in input
+/// order. If keys are too long for a tag, it holds what follows the prefix that they all share, and each stretch of
+/// tags that come out alike is sorted again in the same way. A chunk is meant to fit the processor's cache; a run is
+/// many chunks, put together by [`Merger`](super::Merger).
 #[derive(Debug)]
 pub struct Sorter {
     layout: Layout,
@@ -25,26 +31,61 @@ impl Sorter {
         }
     }
 
-    /// The records of `chunk`, which must be under 4 GiB, in order.
+    /// The records of `chunk`, which must be whole and under 4 GiB, in order.
     pub fn sort<'a>(&'a mut self, chunk: &'a [u8]) -> Sorted<'a> {
-        let layout = self.layout;
-        let at = move |tag: &u128| &chunk[*tag as u32 as usize..];
-        self.tags.clear();
-        self.tags.extend(
-            (0..chunk.len())
-                .step_by(layout.record_size())
-                .map(|at| layout.tag(&chunk[at..], at as u32)),
-        );
-        sort_tags(&mut self.tags, &mut self.scratch);
-        if !layout.tags_decide() {
-            for alike in self.tags.chunk_by_mut(|a, b| same_start(*a, *b)) {
-                alike.sort_by_key(|tag| layout.key(at(tag)));
-            }
+        match self.layout {
+            Layout::Fixed(fixed) => self.sort_with(fixed, chunk),
+            Layout::Rows { .. } => self.sort_with(Rows, chunk),
         }
         Sorted {
-            layout,
+            layout: self.layout,
             chunk,
             tags: self.tags.iter(),
+        }
+    }
+
+    fn sort_with(&mut self, framing: impl Framing, chunk: &[u8]) {
+        self.tags.clear();
+        let mut offset = 0;
+        while offset < chunk.len() {
+            let rest = &chunk[offset..];
+            self.tags.push(framing.tag(rest, 0, offset as u32));
+            offset += framing.record(rest).len();
+        }
+        sort_tags(&mut self.tags, &mut self.scratch);
+        if !framing.tags_decide() {
+            sort_alike(framing, chunk, &mut self.tags, 0, &mut self.scratch);
+        }
+    }
+}
+
+/// Finishes the order of `tags`, which are sorted by the bytes of their keys that start at `depth`.
+fn sort_alike(
+    framing: impl Framing,
+    chunk: &[u8],
+    tags: &mut [u128],
+    depth: usize,
+    scratch: &mut Vec<u128>,
+) {
+    let record = |tag: u128| &chunk[tag as u32 as usize..];
+    let depth = depth + TAG_KEY_BYTES;
+    let rest = |tag: &u128| framing.key(record(*tag)).get(depth..).unwrap_or_default();
+    for alike in tags.chunk_by_mut(|a, b| same_key_bits(*a, *b)) {
+        if alike.len() <= MOST_COMPARED {
+            alike.sort_by_key(rest);
+            continue;
+        }
+        let first = rest(&alike[0]);
+        let shared = (alike[1..].iter()).fold(first.len(), |shared, tag| {
+            common_prefix(&first[..shared], rest(tag))
+        });
+        // No key is the start of another, so keys that share all of one are equal.
+        if shared < first.len() {
+            for tag in alike.iter_mut() {
+                *tag = framing.tag(record(*tag), depth + shared, *tag as u32);
+            }
+            sort_tags(alike, scratch);
+            sort_alike(framing, chunk, alike, depth + shared, scratch);
         }
     }
 }
@@ -57,17 +98,23 @@ pub struct Sorted<'a> {
     tags: std::slice::Iter<'a, u128>,
 }
 
-impl Sorted<'_> {
-    /// Copies the next records into `out`, and returns how many bytes that was. It leaves room for another record
-    /// only if there is none.
+impl<'a> Sorted<'a> {
+    #[inline]
+    fn peek(&self) -> Option<&'a [u8]> {
+        let offset = *self.tags.as_slice().first()? as u32 as usize;
+        Some(self.layout.record(&self.chunk[offset..]))
+    }
+
+    /// Copies the next records into `out`, and returns how many bytes that was. It stops only at the end, or at a
+    /// record that does not fit.
     pub fn fill(&mut self, out: &mut [u8]) -> usize {
         let mut filled = 0;
-        for slot in out.chunks_exact_mut(self.layout.record_size()) {
-            let Some(record) = self.next() else {
-                break;
-            };
+        while let Some(record) = self.peek()
+            && let Some(slot) = out.get_mut(filled..filled + record.len())
+        {
             slot.copy_from_slice(record);
-            filled += slot.len();
+            filled += record.len();
+            self.tags.next();
         }
         filled
     }
@@ -78,8 +125,9 @@ impl<'a> Iterator for Sorted<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
-        let offset = *self.tags.next()? as u32 as usize;
-        Some(self.layout.record(&self.chunk[offset..]))
+        let record = self.peek()?;
+        self.tags.next();
+        Some(record)
     }
 }
 
@@ -88,9 +136,13 @@ const DIGIT_BITS: u32 = 11;
 
 /// Two counting passes sort `tags` by the first 22 bits in which they differ. That leaves little to compare: random
 /// keys seldom agree in so many bits, and equal keys are still in order.
+#[inline(never)] // Its tables would otherwise be in every frame of a recursion.
 fn sort_tags(tags: &mut [u128], scratch: &mut Vec<u128>) {
     if tags.is_sorted() {
         return;
+    }
+    if tags.len() < FEWEST_COUNTED {
+        return tags.sort_unstable();
     }
     let differing = tags.iter().fold(0, |bits, tag| bits | (tag ^ tags[0]));
     // Tags that are out of order differ in their keys, which lie above the lowest 32 bits.

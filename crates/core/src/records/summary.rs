@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::iter::Sum;
+use std::ops::AddAssign;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
+use super::framing::{Framing, Rows};
 use crate::formats::Damage;
 
 /// valsort's checksum: the sum of every record's CRC-32. It does not depend on the records' order.
@@ -37,35 +39,90 @@ pub struct Summary {
     pub last_key: Vec<u8>,
     /// The number of the first record whose key is less than the one before it.
     pub disorder: Option<u64>,
+    /// The rest of what there is to say of a file that is not just its records, end to end.
+    pub encoded: Option<Box<Encoded>>,
+}
+
+/// A file of a table, or one that records were left out of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Encoded {
+    /// Its size.
+    pub bytes: u64,
+    /// The CRC-32 of its bytes.
+    pub crc32: u32,
+    /// The records that it accounts for, as they were read from the input.
+    pub taken: Totals,
+    /// Those of them that it leaves out, in the form that the others have in it.
+    pub dropped: Totals,
 }
 
 impl Totals {
+    /// Those of the one record that has this `payload`.
+    #[inline]
+    pub fn of(payload: &[u8]) -> Self {
+        Self {
+            records: 1,
+            checksum: Checksum(crc32fast::hash(payload).into()),
+        }
+    }
+
     /// Counts in the whole records of `bytes`.
     pub fn absorb(&mut self, layout: &Layout, bytes: &[u8]) {
         let fresh = crc32fast::Hasher::new();
         for record in layout.records(bytes) {
             let mut crc = fresh.clone();
-            crc.update(record);
+            crc.update(layout.payload(record));
             self.checksum.0 += u128::from(crc.finalize());
+            self.records += 1;
         }
-        self.records += layout.count(bytes.len() as u64);
     }
 }
 
 impl Summary {
     /// Takes in the next whole records of the sequence.
     pub fn absorb(&mut self, layout: &Layout, bytes: &[u8]) {
-        let Some(last) = layout.records(bytes).next_back() else {
+        let Some((_, last)) = layout.count_and_last(bytes) else {
             return;
         };
         let mut totals = Totals::default();
         totals.absorb(layout, bytes);
+        let disorder = match *layout {
+            Layout::Fixed(fixed) => first_disorder(fixed, bytes),
+            Layout::Rows { .. } => first_disorder(Rows, bytes),
+        };
         self.append(&Self {
             totals,
             first_key: layout.key(bytes).to_vec(),
             last_key: layout.key(last).to_vec(),
-            disorder: layout.first_disorder(bytes).map(|at| at as u64),
+            disorder,
+            encoded: None,
         });
+    }
+
+    /// Takes in the next record, which has `key` and adds up to `record`.
+    #[inline]
+    pub fn push(&mut self, key: &[u8], record: Totals) {
+        if self.totals.records == 0 {
+            key.clone_into(&mut self.first_key);
+        } else if key < &self.last_key[..] {
+            self.disorder.get_or_insert(self.totals.records);
+        }
+        key.clone_into(&mut self.last_key);
+        self.totals += record;
+    }
+
+    /// Cuts its keys to at most `key_bytes`. They keep their order, but may become equal.
+    pub fn clip(&mut self, key_bytes: usize) {
+        self.first_key.truncate(key_bytes);
+        self.last_key.truncate(key_bytes);
+    }
+
+    /// The size of the file that it describes, whose records have `layout`.
+    pub fn file_bytes(&self, layout: &Layout) -> u64 {
+        match &self.encoded {
+            Some(encoded) => encoded.bytes,
+            None => self.totals.records.saturating_mul(layout.unit()),
+        }
     }
 
     /// Takes in the summary of the records that come next in the sequence.
@@ -85,16 +142,41 @@ impl Summary {
             self.disorder = at.map(|at| self.totals.records + at);
         }
         self.last_key.clone_from(&next.last_key);
-        self.totals = [self.totals, next.totals].into_iter().sum();
+        self.totals += next.totals;
+    }
+}
+
+/// The number of the first record of `bytes` whose key is less than the one before it.
+fn first_disorder(framing: impl Framing, bytes: &[u8]) -> Option<u64> {
+    let (mut before, mut tag_before) = (bytes, 0);
+    let mut rest = bytes;
+    let mut number = 0;
+    while !rest.is_empty() {
+        let tag = framing.tag(rest, 0, 0);
+        let is_tied = !framing.tags_decide() && tag == tag_before;
+        if tag < tag_before || is_tied && framing.key(rest) < framing.key(before) {
+            return Some(number);
+        }
+        (before, tag_before) = (rest, tag);
+        rest = &rest[framing.record(rest).len()..];
+        number += 1;
+    }
+    None
+}
+
+impl AddAssign for Totals {
+    #[inline]
+    fn add_assign(&mut self, part: Self) {
+        self.records = self.records.saturating_add(part.records);
+        self.checksum.0 = self.checksum.0.wrapping_add(part.checksum.0);
     }
 }
 
 impl Sum for Totals {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        parts.fold(Self::default(), |sum, part| Self {
-            records: sum.records.saturating_add(part.records),
-            checksum: Checksum(sum.checksum.0.wrapping_add(part.checksum.0)),
-        })
+        let mut sum = Self::default();
+        parts.for_each(|part| sum += part);
+        sum
     }
 }
 
@@ -145,12 +227,17 @@ impl From<Summary> for String {
             first_key,
             last_key,
             disorder,
+            encoded,
         }: Summary,
     ) -> Self {
         let (first, last) = (hex::encode(first_key), hex::encode(last_key));
         let disorder = disorder.map(|at| format!("-{at}")).unwrap_or_default();
+        let encoded = encoded.map_or(String::new(), |encoded| {
+            let bytes = postcard::to_stdvec(&encoded).expect("numbers serialize");
+            format!("+{}", hex::encode(bytes))
+        });
         format!(
-            "{}-{}-{first}-{last}{disorder}",
+            "{}-{}-{first}-{last}{disorder}{encoded}",
             totals.records, totals.checksum
         )
     }
@@ -160,6 +247,16 @@ impl TryFrom<String> for Summary {
     type Error = Damage;
 
     fn try_from(text: String) -> Result<Self, Damage> {
+        let (text, encoded) = match text.split_once('+') {
+            Some((text, encoded)) => {
+                let bytes = hex::decode(encoded).map_err(Damage::new)?;
+                (
+                    text,
+                    Some(postcard::from_bytes(&bytes).map_err(Damage::new)?),
+                )
+            }
+            None => (&text[..], None),
+        };
         let fields: Vec<_> = text.splitn(5, '-').collect();
         let [records, checksum, first, last, disorder @ ..] = &fields[..] else {
             return Err(Damage::new("a summary has too few fields"));
@@ -176,6 +273,7 @@ impl TryFrom<String> for Summary {
                 .map(|at| at.parse())
                 .transpose()
                 .map_err(Damage::new)?,
+            encoded,
         })
     }
 }

@@ -126,6 +126,27 @@ pub struct Column {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile(pub String);
 
+/// A profile, and the first file that was seen to have it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// The file's URL.
+    pub file: String,
+    /// Its profile.
+    pub profile: Profile,
+}
+
+impl Witness {
+    /// A number that lists of `witnesses` share only if they have the same profiles.
+    pub fn id(witnesses: &[Self]) -> u64 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        for witness in witnesses {
+            digest.update(witness.profile.0.as_bytes());
+            digest.update(&[0]);
+        }
+        digest.finalize()
+    }
+}
+
 /// Whether two names of columns are the same but for case.
 pub fn is_same_name(a: &str, b: &str) -> bool {
     let lower = char::to_lowercase;

@@ -127,7 +127,7 @@ impl Case {
         let Ok(mut merger) = Merger::new(self.data.layout(), streams);
         let mut room = vec![0; self.records * self.data.record_size];
         let mut until = |cut: &Cut| {
-            let Ok(len) = merger.fill(&mut room, cut.point.as_ref());
+            let Ok(len) = merger.fill(&mut room, cut.point);
             room[..len].to_vec()
         };
         until(&cuts[0]);
@@ -178,7 +178,7 @@ proptest! {
     #[test]
     fn each_row_can_be_read_alone(case in cases()) {
         let (sources, framer) = (case.sources(), Framer::new("cuts"));
-        let (cuts, rows) = (case.cuts(&sources), Rows::new(&case.data.layout(), sources.len() as u32));
+        let (cuts, rows) = (case.cuts(&sources), Rows::new(sources.len() as u32));
         let shard = rows.encode(framer, &cuts, Intake::default());
         for (cut, mut row) in cuts.into_iter().zip(shard.chunks(rows.row_bytes() as usize)) {
             prop_assert_eq!(rows.take(framer, &mut row), Ok(cut));

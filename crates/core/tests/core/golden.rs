@@ -115,8 +115,8 @@ fn a_later_format_is_refused_by_its_number() {
             2,
         ),
         (
-            Manifest::decode(later("manifest.json", 2).as_bytes()).unwrap_err(),
-            1,
+            Manifest::decode(later("manifest.json", 3).as_bytes()).unwrap_err(),
+            2,
         ),
         (parsers::index(&index).unwrap_err(), 1),
     ];

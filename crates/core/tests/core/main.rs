@@ -10,4 +10,5 @@ mod kernels;
 mod parsers;
 mod plans;
 mod proof;
+mod rows;
 mod samples;

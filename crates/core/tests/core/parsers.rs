@@ -140,10 +140,7 @@ pub fn digest(bytes: &[u8]) -> Result<(Intake, Vec<Index>), Damage> {
 }
 
 pub fn shard(mut bytes: &[u8]) -> Result<(Vec<Cut>, Intake), Damage> {
-    let (framer, rows) = (
-        Framer::new(OBJECT_NAME),
-        Rows::new(&Layout::default(), SOURCES),
-    );
+    let (framer, rows) = (Framer::new(OBJECT_NAME), Rows::new(SOURCES));
     let cuts = (0..3)
         .map(|_| rows.take(framer, &mut bytes))
         .collect::<Result<_, _>>()?;

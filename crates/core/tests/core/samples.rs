@@ -66,7 +66,9 @@ pub fn job() -> Job {
         ]),
         skipped: vec!["_notes".into()],
         layout: Layout::default(),
+        table: None,
         plan: Plan {
+            ties: Default::default(),
             run_bytes: None,
             workers: 2,
             memory_bytes: 1 << 27,
@@ -165,8 +167,7 @@ pub fn encode(mut records: &[u8], block_bytes: usize, codec: Codec) -> Vec<u8> {
     let head = BlockEncoder::new(Layout::default(), block_bytes, codec)
         .encode(OBJECT_NAME, fill, |bytes| frames.write_all(bytes))
         .unwrap()
-        .finish(Some(intake()))
-        .unwrap();
+        .finish(Some(intake()));
     let object = [head.index_frame, frames].concat();
     assert_eq!(head.object_crc32, crc32fast::hash(&object));
     object
@@ -201,7 +202,7 @@ pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
         ("digest.bin", index::digest(framer, intake(), &indexes())),
         (
             "cuts.bin",
-            Rows::new(&Layout::default(), SOURCES).encode(framer, &cuts(), intake()),
+            Rows::new(SOURCES).encode(framer, &cuts(), intake()),
         ),
     ]
 }

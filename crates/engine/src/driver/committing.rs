@@ -17,7 +17,6 @@ use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::session::AttemptEntry;
 use skysort_core::input::Waivers;
 use skysort_core::names::Series;
-use skysort_core::shape::Shape;
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stop, Work};
 use tokio::time::Instant;
@@ -206,7 +205,9 @@ impl<'a> Committer<'a> {
             self.output.check_files(&manifest).await?;
             return Ok(Some(manifest));
         }
-        for (file, cell) in manifest.files.iter().zip(0..) {
+        // Other manifests have only some of each part's summary, and leave out those that are blank.
+        let is_plain = self.parts.expected.is_plain();
+        for (file, cell) in manifest.files.iter().zip(0..).filter(|_| is_plain) {
             self.parts.receipts.entry(cell).or_insert_with(|| Receipt {
                 summary: file.summary(),
                 etag: String::new(),
@@ -220,7 +221,7 @@ impl<'a> Committer<'a> {
             self.run_stages(true).await??;
         } else if !self.has_tallied {
             let stages = self.stages().await?;
-            self.expect_result_of(stages.shape());
+            self.expect_result_of(&stages)?;
         }
         self.has_tallied = true;
         self.tally(Some(crc32)).await
@@ -279,7 +280,7 @@ impl<'a> Committer<'a> {
         };
         let harvest = self.client.run(self.fleet, run, self.ledger).await?;
         self.ledger.end_run();
-        self.expect_result_of(stages.shape());
+        self.expect_result_of(&stages)?;
         Ok(harvest.map(|harvest| self.parts.receipts.extend(harvest.receipts)))
     }
 
@@ -298,9 +299,10 @@ impl<'a> Committer<'a> {
         Ok(stages)
     }
 
-    fn expect_result_of(&mut self, shape: &Shape) {
-        self.parts.expected = Expected::new(self.job, shape.parts(), shape.totals());
-        self.passes = shape.passes();
+    fn expect_result_of(&mut self, stages: &Stages<'_>) -> Result<()> {
+        self.parts.expected = stages.expected()?;
+        self.passes = stages.shape().passes();
+        Ok(())
     }
 
     /// Tallies the parts, and stores the manifest if there is one to `publish`: here or on a
@@ -374,6 +376,7 @@ impl<'a> Committer<'a> {
             job: self.job.id,
             generation: None,
             layout: self.job.layout,
+            table: self.job.table.clone(),
             waivers: self.waivers,
             memory_bytes: self.job.plan.most_memory_bytes(),
             // Beyond the planned number, workers still serve to take over from stragglers.

@@ -5,14 +5,15 @@
 
 use skysort_core::commit::Finding;
 use skysort_core::formats::Damage;
-use skysort_core::formats::job::Outcome;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::input::InputFile;
-use skysort_core::names::{JobId, MANIFEST, Series};
+use skysort_core::names::{Generation, JobId, MANIFEST, Series};
 
 use super::input::result_files;
 use super::ledger::History;
 use super::output::{Output, StoredJob};
+use super::stages::Stages;
 use crate::commit::Parts;
 use crate::error::{Error, ErrorKind, Result};
 use crate::store::{END, optional};
@@ -77,17 +78,28 @@ impl Output {
     /// Stores the manifest of a job whose driver committed but did not get that far.
     async fn publish(&self, stored: &StoredJob, crc32: u32) -> Result<Manifest> {
         let job = stored.job()?;
-        let listed = self.store.list(&Series::Parts.prefix(job.id)).await?;
-        let cells = listed
-            .iter()
-            .filter_map(|it| Series::Parts.cell(job.id, &it.path));
-        let count = cells.max().map_or(0, |last| last + 1);
-        let mut parts = Parts::new(&self.store, Expected::new(job, count, None));
+        let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
         parts.load_receipts().await?;
         match (parts.publish(crc32).await?, parts.manifest) {
             (Finding::Sound { .. }, Some(manifest)) => Ok(manifest),
             (finding, _) => Err(self.incomplete(&finding)),
         }
+    }
+
+    /// What the parts of a committed `job` must add up to.
+    async fn expected(&self, generation: Generation, job: &Job) -> Result<Expected> {
+        let mut stages = Stages::new(&self.store, generation, job, 0);
+        stages.load().await?;
+        if stages.shape().is_planned() {
+            return Ok(stages.expected()?);
+        }
+        // Version 0.1 stored no stages.
+        let listed = self.store.list(&Series::Parts.prefix(job.id)).await?;
+        let cells = listed
+            .iter()
+            .filter_map(|it| Series::Parts.cell(job.id, &it.path));
+        let count = cells.max().map_or(0, |last| last + 1);
+        Ok(Expected::new(job, count, None))
     }
 
     /// The stored manifest, which must be the one with `crc32` that `job` committed.

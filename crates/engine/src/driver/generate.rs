@@ -109,6 +109,7 @@ impl Client {
             job,
             generation: None,
             layout,
+            table: None,
             memory_bytes: fleet.platform.memory_bytes,
             workers,
             steps: &[step],

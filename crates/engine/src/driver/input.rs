@@ -12,7 +12,6 @@ use skysort_core::input::{
 };
 use skysort_core::records::Layout;
 use skysort_core::report::Report;
-use skysort_core::scheduler::Ticket;
 use skysort_core::step::{Kind, Span, Step, StepId};
 use skysort_core::task::Work;
 use tokio::time::sleep;
@@ -106,6 +105,7 @@ impl Listing {
                 .map(Location::to_string)
                 .collect(),
             filter: self.inputs.filter.clone(),
+            table: self.inputs.table.clone(),
             pinned: pinned.cloned(),
             keep,
         })
@@ -194,7 +194,6 @@ impl Client {
         fleet: &Fleet,
         ledger: &mut Ledger,
     ) -> Result<Option<Survey>> {
-        let first_ticket = ledger.next_ticket();
         let here = async {
             sleep(self.settings.patience.min(HEAD_START)).await;
             self.notice(
@@ -211,7 +210,7 @@ impl Client {
             }
         };
         if !matches!(survey, Ok(Some(_))) {
-            (first_ticket..ledger.next_ticket()).for_each(|ticket| ledger.expire(Ticket(ticket)));
+            ledger.end_run();
         }
         match survey {
             Err(error) if matches!(error.kind(), ErrorKind::Outage | ErrorKind::Worker) => {
@@ -245,6 +244,7 @@ impl Client {
             damaged_etags: Default::default(),
             generation: None,
             layout: listing.layout,
+            table: None,
             waivers: listing.waivers,
             memory_bytes: fleet.platform.memory_bytes,
             workers: self.most_workers(&fleet.platform),
@@ -254,7 +254,7 @@ impl Client {
         };
         self.run_once(fleet, run, ledger).await?;
         match workflow.finding {
-            Some(Finding::Sound(survey)) => Ok(Some(survey)),
+            Some(Finding::Sound(survey)) => Ok(Some(*survey)),
             Some(Finding::Refused(refusal)) => Err(refusal.into()),
             Some(Finding::TooMany) => {
                 self.notice("the input has more files than a worker has memory to list, so they are listed from here".to_owned());

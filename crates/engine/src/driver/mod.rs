@@ -40,6 +40,7 @@ use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
 use skysort_core::records::Layout;
 use skysort_core::scheduler::PassProgress;
+use skysort_core::table::Table;
 use skysort_units as units;
 pub use sort::{Preview, SortRequest, Sorted};
 use tokio_util::sync::CancellationToken;
@@ -112,6 +113,8 @@ pub enum Event {
         bill: Bill,
         /// How the input is taken to divide into records.
         layout: Layout,
+        /// The table that it is, if it is one.
+        table: Option<Box<Table>>,
         /// The keys of a few of them, by which to tell whether that is right.
         keys: Vec<Vec<u8>>,
     },

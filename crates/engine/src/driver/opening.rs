@@ -3,10 +3,11 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::input::{self, Files, Input, Survey};
+use skysort_core::input::{self, Files, Input, Sample, Survey};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::planner::{self, Forecast, Problem, Ratios};
 use skysort_core::platform::Platform;
+use skysort_core::records::RowEstimate;
 use tokio::time::Instant;
 
 use super::input::{Listing, Pinning};
@@ -62,7 +63,12 @@ impl Client {
         intent: Intent,
     ) -> Result<(OpenJob, Ledger)> {
         let started = Instant::now();
-        let SortRequest { inputs, layout, .. } = request;
+        let inputs = &request.inputs;
+        // The survey will say more of a table's rows.
+        let layout = match inputs.table {
+            Some(_) => RowEstimate::default().into(),
+            None => request.layout,
+        };
         if let Some(input) = inputs
             .locations
             .iter()
@@ -76,7 +82,7 @@ impl Client {
         let access = self.access(&request.output, &inputs.locations).await?;
         let output = access.output();
         let (listing, latest, fleet) = tokio::join!(
-            Listing::read(&access.stores, inputs, *layout, request.waivers),
+            Listing::read(&access.stores, inputs, layout, request.waivers),
             occupant(&output),
             self.fleet(&access)
         );
@@ -88,7 +94,8 @@ impl Client {
             .as_ref()
             .filter(|latest| !request.restart || latest.is_committed());
         let resumed_job = resumed.map(StoredJob::job).transpose()?;
-        let same_job = resumed_job.filter(|job| job.layout == *layout);
+        let same_job = resumed_job
+            .filter(|job| job.layout == layout || job.table.is_some() && inputs.table.is_some());
         let pinning = Pinning {
             output: &output.store,
             pinned: same_job.map(|job| &job.files),
@@ -106,7 +113,8 @@ impl Client {
             workers: self.settings.workers,
             passes: request.passes,
             file_bytes: request.file_bytes,
-            ..Problem::new(request.layout, &Input::from(&survey.files))
+            ties: request.ties,
+            ..Problem::new(survey.sample.layout, &Input::from(&survey.files))
         };
         let input = FoundInput {
             survey,
@@ -154,7 +162,7 @@ impl Client {
                 // What one pass reads is deleted only once the next has written it all.
                 check_disk(
                     &request.output,
-                    job.bytes() * job.plan.passes().min(2) as u64,
+                    job.layout.decoded_bytes(job.bytes()) * job.plan.passes().min(2) as u64,
                 )?;
                 open.output.claim(open.stored.generation, job).await?
             }
@@ -208,7 +216,8 @@ impl Client {
             input: input.survey.folder.clone(),
             files: input.survey.files.clone(),
             skipped: input.survey.skipped.names.clone(),
-            layout: request.layout,
+            layout: input.survey.sample.layout,
+            table: input.survey.sample.table.clone(),
             scratch: fleet.scratch.clone(),
             plan,
         };
@@ -240,13 +249,14 @@ impl OpenJob {
                 .any(|files| matches!(files, Files::Stored(_)));
             named.or_else(|| is_other.then(|| "its input has other files".to_owned()))
         };
-        let difference = job.difference(&request.layout, folder).or_else(|| {
-            match self.input.was_compared_with {
+        let Sample { layout, table, .. } = &survey.sample;
+        let difference = job
+            .difference(layout, table.as_ref(), request.ties, folder)
+            .or_else(|| match self.input.was_compared_with {
                 Some(id) if id == job.id => survey.difference.clone(),
                 _ if job.files == survey.files => None,
                 _ => other_files(),
-            }
-        });
+            });
         let Some(difference) = difference else {
             return Ok(());
         };

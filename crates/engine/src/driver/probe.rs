@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use skysort_core::planner::{self, Problem};
 use skysort_core::report::Report;
-use skysort_core::scheduler::Ticket;
 use skysort_core::step::{Kind, Span, Step, StepId};
 use skysort_core::task::Work;
 use tokio::time::timeout;
@@ -44,6 +43,7 @@ impl Client {
             damaged_etags: Default::default(),
             generation: None,
             layout: problem.layout,
+            table: None,
             waivers: Default::default(),
             memory_bytes: fleet.platform.memory_bytes,
             workers: 1,
@@ -51,11 +51,10 @@ impl Client {
             stored: Vec::new(),
             workflow: &mut probe,
         };
-        let first_ticket = ledger.next_ticket();
         // The answer only refines a plan, so it is not worth a wait, and its loss is no failure.
         let answer = timeout(LONGEST_WAIT, self.run_once(fleet, run, ledger)).await;
         if !matches!(answer, Ok(Ok(_))) {
-            (first_ticket..ledger.next_ticket()).for_each(|ticket| ledger.expire(Ticket(ticket)));
+            ledger.end_run();
         }
         tracing::info!(
             processors = probe.processors,

@@ -11,6 +11,7 @@ use skysort_core::names::{Generation, JobId, Scratch, Series};
 use skysort_core::records::{Layout, Summary};
 use skysort_core::report::Report;
 use skysort_core::step::{Step, StepId};
+use skysort_core::table::Table;
 use skysort_core::task::Stop;
 
 use super::ledger::Ledger;
@@ -26,6 +27,7 @@ pub(super) struct Run<'a> {
     pub job: JobId,
     pub generation: Option<Generation>,
     pub layout: Layout,
+    pub table: Option<Table>,
     pub waivers: Waivers,
     pub memory_bytes: u64,
     pub workers: u32,

@@ -11,8 +11,9 @@ use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Prefer};
 use skysort_core::platform::Platform;
-use skysort_core::records::Layout;
+use skysort_core::records::{Layout, Ties};
 use skysort_core::shape::Shape;
+use skysort_core::table::Table;
 use skysort_units as units;
 
 use super::committing::{Committer, Ending, PROOF_FAILED};
@@ -31,8 +32,10 @@ pub struct SortRequest {
     pub inputs: Inputs,
     /// A folder.
     pub output: Location,
-    /// How the input divides into records.
+    /// How the input divides into records, unless `inputs` says that it is a table.
     pub layout: Layout,
+    /// What to do about equal keys.
+    pub ties: Ties,
     /// The number of passes, if the planner is not to choose.
     pub passes: Option<u8>,
     /// The size of the result's files, if the planner is not to choose.
@@ -54,6 +57,7 @@ impl SortRequest {
             inputs: inputs.into(),
             output,
             layout: Layout::default(),
+            ties: Ties::default(),
             passes: None,
             file_bytes: None,
             max_dollars: None,
@@ -81,6 +85,10 @@ pub struct Preview {
     pub files: u64,
     /// The result's number of files.
     pub parts: u32,
+    /// How it divides into records.
+    pub layout: Layout,
+    /// The table that it is, if it is one.
+    pub table: Option<Table>,
     /// The keys of a few of its records, by which to tell whether the layout is right.
     pub keys: Vec<Vec<u8>>,
     /// What the sort would take with scratch buckets, if it has none and they would help.
@@ -128,6 +136,8 @@ impl Client {
             ledger.prices(),
         );
         Ok(Preview {
+            layout: job.layout,
+            table: job.table.clone(),
             keys: open.input.survey.sample.keys.clone(),
             with_scratch_buckets: planner::with_scratch_buckets(
                 &open.input.problem,
@@ -274,6 +284,7 @@ impl Client {
                 forecast,
                 bill,
                 layout: job.layout,
+                table: job.table.clone().map(Box::new),
                 keys: open.input.survey.sample.keys.clone(),
             });
         }

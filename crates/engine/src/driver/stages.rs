@@ -8,16 +8,19 @@ use futures::{FutureExt, StreamExt};
 use skysort_core::facts::SplitFacts;
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
+use skysort_core::formats::manifest::Expected;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Evidence, Input, Verdict};
-use skysort_core::names::{Generation, StageId};
+use skysort_core::names::{Generation, JobId, StageId};
 use skysort_core::report::Report;
 use skysort_core::shape::Shape;
 use skysort_core::stage::Stage;
 use skysort_core::step::{PassOutlook, Span, StepId};
+use skysort_core::table::Witness;
 use skysort_core::task::{Stop, Work};
 
 use super::workflow::{Change, Workflow};
+use crate::columns::{self, Columns};
 use crate::store::{Condition, END, Store, StoreError, optional};
 use crate::worker::store_stop;
 
@@ -38,7 +41,7 @@ pub(super) struct Stages<'a> {
     sorted: BTreeSet<StepId>,
     /// Stages that are being stored.
     offered: BTreeSet<StageId>,
-    requests: FuturesUnordered<BoxFuture<'static, Result<Answer, StoreError>>>,
+    requests: FuturesUnordered<BoxFuture<'static, Result<Answer, Stop>>>,
     changes: VecDeque<Change>,
 }
 
@@ -47,6 +50,8 @@ enum Answer {
     Facts(u32, Option<SplitFacts>),
     /// The stage that is stored, whoever offered it.
     Stage(Stage),
+    /// The witnesses to the columns of this split are not in the store.
+    Unwitnessed(u32),
 }
 
 impl<'a> Stages<'a> {
@@ -90,6 +95,21 @@ impl<'a> Stages<'a> {
         &self.shape
     }
 
+    /// What the job's parts must add up to, as far as its stages have been decided.
+    pub fn expected(&self) -> Result<Expected, Stop> {
+        let profile = self.shape.profile();
+        let schema = self
+            .job
+            .table
+            .as_ref()
+            .map(|table| columns::schema(table, profile));
+        Ok(Expected {
+            schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
+            profile: profile.cloned(),
+            ..Expected::new(self.job, self.shape.parts(), self.shape.totals())
+        })
+    }
+
     fn name(&self, stage: StageId) -> String {
         self.generation.stage(self.job.id, stage)
     }
@@ -117,7 +137,7 @@ impl<'a> Stages<'a> {
             match Evidence::verdict(evidence, splits.clone(), self.shape.split_count()) {
                 Verdict::Waiting(_) => {}
                 Verdict::Settled => {
-                    let facts: Vec<_> = splits.map(|split| self.facts[&split]).collect();
+                    let facts: Vec<_> = splits.map(|split| self.facts[&split].clone()).collect();
                     self.sorted.remove(&batch);
                     self.offer(
                         self.shape
@@ -140,28 +160,37 @@ impl<'a> Stages<'a> {
                 batch: 0,
             };
             if !self.offered.contains(&next) {
-                self.offer(self.shape.planner(self.streams).after_pass(&earlier));
+                let witnesses = earlier.iter().flat_map(|stage| stage.witnesses.clone());
+                let stage = Stage {
+                    witnesses: witnesses.collect(),
+                    ..self.shape.planner(self.streams).after_pass(&earlier)
+                };
+                self.offer(stage);
             }
         }
     }
 
-    fn offer(&mut self, stage: Stage) {
+    /// Completes `stage` with the columns of its rows, and stores it unless another driver has.
+    fn offer(&mut self, mut stage: Stage) {
         self.offered.insert(stage.id);
         let store = self.store.clone();
         let name = self.name(stage.id);
+        let (job, table) = (self.job.id, self.job.table.clone());
+        let batch = self.shape.batch(stage.id.batch as StepId);
+        let first_split = batch.map_or(0, |splits| splits.start);
         let request = async move {
-            let won = store
-                .put(&name, &seal(&stage).into(), &Condition::Absent)
-                .await?;
-            let stage: Stage = if won {
-                stage
-            } else {
-                store.fetch(&name, 0..END, unseal).await?
-            };
-            for group in &stage.groups {
-                tracing::debug!(id = ?group.id, won, fan_in = group.fan_in(), group.bytes, group.cells, "stage stored");
+            if let Some(table) = table {
+                let mut witnesses = std::mem::take(&mut stage.witnesses);
+                match read_witnesses(&store, job, &stage.splits).await? {
+                    Ok(read) => witnesses.extend(read),
+                    Err(cell) => return Ok(Answer::Unwitnessed(first_split + cell)),
+                }
+                if let Some(columns) = Columns::of(&table, witnesses).map_err(Stop::Abort)? {
+                    stage = stage.with_columns(columns.witnesses, columns.profile);
+                }
             }
-            Ok(Answer::Stage(stage))
+            let stored = store_first(&store, &name, stage).await;
+            stored.map(Answer::Stage).map_err(store_stop)
         };
         self.requests.push(request.boxed());
     }
@@ -201,11 +230,13 @@ impl<'a> Stages<'a> {
         let stage_name = self.name(StageId::of_batch(step as u32));
         let store = self.store.clone();
         let request = async move {
-            let label = store.head(&name).await?.and_then(|head| head.label);
+            let head = store.head(&name).await.map_err(store_stop)?;
+            let label = head.and_then(|head| head.label);
             let facts = label.and_then(|label| SplitFacts::from_label(&name, &label).ok());
             // Another driver may be so far ahead that it has merged the run and deleted it.
             if facts.is_none()
-                && let Some(stage) = optional(store.fetch(&stage_name, 0..END, unseal).await)?
+                && let Some(stage) =
+                    optional(store.fetch(&stage_name, 0..END, unseal).await).map_err(store_stop)?
             {
                 return Ok(Answer::Stage(stage));
             }
@@ -214,7 +245,7 @@ impl<'a> Stages<'a> {
         self.requests.push(request.boxed());
     }
 
-    async fn wait_for_change(&mut self) -> Result<Change, StoreError> {
+    async fn wait_for_change(&mut self) -> Result<Change, Stop> {
         loop {
             if let Some(change) = self.changes.pop_front() {
                 return Ok(change);
@@ -225,11 +256,55 @@ impl<'a> Stages<'a> {
             match answer? {
                 Answer::Facts(split, Some(facts)) => drop(self.facts.insert(split, facts)),
                 Answer::Facts(split, None) => self.read_again(split, "a sorted run is lost"),
-                Answer::Stage(stage) => self.add(stage)?,
+                Answer::Stage(stage) => self.add(stage).map_err(store_stop)?,
+                Answer::Unwitnessed(split) => {
+                    let (batch, _) = self.shape.cell_of(split);
+                    self.offered.remove(&StageId::of_batch(batch as u32));
+                    self.read_again(split, "the record of a split's columns is lost");
+                }
             }
             self.decide();
         }
     }
+}
+
+/// Stores `stage` as `name`, and gives the stage that is there then.
+async fn store_first(store: &Store, name: &str, stage: Stage) -> Result<Stage, StoreError> {
+    let won = store
+        .put(name, &seal(&stage).into(), &Condition::Absent)
+        .await?;
+    let stage: Stage = match won {
+        true => stage,
+        false => store.fetch(name, 0..END, unseal).await?,
+    };
+    for group in &stage.groups {
+        tracing::debug!(id = ?group.id, won, fan_in = group.fan_in(), group.bytes, group.cells, "stage stored");
+    }
+    Ok(stage)
+}
+
+/// The witnesses that `splits` name, in order, or else the first split whose witnesses are lost.
+async fn read_witnesses(
+    store: &Store,
+    job: JobId,
+    splits: &[SplitFacts],
+) -> Result<Result<Vec<Witness>, u32>, Stop> {
+    let mut seen = BTreeSet::new();
+    let named = (0..)
+        .zip(splits)
+        .filter_map(|(cell, facts)| Some((cell, facts.rows.witnesses?)));
+    let read = async |(cell, id): (u32, u64)| match store
+        .fetch(&job.witnesses(id), 0..END, unseal::<Vec<Witness>>)
+        .await
+    {
+        Ok(witnesses) => Ok(Ok(witnesses)),
+        Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Ok(Err(cell)),
+        Err(error) => Err(store_stop(error)),
+    };
+    let distinct: Vec<_> = named.filter(|&(_, id)| seen.insert(id)).collect();
+    let lists = try_join_all(distinct.into_iter().map(read)).await?;
+    let lists: Result<Vec<_>, _> = lists.into_iter().collect();
+    Ok(lists.map(|lists| lists.concat()))
 }
 
 impl Workflow for Stages<'_> {
@@ -257,10 +332,10 @@ impl Workflow for Stages<'_> {
         else {
             return;
         };
-        for &(cell, facts) in &report.splits {
+        for (cell, facts) in &report.splits {
             let split = batch.start + cell;
             if batch.contains(&split) && !self.reread.contains(&split) {
-                self.facts.insert(split, facts);
+                self.facts.insert(split, facts.clone());
             }
         }
     }
@@ -281,8 +356,6 @@ impl Workflow for Stages<'_> {
     }
 
     fn next_change(&mut self) -> BoxFuture<'_, Result<Change, Stop>> {
-        self.wait_for_change()
-            .map(|change| change.map_err(store_stop))
-            .boxed()
+        self.wait_for_change().boxed()
     }
 }

@@ -156,6 +156,7 @@ impl Client {
             job,
             generation: None,
             layout,
+            table: None,
             memory_bytes,
             workers,
             steps,

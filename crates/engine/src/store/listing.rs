@@ -51,9 +51,23 @@ impl Store {
         Ok(objects.into_iter().map(|(cell, _)| cell).collect())
     }
 
-    /// Those of `cells` that are stored, in order, with their objects. Names are known in advance, so the pages are
-    /// fetched side by side.
+    /// Those of `cells` that are stored, in order, with their objects. A part that has no records is stored as a blank.
     pub async fn cells(
+        &self,
+        job: JobId,
+        series: Series,
+        cells: Range<u32>,
+    ) -> Result<Vec<(u32, Object)>> {
+        let mut found = self.cells_of(job, series, cells.clone()).await?;
+        if series == Series::Parts && found.len() < cells.len() {
+            found.extend(self.cells_of(job, Series::Blanks, cells).await?);
+            found.sort_by_key(|(cell, _)| *cell);
+        }
+        Ok(found)
+    }
+
+    /// Names are known in advance, so the pages are fetched side by side.
+    async fn cells_of(
         &self,
         job: JobId,
         series: Series,
@@ -90,14 +104,15 @@ impl Store {
             1 => cells.len(),
             _ => (cells.len() + 1).min(2 * cells.len() / stripes + 16),
         };
-        let before = cells.start.checked_sub(1);
+        // This sorts after the name of the cell before, whatever its extension is.
+        let after = |before| format!("{}~", series.stem(job, before));
         let query = Query {
             prefix,
-            after: before.map(|cell| series.name(job, cell)),
+            after: cells.start.checked_sub(1).map(after),
             limit: Some(limit.min(PAGE_KEYS) as u32),
             delimited: false,
         };
-        let last = series.name(job, cells.end - 1);
+        let last = series.stem(job, cells.end - 1);
         let objects = self.list_until(&query, |it| it.path >= last).await?;
         let numbered = objects
             .into_iter()

@@ -1,7 +1,9 @@
 //! Turning a sequence of records into an object, in pages of a pool.
 
+use std::io;
+
 use bytes::Bytes;
-use skysort_core::commit::{Label, Seal};
+use skysort_core::commit::Label;
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::input::Intake;
 use skysort_core::plan::Blocks;
@@ -33,24 +35,75 @@ pub(super) fn write_plain(
         chunks.push(Bytes::from_owner(page));
     }
     if chunks.is_empty() {
-        return Err(empty());
+        return Err(Stop::Abort(
+            "a cell has no records, which its plan rules out".to_owned(),
+        ));
     }
-    let crc32 = crc.finalize();
+    Ok(labelled(
+        number,
+        summary,
+        Payload::new(chunks, crc.finalize()),
+    ))
+}
+
+/// The cell `number` whose file is `payload`.
+pub(super) fn labelled(number: u32, summary: Summary, mut payload: Payload) -> Cell {
     // The driver needs a file's summary even if this worker's report is lost.
-    let label = Label {
-        summary: summary.clone(),
-        seal: Some(Seal {
-            cell: number,
-            crc32,
-        }),
-    };
-    let mut payload = Payload::new(chunks, crc32);
-    payload.label = Some(label.to_string());
-    Ok(Cell {
+    payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
+    Cell {
         number,
         object: Some(payload),
         summary: Some(summary),
-    })
+    }
+}
+
+/// Bytes of an object, gathered in pages of a pool.
+pub(super) struct PageWriter {
+    pool: Pool,
+    pages: Vec<Page>,
+}
+
+impl PageWriter {
+    pub fn new(pool: &Pool) -> Self {
+        Self {
+            pool: pool.clone(),
+            pages: Vec::new(),
+        }
+    }
+
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<(), Stop> {
+        loop {
+            if let Some(page) = self.pages.last_mut() {
+                bytes = page.append(bytes);
+            }
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            self.pages.push(next_page(&self.pool, self.pages.len())?);
+        }
+    }
+
+    /// The object that is just these bytes.
+    pub fn into_payload(self) -> Payload {
+        let mut crc = crc32fast::Hasher::new();
+        self.pages.iter().for_each(|page| crc.update(page.as_ref()));
+        Payload::new(self.into_chunks().collect(), crc.finalize())
+    }
+
+    fn into_chunks(self) -> impl Iterator<Item = Bytes> {
+        self.pages.into_iter().map(Bytes::from_owner)
+    }
+}
+
+impl io::Write for PageWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes).map_err(io::Error::other)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Makes the objects of sorted intermediates.
@@ -65,29 +118,27 @@ impl BlockWriter {
         Self { encoder, pool }
     }
 
-    /// Makes the object called `name`, from the records that `fill` gives until it gives none. If it is a run,
-    /// `intake` is what was read for it.
+    /// Makes the object called `name`, from the records that `fill` gives until it gives none, of which none is
+    /// larger than a block or than `longest_bytes`. If it is a run, `intake` is what was read for it.
+    ///
+    /// It comes with the size of its index.
     pub fn write(
         &mut self,
         name: &str,
         intake: Option<Intake>,
+        longest_bytes: u32,
         fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-    ) -> Result<Payload, Stop> {
-        let mut pages: Vec<Page> = Vec::new();
-        let write = |mut bytes: &[u8]| loop {
-            if let Some(page) = pages.last_mut() {
-                bytes = page.append(bytes);
-            }
-            if bytes.is_empty() {
-                return Ok(());
-            }
-            pages.push(next_page(&self.pool, pages.len())?);
-        };
-        let body = self.encoder.encode(name, fill, write)?;
-        let head = body.finish(intake).ok_or_else(empty)?;
+    ) -> Result<(Payload, u32), Stop> {
+        let mut pages = PageWriter::new(&self.pool);
+        self.encoder.allow(longest_bytes as usize);
+        let body = self
+            .encoder
+            .encode(name, fill, |bytes| pages.append(bytes))?;
+        let head = body.finish(intake);
+        let index_bytes = head.index_frame.len() as u32;
         let mut chunks = vec![head.index_frame.into()];
-        chunks.extend(pages.into_iter().map(Bytes::from_owner));
-        Ok(Payload::new(chunks, head.object_crc32))
+        chunks.extend(pages.into_chunks());
+        Ok((Payload::new(chunks, head.object_crc32), index_bytes))
     }
 }
 
@@ -99,8 +150,4 @@ fn next_page(pool: &Pool, held: usize) -> Result<Page, Stop> {
         ));
     }
     Ok(pool.blocking_page())
-}
-
-fn empty() -> Stop {
-    Stop::Abort("a cell has no records, which its plan rules out".to_owned())
 }

@@ -39,7 +39,7 @@ pub(super) async fn run(
         prove(group, intake)?;
         let cuts = cuts::place(&windows, numbers.map(rank));
         let framer = Framer::new(&invocation.name(Series::Cuts(group.id), shard));
-        let rows = Rows::new(&invocation.layout, group.fan_in());
+        let rows = Rows::new(group.fan_in());
         outbox.send(Cell {
             number: shard,
             object: Some(rows.encode(framer, &cuts, intake).into()),

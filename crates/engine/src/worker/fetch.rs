@@ -74,7 +74,7 @@ impl Intermediate {
             Ok(value) => Ok(value),
             // The length has not been checked yet, so it is not trusted with much memory.
             Err(length) => {
-                let range = 0..length.min(16 * hint);
+                let range = 0..length.min(invocation.budget.index_bytes());
                 self.fetch(invocation, range, parse).await
             }
         }
@@ -107,7 +107,7 @@ pub(super) async fn cuts(
     group: &Group,
     numbers: Range<u32>,
 ) -> Result<Vec<Cut>, Stop> {
-    let rows = Rows::new(&invocation.layout, group.fan_in());
+    let rows = Rows::new(group.fan_in());
     let read = async |shard| {
         let held = group.cuts_in(shard);
         let start = u64::from(numbers.start.max(held.start) - held.start);
@@ -128,7 +128,7 @@ pub(super) async fn cuts(
 
 /// What the input behind `group` adds up to.
 pub(super) async fn intake(invocation: &Invocation, group: &Group) -> Result<Intake, Stop> {
-    let rows = Rows::new(&invocation.layout, group.fan_in());
+    let rows = Rows::new(group.fan_in());
     let start = group.cuts_in(0).len() as u64 * rows.row_bytes();
     let parse = |framer: Framer, mut bytes: &[u8]| framer.take(&mut bytes);
     Intermediate::of_cell(invocation, Series::Cuts(group.id), 0)

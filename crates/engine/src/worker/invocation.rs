@@ -11,7 +11,7 @@ use skysort_core::budget::Budget;
 use skysort_core::conduct::{TIME_USED, renewal_pause};
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::Series;
+use skysort_core::names::{Series, WORK};
 use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
 use skysort_core::task::{Stop, Task};
@@ -109,7 +109,8 @@ impl Invocation {
 
     /// The name of an object of this job.
     pub fn name(&self, series: Series, cell: u32) -> String {
-        series.name(self.task.context.job, cell)
+        let context = &self.task.context;
+        series.file_name(context.job, cell, context.table.as_ref())
     }
 
     /// What the worker will report.
@@ -248,18 +249,18 @@ impl Invocation {
         self.report().stop = Some(Stop::Ended);
         let committed = matches!(outcome, Outcome::Committed { .. });
         let mut late = Vec::from_iter(holder.map(|holder| holder.name().to_owned()));
-        if !committed || self.task.work.series().is_some_and(Series::is_intermediate) {
-            late.append(&mut self.written());
-        }
+        let mut written = std::mem::take(&mut *self.written());
+        written.retain(|name| !committed || name.starts_with(WORK));
+        late.append(&mut written);
         // There is nobody left to tell of a failure. `skysort clean` removes what stays.
         let _ = self.output.delete(&late).await;
     }
 }
 
 /// Runs the computing part of an invocation on its own thread.
-pub(super) async fn compute(
-    work: impl FnOnce() -> Result<(), Stop> + Send + 'static,
-) -> Result<(), Stop> {
+pub(super) async fn compute<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Stop> + Send + 'static,
+) -> Result<T, Stop> {
     tokio::task::spawn_blocking(work)
         .await
         .unwrap_or_else(|panic| Err(Stop::Retry(panic.to_string())))

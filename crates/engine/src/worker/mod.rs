@@ -14,13 +14,16 @@ pub mod list;
 mod memory;
 mod merge;
 mod outbox;
+mod part;
 mod pieces;
 mod pool;
 mod probe;
 mod serve;
 mod sort;
+mod split;
 mod stop;
 mod sweep;
+mod table;
 
 pub use invocation::Invocation;
 pub use outbox::{Cell, Outbox};

@@ -25,11 +25,11 @@ pub struct Cell {
 /// Something to store.
 pub(super) enum Upload {
     /// A cell, and what was found in it if it is a split of the input.
-    Cell(Cell, Option<SplitFacts>),
-    /// A run of a split, other than its last.
+    Cell(Cell, Option<Box<SplitFacts>>),
+    /// An object that the cell's own vouches for, such as a run of a split other than its last.
     Spill {
         cell: u32,
-        spill: u32,
+        name: String,
         object: Payload,
     },
 }
@@ -56,13 +56,9 @@ impl Outbox {
         self.queue(Upload::Cell(cell, None))
     }
 
-    /// Queues a run of the split `cell` that is not its last.
-    pub fn send_spill(&self, cell: u32, spill: u32, object: Payload) -> Result<(), Stop> {
-        self.queue(Upload::Spill {
-            cell,
-            spill,
-            object,
-        })
+    /// Queues an object of the split `cell` that is not its last run.
+    pub fn send_spill(&self, cell: u32, name: String, object: Payload) -> Result<(), Stop> {
+        self.queue(Upload::Spill { cell, name, object })
     }
 
     /// Queues the last run of the split `cell`. It is stored only after the spills sent before it.
@@ -72,7 +68,7 @@ impl Outbox {
             object: Some(object),
             summary: None,
         };
-        self.queue(Upload::Cell(cell, Some(facts)))
+        self.queue(Upload::Cell(cell, Some(Box::new(facts))))
     }
 
     /// Counts `bytes` of records as taken in. The first call says that the sources are open.

@@ -8,13 +8,15 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::budget::Budget;
+use skysort_core::records::Layout;
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
 use tokio::sync::OnceCell;
 
 use super::invocation::Invocation;
 use super::outbox::Outbox;
-use super::{cut, digest, memory, merge, sort, sweep};
+use super::split::RunTarget;
+use super::{cut, digest, memory, merge, sort, sweep, table};
 use crate::aws::{self, SdkConfig};
 use crate::error::{ErrorKind, Result, describe};
 use crate::http::Tuning;
@@ -131,7 +133,15 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
             target,
             run_bytes,
             expected,
-        } => sort::run(invocation, splits, *target, *run_bytes, expected, outbox).await,
+        } => {
+            let runs = RunTarget::new(invocation, *target, expected, &outbox);
+            match invocation.layout {
+                Layout::Fixed(_) => sort::run(invocation, splits, *run_bytes, runs, outbox).await,
+                Layout::Rows { .. } => {
+                    table::sort(invocation, splits, *run_bytes, runs, outbox).await
+                }
+            }
+        }
         Work::List(task) => super::list::run(invocation, task, outbox).await,
         Work::Probe => super::probe::run(outbox).await,
         Work::Cut(group) => cut::run(invocation, group, outbox).await,

@@ -5,34 +5,33 @@
 //! download goes on while it is merged and compressed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use skysort_core::budget::Budget;
-use skysort_core::facts::SplitFacts;
-use skysort_core::input::{Evidence, Intake, Selection};
-use skysort_core::names::JobId;
-use skysort_core::records::{Block, Checksum, Layout, Merger, Place, Sorter, Totals};
-use skysort_core::task::{Stop, Target};
+use skysort_core::input::{Evidence, Selection};
+use skysort_core::records::{Block, Layout, Merger, Place, Sorter, Totals};
+use skysort_core::task::Stop;
 
-use super::cell::{BlockWriter, write_plain};
+use super::cell::write_plain;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
 use super::pieces::{self, Chunks};
 use super::pool::{Page, Pool};
+use super::split::{RunFacts, RunTarget, SplitWriter};
 
-/// Sorts the task's splits. Each is cut into runs of `run_bytes`, and must have its `expected` checksum, if any.
+/// Sorts the task's splits of fixed-width records. Each is cut into runs of `run_bytes`.
 pub(super) async fn run(
     invocation: &Invocation,
     selection: &Selection,
-    target: Target,
     run_bytes: u64,
-    expected: &[Checksum],
+    target: Option<RunTarget>,
     outbox: Outbox,
 ) -> Result<(), Stop> {
     let layout = invocation.layout;
     let budget = invocation.budget;
     // A file of the result is one run, whatever its size.
-    let run_bytes = layout.fit(target.blocks.map_or(u64::MAX, |_| run_bytes));
+    let run_bytes = layout.fit(target.as_ref().map_or(u64::MAX, |_| run_bytes));
     let (_download, chunks) = pieces::read(invocation, &outbox, selection, run_bytes).await?;
     let pool = Pool::new(
         budget.page_bytes(),
@@ -45,20 +44,13 @@ pub(super) async fn run(
         pool: pool.clone(),
         sorter: Sorter::new(layout),
     };
-    let writer = RunWriter {
-        layout,
-        job: invocation.task.context.job,
-        target,
-        pool,
-    };
-    let splits: Vec<_> = (invocation.task.cells.clone().zip(0..))
-        .map(|(cell, number)| (cell, expected.get(number).copied()))
-        .collect();
+    let merger = RunMerger { layout, pool };
+    let cells = invocation.task.cells.clone();
     compute(move || {
         let (sender, runs) = sync_channel(0);
         std::thread::scope(|scope| {
-            let writing = scope.spawn(|| writer.write_all(runs, &outbox));
-            let sorted = sorter.sort_all(splits, chunks, sender, &outbox);
+            let writing = scope.spawn(|| merger.write_all(runs, target, &outbox));
+            let sorted = sorter.sort_all(cells, chunks, sender, &outbox);
             let written = writing.join();
             // If the writer fails, the sorter learns only that it has gone.
             written.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -97,12 +89,12 @@ struct ChunkSorter {
 impl ChunkSorter {
     fn sort_all(
         mut self,
-        splits: Vec<(u32, Option<Checksum>)>,
+        cells: Range<u32>,
         mut chunks: Chunks,
         writer: SyncSender<Handover>,
         outbox: &Outbox,
     ) -> Result<(), Stop> {
-        for (cell, expected) in splits {
+        for cell in cells {
             let hand_over = |run, evidence| {
                 let handover = Handover {
                     cell,
@@ -112,22 +104,14 @@ impl ChunkSorter {
                 writer.send(handover).map_err(|_| Stop::Yield)
             };
             let mut run = Run::default();
-            let mut spilled = Vec::new();
             let evidence = chunks.split(|offset, chunk| {
                 if run.bytes == self.run_bytes {
-                    spilled.push(run.totals);
                     hand_over(std::mem::take(&mut run), None)?;
                 }
                 self.sort(offset, chunk, &mut run);
                 outbox.advance(chunk.len() as u64);
                 Ok(())
             })?;
-            let read: Totals = spilled.into_iter().chain([run.totals]).sum();
-            if let Some(expected) = expected.filter(|&expected| expected != read.checksum) {
-                return Err(Stop::Retry(format!(
-                    "a split had checksum {expected} when it was first read, but now has {read}"
-                )));
-            }
             hand_over(run, Some(evidence))?;
         }
         Ok(())
@@ -149,50 +133,37 @@ impl ChunkSorter {
 }
 
 /// The work of the second thread.
-struct RunWriter {
+struct RunMerger {
     layout: Layout,
-    job: JobId,
-    target: Target,
     pool: Pool,
 }
 
-impl RunWriter {
-    fn write_all(self, runs: Receiver<Handover>, outbox: &Outbox) -> Result<(), Stop> {
-        let Some(blocks) = self.target.blocks else {
-            let mut runs = runs.into_iter();
+impl RunMerger {
+    fn write_all(
+        self,
+        runs: Receiver<Handover>,
+        target: Option<RunTarget>,
+        outbox: &Outbox,
+    ) -> Result<(), Stop> {
+        let mut runs = runs.into_iter();
+        let Some(target) = target else {
             return runs.try_for_each(|next| outbox.send(self.write_part(next.cell, next.run)?));
         };
-        let mut writer = BlockWriter::new(self.layout, blocks, self.pool.clone());
-        let mut facts = SplitFacts::default();
-        for Handover {
-            cell,
-            run,
-            evidence,
-        } in runs
-        {
-            let name = match evidence {
-                Some(_) => self.target.series.name(self.job, cell),
-                None => self.target.series.spill_name(self.job, cell, facts.spills),
-            };
-            facts.totals = [facts.totals, run.totals].into_iter().sum();
-            facts.bytes += run.bytes;
-            let intake = Intake {
-                totals: run.totals,
-                residue: evidence.map_or(0, |evidence| evidence.residue()),
-            };
-            let mut fill = self.merge(run)?;
-            let mut object = writer.write(&name, Some(intake), &mut fill)?;
-            facts.stored_bytes += object.bytes();
-            if let Some(evidence) = evidence {
-                facts.evidence = evidence;
-                object.label = Some(facts.label(&name));
-                outbox.send_split(cell, object, std::mem::take(&mut facts))?;
-            } else {
-                outbox.send_spill(cell, facts.spills, object)?;
-                facts.spills += 1;
-            }
-        }
-        Ok(())
+        let mut writer = SplitWriter::new(target, self.pool.clone());
+        runs.try_for_each(
+            |Handover {
+                 cell,
+                 run,
+                 evidence,
+             }| {
+                let facts = RunFacts {
+                    totals: run.totals,
+                    bytes: run.bytes,
+                    longest_bytes: 0,
+                };
+                writer.write(cell, facts, evidence, self.merge(run)?)
+            },
+        )
     }
 
     /// In a job of one pass, the run is the result. No index carries the input's checksum on, so it is compared here.

@@ -37,3 +37,14 @@ pub fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> St
         },
     }
 }
+
+/// What to do about a table that cannot be read or written.
+pub(super) fn table_stop(error: skysort_tables::Error) -> Stop {
+    match error {
+        skysort_tables::Error::Input(error) => Stop::Abort(error),
+        // Its readers and writers are the worker's own, which wrap a `Stop`.
+        skysort_tables::Error::Io(error) => {
+            (error.downcast()).unwrap_or_else(|error| Stop::Retry(error.to_string()))
+        }
+    }
+}

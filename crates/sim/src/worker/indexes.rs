@@ -41,7 +41,7 @@ impl Worker<'_> {
             self.prove(group, flaws).await?;
             let cost = Cost::of_merge(self.scenario().keys, None, None);
             sleep(cost.cpu_time(INDEX_WORK_FACTOR * index_bytes, self.vcpus)).await;
-            let row_bytes = Rows::new(layout, group.fan_in()).row_bytes();
+            let row_bytes = Rows::new(group.fan_in()).row_bytes();
             self.send_index(shard, group.cuts_in(shard).len() as u64 * row_bytes)?;
         }
         Ok(())

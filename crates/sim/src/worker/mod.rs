@@ -250,6 +250,7 @@ impl Worker<'_> {
             first_key: key.clone(),
             last_key: key,
             disorder: None,
+            encoded: None,
         }
     }
 

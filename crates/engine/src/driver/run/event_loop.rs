@@ -67,6 +67,7 @@ impl<'a> EventLoop<'a> {
             job: run.job,
             generation: run.generation,
             layout: run.layout,
+            table: run.table,
             waivers: run.waivers,
             memory_bytes: run.memory_bytes,
             patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),

@@ -48,16 +48,8 @@ impl Invocation {
 
     async fn upload(&self, upload: Upload) -> Result<(), Stop> {
         match upload {
-            Upload::Cell(cell, facts) => self.store_cell(cell, facts).await,
-            Upload::Spill {
-                cell,
-                spill,
-                object,
-            } => {
-                let series = self.task.work.series().expect("only stored cells spill");
-                let name = series.spill_name(self.task.context.job, cell, spill);
-                self.write(name, cell, object).await.map(drop)
-            }
+            Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
+            Upload::Spill { cell, name, object } => self.write(name, cell, object).await.map(drop),
         }
     }
 
@@ -70,10 +62,9 @@ impl Invocation {
         let mut beaten_in = None;
         let mut etag = String::new();
         if let Some((series, payload)) = self.task.work.series().zip(object) {
-            match self
-                .write(self.name(series, number), number, payload)
-                .await?
-            {
+            let is_blank = summary.as_ref().is_some_and(|it| it.totals.records == 0);
+            let name = self.name(if is_blank { Series::Blanks } else { series }, number);
+            match self.write(name, number, payload).await? {
                 Written::Stored { etag: stored } => etag = stored,
                 // Whoever got there first wrote the same bytes, so the cell is done either way.
                 Written::Conflict | Written::Missing => beaten_in = Some(series),

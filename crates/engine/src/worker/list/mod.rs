@@ -7,6 +7,7 @@
 mod names;
 mod roster;
 mod sample;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -46,6 +47,7 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
     let inputs = Inputs {
         locations: locations.collect::<Result<_, _>>().map_err(Stop::Abort)?,
         filter: task.filter.clone(),
+        table: task.table.clone(),
     };
     let survey = async {
         let capacity = Capacity::of_memory(invocation.budget.usable_bytes());
@@ -62,7 +64,7 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
         };
         let pinned = task.pinned.clone().map(Files::Stored);
         let survey = examined.pin(&invocation.output, pinned.as_ref(), task.keep);
-        Ok(Finding::Sound(survey.await?))
+        Ok(Finding::Sound(Box::new(survey.await?)))
     };
     let finding = match survey.await {
         Ok(finding) => finding,
@@ -92,7 +94,14 @@ impl Examined {
         };
         check_readable(&roster.folder, &roster.files)?;
         let origin = Origin::new(stores, &roster.folder)?;
-        let sample = sample::examine(&origin, &roster.files, layout, waivers).await?;
+        let sample = sample::examine(
+            &origin,
+            &roster.files,
+            layout,
+            inputs.table.as_ref(),
+            waivers,
+        )
+        .await?;
         info!(
             files = roster.files.len(),
             sample.lz4_ratio, sample.zstd_ratio, "examined the input"

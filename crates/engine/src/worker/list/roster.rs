@@ -5,6 +5,7 @@ use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{Filter, InputFile, Inventory, Matcher, Refusal, Roster, Traces};
 use skysort_core::names::MANIFEST;
 use skysort_core::records::Layout;
+use skysort_core::table;
 
 use super::SurveyError;
 use super::names::{Capacity, Listed, list_all};
@@ -20,6 +21,8 @@ pub struct Inputs {
     pub locations: Vec<Location>,
     /// Which of their files count.
     pub filter: Filter,
+    /// What the user says of them, if they are a table and not fixed-width records.
+    pub table: Option<table::Request>,
 }
 
 impl From<Location> for Inputs {
@@ -27,6 +30,7 @@ impl From<Location> for Inputs {
         Self {
             locations: vec![location],
             filter: Filter::default(),
+            table: None,
         }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use futures::future::{join_all, try_join_all};
 use skysort_core::input::{Foreign, HEAD_BYTES, InputFile, Piece, Refusal, Sample, Waivers};
 use skysort_core::records::Layout;
+use skysort_core::table::Request;
 
 use super::SurveyError;
 use crate::store::StoreError;
@@ -19,14 +20,26 @@ const HEADS: usize = 4;
 /// How many blocks are compressed.
 const BLOCKS: u64 = 3;
 
-/// Refuses `files` if their sizes or a few of their heads show that they are not records.
+/// Refuses `files` if their sizes or a few of their heads show that they are not records of `layout`,
+/// or the `table` that is asked for.
 pub(super) async fn examine(
     origin: &Origin,
     files: &[InputFile],
     layout: &Layout,
+    table: Option<&Request>,
     waivers: Waivers,
 ) -> Result<Sample, SurveyError> {
     let files: Vec<_> = files.iter().filter(|file| file.bytes > 0).collect();
+    if let Some(request) = table {
+        if let Some(first) = files.first() {
+            check_guarded(origin, first, waivers).await?;
+        }
+        return super::table::examine(origin, &files, request).await;
+    }
+    // Whoever knows the table already needs only the list.
+    if !layout.is_fixed() {
+        return Ok(Sample::new(layout, &[]));
+    }
     if let Some(file) = files
         .iter()
         .find(|file| layout.floor(file.bytes) != file.bytes)
@@ -41,7 +54,7 @@ pub(super) async fn examine(
         .into());
     }
     let Some(first) = files.first() else {
-        return Ok(Sample::default());
+        return Ok(Sample::new(layout, &[]));
     };
     let spread = (0..HEADS).map(|number| number * (files.len() - 1) / (HEADS - 1));
     let suspects = (0..files.len()).filter(|&at| Foreign::is_suspect(&files[at].path));

@@ -8,7 +8,7 @@ mod stream;
 
 use std::sync::Arc;
 
-use skysort_core::records::Merger;
+use skysort_core::records::{Ending, Merger};
 use skysort_core::task::{Group, Stop};
 use source::Sources;
 use tokio::task::JoinSet;
@@ -17,6 +17,7 @@ use super::cell::{BlockWriter, write_plain};
 use super::fetch;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
+use super::part::PartWriter;
 use super::pool::Pool;
 
 pub(super) async fn run(
@@ -26,7 +27,9 @@ pub(super) async fn run(
 ) -> Result<(), Stop> {
     let layout = invocation.layout;
     let cells = invocation.task.cells.clone();
-    let cuts = fetch::cuts(invocation, group, cells.start..cells.end + 1).await?;
+    // To keep a group together, the last cell may go on as far as the cut after its own.
+    let last_cut = (cells.end + u32::from(group.ties.keep_together)).min(group.cells);
+    let cuts = fetch::cuts(invocation, group, cells.start..last_cut + 1).await?;
 
     let pool_bytes = invocation.budget.merge(group).pool_bytes;
     let page_bytes = invocation.budget.page_bytes();
@@ -42,35 +45,51 @@ pub(super) async fn run(
     let mut streams = Vec::new();
     for source in 0..group.fan_in() {
         let start = cuts[0].straddles[source as usize].start;
-        let end = cuts[cells.len()].straddles[source as usize].end;
+        let end = cuts[cuts.len() - 1].straddles[source as usize].end;
         let (download, blocks) = sources.clone().download(source, start..end);
         downloads.spawn(download);
         streams.push(blocks);
     }
 
-    let points: Vec<_> = cuts.into_iter().map(|cut| cut.point).collect();
+    let point = |cut: usize| cuts.get(cut).and_then(|cut| cut.point);
+    let endings: Vec<_> = (0..=cells.len())
+        .map(|cut| Ending {
+            cut: point(cut),
+            limit: point(cut + 1),
+        })
+        .collect();
     let job = invocation.task.context.job;
-    let target = group.target;
+    let Group {
+        target,
+        longest_bytes,
+        ..
+    } = *group;
     let mut writer = (target.blocks).map(|blocks| BlockWriter::new(layout, blocks, pool.clone()));
+    let parts = PartWriter::new(invocation, group, &pool, &outbox);
     compute(move || {
         let mut merger = Merger::new(layout, streams)?;
+        if let Some(parts) = parts {
+            return parts.write_all(&mut merger, cells, &endings);
+        }
         // Each stream's first block may start with records that belong to the cell before.
-        let mut page = pool.blocking_page();
-        while merger.fill(page.room(), points[0].as_ref())? > 0 {}
-        drop(page);
-        for (number, until) in cells.zip(&points[1..]) {
+        merger.take_while(endings[0].cut, |_| Ok(true))?;
+        for (number, ending) in cells.zip(&endings[1..]) {
             let fill = |out: &mut [u8]| {
-                let filled = merger.fill(out, until.as_ref())?;
+                let filled = merger.fill(out, ending.cut)?;
                 outbox.advance(filled as u64);
                 Ok(filled)
             };
             outbox.send(match &mut writer {
                 None => write_plain(layout, &pool, number, fill)?,
-                Some(writer) => Cell {
-                    number,
-                    object: Some(writer.write(&target.series.name(job, number), None, fill)?),
-                    summary: None,
-                },
+                Some(writer) => {
+                    let name = target.series.name(job, number);
+                    let (object, _) = writer.write(&name, None, longest_bytes, fill)?;
+                    Cell {
+                        number,
+                        object: Some(object),
+                        summary: None,
+                    }
+                }
             })?;
         }
         Ok(())

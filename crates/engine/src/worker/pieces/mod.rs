@@ -43,7 +43,9 @@ pub(super) struct Chunks {
     free: mpsc::UnboundedSender<BytesMut>,
 }
 
-enum Arrival {
+/// What comes next in a download.
+pub(super) enum Arrival {
+    /// The first `bytes` of a buffer, which must be [given back](Chunks::give_back).
     Chunk {
         offset: u64,
         buffer: BytesMut,
@@ -66,6 +68,17 @@ enum Order {
 }
 
 impl Chunks {
+    /// Waits for what comes next. The chunks of a table come in order.
+    pub fn wait(&mut self) -> Result<Arrival, Stop> {
+        self.arrivals.blocking_recv().unwrap_or(Err(Stop::Yield))
+    }
+
+    /// Lets the download fill `buffer` again.
+    pub fn give_back(&self, buffer: BytesMut) {
+        // Nobody takes it back once the last chunk has been asked for.
+        let _ = self.free.send(buffer);
+    }
+
     /// Gives each chunk of the next split to `take`, with its offset in the split, and returns the
     /// split's evidence. Within one window of the split, chunks come in any order.
     pub fn split(
@@ -73,15 +86,14 @@ impl Chunks {
         mut take: impl FnMut(u64, &[u8]) -> Result<(), Stop>,
     ) -> Result<Evidence, Stop> {
         loop {
-            match self.arrivals.blocking_recv().unwrap_or(Err(Stop::Yield))? {
+            match self.wait()? {
                 Arrival::Chunk {
                     offset,
                     buffer,
                     bytes,
                 } => {
                     take(offset, &buffer[..bytes])?;
-                    // Nobody takes it back once the last chunk has been asked for.
-                    let _ = self.free.send(buffer);
+                    self.give_back(buffer);
                 }
                 Arrival::End(evidence) => return Ok(evidence),
             }
@@ -130,9 +142,14 @@ pub(super) async fn read(
 }
 
 fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
+    let waived = invocation.task.context.waivers;
     let waivers = match invocation.task.work {
         Work::Scan(_) => Waivers::ALL,
-        _ => invocation.task.context.waivers,
+        _ => Waivers {
+            // A table's decoder judges each file itself.
+            fixed_format: waived.fixed_format || !invocation.layout.is_fixed(),
+            ..waived
+        },
     };
     let origin = Origin::new(&invocation.stores, folder).map_err(store_stop)?;
     Ok(Arc::new(Source::new(origin, invocation.layout, waivers)))
@@ -149,6 +166,7 @@ fn start(
         buffers: invocation.budget.chunks_ahead() + 1,
         window_bytes,
         splits_overlap: matches!(invocation.task.work, Work::Scan(_)),
+        in_order: !invocation.layout.is_fixed(),
     };
     let (free, buffers) = mpsc::unbounded_channel();
     let mut memory = own_mapping((limits.chunk_bytes * limits.buffers) as usize);
@@ -273,6 +291,8 @@ async fn collect(
             }
             Order::End(pieces) => {
                 let mut evidence = Evidence::default();
+                // A piece of a table can be empty, and still link its neighbours.
+                residues.resize(pieces.len(), 0);
                 for (piece, residue) in pieces.iter().zip(residues.drain(..)) {
                     if piece.is_whole() && residue != 0 {
                         return Err(source.misread(piece));

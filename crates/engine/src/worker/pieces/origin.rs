@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use skysort_core::input::Piece;
 
-use crate::store::{Head, Part, Reader, Store, StoreError, Stores};
+use crate::store::{Head, Part, READS_OF_DAMAGE, Reader, Store, StoreError, Stores};
 
 /// The only folder that INPUTs in different buckets have in common. Their paths then start with
 /// their buckets.
@@ -52,6 +52,24 @@ impl Origin {
     /// The bytes in `range` of the file of `piece`.
     pub async fn read(&self, piece: &Piece, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
         self.open(piece, range).await?.read_to_end().await
+    }
+
+    /// As [`read`](Self::read), for bytes that nothing else will check. The store has no checksum of
+    /// a range, but two misreads all but never agree.
+    pub async fn read_twice(
+        &self,
+        piece: &Piece,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, StoreError> {
+        for _ in 0..READS_OF_DAMAGE {
+            let read = || self.read(piece, range.clone());
+            let (first, second) = futures::try_join!(read(), read())?;
+            if first == second {
+                return Ok(first);
+            }
+        }
+        let cause = "it differs from one read to the next".to_owned();
+        Err(StoreError::Damaged(self.url(&piece.path), cause))
     }
 
     /// The parts that the file of `piece` was uploaded in.

@@ -25,6 +25,8 @@ pub(super) struct Limits {
     /// Whether several splits may share the link. A sort wants each as early as it can be had, to
     /// upload its run while the next arrives.
     pub splits_overlap: bool,
+    /// Whether chunks must come in order, as a decoder needs them. Then there is one lane.
+    pub in_order: bool,
 }
 
 /// How one split is read.
@@ -69,7 +71,7 @@ impl Schedule {
         let mut schedule = Self::default();
         for window in cut(0..bytes, limits.window_bytes) {
             let chunks = (window.end - window.start).div_ceil(limits.chunk_bytes);
-            let lanes = if overlaps {
+            let lanes = if overlaps || limits.in_order {
                 1
             } else {
                 (chunks / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES)
@@ -159,6 +161,7 @@ mod tests {
         buffers: 12,
         window_bytes: u64::MAX,
         splits_overlap: false,
+        in_order: false,
     };
 
     fn pieces(sizes: &[u64]) -> Vec<Piece> {

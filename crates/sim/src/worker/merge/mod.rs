@@ -75,7 +75,7 @@ impl Worker<'_> {
         let shards = cells.start / group.cuts_per_shard..=cells.end / group.cuts_per_shard;
         let shards = shards.map(|shard| self.object(Series::Cuts(group.id), shard));
         self.read_all(shards.collect()).await?;
-        let row_bytes = Rows::new(&self.invocation.layout, group.fan_in()).row_bytes();
+        let row_bytes = Rows::new(group.fan_in()).row_bytes();
         self.download(row_bytes * (cells.len() as u64 + 1), 1).await;
 
         self.note_shape(group.target, group.cells);

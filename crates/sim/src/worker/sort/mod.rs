@@ -115,7 +115,9 @@ impl Worker<'_> {
                 object.label = Some(facts.label(&name));
                 (self.outbox).send_split(run.cell, object, std::mem::take(&mut facts))?;
             } else {
-                self.outbox.send_spill(run.cell, facts.spills, object)?;
+                let job = self.invocation.task.context.job;
+                let name = target.series.spill_name(job, run.cell, facts.spills);
+                self.outbox.send_spill(run.cell, name, object)?;
                 facts.spills += 1;
             }
         }

@@ -1,0 +1,100 @@
+//! What the kernels need to know of a layout. They are compiled once for each kind.
+
+use super::{Fixed, Row};
+
+/// How many bytes of a key a [`tag`](Framing::tag) holds.
+pub(super) const TAG_KEY_BYTES: usize = 12;
+
+/// Finds records and keys in bytes that start with a whole record.
+pub(super) trait Framing: Copy {
+    /// The first record.
+    fn record(self, bytes: &[u8]) -> &[u8];
+
+    /// Its key.
+    fn key(self, bytes: &[u8]) -> &[u8];
+
+    /// Whether tags hold whole keys, so that comparing tags is all it takes to order records.
+    fn tags_decide(self) -> bool;
+
+    /// An integer that orders like the key's bytes from `depth` on, as far as it holds them, and
+    /// then like `tie_break`, which is its low 32 bits.
+    #[inline]
+    fn tag(self, bytes: &[u8], depth: usize, tie_break: u32) -> u128 {
+        let key = self.key(bytes);
+        let held = key.len().saturating_sub(depth).min(TAG_KEY_BYTES);
+        // Reading past the key, and masking, is much faster than a copy of unknown length.
+        let after_depth = bytes.get(self.key_offset() + depth..).unwrap_or_default();
+        let wide = after_depth.first_chunk().copied().unwrap_or_else(|| {
+            let mut wide = [0; 16];
+            wide[..held].copy_from_slice(&after_depth[..held]);
+            wide
+        });
+        u128::from_be_bytes(wide) & !(u128::MAX >> (8 * held)) | u128::from(tie_break)
+    }
+
+    /// Bytes before the key.
+    fn key_offset(self) -> usize;
+}
+
+impl Framing for Fixed {
+    #[inline]
+    fn record(self, bytes: &[u8]) -> &[u8] {
+        &bytes[..self.record_size]
+    }
+
+    #[inline]
+    fn key(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.key_offset..][..self.key_size]
+    }
+
+    #[inline]
+    fn tags_decide(self) -> bool {
+        self.key_size <= TAG_KEY_BYTES
+    }
+
+    #[inline]
+    fn key_offset(self) -> usize {
+        self.key_offset
+    }
+}
+
+/// The framing of [`Row`]s.
+#[derive(Clone, Copy)]
+pub(super) struct Rows;
+
+impl Framing for Rows {
+    #[inline]
+    fn record(self, bytes: &[u8]) -> &[u8] {
+        &bytes[..Row::at(bytes).bytes()]
+    }
+
+    #[inline]
+    fn key(self, bytes: &[u8]) -> &[u8] {
+        Row::at(bytes).key
+    }
+
+    #[inline]
+    fn tags_decide(self) -> bool {
+        false
+    }
+
+    #[inline]
+    fn key_offset(self) -> usize {
+        Row::HEADER_BYTES
+    }
+}
+
+/// Whether two tags hold the same bytes of their keys.
+#[inline]
+pub(super) fn same_key_bits(a: u128, b: u128) -> bool {
+    (a ^ b) >> 32 == 0
+}
+
+/// How many bytes `a` and `b` start with in common.
+#[inline]
+pub(super) fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks().0);
+    let same = 8 * words.take_while(|(a, b)| a == b).count();
+    let rest = a[same..].iter().zip(&b[same..]);
+    same + rest.take_while(|(a, b)| a == b).count()
+}

@@ -1,0 +1,101 @@
+//! Reading the ends of a few files of a table, to learn its format, its keys' types and its size.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use skysort_core::input::{InputFile, Piece, Refusal, Sample};
+use skysort_core::records::{Layout, Row, RowEstimate};
+use skysort_core::table::Request;
+use skysort_tables::{self as tables, Inferred};
+
+use super::SurveyError;
+use crate::store::StoreError;
+use crate::worker::pieces::Origin;
+
+/// How many files are sampled, spread over the input.
+const FILES: usize = 4;
+/// How much is read of the starts of those files together, over a laptop's link and from its disk.
+const REMOTE_BYTES: u64 = 256 << 10;
+const LOCAL_BYTES: u64 = 1 << 20;
+/// How much of the first file is read if that was too little, as it is for the largest records.
+const LONG_HEAD_BYTES: u64 = 3 * tables::MAX_RECORD_BYTES as u64;
+
+/// What `files`, which all hold bytes, show of the table that `request` asks for.
+pub(super) async fn examine(
+    origin: &Origin,
+    files: &[&InputFile],
+    request: &Request,
+) -> Result<Sample, SurveyError> {
+    let spread = (0..FILES.min(files.len()))
+        .map(|number| number * (files.len() - 1) / (FILES.min(files.len()) - 1).max(1));
+    let chosen: BTreeSet<_> = spread.collect();
+    let is_remote = origin.url("").starts_with("s3://");
+    let head_bytes =
+        if is_remote { REMOTE_BYTES } else { LOCAL_BYTES } / chosen.len().max(1) as u64;
+    let infer = async |head_bytes| {
+        let samples = chosen
+            .iter()
+            .map(|&at| sample(origin, files[at], head_bytes));
+        Ok::<_, StoreError>(tables::infer(request, &try_join_all(samples).await?))
+    };
+    let inferred = match infer(head_bytes).await? {
+        Ok(inferred) if !inferred.rows.is_empty() => inferred,
+        _ => (infer(LONG_HEAD_BYTES).await?).map_err(|error| Refusal::Table(error.to_string()))?,
+    };
+    Ok(summarize(inferred))
+}
+
+async fn sample(
+    origin: &Origin,
+    file: &InputFile,
+    head_bytes: u64,
+) -> Result<tables::Sample, StoreError> {
+    let head = read(origin, file, 0..file.bytes.min(head_bytes)).await?;
+    let is_whole = head.len() as u64 == file.bytes;
+    let mut sample = tables::Sample {
+        name: origin.url(&file.path),
+        file_bytes: file.bytes,
+        tail: if is_whole { head.clone() } else { Bytes::new() },
+        head,
+    };
+    loop {
+        let wanted_bytes = sample.wanted_tail_bytes().min(file.bytes);
+        if wanted_bytes <= sample.tail.len() as u64 {
+            return Ok(sample);
+        }
+        sample.tail = read(origin, file, file.bytes - wanted_bytes..file.bytes).await?;
+    }
+}
+
+/// The job pins what these bytes show, so they must be right.
+async fn read(origin: &Origin, file: &InputFile, range: Range<u64>) -> Result<Bytes, StoreError> {
+    let piece = Piece::new(file, range.clone());
+    origin.read_twice(&piece, range).await.map(Bytes::from)
+}
+
+fn summarize(inferred: Inferred) -> Sample {
+    let rows = || Row::all(&inferred.rows);
+    let mean = |bytes: usize| Some(bytes.checked_div(rows().count())? as u32);
+    let usual = RowEstimate::default();
+    let layout = Layout::from(RowEstimate {
+        row_bytes: mean(inferred.rows.len()).unwrap_or(usual.row_bytes),
+        key_bytes: mean(rows().map(|row| row.key.len()).sum()).unwrap_or(usual.key_bytes),
+        expansion_percent: (inferred.expansion * 100.0).ceil() as u32,
+        whole_files: inferred.is_compressed,
+    });
+    let mut blocks = vec![Vec::new()];
+    for row in rows() {
+        if blocks[blocks.len() - 1].len() as u64 >= Sample::BLOCK_BYTES {
+            blocks.push(Vec::new());
+        }
+        let last = blocks.len() - 1;
+        row.write(&mut blocks[last]);
+    }
+    blocks.truncate(FILES);
+    Sample {
+        table: Some(inferred.table),
+        ..Sample::new(&layout, &blocks)
+    }
+}

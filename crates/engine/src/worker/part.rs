@@ -1,0 +1,186 @@
+//! The last pass for a result that is not just its records, end to end: a table, or one that treats
+//! equal keys specially.
+
+use std::ops::Range;
+
+use skysort_core::formats::manifest::KEY_BYTES;
+use skysort_core::names::Series;
+use skysort_core::records::{Block, Encoded, Ending, Layout, Merger, Summary, Ties, Totals};
+use skysort_core::table::{Profile, Table, key};
+use skysort_core::task::{Group, Stop};
+use skysort_tables::{Converter, Encoder};
+
+use super::cell::{PageWriter, labelled};
+use super::invocation::Invocation;
+use super::outbox::{Cell, Outbox};
+use super::pool::Pool;
+use super::stop::table_stop;
+
+/// Progress is counted in steps of this size.
+const STEP_BYTES: usize = 64 << 10;
+
+/// Writes the files of one span.
+pub(super) struct PartWriter {
+    layout: Layout,
+    table: Option<Table>,
+    profile: Option<Profile>,
+    ties: Ties,
+    encoder_bytes: u64,
+    pool: Pool,
+    outbox: Outbox,
+}
+
+/// A file that is being written.
+struct Part {
+    sink: Sink,
+    summary: Summary,
+    encoded: Encoded,
+}
+
+enum Sink {
+    Records(PageWriter),
+    Table(Box<Encoder<PageWriter>>),
+}
+
+impl PartWriter {
+    /// Nothing if `group` makes intermediates, or plain records.
+    pub fn new(
+        invocation: &Invocation,
+        group: &Group,
+        pool: &Pool,
+        outbox: &Outbox,
+    ) -> Option<Self> {
+        let is_plain = invocation.layout.is_fixed() && group.ties.are_ignored();
+        (group.target.series == Series::Parts && !is_plain).then(|| Self {
+            layout: invocation.layout,
+            table: invocation.task.context.table.clone(),
+            profile: group.profile.clone(),
+            ties: group.ties,
+            encoder_bytes: invocation.budget.codec_bytes(),
+            pool: pool.clone(),
+            outbox: outbox.clone(),
+        })
+    }
+
+    /// Makes `cells`. The first of the `endings` is that of the cell before them.
+    pub fn write_all<S, B>(
+        &self,
+        merger: &mut Merger<S, B>,
+        cells: Range<u32>,
+        endings: &[Ending],
+    ) -> Result<(), Stop>
+    where
+        S: Iterator<Item = Result<Block<B>, Stop>>,
+        B: AsRef<[u8]>,
+    {
+        let Self { layout, ties, .. } = self;
+        let table = self.table.as_ref();
+        let converter = table.map(|table| Converter::new(table, self.profile.as_ref()));
+        let mut converter = converter.transpose().map_err(table_stop)?;
+        // No key is empty, so the first record of all is not taken for a duplicate.
+        let mut last_key = Vec::new();
+        if cells.start > 0 {
+            let skip = |record: &[u8]| {
+                layout.key(record).clone_into(&mut last_key);
+                Ok(())
+            };
+            ties.take_cell(
+                layout,
+                merger,
+                endings[0],
+                |key| self.first_column(key),
+                skip,
+            )?;
+        }
+        let mut uncounted_bytes = 0;
+        for (number, &ending) in cells.zip(&endings[1..]) {
+            let mut part = self.begin()?;
+            let take = |record: &[u8]| {
+                let key = layout.key(record);
+                let is_dropped = ties.unique && key == last_key;
+                if ties.unique && !is_dropped {
+                    key.clone_into(&mut last_key);
+                }
+                uncounted_bytes += record.len();
+                if uncounted_bytes >= STEP_BYTES {
+                    self.outbox
+                        .advance(std::mem::take(&mut uncounted_bytes) as u64);
+                }
+                let payload = layout.payload(record);
+                let converted = match &mut converter {
+                    Some(converter) => converter.convert(payload).map_err(table_stop)?,
+                    None => None,
+                };
+                part.take(key, payload, converted, is_dropped)
+            };
+            ties.take_cell(layout, merger, ending, |key| self.first_column(key), take)?;
+            self.outbox.send(self.finish(number, part)?)?;
+        }
+        Ok(())
+    }
+
+    fn first_column<'a>(&self, key: &'a [u8]) -> &'a [u8] {
+        match &self.table {
+            Some(table) => &key[..key::first_column_bytes(&table.keys[0], key)],
+            None => key,
+        }
+    }
+
+    fn begin(&self) -> Result<Part, Stop> {
+        let pages = PageWriter::new(&self.pool);
+        let sink = match &self.table {
+            Some(table) => {
+                let encoder = Encoder::new(table, self.profile.as_ref(), self.encoder_bytes, pages);
+                Sink::Table(Box::new(encoder.map_err(table_stop)?))
+            }
+            None => Sink::Records(pages),
+        };
+        Ok(Part {
+            sink,
+            summary: Summary::default(),
+            encoded: Encoded::default(),
+        })
+    }
+
+    fn finish(&self, number: u32, part: Part) -> Result<Cell, Stop> {
+        let payload = match part.sink {
+            Sink::Records(pages) => pages.into_payload(),
+            Sink::Table(encoder) => encoder.finish().map_err(table_stop)?.into_payload(),
+        };
+        let mut summary = part.summary;
+        summary.clip(KEY_BYTES);
+        summary.encoded = Some(Box::new(Encoded {
+            bytes: payload.bytes(),
+            crc32: payload.crc32,
+            ..part.encoded
+        }));
+        Ok(labelled(number, summary, payload))
+    }
+}
+
+impl Part {
+    /// Accounts for the record that has `key` and `payload`, and unless it is dropped, writes it as
+    /// it has been `converted`.
+    #[inline]
+    fn take(
+        &mut self,
+        key: &[u8],
+        payload: &[u8],
+        converted: Option<&[u8]>,
+        is_dropped: bool,
+    ) -> Result<(), Stop> {
+        let as_read = Totals::of(payload);
+        self.encoded.taken += as_read;
+        let as_written = converted.map_or(as_read, Totals::of);
+        if is_dropped {
+            self.encoded.dropped += as_written;
+            return Ok(());
+        }
+        self.summary.push(key, as_written);
+        let payload = converted.unwrap_or(payload);
+        match &mut self.sink {
+            Sink::Records(pages) => pages.append(payload),
+            Sink::Table(encoder) => encoder.push(payload).map_err(table_stop),
+        }
+    }
+}

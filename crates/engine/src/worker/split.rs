@@ -1,0 +1,150 @@
+//! Storing the runs of each split, and the facts about it.
+
+use skysort_core::facts::{Bundle, SplitFacts};
+use skysort_core::formats::sealed::seal;
+use skysort_core::input::{Evidence, Intake};
+use skysort_core::names::{JobId, Series};
+use skysort_core::plan::Blocks;
+use skysort_core::records::{Checksum, Layout, Totals};
+use skysort_core::table::Witness;
+use skysort_core::task::{Stop, Target};
+
+use super::cell::BlockWriter;
+use super::invocation::Invocation;
+use super::outbox::Outbox;
+use super::pool::Pool;
+
+/// Where the runs of a task go.
+pub(super) struct RunTarget {
+    layout: Layout,
+    job: JobId,
+    series: Series,
+    blocks: Blocks,
+    first_cell: u32,
+    /// The checksum that each split must have, if a stage was planned from an earlier reading.
+    expected: Vec<Checksum>,
+    outbox: Outbox,
+}
+
+/// What is known of a run before it is merged.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RunFacts {
+    pub totals: Totals,
+    pub bytes: u64,
+    /// The size of its largest record, if they differ in size.
+    pub longest_bytes: u32,
+}
+
+/// Writes the runs of one split after another.
+pub(super) struct SplitWriter {
+    target: RunTarget,
+    blocks: BlockWriter,
+    /// Of the split that is being written.
+    facts: SplitFacts,
+    runs: Vec<Bundle>,
+}
+
+impl RunTarget {
+    /// Nothing in a job of one pass, which makes no runs.
+    pub fn new(
+        invocation: &Invocation,
+        target: Target,
+        expected: &[Checksum],
+        outbox: &Outbox,
+    ) -> Option<Self> {
+        Some(Self {
+            layout: invocation.layout,
+            job: invocation.task.context.job,
+            series: target.series,
+            blocks: target.blocks?,
+            first_cell: invocation.task.cells.start,
+            expected: expected.to_vec(),
+            outbox: outbox.clone(),
+        })
+    }
+}
+
+impl SplitWriter {
+    /// A writer whose objects take pages from `pool`.
+    pub fn new(target: RunTarget, pool: Pool) -> Self {
+        Self {
+            blocks: BlockWriter::new(target.layout, target.blocks, pool),
+            target,
+            facts: SplitFacts::default(),
+            runs: Vec::new(),
+        }
+    }
+
+    /// Stores the `witnesses` to the columns of the split `cell`. Many splits have the same
+    /// profiles, and so share one object.
+    pub fn write_witnesses(&mut self, cell: u32, witnesses: &[Witness]) -> Result<(), Stop> {
+        let id = Witness::id(witnesses);
+        self.facts.rows.witnesses = Some(id);
+        let name = self.target.job.witnesses(id);
+        (self.target.outbox).send_spill(cell, name, seal(&witnesses).into())
+    }
+
+    /// Stores the next run of the split `cell`, whose records `fill` gives. The last one comes with
+    /// the split's `evidence`.
+    pub fn write(
+        &mut self,
+        cell: u32,
+        run: RunFacts,
+        evidence: Option<Evidence>,
+        fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
+    ) -> Result<(), Stop> {
+        let RunTarget { job, series, .. } = self.target;
+        let name = match evidence {
+            Some(_) => series.name(job, cell),
+            None => series.spill_name(job, cell, self.runs.len() as u32),
+        };
+        let intake = Intake {
+            totals: run.totals,
+            residue: evidence.map_or(0, |evidence| evidence.residue()),
+        };
+        let (mut object, index_bytes) =
+            (self.blocks).write(&name, Some(intake), run.longest_bytes, fill)?;
+        self.count(run, object.bytes(), index_bytes);
+        let Some(evidence) = evidence else {
+            return self.target.outbox.send_spill(cell, name, object);
+        };
+        let facts = self.finish(cell, evidence)?;
+        object.label = Some(facts.label(&name));
+        self.target.outbox.send_split(cell, object, facts)
+    }
+
+    fn count(&mut self, run: RunFacts, stored_bytes: u64, index_bytes: u32) {
+        self.runs.push(Bundle {
+            runs: 1,
+            totals: run.totals,
+            bytes: run.bytes,
+        });
+        self.facts.stored_bytes += stored_bytes;
+        if !self.target.layout.is_fixed() {
+            let rows = &mut self.facts.rows;
+            rows.longest_bytes = rows.longest_bytes.max(run.longest_bytes);
+            rows.index_bytes = rows.index_bytes.max(index_bytes);
+        }
+    }
+
+    /// The facts about the split `cell`, if it has the checksum that it must have.
+    fn finish(&mut self, cell: u32, evidence: Evidence) -> Result<SplitFacts, Stop> {
+        let runs = std::mem::take(&mut self.runs);
+        let all = Bundle::join(&runs);
+        let expected = (self.target.expected).get((cell - self.target.first_cell) as usize);
+        if let Some(expected) = expected.filter(|&&expected| expected != all.totals.checksum) {
+            return Err(Stop::Retry(format!(
+                "a split had checksum {expected} when it was first read, but now has {}",
+                all.totals
+            )));
+        }
+        Ok(SplitFacts {
+            totals: all.totals,
+            bytes: all.bytes,
+            spills: all.runs - 1,
+            evidence,
+            bundles: Bundle::gather(&runs),
+            ..std::mem::take(&mut self.facts)
+        })
+    }
+}

@@ -1,0 +1,8 @@
+//! The first pass over a table: its files become rows, and the rows become runs.
+
+mod body;
+mod file;
+pub(super) mod read;
+mod sort;
+
+pub(super) use sort::sort;

@@ -1,0 +1,105 @@
+//! Sorting the rows of splits into runs.
+//!
+//! Each chunk of rows is sorted as it is decoded, while it fits the cache. When the chunks fill the
+//! room for a run, they are merged, and the run uploads while the next is decoded.
+
+use std::ops::Range;
+
+use skysort_core::input::{Evidence, Selection};
+use skysort_core::records::{Block, Layout, Merger, Place, Row, Sorter};
+use skysort_core::table::Format;
+use skysort_core::task::Stop;
+
+use super::read::TableReader;
+use crate::worker::invocation::{Invocation, compute};
+use crate::worker::outbox::Outbox;
+use crate::worker::pool::{Page, Pool};
+use crate::worker::split::{RunFacts, RunTarget, SplitWriter};
+
+/// Sorts the task's splits of a table. Each is cut into runs of at most `run_bytes`.
+pub(in crate::worker) async fn sort(
+    invocation: &Invocation,
+    selection: &Selection,
+    run_bytes: u64,
+    target: Option<RunTarget>,
+    outbox: Outbox,
+) -> Result<(), Stop> {
+    let target = target.ok_or_else(|| Stop::Abort("a table takes two passes".to_owned()))?;
+    let (_download, mut reader) = TableReader::open(invocation, &outbox, selection).await?;
+    let budget = invocation.budget;
+    let run_bytes = run_bytes.max(Row::MAX_BYTES as u64);
+    let pool_bytes = budget.sort_pool_bytes().saturating_sub(run_bytes);
+    let mut run = Run {
+        layout: invocation.layout,
+        sorter: Sorter::new(invocation.layout),
+        memory: Pool::new(run_bytes, 1).page().await,
+        chunks: Vec::new(),
+        facts: RunFacts::default(),
+    };
+    let pool = Pool::new(budget.page_bytes(), pool_bytes / budget.page_bytes());
+    let mut writer = SplitWriter::new(target, pool);
+    let table = invocation.task.context.table.as_ref();
+    let makes_parquet = table.is_some_and(|table| table.output == Format::Parquet);
+    let cells = invocation.task.cells.clone();
+    compute(move || {
+        for cell in cells {
+            let reading = reader.split(|chunk| {
+                if run.facts.bytes + chunk.len() as u64 > run_bytes {
+                    run.write(&mut writer, cell, None)?;
+                }
+                run.add(chunk);
+                Ok(())
+            })?;
+            if makes_parquet {
+                writer.write_witnesses(cell, &reading.witnesses)?;
+            }
+            run.write(&mut writer, cell, Some(reading.evidence))?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// A run whose chunks are sorted, but not yet merged.
+struct Run {
+    layout: Layout,
+    sorter: Sorter,
+    /// Rows can be larger than the pages of a pool, so a run has one page of its own size.
+    memory: Page,
+    /// Where each chunk lies in `memory`.
+    chunks: Vec<Range<usize>>,
+    facts: RunFacts,
+}
+
+impl Run {
+    fn add(&mut self, chunk: &[u8]) {
+        let start = self.facts.bytes as usize;
+        self.sorter
+            .sort(chunk)
+            .fill(&mut self.memory.room()[start..]);
+        self.chunks.push(start..start + chunk.len());
+        self.facts.totals.absorb(&self.layout, chunk);
+        self.facts.bytes += chunk.len() as u64;
+        let longest_bytes = Row::all(chunk).map(|row| row.bytes() as u32).max();
+        self.facts.longest_bytes = self.facts.longest_bytes.max(longest_bytes.unwrap_or(0));
+    }
+
+    /// Merges the chunks into a run of the split `cell`, and leaves room for the next.
+    fn write(
+        &mut self,
+        writer: &mut SplitWriter,
+        cell: u32,
+        evidence: Option<Evidence>,
+    ) -> Result<(), Stop> {
+        let memory = &*self.memory.room();
+        let source = |chunk: Range<usize>| {
+            std::iter::once(Ok::<_, Stop>(Block {
+                place: Place::default(),
+                records: &memory[chunk],
+            }))
+        };
+        let mut merger = Merger::new(self.layout, self.chunks.drain(..).map(source))?;
+        let facts = std::mem::take(&mut self.facts);
+        writer.write(cell, facts, evidence, |out| merger.fill(out, None))
+    }
+}
