@@ -1,0 +1,153 @@
+//! The form that a row has between the passes: the id of its schema, then a cell for each leaf.
+//!
+//! A leaf is a column of Parquet's own: a path from the schema's root to a primitive value. Nesting
+//! is kept as Parquet keeps it, in definition and repetition levels, so no logical type needs code
+//! here and none can be lost.
+//!
+//! A cell is one *entry*. For a leaf inside a list it is one or more, each followed by a byte: the
+//! next one's repetition level, or 0 after the last. An entry starts with a varint. If that is below
+//! the leaf's highest definition level, it is the level of a null. Otherwise it is that level plus
+//! the size of the value, which follows. Numbers are little-endian, without their high zero bytes.
+
+use parquet::basic::Type as Physical;
+use parquet::schema::types::ColumnDescriptor;
+
+/// The size of the schema's id.
+pub(super) const ID_BYTES: usize = 4;
+
+/// The highest level, so that a level is always one byte.
+pub(super) const MAX_LEVEL: i16 = 100;
+
+/// What must be known of a leaf to read or write its cells.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Leaf {
+    /// The definition level of an entry that has a value.
+    pub defined: u8,
+    /// The highest repetition level, which is 0 outside lists.
+    pub depth: u8,
+}
+
+/// A null with its definition level, or a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Entry<'a> {
+    Null(u8),
+    Value(&'a [u8]),
+}
+
+impl Leaf {
+    pub fn of(column: &ColumnDescriptor) -> Self {
+        Self {
+            defined: column.max_def_level() as u8,
+            depth: column.max_rep_level() as u8,
+        }
+    }
+
+    /// Takes the entry that `bytes` starts with.
+    #[inline(always)]
+    pub fn take_entry<'a>(self, bytes: &mut &'a [u8]) -> Entry<'a> {
+        let head = take_varint(bytes).expect("a cell is whole") as usize;
+        match head.checked_sub(self.defined.into()) {
+            None => Entry::Null(head as u8),
+            Some(size) => Entry::Value(bytes.split_off(..size).expect("a value is whole")),
+        }
+    }
+
+    /// Takes what follows an entry: the next one's repetition level, unless the cell ends.
+    #[inline(always)]
+    pub fn take_repetition(self, bytes: &mut &[u8]) -> Option<u8> {
+        if self.depth == 0 {
+            return None;
+        }
+        let level = *bytes.split_off_first().expect("a cell is whole");
+        (level > 0).then_some(level)
+    }
+
+    /// Takes the cell that `bytes` starts with.
+    #[inline]
+    pub fn take_cell<'a>(self, bytes: &mut &'a [u8]) -> &'a [u8] {
+        let whole = *bytes;
+        self.take_entry(bytes);
+        while self.take_repetition(bytes).is_some() {
+            self.take_entry(bytes);
+        }
+        &whole[..whole.len() - bytes.len()]
+    }
+
+    /// Appends the entry for the bits of a boolean, an integer or a float.
+    #[inline(always)]
+    pub fn put_number(self, bits: u64, out: &mut Vec<u8>) {
+        let size = (u64::BITS - bits.leading_zeros()).div_ceil(8) as u8;
+        let mut entry = [self.defined + size; 9];
+        entry[1..].copy_from_slice(&bits.to_le_bytes());
+        out.extend_from_slice(&entry);
+        out.truncate(out.len() - 8 + usize::from(size));
+    }
+
+    /// Appends the entry for any other value.
+    #[inline(always)]
+    pub fn put_bytes(self, value: &[u8], out: &mut Vec<u8>) {
+        self.put_size(value.len(), out);
+        out.extend_from_slice(value);
+    }
+
+    /// Appends the start of the entry for a value of `size` bytes.
+    #[inline(always)]
+    pub fn put_size(self, size: usize, out: &mut Vec<u8>) {
+        put_varint(size as u64 + u64::from(self.defined), out);
+    }
+}
+
+/// The size of a value of a `physical` type that cells hold as a number, if it is one.
+pub(super) fn number_bytes(physical: Physical) -> Option<usize> {
+    match physical {
+        Physical::BOOLEAN => Some(1),
+        Physical::INT32 | Physical::FLOAT => Some(4),
+        Physical::INT64 | Physical::DOUBLE => Some(8),
+        Physical::INT96 | Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY => None,
+    }
+}
+
+/// The number whose low bytes are `value`.
+#[inline]
+pub(super) fn number(value: &[u8]) -> u64 {
+    (value.iter().rev()).fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+}
+
+/// Appends the first `size` bytes of `source`. Most values are short, and copying a fixed block and
+/// giving back the excess is several times as fast as a call to `memcpy`.
+#[inline(always)]
+pub(super) fn append(out: &mut Vec<u8>, source: &[u8], size: usize) {
+    const BLOCK: usize = 64;
+    match source.first_chunk::<BLOCK>() {
+        Some(block) if size <= BLOCK => {
+            let end = out.len() + size;
+            out.extend_from_slice(block);
+            out.truncate(end);
+        }
+        _ => out.extend_from_slice(&source[..size]),
+    }
+}
+
+/// Appends `value` in seven bits a byte, the lowest first.
+#[inline(always)]
+pub(super) fn put_varint(mut value: u64, out: &mut Vec<u8>) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Takes the varint that `bytes` starts with, if it is whole and has at most five bytes.
+#[inline(always)]
+pub(super) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}

@@ -1,0 +1,137 @@
+//! What the values of a text column have been like, and the Parquet type that holds them all.
+
+use std::sync::Arc;
+
+use parquet::basic::{LogicalType, Repetition};
+use parquet::errors::Result;
+use parquet::schema::types::{Type, TypePtr};
+use serde::{Deserialize, Serialize};
+
+use super::scalar::{Scalar, Types};
+
+/// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same line.
+pub(super) const MAX_STRUCT_FIELDS: usize = 200;
+
+/// A column with more leaves than this stays JSON.
+const MAX_COLUMN_LEAVES: usize = 1_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(in crate::parquet) enum Shape {
+    /// Nothing but nulls.
+    #[default]
+    Null,
+    /// Values that all fit these types.
+    Scalar(Types),
+    List(Box<Shape>),
+    Struct(Fields),
+}
+
+/// The columns of a table, or the members of an object, in the order in which they first appeared.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::parquet) struct Fields(pub(super) Vec<(String, Shape)>);
+
+/// The position of `name` among `fields`. Records mostly have their fields in one order, so the
+/// search starts at `guess`.
+#[inline]
+pub(super) fn position<T>(fields: &[(String, T)], name: &[u8], guess: usize) -> Option<usize> {
+    let guess = guess.min(fields.len());
+    (guess..fields.len()).chain(0..guess).find(|&index| fields[index].0.as_bytes() == name)
+}
+
+impl Shape {
+    /// Values that no one type holds, which stay as they were written.
+    pub(super) const JSON: Self = Self::Scalar(Types::NONE);
+
+    /// Becomes a single value of those `types` that it was so far, of which `narrow` may drop more.
+    #[inline]
+    pub(super) fn narrow(&mut self, narrow: impl FnOnce(Types) -> Types) {
+        match self {
+            Self::Scalar(types) => *types = narrow(*types),
+            Self::Null => *self = Self::Scalar(narrow(Types::ALL)),
+            Self::List(_) | Self::Struct(_) => *self = Self::JSON,
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        match (&mut *self, other) {
+            (_, Self::Null) => {}
+            (Self::Null, other) => *self = other,
+            (_, Self::Scalar(more)) => self.narrow(|types| types & more),
+            (Self::List(element), Self::List(other)) => element.merge(*other),
+            (Self::Struct(fields), Self::Struct(more)) => {
+                fields.merge(more);
+                if fields.0.len() > MAX_STRUCT_FIELDS {
+                    *self = Self::JSON;
+                }
+            }
+            _ => *self = Self::JSON,
+        }
+    }
+
+    fn leaf_count(&self) -> usize {
+        match self {
+            Self::Null | Self::Scalar(_) => 1,
+            Self::List(element) => element.leaf_count(),
+            Self::Struct(fields) => fields.leaf_count().max(1),
+        }
+    }
+
+    /// The type of the one leaf that holds it, unless it is nested in the result.
+    pub(super) fn scalar(&self) -> Option<Scalar> {
+        match self {
+            Self::Null => Some(Scalar::Text),
+            Self::Scalar(types) => Some(types.best()),
+            // Parquet has no struct without fields.
+            Self::Struct(fields) if fields.0.is_empty() => Some(Scalar::Json),
+            _ => (self.leaf_count() > MAX_COLUMN_LEAVES).then_some(Scalar::Json),
+        }
+    }
+
+    /// The Parquet field called `name` that holds it. Anything can be null.
+    fn field(&self, name: &str) -> Result<TypePtr> {
+        let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
+        let field = match (self.scalar(), self) {
+            (None, Self::List(element)) => {
+                let list = Type::group_type_builder("list")
+                    .with_repetition(Repetition::REPEATED)
+                    .with_fields(vec![element.field("element")?]);
+                let list = vec![Arc::new(list.build()?)];
+                group.with_logical_type(Some(LogicalType::List)).with_fields(list).build()
+            }
+            (None, Self::Struct(fields)) => group.with_fields(fields.to_parquet()?).build(),
+            (scalar, _) => {
+                let (physical, logical) = scalar.expect("the rest are single values").stored();
+                Type::primitive_type_builder(name, physical).with_logical_type(logical).build()
+            }
+        };
+        field.map(Arc::new)
+    }
+}
+
+impl Fields {
+    /// Becomes what its own values and then those of `other` have shown.
+    pub fn merge(&mut self, other: Self) {
+        let mut guess = 0;
+        for (name, shape) in other.0 {
+            let index = self.find_or_add(&name, guess);
+            self.0[index].1.merge(shape);
+            guess = index + 1;
+        }
+    }
+
+    pub(super) fn find_or_add(&mut self, name: &str, guess: usize) -> usize {
+        position(&self.0, name.as_bytes(), guess).unwrap_or_else(|| {
+            self.0.push((name.to_owned(), Shape::Null));
+            self.0.len() - 1
+        })
+    }
+
+    pub(super) fn leaf_count(&self) -> usize {
+        self.0.iter().map(|(_, shape)| shape.leaf_count()).sum()
+    }
+
+    pub(super) fn to_parquet(&self) -> Result<Vec<TypePtr>> {
+        self.0.iter().map(|(name, shape)| shape.field(name)).collect()
+    }
+}

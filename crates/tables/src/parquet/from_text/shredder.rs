@@ -1,0 +1,196 @@
+//! Parsing a text record into the cells of the result's leaves.
+
+use std::ops::Range;
+
+use skysort_core::table::{Format, Table};
+
+use super::scalar::Scalar;
+use super::shape::{Fields, Shape, position};
+use crate::parquet::cell::{ID_BYTES, Leaf};
+use crate::parquet::schema::Schema;
+use crate::text::csv::{self, Syntax};
+use crate::text::json;
+
+/// Its methods give nothing for a record that the profile did not foresee.
+pub(in crate::parquet) struct Shredder {
+    id: [u8; ID_BYTES],
+    records: Records,
+}
+
+enum Records {
+    Line(Flat),
+    Separated(Syntax, Vec<Flat>),
+    /// With a cell in the making for each leaf.
+    Json(Node, Vec<(Leaf, Vec<u8>)>),
+}
+
+/// A column of CSV, TSV or lines.
+struct Flat {
+    scalar: Scalar,
+    is_key: bool,
+}
+
+/// A column of JSON, or a part of one.
+struct Node {
+    kind: Kind,
+    leaves: Range<usize>,
+    /// The levels of a value here, as a leaf would have them.
+    levels: Leaf,
+    /// Whether the object in hand has had it.
+    is_seen: bool,
+}
+
+enum Kind {
+    Scalar(Scalar),
+    List(Box<Node>),
+    Struct(Vec<(String, Node)>),
+}
+
+/// The levels of a top-level column that can be null.
+const TOP_LEVEL: Leaf = Leaf { defined: 1, depth: 0 };
+
+impl Shredder {
+    /// For records of `table` that have these `fields`, which gave this `schema`.
+    pub fn new(table: &Table, fields: &Fields, schema: &Schema) -> Self {
+        let mut flat = fields.0.iter().map(|(name, shape)| Flat {
+            scalar: shape.scalar().unwrap_or(Scalar::Text),
+            is_key: table.keys.iter().any(|key| key.name == *name),
+        });
+        let records = match (table.format, Syntax::of(table)) {
+            (Format::Jsonl, _) => {
+                let root = Node::new_struct(fields, Leaf { defined: 0, depth: 0 }, 0);
+                let cells = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
+                Records::Json(root, cells.collect())
+            }
+            (_, Some(syntax)) => Records::Separated(syntax, flat.collect()),
+            _ => Records::Line(flat.next().expect("a schema has a column")),
+        };
+        Self { id: schema.id, records }
+    }
+
+    /// Appends the row for `record`.
+    #[inline]
+    pub fn shred(&mut self, record: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        out.extend_from_slice(&self.id);
+        match &mut self.records {
+            Records::Line(column) => column.put(record, true, out),
+            Records::Separated(syntax, columns) => {
+                let mut fields = csv::fields(record, syntax.separator, syntax.quoting);
+                columns.iter().try_for_each(|column| {
+                    let field = fields.next()?;
+                    // An empty key sorts as a null, quoted or not, so it must read back as one.
+                    column.put(&field.text, field.is_quoted && !column.is_key, out)
+                })
+            }
+            Records::Json(root, cells) => {
+                let outcome = root.shred(record, 0, cells);
+                for (leaf, cell) in cells {
+                    out.extend_from_slice(cell);
+                    out.extend((leaf.depth > 0).then_some(0));
+                    cell.clear();
+                    cell.shrink_to(KEPT_CELL_BYTES);
+                }
+                outcome
+            }
+        }
+    }
+}
+
+/// Huge values in many different columns must not each leave a huge buffer behind.
+const KEPT_CELL_BYTES: usize = 4 << 10;
+
+impl Flat {
+    #[inline]
+    fn put(&self, written: &[u8], can_be_empty_text: bool, out: &mut Vec<u8>) -> Option<()> {
+        match self.scalar {
+            Scalar::Text if can_be_empty_text || !written.is_empty() => TOP_LEVEL.put_bytes(written, out),
+            _ if written.is_empty() => out.push(0),
+            scalar => TOP_LEVEL.put_number(scalar.bits(written)?, out),
+        }
+        Some(())
+    }
+}
+
+impl Node {
+    /// For an optional field of this `shape`, inside a group with the levels `outer`.
+    fn new(shape: &Shape, outer: Leaf, first_leaf: usize) -> Self {
+        let levels = Leaf { defined: outer.defined + 1, ..outer };
+        let (kind, end) = match (shape.scalar(), shape) {
+            (None, Shape::Struct(fields)) => return Self::new_struct(fields, levels, first_leaf),
+            (None, Shape::List(element)) => {
+                let repeated = Leaf { defined: levels.defined + 1, depth: levels.depth + 1 };
+                let element = Self::new(element, repeated, first_leaf);
+                let end = element.leaves.end;
+                (Kind::List(Box::new(element)), end)
+            }
+            (scalar, _) => (Kind::Scalar(scalar.expect("the rest are single values")), first_leaf + 1),
+        };
+        Self { kind, leaves: first_leaf..end, levels, is_seen: false }
+    }
+
+    fn new_struct(fields: &Fields, levels: Leaf, first_leaf: usize) -> Self {
+        let mut end = first_leaf;
+        let members = fields.0.iter().map(|(name, shape)| {
+            let member = Self::new(shape, levels, end);
+            end = member.leaves.end;
+            (name.clone(), member)
+        });
+        Self { kind: Kind::Struct(members.collect()), leaves: first_leaf..end, levels, is_seen: false }
+    }
+
+    /// Adds the `written` value to the `cells` of its leaves. Their first entries for it have this
+    /// `repetition` level.
+    fn shred(&mut self, written: &[u8], repetition: u8, cells: &mut [(Leaf, Vec<u8>)]) -> Option<()> {
+        match (&mut self.kind, written.first()?) {
+            (_, b'n') => self.put_nulls(self.levels.defined.checked_sub(1)?, repetition, cells),
+            (Kind::Scalar(scalar), &first) => {
+                let (leaf, cell) = &mut cells[self.leaves.start];
+                cell.extend((repetition > 0).then_some(repetition));
+                let text = match first {
+                    b'"' if *scalar != Scalar::Json => json::unescape(written),
+                    _ => written.into(),
+                };
+                match scalar {
+                    Scalar::Text | Scalar::Json => leaf.put_bytes(&text, cell),
+                    scalar => leaf.put_number(scalar.bits(&text)?, cell),
+                }
+            }
+            (Kind::List(element), b'[') => {
+                let mut elements = json::elements(written);
+                match elements.next() {
+                    Some(first) => {
+                        element.shred(first, repetition, cells)?;
+                        elements.try_for_each(|next| element.shred(next, self.levels.depth + 1, cells))?;
+                    }
+                    None => self.put_nulls(self.levels.defined, repetition, cells),
+                }
+            }
+            (Kind::Struct(members), b'{') => {
+                let mut next = 0;
+                let outcome = json::members(written).try_for_each(|(name, written)| {
+                    let index = position(members, &name, next)?;
+                    next = index + 1;
+                    let (_, member) = &mut members[index];
+                    (!std::mem::replace(&mut member.is_seen, true)).then_some(())?;
+                    member.shred(written, repetition, cells)
+                });
+                for (_, member) in members {
+                    if !std::mem::take(&mut member.is_seen) {
+                        member.put_nulls(self.levels.defined, repetition, cells);
+                    }
+                }
+                outcome?;
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Adds a null of this `definition` level to each of its leaves.
+    fn put_nulls(&self, definition: u8, repetition: u8, cells: &mut [(Leaf, Vec<u8>)]) {
+        for (_, cell) in &mut cells[self.leaves.clone()] {
+            cell.extend((repetition > 0).then_some(repetition));
+            cell.push(definition);
+        }
+    }
+}

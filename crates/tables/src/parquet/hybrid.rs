@@ -1,0 +1,119 @@
+//! Parquet's hybrid of run-length encoding and bit packing, for levels and dictionary indices.
+
+use bytes::Bytes;
+
+use super::cell::{number, put_varint, take_varint};
+use super::fault::{Fault, Result};
+
+/// Values are packed in groups of this many.
+const GROUP: usize = 8;
+
+/// The bits needed for values up to `max`.
+pub(super) fn bit_width(max: u32) -> u32 {
+    u32::BITS - max.leading_zeros()
+}
+
+/// Gives the values one at a time, so that a long run takes no memory.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reader {
+    bytes: Bytes,
+    width: usize,
+    /// Where the next run starts.
+    next_run: usize,
+    /// How many values this run has left.
+    left: usize,
+    /// The value that it repeats, unless it is packed.
+    repeated: Option<u32>,
+    /// Where its next packed value starts.
+    bit: usize,
+}
+
+impl Reader {
+    /// For values of `width` bits, which is at most 32.
+    pub fn new(bytes: Bytes, width: u32) -> Self {
+        Self {
+            bytes,
+            width: width as usize,
+            ..Self::default()
+        }
+    }
+
+    /// Zeros without end: the levels of a leaf that stores none.
+    pub fn zeros() -> Self {
+        Self {
+            left: usize::MAX,
+            repeated: Some(0),
+            ..Self::default()
+        }
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<u32> {
+        while self.left == 0 {
+            (self.start_run()).ok_or_else(|| Fault::damaged("a page ends before its last value"))?;
+        }
+        self.left -= 1;
+        if let Some(value) = self.repeated {
+            return Ok(value);
+        }
+        let rest = &self.bytes[self.bit / 8..];
+        let word = (rest.first_chunk()).map_or_else(|| number(rest), |b| u64::from_le_bytes(*b));
+        let value = word >> (self.bit % 8) & ((1 << self.width) - 1);
+        self.bit += self.width;
+        Ok(value as u32)
+    }
+
+    fn start_run(&mut self) -> Option<()> {
+        let mut rest = self.bytes.get(self.next_run..)?;
+        let header = take_varint(&mut rest)? as usize;
+        let (count, is_packed) = (header >> 1, header & 1 == 1);
+        let start = self.bytes.len() - rest.len();
+        if is_packed {
+            // Some writers leave out the padding of the last group.
+            let present = (rest.len() * 8).checked_div(self.width);
+            self.left = (count * GROUP).min(present.unwrap_or(usize::MAX));
+            (self.repeated, self.bit) = (None, start * 8);
+            self.next_run = start + count * self.width;
+        } else {
+            let value = rest.get(..self.width.div_ceil(8))?;
+            (self.left, self.repeated) = (count, Some(number(value) as u32));
+            self.next_run = start + value.len();
+        }
+        Some(())
+    }
+}
+
+/// Appends `values`, which have `width` bits each, and at most 16.
+pub(super) fn write<T: Copy + Eq + Into<u16>>(mut values: &[T], width: u32, out: &mut Vec<u8>) {
+    // A shorter run saves less than its header and the next one's cost, once they are compressed.
+    const MIN_RUN: usize = 2 * GROUP;
+    let starts_run = |values: &[T]| {
+        (values.first_chunk::<MIN_RUN>()).is_some_and(|run| *run == [run[0]; MIN_RUN])
+    };
+    while let Some(&first) = values.first() {
+        let count = if starts_run(values) {
+            let count = values.iter().take_while(|&&value| value == first).count();
+            put_varint(count as u64 * 2, out);
+            out.extend_from_slice(&first.into().to_le_bytes()[..width.div_ceil(8) as usize]);
+            count
+        } else {
+            let mut starts = (GROUP..values.len()).step_by(GROUP);
+            let next_run = starts.find(|&start| starts_run(&values[start..]));
+            let count = next_run.unwrap_or(values.len());
+            put_varint(count.div_ceil(GROUP) as u64 * 2 + 1, out);
+            pack(&values[..count], width, out);
+            count
+        };
+        values = &values[count..];
+    }
+}
+
+/// Appends `values` in `width` bits each, with zeros to fill the last group.
+pub(super) fn pack<T: Copy + Into<u16>>(values: &[T], width: u32, out: &mut Vec<u8>) {
+    for group in values.chunks(GROUP) {
+        let add = |bits: u128, &value: &T| bits << width | u128::from(value.into());
+        let end = out.len() + width as usize;
+        out.extend_from_slice(&group.iter().rfold(0, add).to_le_bytes());
+        out.truncate(end);
+    }
+}

@@ -1,0 +1,174 @@
+//! The keys of Parquet rows.
+
+use parquet::basic::LogicalType;
+use parquet::file::metadata::SortingColumn;
+use parquet::schema::types::Type;
+use skysort_core::table::{Key, KeyType, key};
+
+use super::cell::{Entry, Leaf, number};
+use super::fault::{Fault, Result};
+use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
+use super::schema::Schema;
+
+/// Far more than the 76 digits that any engine has.
+const MAX_DECIMAL_BYTES: usize = 128;
+
+/// A key, and where one file has it.
+pub(super) struct KeyColumn {
+    key: Key,
+    /// Which leaf it is.
+    pub index: usize,
+    leaf: Leaf,
+    meaning: Meaning,
+}
+
+/// The type of key that a column is, unless it has no values or they have no order.
+pub(super) fn natural_type(meaning: Meaning) -> Option<KeyType> {
+    match meaning {
+        Meaning::Null | Meaning::Unordered => None,
+        Meaning::Bytes => Some(KeyType::Text),
+        Meaning::Date | Meaning::Timestamp { .. } | Meaning::Int96 => Some(KeyType::Timestamp),
+        Meaning::Unsigned | Meaning::Signed { .. } | Meaning::Decimal { .. } | Meaning::Float { .. } => Some(KeyType::Number),
+    }
+}
+
+/// The fault of a file that has no column `name`.
+pub(super) fn missing(name: &str, schema: &Schema) -> Fault {
+    let names: Vec<_> = schema.columns().iter().map(|column| column.name()).collect();
+    Fault::Refused(format!(
+        "it has no column `{name}`. Give --by one of those that it has: {}",
+        names.join(", ")
+    ))
+}
+
+/// The leading `keys` by which Parquet's own order of `schema`'s columns is the result's order.
+pub(super) fn sorting_columns(keys: &[Key], schema: &Schema) -> Option<Vec<SortingColumn>> {
+    let columns = keys.iter().map_while(|key| {
+        let KeyColumn { index, meaning, .. } = KeyColumn::new(key, schema).ok()?;
+        // Parquet puts -0.0 before 0.0, and some NaNs before all numbers.
+        let is_float = matches!(meaning, Meaning::Float { .. });
+        (natural_type(meaning) == Some(key.key_type) && !is_float).then_some(SortingColumn {
+            column_idx: index as i32,
+            descending: key.descending,
+            nulls_first: false,
+        })
+    });
+    Some(columns.collect::<Vec<_>>()).filter(|columns| !columns.is_empty())
+}
+
+impl KeyColumn {
+    pub fn all(keys: &[Key], schema: &Schema) -> Result<Vec<Self>> {
+        keys.iter().map(|key| Self::new(key, schema)).collect()
+    }
+
+    fn new(key: &Key, schema: &Schema) -> Result<Self> {
+        let name = &key.name;
+        let field = schema.columns().iter().find(|column| column.name() == name);
+        let field = field.ok_or_else(|| missing(name, schema))?;
+        let meaning = Meaning::of(field);
+        let refuse = |why: &str| Fault::Refused(format!("column `{name}` is `{}`, {why}", describe(field)));
+        let index = schema.flat_leaf(name).filter(|_| meaning != Meaning::Unordered);
+        let index = index.ok_or_else(|| refuse("which has no order. Give --by another column"))?;
+        match natural_type(meaning) {
+            Some(natural) if natural != key.key_type && !can_be_parsed(field) => Err(refuse(&format!(
+                "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
+                 files differ, sort the two kinds separately",
+                key.key_type
+            ))),
+            _ => Ok(Self {
+                key: key.clone(),
+                index,
+                leaf: Leaf::of(&schema.descriptor.column(index)),
+                meaning,
+            }),
+        }
+    }
+
+    /// Appends the key of the `cell` that these bytes start with.
+    #[inline]
+    pub fn encode(&self, mut cell: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        let descending = self.key.descending;
+        let Entry::Value(value) = self.leaf.take_entry(&mut cell) else {
+            key::null(out);
+            return Ok(());
+        };
+        match self.meaning {
+            Meaning::Bytes if value.is_empty() && self.key.key_type != KeyType::Text => key::null(out),
+            Meaning::Bytes if key::value(&self.key, value, out) => {}
+            Meaning::Bytes => return Err(self.not_of_type(value)),
+            Meaning::Unsigned => key::integer(number(value).into(), descending, out),
+            Meaning::Signed { bytes, scale } => {
+                key::decimal(sign_extended(number(value), bytes).into(), scale as i8, descending, out);
+            }
+            Meaning::Decimal { scale } => put_decimal(value, scale, descending, out)?,
+            Meaning::Float { bytes: 8 } => key::float(f64::from_bits(number(value)), descending, out),
+            Meaning::Float { bytes: 4 } => put_single(f32::from_bits(number(value) as u32), descending, out),
+            Meaning::Float { .. } => put_single(half::f16::from_bits(number(value) as u16).into(), descending, out),
+            Meaning::Date => key::instant(i128::from(number(value) as i32) * DAY_NANOS, descending, out),
+            Meaning::Timestamp { nanos } => {
+                // The same bytes as `key::instant` gives, with no division of 128 bits.
+                key::decimal((number(value) as i64).into(), -(nanos.ilog10() as i8), descending, out);
+            }
+            Meaning::Int96 => key::instant(int96_nanos(value), descending, out),
+            Meaning::Null | Meaning::Unordered => return Err(Fault::damaged("a column of nulls has a value")),
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn not_of_type(&self, value: &[u8]) -> Fault {
+        let (name, form) = (&self.key.name, self.key.key_type.form());
+        let shown: String = String::from_utf8_lossy(value).chars().take(60).collect();
+        Fault::Refused(format!(
+            "{shown:?} in column `{name}` is not {form}. To sort it as text, pass --by {name}:text"
+        ))
+    }
+}
+
+/// Whether `field` holds strings, which may be written numbers or timestamps.
+fn can_be_parsed(field: &Type) -> bool {
+    Meaning::of(field) == Meaning::Bytes && logical(field) != Some(LogicalType::Uuid)
+}
+
+/// Appends the shortest decimal that reads back as `value`, as [`key::float`] does for a double.
+fn put_single(value: f32, descending: bool, out: &mut Vec<u8>) {
+    assert!(key::number(format!("{value:e}").as_bytes(), descending, out));
+}
+
+/// Appends the big-endian integer `value` over ten to the power of `scale`.
+fn put_decimal(value: &[u8], scale: i32, descending: bool, out: &mut Vec<u8>) -> Result<()> {
+    let is_negative = value.first().is_some_and(|&byte| byte >= 0x80);
+    if let (..=16, Ok(scale)) = (value.len(), i8::try_from(scale)) {
+        let unscaled = (value.iter()).fold(-i128::from(is_negative), |sum, &byte| sum << 8 | i128::from(byte));
+        key::decimal(unscaled, scale, descending, out);
+        return Ok(());
+    }
+    let sign = if is_negative { "-" } else { "" };
+    let written = (value.len() <= MAX_DECIMAL_BYTES).then(|| format!("{sign}{}e-{scale}", magnitude(value, is_negative)));
+    if !written.is_some_and(|written| key::number(written.as_bytes(), descending, out)) {
+        return Err(Fault::damaged("a decimal has hundreds of digits"));
+    }
+    Ok(())
+}
+
+/// The decimal digits of the absolute value of a big-endian integer.
+fn magnitude(value: &[u8], is_negative: bool) -> String {
+    // The lowest is first.
+    let mut digits = vec![0];
+    let mut multiply_and_add = |factor: u32, mut carry: u32| {
+        for digit in &mut digits {
+            let sum = *digit * factor + carry;
+            (*digit, carry) = (sum % 10, sum / 10);
+        }
+        while carry > 0 {
+            digits.push(carry % 10);
+            carry /= 10;
+        }
+    };
+    // To negate in two's complement is to invert and add one.
+    for &byte in value {
+        multiply_and_add(256, if is_negative { !byte } else { byte }.into());
+    }
+    multiply_and_add(1, is_negative.into());
+    digits.iter().rev().map(u32::to_string).collect()
+}

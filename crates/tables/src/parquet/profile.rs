@@ -1,0 +1,106 @@
+//! What a [`Profile`] holds, and the schema of the result that follows from it.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use skysort_core::table::{Column, Profile, Table};
+
+use super::fault::Fault;
+use super::from_text::{self, Fields};
+use super::notes::arrow_fields;
+use super::schema::Schema;
+use super::union::union;
+use crate::Error;
+
+/// What some rows have shown.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Seen {
+    /// The distinct schemas of Parquet files, [as text](Schema::to_text), in the order of the input.
+    Schemas(Vec<String>),
+    /// The fields of text records.
+    Fields(Fields),
+}
+
+impl Seen {
+    /// What `profile` holds. For no rows of `table`, that is the columns that it must have.
+    pub fn of(table: &Table, profile: &Profile) -> Result<Self, Error> {
+        Ok(Self::parse(profile)?.unwrap_or_else(|| Self::Fields(from_text::least_fields(table))))
+    }
+
+    fn parse(profile: &Profile) -> io::Result<Option<Self>> {
+        let text = Some(&profile.0).filter(|text| !text.is_empty());
+        Ok(text.map(|text| serde_json::from_str(text)).transpose()?)
+    }
+
+    pub fn into_profile(self) -> Profile {
+        match self {
+            Self::Schemas(schemas) if schemas.is_empty() => Profile::default(),
+            seen => Profile(serde_json::to_string(&seen).expect("a profile is plain data")),
+        }
+    }
+
+    /// The schemas of the input's files, if they are Parquet.
+    pub fn schemas(&self) -> Result<Vec<Schema>, Error> {
+        let Self::Schemas(schemas) = self else {
+            return Ok(Vec::new());
+        };
+        let schemas = schemas.iter().map(|text| Schema::from_text(text));
+        schemas.collect::<Result<_, _>>().map_err(of_input)
+    }
+
+    /// The schema of the result.
+    pub fn schema(&self) -> Result<Schema, Error> {
+        match self {
+            Self::Schemas(_) => union(&self.schemas()?),
+            Self::Fields(fields) => from_text::schema(fields),
+        }
+        .map_err(of_input)
+    }
+}
+
+/// The error for a `fault` of the input as a whole.
+pub(super) fn of_input(fault: Fault) -> Error {
+    match fault {
+        Fault::Io(error) => Error::Io(error),
+        fault => Error::Input(fault.to_string()),
+    }
+}
+
+/// Adds `schema` to the distinct `schemas`.
+pub(super) fn add_schema(schemas: &mut Vec<String>, schema: &str) {
+    if !schemas.iter().rev().any(|known| known == schema) {
+        schemas.push(schema.to_owned());
+    }
+}
+
+/// What the rows behind all the `profiles` show, which are in the order of the input. Merging in
+/// stages gives the same answer. Without any, it is the profile of no rows.
+pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, Error> {
+    let mut merged = None;
+    for profile in profiles {
+        match (&mut merged, Seen::parse(profile)?) {
+            (_, None) => {}
+            (None, seen) => merged = seen,
+            (Some(Seen::Schemas(all)), Some(Seen::Schemas(more))) => {
+                more.iter().for_each(|schema| add_schema(all, schema));
+            }
+            (Some(Seen::Fields(all)), Some(Seen::Fields(more))) => all.merge(more),
+            _ => return Err(io::Error::other("profiles of Parquet and of text are mixed").into()),
+        }
+    }
+    let merged = merged.map(Seen::into_profile).unwrap_or_default();
+    // Files that disagree are reported now, and not when the last pass begins.
+    Seen::of(table, &merged)?.schema()?;
+    Ok(merged)
+}
+
+/// The columns of the Parquet result of `table`, whose rows have this `profile`.
+pub fn columns(table: &Table, profile: &Profile) -> Result<Vec<Column>, Error> {
+    let fields = arrow_fields(&Seen::of(table, profile)?.schema()?).map_err(of_input)?;
+    let columns = fields.iter().map(|field| Column {
+        name: field.name().clone(),
+        column_type: field.data_type().to_string(),
+    });
+    Ok(columns.collect())
+}

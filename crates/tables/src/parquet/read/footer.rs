@@ -1,0 +1,137 @@
+//! A file's footer: its schema, and where its row groups are.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use parquet::basic::CompressionCodec;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaDataOptions, ParquetMetaDataReader,
+    ParquetStatisticsPolicy, RowGroupMetaData,
+};
+
+use crate::File;
+use crate::parquet::fault::{Fault, Result, guarded};
+use crate::parquet::schema::MAGIC;
+
+/// How much of a file's end is read in the hope that it holds the footer.
+pub(in crate::parquet) const FIRST_TAIL_BYTES: u64 = 64 << 10;
+
+/// The library's form of a footer is up to this many times the stored one, which is held as well.
+const PARSED_FOOTER_RATIO: u64 = 6;
+
+pub(in crate::parquet) struct Footer {
+    pub file: FileMetaData,
+    /// Those that have rows, in the order of the file.
+    pub groups: Vec<RowGroup>,
+}
+
+pub(in crate::parquet) struct RowGroup {
+    pub range: Range<u64>,
+    /// How many rows come before it.
+    pub first_row: u64,
+    pub rows: u64,
+    /// One for each leaf.
+    pub chunks: Vec<Chunk>,
+}
+
+/// The pages of one leaf in one row group.
+pub(in crate::parquet) struct Chunk {
+    pub range: Range<u64>,
+    pub codec: CompressionCodec,
+    /// What the writer says that its pages come to when decompressed.
+    pub plain_bytes: u64,
+}
+
+/// The size of the footer of a file that ends with `tail`, with the size and the magic after it.
+pub(in crate::parquet) fn footer_bytes(tail: &[u8]) -> Result<u64> {
+    let end = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
+    match end {
+        Some(end) if end.is_encrypted_footer() => Err(Fault::Refused(
+            "it is encrypted. Decrypt it, or leave it out of the input".to_owned(),
+        )),
+        Some(end) => Ok((end.metadata_length() + FOOTER_SIZE) as u64),
+        None => Err(Fault::damaged(
+            "it does not end with `PAR1`, so it is cut short or in another format",
+        )),
+    }
+}
+
+impl Footer {
+    /// Reads the footer of `file`, if `memory_bytes` will hold it.
+    pub fn read(file: &dyn File, memory_bytes: u64) -> Result<Self> {
+        let read_last = |bytes: u64| file.read(file.bytes().saturating_sub(bytes)..file.bytes());
+        let mut tail: Bytes = read_last(FIRST_TAIL_BYTES)?;
+        let bytes = footer_bytes(&tail)?;
+        if bytes > tail.len() as u64 && bytes <= file.bytes() {
+            if bytes * PARSED_FOOTER_RATIO > memory_bytes {
+                return Err(Fault::Memory("its footer is", bytes * PARSED_FOOTER_RATIO));
+            }
+            tail = read_last(bytes)?;
+        }
+        Self::parse(&tail, file.bytes())
+    }
+
+    /// The footer in `tail`, which is the end of a file of `file_bytes`.
+    pub fn parse(tail: &[u8], file_bytes: u64) -> Result<Self> {
+        let bytes = footer_bytes(tail)?;
+        let start = tail.len().checked_sub(bytes as usize);
+        let start = start.ok_or_else(|| Fault::damaged("its footer is larger than the file"))?;
+        let options = ParquetMetaDataOptions::new()
+            .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+            .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll)
+            .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll);
+        let thrift = &tail[start..tail.len() - FOOTER_SIZE];
+        let footer = guarded(|| ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(&options)));
+        let footer = footer.map_err(|fault| fault.at("footer"))?;
+
+        let mut free = MAGIC.len() as u64..file_bytes.saturating_sub(bytes);
+        let (mut groups, mut rows) = (Vec::new(), 0u64);
+        for group in footer.row_groups().iter().filter(|g| g.num_rows() != 0) {
+            let group = RowGroup::new(group, rows, &free).ok_or_else(|| {
+                Fault::damaged("its row groups overlap, are out of order, or lie outside it")
+            })?;
+            (free.start, rows) = (group.range.end, rows.saturating_add(group.rows));
+            groups.push(group);
+        }
+        let file = footer.file_metadata().clone();
+        if u64::try_from(file.num_rows()) != Ok(rows) {
+            return Err(Fault::damaged("its row groups do not add up to its count of rows"));
+        }
+        Ok(Self { file, groups })
+    }
+}
+
+impl RowGroup {
+    /// Nothing, unless `group` lies within `free`.
+    fn new(group: &RowGroupMetaData, first_row: u64, free: &Range<u64>) -> Option<Self> {
+        let chunks = group.columns().iter().map(Chunk::new);
+        let chunks: Vec<Chunk> = chunks.collect::<Option<_>>()?;
+        let start = chunks.iter().map(|chunk| chunk.range.start).min()?;
+        let end = chunks.iter().map(|chunk| chunk.range.end).max()?;
+        (free.start <= start && end <= free.end).then_some(Self {
+            range: start..end,
+            first_row,
+            rows: group.num_rows().try_into().ok()?,
+            chunks,
+        })
+    }
+
+    /// What the writer says that its pages come to when decompressed.
+    pub fn plain_bytes(&self) -> u64 {
+        (self.chunks.iter()).fold(0, |sum, chunk| sum.saturating_add(chunk.plain_bytes))
+    }
+}
+
+impl Chunk {
+    fn new(chunk: &ColumnChunkMetaData) -> Option<Self> {
+        // Some writers give 0 for a dictionary that they do not have.
+        let dictionary = chunk.dictionary_page_offset().filter(|&offset| offset > 0);
+        let start = u64::try_from(dictionary.unwrap_or(chunk.data_page_offset())).ok()?;
+        chunk.file_path().is_none_or(str::is_empty).then_some(Self {
+            range: start..start + u64::try_from(chunk.compressed_size()).ok()?,
+            codec: chunk.compression_codec(),
+            plain_bytes: chunk.uncompressed_size().try_into().ok()?,
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! Turning one row group into rows.
+
+use std::sync::Arc;
+
+use skysort_core::records::Row;
+
+use super::column::{Column, too_large};
+use super::footer::RowGroup;
+use super::page::{Allowance, Pages};
+use super::source::{Source, Window};
+use crate::Rows;
+use crate::parquet::cell::append;
+use crate::parquet::fault::{Fault, Result};
+use crate::parquet::keys::KeyColumn;
+use crate::parquet::schema::Schema;
+
+/// What a column takes besides its pages: a batch of cells, and the part of a decompressor's
+/// state that is ever touched.
+const COLUMN_BYTES: u64 = 48 << 10;
+
+/// A second reading asks for at most this much of a column at once, which S3 sends in about twice
+/// the time that it takes to answer.
+const MAX_REQUEST_BYTES: u64 = 4 << 20;
+
+/// Reads the row groups of one file.
+pub(in crate::parquet) struct GroupReader<'a> {
+    pub schema: &'a Schema,
+    pub keys: &'a [KeyColumn],
+    pub memory_bytes: u64,
+}
+
+impl GroupReader<'_> {
+    /// Whether `group` can be held, with room left for its pages.
+    pub fn can_hold(&self, group: &RowGroup) -> bool {
+        let stored = group.range.end - group.range.start;
+        let overhead = COLUMN_BYTES * group.chunks.len() as u64;
+        let at_worst = group.plain_bytes().saturating_mul(2).saturating_add(stored + overhead);
+        stored <= self.memory_bytes / 4 || at_worst <= self.memory_bytes
+    }
+
+    /// Gives `rows` the first `count` rows of `group`, whose bytes are in `source`.
+    pub(super) fn read(&self, group: &RowGroup, source: Source, count: u64, rows: &mut Rows<'_>) -> Result<()> {
+        let leaves = self.schema.descriptor.columns();
+        let width = leaves.len() as u64;
+        let request_bytes = (self.memory_bytes / 4 / width).min(MAX_REQUEST_BYTES);
+        let source_bytes = match source {
+            Source::Held { .. } => group.range.end - group.range.start,
+            Source::Reread { .. } => request_bytes * width,
+        };
+        let allowance = Allowance::new(self.memory_bytes.saturating_sub(source_bytes + COLUMN_BYTES * width));
+        let source = Arc::new(source);
+        let mut columns = Vec::new();
+        for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(self.schema.leaves()) {
+            let window = Window::new(source.clone(), chunk.range.clone(), request_bytes);
+            columns.push(Column::new(leaf, Pages::new(column.clone(), chunk, window, &allowance)?));
+        }
+
+        let mut done = 0;
+        loop {
+            let row = group.first_row + done + 1;
+            let mut ready = count - done;
+            for (column, leaf) in columns.iter_mut().zip(leaves) {
+                let place = || format!("column `{}`, near row {row}", leaf.path().string());
+                let cells = column.ready().map_err(|fault| self.explain(fault, group).at(&place()))?;
+                if (cells == 0) != (done == group.rows) {
+                    let fault = Fault::damaged("it does not have as many rows as its row group");
+                    return Err(fault.at(&place()));
+                }
+                ready = ready.min(cells as u64);
+            }
+            if ready == 0 {
+                return Ok(());
+            }
+            self.assemble(&mut columns, ready as usize, row, rows)?;
+            done += ready;
+        }
+    }
+
+    /// Gives `rows` the next `count` rows, of which the `columns` have the cells ready.
+    fn assemble(&self, columns: &mut [Column<'_>], count: usize, first_row: u64, rows: &mut Rows<'_>) -> Result<()> {
+        let batches: Vec<_> = columns.iter_mut().map(|column| column.take(count)).collect();
+        let (mut key, mut payload) = (Vec::new(), self.schema.id.to_vec());
+        for index in 0..count {
+            let place = |fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
+            key.clear();
+            for column in self.keys {
+                let (cells, bounds) = batches[column.index];
+                column.encode(&cells[bounds[index] as usize..], &mut key).map_err(place)?;
+            }
+            payload.truncate(self.schema.id.len());
+            for (cells, bounds) in &batches {
+                let (start, end) = (bounds[index] as usize, bounds[index + 1] as usize);
+                append(&mut payload, &cells[start..], end - start);
+            }
+            let row = Row { key: &key, payload: &payload };
+            if row.bytes() > Row::MAX_BYTES {
+                return Err(place(too_large()));
+            }
+            rows.push(row)?;
+        }
+        Ok(())
+    }
+
+    /// Turns the size of the page that did not fit into the memory that would do for all of `group`,
+    /// if no column has a much larger page or dictionary.
+    fn explain(&self, fault: Fault, group: &RowGroup) -> Fault {
+        let Fault::Memory(what, page_bytes) = fault else {
+            return fault;
+        };
+        let chunks = group.chunks.iter().map(|chunk| chunk.plain_bytes);
+        if chunks.clone().all(|plain_bytes| plain_bytes.saturating_mul(8) < page_bytes) {
+            return Fault::damaged("a page is larger than its column");
+        }
+        let usual_page_bytes = page_bytes.max(1 << 20);
+        let pages = chunks.map(|plain_bytes| plain_bytes.min(2 * usual_page_bytes) + COLUMN_BYTES);
+        let needed = (pages.sum::<u64>() + page_bytes) * 4 / 3;
+        Fault::Memory(what, needed.max(2 * self.memory_bytes))
+    }
+}

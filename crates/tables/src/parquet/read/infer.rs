@@ -1,0 +1,186 @@
+//! Completing a request from the footers of a few Parquet files.
+
+use parquet::basic::Type as Physical;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
+use skysort_core::records::Row;
+use skysort_core::table::{Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns};
+
+use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
+use super::group::GroupReader;
+use super::source::Source;
+use crate::parquet::cell::{ID_BYTES, number_bytes};
+use crate::parquet::fault::{Fault, Result, guarded};
+use crate::parquet::keys::{KeyColumn, missing, natural_type};
+use crate::parquet::meaning::Meaning;
+use crate::parquet::profile::of_input;
+use crate::parquet::schema::Schema;
+use crate::parquet::union::union;
+use crate::{Error, Inferred, Rows, Sample};
+
+/// About how many bytes of rows are taken from the start of each file.
+const SAMPLED_BYTES: f64 = 64e3;
+const SAMPLING_MEMORY_BYTES: u64 = 128 << 20;
+
+/// The size of a string in a dictionary, where the footer gives no hint of it.
+const GUESSED_STRING_BYTES: usize = 16;
+
+/// How many of the last bytes of a Parquet file hold its footer, as far as `sample` can tell.
+pub(crate) fn wanted_tail_bytes(sample: &Sample) -> u64 {
+    let wanted = match tail(sample) {
+        [] => FIRST_TAIL_BYTES.min(sample.file_bytes),
+        tail => footer_bytes(tail).unwrap_or(0),
+    };
+    if wanted > sample.file_bytes || is_whole(sample) { 0 } else { wanted }
+}
+
+fn is_whole(sample: &Sample) -> bool {
+    sample.head.len() as u64 == sample.file_bytes
+}
+
+fn tail(sample: &Sample) -> &[u8] {
+    if is_whole(sample) { &sample.head } else { &sample.tail }
+}
+
+/// A sampled file.
+struct Known<'a> {
+    sample: &'a Sample,
+    footer: Footer,
+    schema: Schema,
+}
+
+/// The table that `request` means, for Parquet files with these `samples`.
+pub(crate) fn infer(request: &Request, samples: &[Sample]) -> std::result::Result<Inferred, Error> {
+    let files = samples.iter().map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
+    let files = files.collect::<std::result::Result<Vec<_>, _>>()?;
+    let all = union_of(&files)?;
+    let keys = request.keys.iter().map(|wanted| key(wanted, &all));
+    let keys = keys.collect::<Result<Vec<_>>>().map_err(|fault| fault.of_file(&samples[0].name))?;
+
+    let (mut rows, mut row_bytes) = (Vec::new(), 0.0);
+    for file in &files {
+        row_bytes += file.measure(&keys, &mut rows).map_err(|fault| fault.of_file(&file.sample.name))?;
+    }
+    let file_bytes: u64 = samples.iter().map(|sample| sample.file_bytes).sum();
+    Ok(Inferred {
+        table: Table {
+            format: Format::Parquet,
+            dialect: None,
+            keys,
+            output: Format::Parquet,
+            compression: request.compression.unwrap_or(Compression::Zstd),
+        },
+        rows,
+        // Files that are mostly footer say little of the others.
+        expansion: (row_bytes / file_bytes as f64).max(1.0),
+        is_compressed: false,
+    })
+}
+
+/// The union of the schemas of `files`. If two disagree, the error names them.
+fn union_of(files: &[Known<'_>]) -> std::result::Result<Schema, Error> {
+    let schemas: Vec<_> = files.iter().map(|file| file.schema.clone()).collect();
+    union(&schemas).map_err(|fault| {
+        let mut pairs = (0..files.len()).flat_map(|later| (0..later).map(move |earlier| [earlier, later]));
+        let named = pairs.find_map(|pair| {
+            let fault = union(&pair.map(|index| schemas[index].clone())).err()?;
+            Some(fault.of_file(&pair.map(|index| &files[index].sample.name[..]).join(" and ")))
+        });
+        named.unwrap_or_else(|| of_input(fault))
+    })
+}
+
+fn key(wanted: &KeyRequest, schema: &Schema) -> Result<Key> {
+    let names: Vec<String> = schema.columns().iter().map(|column| column.name().to_owned()).collect();
+    match find_columns(&names, &wanted.name)[..] {
+        [] => Err(missing(&wanted.name, schema)),
+        [index] => {
+            let natural = natural_type(Meaning::of(&schema.columns()[index]));
+            Ok(Key {
+                name: names[index].clone(),
+                key_type: wanted.key_type.or(natural).unwrap_or(KeyType::Text),
+                descending: wanted.descending,
+            })
+        }
+        [a, b, ..] => Err(Fault::Refused(format!(
+            "`{}` could be column `{}` or column `{}`. Give --by a name that only one has",
+            wanted.name, names[a], names[b]
+        ))),
+    }
+}
+
+impl<'a> Known<'a> {
+    fn new(sample: &'a Sample) -> Result<Self> {
+        let footer = Footer::parse(tail(sample), sample.file_bytes)?;
+        let schema = Schema::of_file(&footer.file)?;
+        Ok(Self { sample, footer, schema })
+    }
+
+    /// About how many bytes of rows the whole file gives. If the sample has its first row group, the
+    /// first few rows are added to `rows`.
+    fn measure(&self, keys: &[Key], rows: &mut Vec<u8>) -> Result<f64> {
+        let keys = KeyColumn::all(keys, &self.schema)?;
+        let (head, row_count) = (&self.sample.head, self.footer.file.num_rows() as f64);
+        let estimate = self.estimate(&keys)?;
+        let Some(group) = self.footer.groups.first().filter(|group| group.range.end <= head.len() as u64) else {
+            return Ok(estimate);
+        };
+        let count = ((SAMPLED_BYTES * row_count / estimate) as u64).clamp(1, group.rows);
+        let reader = GroupReader { schema: &self.schema, keys: &keys, memory_bytes: SAMPLING_MEMORY_BYTES };
+        let (room, mut bytes) = (rows.len() + 2 * SAMPLED_BYTES as usize, 0);
+        let mut keep = |chunk: &mut Vec<u8>| {
+            bytes += chunk.len();
+            if rows.len() < room {
+                rows.extend_from_slice(chunk);
+            }
+            chunk.clear();
+            Ok(())
+        };
+        let mut sink = Rows::new(SAMPLED_BYTES as usize, &mut keep);
+        match reader.read(group, Source::Held { start: 0, bytes: head.clone() }, count, &mut sink) {
+            Err(Fault::Memory(..)) => return Ok(estimate),
+            outcome => outcome?,
+        }
+        sink.flush()?;
+        Ok(bytes as f64 / count as f64 * row_count)
+    }
+
+    /// As [`measure`](Self::measure), from the footer alone. Only the plan depends on the answer, so
+    /// the statistics need not be true.
+    fn estimate(&self, keys: &[KeyColumn]) -> Result<f64> {
+        let tail = tail(self.sample);
+        let thrift = &tail[tail.len() - footer_bytes(tail)? as usize..];
+        let Ok(footer) = guarded(|| ParquetMetaDataReader::decode_metadata(thrift)) else {
+            return Ok(self.footer.groups.iter().map(|group| group.plain_bytes() as f64).sum());
+        };
+        let groups = footer.row_groups().iter().map(|group| {
+            let key_chunks = keys.iter().filter_map(|key| group.columns().get(key.index));
+            let cells: f64 = group.columns().iter().chain(key_chunks).map(cell_bytes).sum();
+            cells + group.num_rows() as f64 * (Row::HEADER_BYTES + ID_BYTES) as f64
+        });
+        Ok(groups.sum())
+    }
+}
+
+/// About how many bytes of cells `chunk` gives.
+fn cell_bytes(chunk: &ColumnChunkMetaData) -> f64 {
+    let (column, statistics) = (chunk.column_descr(), chunk.statistics());
+    let entries = chunk.num_values() as f64;
+    let values = (entries - statistics.and_then(|s| s.null_count_opt()).unwrap_or(0) as f64).max(0.0);
+    let bounds = statistics.and_then(|s| Some([s.min_bytes_opt()?, s.max_bytes_opt()?]));
+    let value_bytes = match (number_bytes(column.physical_type()), column.physical_type()) {
+        (Some(width), _) => {
+            let used = |bound: &[u8]| bound.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1);
+            values * bounds.map_or(width, |[min, max]| used(min).max(used(max))) as f64
+        }
+        (None, Physical::INT96) => values * 12.0,
+        (None, Physical::FIXED_LEN_BYTE_ARRAY) => values * f64::from(column.type_length()),
+        (None, _) => chunk.unencoded_byte_array_data_bytes().map_or_else(
+            || {
+                let usual = bounds.map_or(GUESSED_STRING_BYTES, |[min, max]| (min.len() + max.len()) / 2);
+                (values * usual as f64).max(chunk.uncompressed_size() as f64 - 4.0 * values)
+            },
+            |bytes| bytes as f64,
+        ),
+    };
+    value_bytes + entries * if column.max_rep_level() > 0 { 2.0 } else { 1.0 }
+}

@@ -1,0 +1,139 @@
+//! Turning Parquet files into rows.
+
+mod column;
+mod footer;
+mod group;
+mod infer;
+mod page;
+mod source;
+mod values;
+
+use std::io::{self, BufRead};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parquet::file::metadata::FileMetaData;
+use skysort_core::table::{Key, Profile, Table};
+
+use self::footer::Footer;
+use self::group::GroupReader;
+pub(crate) use self::infer::{infer, wanted_tail_bytes};
+use self::source::{Source, pass, take};
+use super::fault::{Fault, Result};
+use super::keys::KeyColumn;
+use super::profile::{Seen, add_schema};
+use super::schema::Schema;
+use crate::{Error, File, Rows};
+
+/// The most that is spent on a footer where no memory is given: what the largest worker's decoder has.
+const MAX_FOOTER_MEMORY_BYTES: u64 = 2 << 30;
+
+/// The start of the first row group at or after `offset`, apart from the file's first, or else the
+/// file's end.
+pub(crate) fn align(file: &Arc<dyn File>, offset: u64) -> std::result::Result<u64, Error> {
+    let footer = Footer::read(&**file, MAX_FOOTER_MEMORY_BYTES);
+    let footer = footer.map_err(|fault| fault.of_file(file.name()))?;
+    let mut starts = footer.groups.iter().skip(1).map(|group| group.range.start);
+    Ok(starts.find(|&start| start >= offset).unwrap_or(file.bytes()))
+}
+
+/// Reads the Parquet files of one table.
+pub(crate) struct Decoder {
+    keys: Vec<Key>,
+    memory_bytes: u64,
+    /// The last file's. Files that follow each other mostly have the same.
+    layout: Option<Layout>,
+    /// The distinct schemas since the last profile.
+    schemas: Vec<String>,
+}
+
+/// What follows from a file's schema.
+struct Layout {
+    file: FileMetaData,
+    schema: Schema,
+    text: String,
+    keys: Vec<KeyColumn>,
+}
+
+impl Decoder {
+    pub fn new(table: &Table, memory_bytes: u64) -> Self {
+        Self {
+            keys: table.keys.clone(),
+            memory_bytes,
+            layout: None,
+            schemas: Vec::new(),
+        }
+    }
+
+    pub fn decode(
+        &mut self,
+        file: &Arc<dyn File>,
+        range: Range<u64>,
+        body: &mut dyn BufRead,
+        rows: &mut Rows<'_>,
+    ) -> std::result::Result<(), Error> {
+        let outcome = self.read(file, range, body, rows);
+        outcome.map_err(|fault| fault.of_file(file.name()))
+    }
+
+    pub fn take_profile(&mut self) -> Option<Profile> {
+        Some(Seen::Schemas(std::mem::take(&mut self.schemas)).into_profile())
+    }
+
+    fn read(&mut self, file: &Arc<dyn File>, range: Range<u64>, body: &mut dyn BufRead, rows: &mut Rows<'_>) -> Result<()> {
+        if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
+            let bytes = take(body, range.end)?;
+            let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
+            let reader = self.reader(&footer, self.memory_bytes - range.end)?;
+            for group in &footer.groups {
+                let source = Source::Held { start: 0, bytes: bytes.clone() };
+                reader.read(group, source, group.rows, rows)?;
+            }
+        } else if !range.is_empty() {
+            let footer = Footer::read(&**file, self.memory_bytes)?;
+            let reader = self.reader(&footer, self.memory_bytes)?;
+            let mut position = range.start;
+            for group in footer.groups.iter().filter(|g| range.contains(&g.range.start)) {
+                let Range { start, end } = group.range;
+                if end > range.end {
+                    return Err(Fault::damaged("its footer changed while it was being read"));
+                }
+                pass(body, start - position, |_| ())?;
+                let source = if reader.can_hold(group) {
+                    let bytes = take(body, end - start)?;
+                    Source::Held { start, bytes }
+                } else {
+                    Source::reread(file, start..end, body)?
+                };
+                reader.read(group, source, group.rows, rows)?;
+                position = end;
+            }
+        }
+        io::copy(body, &mut io::sink())?;
+        Ok(())
+    }
+
+    /// A reader for the file with this `footer`, whose schema it adds to the profile.
+    fn reader(&mut self, footer: &Footer, memory_bytes: u64) -> Result<GroupReader<'_>> {
+        let file = &footer.file;
+        let layout = match self.layout.take() {
+            Some(last) if last.file.schema() == file.schema() && last.file.key_value_metadata() == file.key_value_metadata() => last,
+            _ => {
+                let schema = Schema::of_file(file)?;
+                Layout {
+                    file: file.clone(),
+                    text: schema.to_text()?,
+                    keys: KeyColumn::all(&self.keys, &schema)?,
+                    schema,
+                }
+            }
+        };
+        let layout = self.layout.insert(layout);
+        add_schema(&mut self.schemas, &layout.text);
+        Ok(GroupReader {
+            schema: &layout.schema,
+            keys: &layout.keys,
+            memory_bytes,
+        })
+    }
+}

@@ -1,0 +1,136 @@
+//! A file's columns, and the little else of its footer that the result keeps.
+
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use parquet::basic::{Repetition, Type as Physical};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaDataReader};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
+
+use super::cell::{ID_BYTES, Leaf, MAX_LEVEL};
+use super::fault::{Fault, Result, guarded};
+use super::notes;
+
+/// What the footer says wrote a file. Some readers ignore statistics unless it has this shape. The
+/// number is not the release's, so that a new release can write the same bytes.
+pub(super) const CREATED_BY: &str = "skysort version 1";
+
+/// The columns of some rows.
+#[derive(Clone, Debug)]
+pub(super) struct Schema {
+    /// What the rows start with. Equal columns have equal ids.
+    pub id: [u8; ID_BYTES],
+    pub descriptor: SchemaDescPtr,
+    /// The footer's [notes] on how to understand the columns.
+    pub notes: Vec<KeyValue>,
+}
+
+impl Schema {
+    pub fn new(columns: Vec<TypePtr>, notes: Vec<KeyValue>) -> Result<Self> {
+        let root = Type::group_type_builder("schema").with_fields(columns);
+        let root = Arc::new(root.build()?);
+        check_nesting(&root, 0)?;
+        Ok(Self {
+            id: crc32fast::hash(&empty_file(&root, &[])?).to_le_bytes(),
+            descriptor: Arc::new(SchemaDescriptor::new(root)),
+            notes,
+        })
+    }
+
+    /// The schema of the file with this footer.
+    pub fn of_file(file: &FileMetaData) -> Result<Self> {
+        let columns = match file.schema() {
+            Type::GroupType { fields, .. } => fields.clone(),
+            Type::PrimitiveType { .. } => Vec::new(),
+        };
+        let notes = notes::worth_keeping(file.key_value_metadata(), &columns);
+        Self::new(columns, notes)
+    }
+
+    /// The top-level columns.
+    pub fn columns(&self) -> &[TypePtr] {
+        self.descriptor.root_schema().get_fields()
+    }
+
+    pub fn leaves(&self) -> Vec<Leaf> {
+        let columns = self.descriptor.columns().iter();
+        columns.map(|column| Leaf::of(column)).collect()
+    }
+
+    /// The index of the leaf that is the top-level column `name`, if that is a single value.
+    pub fn flat_leaf(&self, name: &str) -> Option<usize> {
+        let mut leaves = self.descriptor.columns().iter();
+        leaves.position(|leaf| leaf.path().parts() == [name] && leaf.max_rep_level() == 0)
+    }
+
+    /// What the id is the CRC of: a file with these columns, and no rows or notes.
+    pub fn bare_file(&self) -> Result<Vec<u8>> {
+        empty_file(&self.descriptor.root_schema_ptr(), &[])
+    }
+
+    /// One line of text: a Parquet file with no rows, in base 64.
+    pub fn to_text(&self) -> Result<String> {
+        let file = empty_file(&self.descriptor.root_schema_ptr(), &self.notes)?;
+        Ok(BASE64_STANDARD.encode(file))
+    }
+
+    pub fn from_text(text: &str) -> Result<Self> {
+        let file = BASE64_STANDARD.decode(text).unwrap_or_default();
+        let footer = file.get(MAGIC.len()..file.len().saturating_sub(FOOTER_SIZE));
+        let footer = guarded(|| ParquetMetaDataReader::decode_metadata(footer.unwrap_or(&[])))?;
+        Self::of_file(footer.file_metadata())
+    }
+}
+
+/// What a Parquet file starts and ends with.
+pub(super) const MAGIC: &[u8] = b"PAR1";
+
+fn empty_file(root: &TypePtr, notes: &[KeyValue]) -> Result<Vec<u8>> {
+    let properties = WriterProperties::builder()
+        .set_created_by(CREATED_BY.to_owned())
+        .set_key_value_metadata(Some(notes.to_vec()));
+    let properties = Arc::new(properties.build());
+    guarded(|| SerializedFileWriter::new(Vec::new(), root.clone(), properties)?.into_inner())
+}
+
+fn check_nesting(field: &Type, depth: i16) -> Result<()> {
+    match field {
+        _ if depth > MAX_LEVEL => Err(Fault::Refused(format!(
+            "its columns are nested more than {MAX_LEVEL} deep, which is the limit"
+        ))),
+        Type::GroupType { fields, .. } if fields.is_empty() => Err(Fault::Refused(format!(
+            "`{}` has no columns in it. Leave the file out of the input",
+            field.name()
+        ))),
+        Type::GroupType { fields, .. } => {
+            (fields.iter()).try_for_each(|field| check_nesting(field, depth + 1))
+        }
+        Type::PrimitiveType { .. } => Ok(()),
+    }
+}
+
+/// Whether `field` is required, optional or repeated.
+pub(super) fn repetition(field: &Type) -> Repetition {
+    let info = field.get_basic_info();
+    if info.has_repetition() {
+        info.repetition()
+    } else {
+        Repetition::REQUIRED
+    }
+}
+
+/// How many leaves `field` has.
+pub(super) fn leaf_count(field: &Type) -> usize {
+    match field {
+        Type::GroupType { fields, .. } => fields.iter().map(|field| leaf_count(field)).sum(),
+        Type::PrimitiveType { .. } => 1,
+    }
+}
+
+/// How `field` is stored, unless it is a group.
+pub(super) fn physical(field: &Type) -> Option<Physical> {
+    field.is_primitive().then(|| field.get_physical_type())
+}

@@ -1,0 +1,223 @@
+//! The schema that has room for the rows of several files.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
+use std::sync::Arc;
+
+use parquet::basic::{LogicalType, Repetition};
+use parquet::schema::types::{Type, TypePtr};
+
+use super::fault::{Fault, Result};
+use super::meaning::{Meaning, describe, logical};
+use super::notes;
+use super::schema::{Schema, physical, repetition};
+
+/// The schema with every column of the `schemas`, in the order in which they first appear.
+pub(super) fn union(schemas: &[Schema]) -> Result<Schema> {
+    let (first, rest) = schemas.split_first().expect("there is a schema");
+    let mut root = first.descriptor.root_schema_ptr();
+    for schema in rest {
+        root = unite(&root, schema.descriptor.root_schema(), Place::ROOT)?;
+    }
+    let mut union = Schema::new(root.get_fields().to_vec(), Vec::new())?;
+    check_ids(schemas.iter().chain([&union]))?;
+    union.notes = match rest {
+        [] => first.notes.clone(),
+        _ => notes::of_union(&union, schemas)?,
+    };
+    Ok(union)
+}
+
+/// Rows name their schema by its CRC, so two schemas with the same one could not be told apart.
+fn check_ids<'a>(schemas: impl Iterator<Item = &'a Schema>) -> Result<()> {
+    let mut known = HashMap::new();
+    for schema in schemas {
+        let file = schema.bare_file()?;
+        if known.insert(schema.id, file.clone()).is_some_and(|other| other != file) {
+            return Err(Fault::Refused(
+                "two of the files' schemas have the same checksum, by a chance of one in billions. \
+                 Sort half of the files first, and then its result with the other half".to_owned(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Whether `a` and `b` are the same but for whether they themselves can be null.
+pub(super) fn differ_only_in_nulls(a: &Type, b: &Type) -> bool {
+    let optional = |field| rebuild(field, Repetition::OPTIONAL, None).ok();
+    optional(a) == optional(b)
+}
+
+/// The fault of a column that has type `a` in one file and `b` in another.
+pub(super) fn disagreement(column: &str, a: impl Display, b: impl Display) -> Fault {
+    Fault::Refused(format!(
+        "column `{column}` is `{a}` in one file and `{b}` in another. Sort the two kinds of file \
+         separately, or rewrite one to match the other"
+    ))
+}
+
+/// How the fields of a group are paired with those of the same group in another file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pairing {
+    ByName,
+    /// Inside lists and maps, whose inner fields each writer names in its own way.
+    ByPosition,
+}
+
+impl Pairing {
+    /// For the fields of `group`, whose `parent` is given unless it is the root.
+    pub fn of(group: &Type, parent: Option<&Type>) -> Self {
+        let is_wrapper = match (logical(group), parent.and_then(logical)) {
+            (Some(LogicalType::List | LogicalType::Map), _) | (_, Some(LogicalType::Map)) => true,
+            // In the old, two-level form of a list, the repeated group is itself the element.
+            (_, Some(LogicalType::List)) => {
+                let name = group.name();
+                group.get_fields().len() == 1 && name != "array" && !name.ends_with("_tuple")
+            }
+            _ => false,
+        };
+        if is_wrapper { Self::ByPosition } else { Self::ByName }
+    }
+
+    /// Which of the `others` goes with `field`, whose own position is `index`.
+    pub fn partner(self, index: usize, field: &Type, others: &[TypePtr]) -> Option<usize> {
+        let has_name = |other: &TypePtr| other.name() == field.name();
+        match (self, others.get(index)) {
+            (Self::ByPosition, other) => other.map(|_| index),
+            (Self::ByName, Some(other)) if has_name(other) => Some(index),
+            (Self::ByName, _) => others.iter().position(has_name),
+        }
+    }
+}
+
+/// Where two fields are: their path, and the group that each is in.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    path: &'a str,
+    parents: [Option<&'a Type>; 2],
+}
+
+impl Place<'_> {
+    const ROOT: Self = Self {
+        path: "",
+        parents: [None; 2],
+    };
+}
+
+fn unite(a: &TypePtr, b: &Type, place: Place<'_>) -> Result<TypePtr> {
+    if **a == *b {
+        return Ok(a.clone());
+    }
+    let disagree = || disagreement(place.path, describe(a), describe(b));
+    let united = match (repetition(a), repetition(b)) {
+        (a, b) if a == b => a,
+        (Repetition::REPEATED, _) | (_, Repetition::REPEATED) => return Err(disagree()),
+        _ => Repetition::OPTIONAL,
+    };
+    if a.is_primitive() || b.is_primitive() {
+        return rebuild(wider(a, b).ok_or_else(disagree)?, united, None);
+    }
+    let pairing = Pairing::of(a, place.parents[0]);
+    if logical(a) != logical(b) || pairing != Pairing::of(b, place.parents[1]) {
+        return Err(disagree());
+    }
+    rebuild(a, united, Some(unite_fields(a, b, pairing, place.path)?))
+}
+
+fn unite_fields(a: &Type, b: &Type, pairing: Pairing, path: &str) -> Result<Vec<TypePtr>> {
+    let (ours, theirs) = (a.get_fields(), b.get_fields());
+    let path_of = |field: &Type| [path, field.name()].join(if path.is_empty() { "" } else { "." });
+    if let Some(twin) = named_twice(ours).or(named_twice(theirs)) {
+        return Err(Fault::Refused(format!(
+            "a file has two columns called `{}`, so they cannot be paired with those of the files \
+             that differ from it. Rename one",
+            path_of(twin)
+        )));
+    }
+    let nullable = |field: &TypePtr| match repetition(field) {
+        Repetition::REQUIRED => rebuild(field, Repetition::OPTIONAL, None),
+        _ => Ok(field.clone()),
+    };
+    let mut fields = Vec::new();
+    for (index, field) in ours.iter().enumerate() {
+        let place = Place {
+            path: &path_of(field),
+            parents: [Some(a), Some(b)],
+        };
+        fields.push(match pairing.partner(index, field, theirs) {
+            Some(partner) => unite(field, &theirs[partner], place)?,
+            None => nullable(field)?,
+        });
+    }
+    for (index, field) in theirs.iter().enumerate() {
+        if pairing.partner(index, field, ours).is_none() {
+            fields.push(nullable(field)?);
+        }
+    }
+    Ok(fields)
+}
+
+fn named_twice(fields: &[TypePtr]) -> Option<&TypePtr> {
+    let mut names = HashSet::new();
+    fields.iter().find(|field| !names.insert(field.name()))
+}
+
+/// Whichever of two fields can hold the other's values too. At least one is a leaf.
+fn wider<'a>(a: &'a Type, b: &'a Type) -> Option<&'a Type> {
+    let is_utc = |field| matches!(logical(field), Some(LogicalType::Timestamp(t)) if t.is_adjusted_to_u_t_c);
+    match (Meaning::of(a), Meaning::of(b)) {
+        (_, Meaning::Null) | (Meaning::Int96, Meaning::Timestamp { .. }) => Some(a),
+        (Meaning::Null, _) | (Meaning::Timestamp { .. }, Meaning::Int96) => Some(b),
+        (Meaning::Timestamp { nanos: of_a }, Meaning::Timestamp { nanos: of_b }) => {
+            (is_utc(a) == is_utc(b)).then_some(if of_a <= of_b { a } else { b })
+        }
+        (of_a, of_b) => {
+            let stored = |field| (physical(field), fixed_length(field), logical(field));
+            (of_a == of_b && stored(a) == stored(b)).then_some(a)
+        }
+    }
+}
+
+fn fixed_length(field: &Type) -> Option<i32> {
+    match field {
+        Type::PrimitiveType {
+            physical_type: parquet::basic::Type::FIXED_LEN_BYTE_ARRAY,
+            type_length,
+            ..
+        } => Some(*type_length),
+        _ => None,
+    }
+}
+
+/// `field` with another `repetition`, and for a group, other `fields` if they are given.
+fn rebuild(field: &Type, repetition: Repetition, fields: Option<Vec<TypePtr>>) -> Result<TypePtr> {
+    let info = field.get_basic_info();
+    let (logical, id) = (info.logical_type_ref().cloned(), info.has_id().then(|| info.id()));
+    let converted = info.converted_type();
+    let built = match field {
+        Type::GroupType { fields: own, .. } => Type::group_type_builder(info.name())
+            .with_repetition(repetition)
+            .with_converted_type(converted)
+            .with_logical_type(logical)
+            .with_id(id)
+            .with_fields(fields.unwrap_or_else(|| own.clone()))
+            .build(),
+        Type::PrimitiveType {
+            physical_type,
+            type_length,
+            scale,
+            precision,
+            ..
+        } => Type::primitive_type_builder(info.name(), *physical_type)
+            .with_repetition(repetition)
+            .with_converted_type(converted)
+            .with_logical_type(logical)
+            .with_id(id)
+            .with_length(*type_length)
+            .with_scale(*scale)
+            .with_precision(*precision)
+            .build(),
+    };
+    Ok(Arc::new(built?))
+}

@@ -1,0 +1,151 @@
+//! Turning rows into a Parquet file.
+//!
+//! Rows gather in a small batch, which is dealt out column by column to pages. A full page is encoded
+//! and compressed at once, so a row group is held only in its stored size. The library writes the
+//! headers, the indexes and the footer.
+
+mod chunk;
+mod codec;
+mod dictionary;
+mod page;
+mod statistics;
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use parquet::errors::{ParquetError, Result};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use skysort_core::table::{Profile, Table};
+
+use self::chunk::{Chunk, Tools};
+use self::codec::Codec;
+use self::page::{PADDING, Page};
+use super::cell::ID_BYTES;
+use super::keys::sorting_columns;
+use super::profile::Seen;
+use super::schema::{CREATED_BY, Schema};
+use crate::Error;
+
+/// About what DuckDB writes: readers work on row groups in parallel, and skip them by statistics.
+const GROUP_ROWS: usize = 120_000;
+/// The block size of Spark and Hive. Only rows of several kB reach it.
+const MAX_GROUP_BYTES: usize = 128 << 20;
+
+/// The usual limits of a page, as in parquet-java.
+const PAGE_ROWS: usize = 20_000;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// Smaller pages would be mostly header and index.
+const MIN_PAGE_BYTES: usize = 1 << 10;
+
+/// A batch stays in the second-level cache while each column passes over it.
+const BATCH_ROWS: usize = 1_000;
+const BATCH_BYTES: usize = 128 << 10;
+
+/// Writes one Parquet file.
+pub(crate) struct Encoder<W: Write + Send> {
+    file: SerializedFileWriter<W>,
+    schema: Schema,
+    batch: Vec<u8>,
+    /// Where each row of the batch has its first cell.
+    starts: Vec<usize>,
+    columns: Vec<(Page, Chunk)>,
+    tools: Tools,
+    /// How many rows the row group has, with the batch.
+    group_rows: usize,
+    page_bytes: usize,
+    group_bytes: usize,
+}
+
+impl<W: Write + Send> Encoder<W> {
+    pub fn new(table: &Table, profile: &Profile, memory_bytes: u64, out: W) -> std::result::Result<Self, Error> {
+        let schema = Seen::of(table, profile)?.schema()?;
+        let properties = WriterProperties::builder()
+            .set_created_by(CREATED_BY.to_owned())
+            .set_key_value_metadata(Some(schema.notes.clone()).filter(|notes| !notes.is_empty()))
+            .set_sorting_columns(sorting_columns(&table.keys, &schema));
+        let root = schema.descriptor.root_schema_ptr();
+        let file = SerializedFileWriter::new(out, root, Arc::new(properties.build())).map_err(failure)?;
+
+        // Three eighths of the memory are for finished pages, and an eighth each for the open ones
+        // and for dictionaries. The rest covers spare capacity, the largest row and the footer.
+        let eighth = usize::try_from(memory_bytes / 8).unwrap_or(usize::MAX);
+        let leaves = schema.descriptor.columns();
+        let column_bytes = (eighth / leaves.len()).max(MIN_PAGE_BYTES);
+        Ok(Self {
+            file,
+            batch: Vec::new(),
+            starts: Vec::new(),
+            columns: leaves.iter().map(|leaf| (Page::new(leaf), Chunk::new(leaf.clone()))).collect(),
+            tools: Tools {
+                codec: Codec::new(table.compression)?,
+                dictionary_bytes: column_bytes.min(2 * MAX_PAGE_BYTES),
+                encoded: Vec::new(),
+                indices: Vec::new(),
+            },
+            group_rows: 0,
+            page_bytes: column_bytes.min(MAX_PAGE_BYTES),
+            group_bytes: eighth.saturating_mul(3).min(MAX_GROUP_BYTES),
+            schema,
+        })
+    }
+
+    #[inline]
+    pub fn push(&mut self, payload: &[u8]) -> std::result::Result<(), Error> {
+        assert!(payload.starts_with(&self.schema.id), "a row is converted before it is encoded");
+        self.starts.push(self.batch.len());
+        self.batch.extend_from_slice(&payload[ID_BYTES..]);
+        self.group_rows += 1;
+        if self.group_rows.is_multiple_of(BATCH_ROWS) || self.batch.len() >= BATCH_BYTES {
+            self.end_batch(false).map_err(failure)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> std::result::Result<W, Error> {
+        self.end_batch(true).map_err(failure)?;
+        self.file.into_inner().map_err(failure)
+    }
+
+    fn end_batch(&mut self, is_last: bool) -> Result<()> {
+        self.batch.extend_from_slice(&PADDING);
+        let mut rows: Vec<&[u8]> = self.starts.drain(..).map(|start| &self.batch[start..]).collect();
+        let mut stored_bytes = 0;
+        for (page, chunk) in &mut self.columns {
+            page.take_cells(&mut rows);
+            if page.rows >= PAGE_ROWS || page.bytes() >= self.page_bytes {
+                chunk.add(page, &mut self.tools)?;
+                page.clear(self.page_bytes);
+            }
+            stored_bytes += chunk.bytes;
+        }
+        self.batch.clear();
+        let is_full = self.group_rows == GROUP_ROWS || stored_bytes >= self.group_bytes;
+        if is_full || (is_last && self.group_rows > 0) {
+            self.end_group()?;
+        }
+        Ok(())
+    }
+
+    fn end_group(&mut self) -> Result<()> {
+        let mut group = self.file.next_row_group()?;
+        for ((page, chunk), leaf) in self.columns.iter_mut().zip(self.schema.descriptor.columns()) {
+            if page.rows > 0 {
+                chunk.add(page, &mut self.tools)?;
+                page.clear(self.page_bytes);
+            }
+            let chunk = std::mem::replace(chunk, Chunk::new(leaf.clone()));
+            chunk.write(self.group_rows, &mut self.tools.codec, &mut group)?;
+        }
+        self.group_rows = 0;
+        group.close().map(drop)
+    }
+}
+
+/// Rows that have been converted can always be written, so the input is never at fault.
+fn failure(error: ParquetError) -> Error {
+    Error::Io(match error {
+        ParquetError::External(cause) => cause.downcast().map_or_else(io::Error::other, |error| *error),
+        error => io::Error::other(error),
+    })
+}

@@ -1,0 +1,117 @@
+//! Input that cannot be sorted gets an error that says why.
+
+use std::io::{self, BufReader, Read};
+use std::sync::Arc;
+
+use arrow_array::types::Int32Type;
+use arrow_array::{BinaryArray, Int64Array, ListArray, StringArray};
+use bytes::Bytes;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use rand::prelude::*;
+use skysort_tables::{Decoder, Error, File, Rows};
+
+use crate::random;
+use crate::support::*;
+
+fn assert_has(message: &str, parts: &[&str]) {
+    assert!(parts.iter().all(|part| message.contains(part)), "{message}");
+}
+
+fn example() -> Bytes {
+    write(&batch([
+        ("id", Arc::new(Int64Array::from(vec![1, 2]))),
+        ("code", Arc::new(StringArray::from(vec!["7", "n/a"]))),
+        ("tags", Arc::new(ListArray::from_iter_primitive::<Int32Type, [_; 1], _>([Some([Some(1)]), None]))),
+    ]))
+}
+
+#[test]
+fn a_key_that_cannot_be_used_says_what_to_pass() {
+    let files = [example()];
+    assert_has(&JOB.refusal("user", &files), &["file-0", "no column `user`", "id, code, tags"]);
+    assert_has(&JOB.refusal("tags", &files), &["file-0", "`tags`", "no order"]);
+    assert_has(&JOB.refusal("id:timestamp", &files), &["file-0", "INT64", "--by id:number"]);
+    assert_has(&JOB.refusal("code:number", &files), &["file-0", "row 2", "\"n/a\"", "--by code:text"]);
+}
+
+#[test]
+fn files_outside_the_sample_are_checked_too() {
+    let job = Job { sampled: 1, ..JOB };
+    let other = write(&batch([("code", Arc::new(Int64Array::from(vec![1])))]));
+    assert_has(&job.refusal("id", &[example(), other.clone()]), &["file-1", "no column `id`"]);
+    assert_has(&job.refusal("code", &[example(), other]), &["file-1", "INT64", "`text`"]);
+    for end in [3, 9, example().len() - 1] {
+        assert_has(&job.refusal("id", &[example(), example().slice(..end)]), &["file-1", "cut short"]);
+    }
+}
+
+fn zeros(rows: usize, row_bytes: usize) -> Bytes {
+    let values = BinaryArray::from_iter_values((0..rows).map(|_| vec![0; row_bytes]));
+    let input = batch([("id", Arc::new(Int64Array::from(vec![1; rows]))), ("zeros", Arc::new(values))]);
+    let properties = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_data_page_size_limit(1 << 30);
+    write_with(&input, properties.build())
+}
+
+#[test]
+fn a_page_larger_than_memory_names_a_memory_that_will_do() {
+    let files = [zeros(20, 1 << 20)];
+    let message = Job { memory_bytes: 16 << 20, ..JOB }.refusal("id", &files);
+    assert_has(&message, &["file-0", "pages are too large"]);
+    let mebibytes: u64 = message.split("--memory ").nth(1).unwrap().split("MiB").next().unwrap().parse().unwrap();
+    assert!(mebibytes <= 512, "{message}");
+    Job { memory_bytes: (mebibytes << 20) / 8, ..JOB }.sort("id", &files).unwrap();
+}
+
+#[test]
+fn a_row_over_the_limit_is_refused() {
+    assert_has(&JOB.refusal("id", &[zeros(1, 6 << 20)]), &["file-0", "row 1", "5 MiB"]);
+}
+
+#[test]
+fn damaged_bytes_are_refused_or_sorted_but_never_panic() {
+    let mut refused = 0;
+    for seed in 0..60 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let fields = random::fields(rng, &random::all_types(), 2);
+        let input = random::batch(rng, &fields, 150);
+        let sound = write_with(&input, random::properties(rng, &input));
+        for _ in 0..50 {
+            let mut bytes = sound.to_vec();
+            for _ in 0..rng.random_range(1..4) {
+                let at = rng.random_range(4..bytes.len());
+                bytes[at] = [0, 0xff, bytes[at] ^ 1, rng.random()][rng.random_range(0..4)];
+            }
+            match JOB.sort("key", &[bytes.into()]) {
+                Ok(_) => {}
+                Err(Error::Input(_)) => refused += 1,
+                Err(error) => panic!("seed {seed}: {error}"),
+            }
+        }
+    }
+    assert!(refused > 1_000, "{refused}");
+}
+
+struct Broken;
+
+impl Read for Broken {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::ConnectionReset.into())
+    }
+}
+
+#[test]
+fn a_body_that_fails_is_not_bad_input() {
+    let bytes = example();
+    let table = table_of(&request("id"), std::slice::from_ref(&bytes)).unwrap();
+    let file: Arc<dyn File> = Arc::new(named(0, &bytes));
+    for (end, memory_bytes) in [(10, 1 << 20), (10, 1 << 10), (bytes.len(), 1 << 20)] {
+        let (mut body, mut discard) = (BufReader::new(bytes[..end].chain(Broken)), |_: &mut Vec<u8>| Ok(()));
+        let mut rows = Rows::new(1 << 20, &mut discard);
+        let outcome = Decoder::new(&table, memory_bytes).decode(&file, 0..file.bytes(), &mut body, &mut rows);
+        assert!(matches!(outcome, Err(Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionReset));
+    }
+}

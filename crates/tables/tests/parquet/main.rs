@@ -1,0 +1,11 @@
+//! Parquet, checked against the parquet crate's own Arrow reader and writer. Every run draws the
+//! same cases.
+
+mod bad_input;
+mod from_text;
+mod keys;
+mod random;
+mod round_trip;
+mod support;
+mod unions;
+mod writing;
