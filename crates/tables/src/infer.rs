@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use skysort_core::table::{Format, Request, Table};
 
-use crate::Error;
 use crate::text::{self, Head};
+use crate::{Error, parquet};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -22,7 +22,11 @@ pub struct Sample {
 impl Sample {
     /// How many of the file's last bytes [`infer`] needs, as far as those that are here can tell.
     pub fn wanted_tail_bytes(&self) -> u64 {
-        if self.is_parquet() { 8 } else { 0 }
+        if self.is_parquet() {
+            parquet::wanted_tail_bytes(self)
+        } else {
+            0
+        }
     }
 
     /// Whether it starts as Parquet does. In text, a header could start with the same letters, but
@@ -56,7 +60,7 @@ pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());
     match (request.format, parquet, other) {
-        (Some(Format::Parquet), ..) | (None, Some(_), None) => unimplemented!(),
+        (Some(Format::Parquet), ..) | (None, Some(_), None) => parquet::infer(request, samples),
         (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
         _ => infer_text(request, samples),
     }

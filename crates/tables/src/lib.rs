@@ -18,7 +18,7 @@ pub use encoder::{Converter, Encoder};
 pub use error::Error;
 pub use infer::{Inferred, Sample, infer};
 pub use io::{File, Rows};
-pub use parquet::{columns, merge_profiles};
+pub use parquet::{Profiler, columns, merge_profiles};
 
 /// The largest record of the input, in bytes.
 pub const MAX_RECORD_BYTES: usize = 2 << 20;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Profile, Table};
+use skysort_core::table::{Format, Profile, Table};
 
 use super::csv::{Syntax, header};
 use super::fault::Stop;
@@ -13,6 +13,7 @@ use super::keys::RowMaker;
 use super::scanner::{Record, Scanner};
 use super::source::{self, BOM, Source};
 use super::window::Window;
+use crate::parquet::Profiler;
 use crate::{Error, File, MAX_RECORD_BYTES, Rows};
 
 /// How far into a file a fault can be and still get the number of its line. Reading that much
@@ -26,6 +27,8 @@ pub struct Decoder {
     window: Window,
     scanner: Scanner,
     maker: RowMaker,
+    /// What learns the columns, if the result is Parquet.
+    profiler: Option<Profiler>,
 }
 
 impl Decoder {
@@ -36,6 +39,7 @@ impl Decoder {
             window: Window::default(),
             scanner: Scanner::new(table),
             maker: RowMaker::new(table),
+            profiler: (table.output == Format::Parquet).then(|| Profiler::new(table)),
         }
     }
 
@@ -64,7 +68,7 @@ impl Decoder {
     }
 
     pub fn take_profile(&mut self) -> Option<Profile> {
-        None
+        self.profiler.as_mut().map(Profiler::take)
     }
 
     /// Gives `take` the rows of `source`, which `is_start` of a file, or else starts with a record.
@@ -79,6 +83,7 @@ impl Decoder {
             window,
             scanner,
             maker,
+            profiler,
             ..
         } = self;
         window.clear();
@@ -92,7 +97,14 @@ impl Decoder {
             }
         };
         loop {
-            let visit = |record: Record<'_>| Ok(take(maker.row(&record)?)?);
+            let visit = |record: Record<'_>| {
+                let row = maker.row(&record)?;
+                if let Some(profiler) = profiler {
+                    (profiler.observe(row.payload))
+                        .map_err(|what| Stop::fault(record.start(), what))?;
+                }
+                Ok(take(row)?)
+            };
             let rest = scanner.scan(window.text(), start, window.is_last, visit)?;
             if window.is_last {
                 return Ok(());

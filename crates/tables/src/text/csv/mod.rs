@@ -45,7 +45,6 @@ pub struct Field<'a> {
     /// Its value, without quotes.
     pub text: Cow<'a, [u8]>,
     /// Whether it was in quotes.
-    #[allow(dead_code)]
     pub is_quoted: bool,
 }
 

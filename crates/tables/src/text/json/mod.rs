@@ -24,7 +24,6 @@ pub fn members(object: &[u8]) -> impl Iterator<Item = (Cow<'_, [u8]>, &[u8])> {
 
 /// The values in a well-formed `array`, as they are written.
 #[inline]
-#[allow(dead_code)]
 pub fn elements(array: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut at = 0;
     std::iter::from_fn(move || {
