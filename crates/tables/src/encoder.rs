@@ -32,7 +32,7 @@ pub struct Encoder<W: Write + Send>(Kind<W>);
 
 enum Kind<W: Write + Send> {
     Text(text::Encoder<W>),
-    Parquet(parquet::Encoder<W>),
+    Parquet(Box<parquet::Encoder<W>>),
 }
 
 impl<W: Write + Send> Encoder<W> {
@@ -46,7 +46,8 @@ impl<W: Write + Send> Encoder<W> {
         Ok(Self(match table.output {
             Format::Parquet => {
                 let profile = profile.cloned().unwrap_or_default();
-                Kind::Parquet(parquet::Encoder::new(table, &profile, memory_bytes, out)?)
+                let encoder = parquet::Encoder::new(table, &profile, memory_bytes, out)?;
+                Kind::Parquet(Box::new(encoder))
             }
             _ => Kind::Text(text::Encoder::new(table, out)?),
         }))

@@ -37,21 +37,32 @@ impl Converter {
                 let schemas = seen.schemas()?;
                 let others = schemas.iter().filter(|schema| schema.id != result.id);
                 let wideners = others.map(|schema| (schema.id, Widener::new(schema, &result)));
-                Source::Parquet { id: result.id, wideners: wideners.collect() }
+                Source::Parquet {
+                    id: result.id,
+                    wideners: wideners.collect(),
+                }
             }
         };
-        Ok(Self { source, row: Vec::new() })
+        Ok(Self {
+            source,
+            row: Vec::new(),
+        })
     }
 
     #[inline]
     pub fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
         self.row.clear();
         match &mut self.source {
-            Source::Text(shredder) => shredder.shred(payload, &mut self.row).ok_or_else(unforeseen)?,
+            Source::Text(shredder) => shredder
+                .shred(payload, &mut self.row)
+                .ok_or_else(unforeseen)?,
             Source::Parquet { id, .. } if payload.starts_with(id) => return Ok(None),
             Source::Parquet { wideners, .. } => {
                 let widener = payload.first_chunk().and_then(|id| wideners.get_mut(id));
-                (widener.ok_or_else(unforeseen)?.widen(payload, &mut self.row)).map_err(of_input)?;
+                (widener
+                    .ok_or_else(unforeseen)?
+                    .widen(payload, &mut self.row))
+                .map_err(of_input)?;
             }
         }
         Ok(Some(&self.row))

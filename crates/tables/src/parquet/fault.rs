@@ -71,7 +71,9 @@ impl From<ParquetError> for Fault {
             return Self::Damaged(error.to_string());
         };
         match cause.downcast::<io::Error>() {
-            Ok(error) => (error.downcast()).unwrap_or_else(|other| Self::Damaged(other.to_string())),
+            Ok(error) => {
+                (error.downcast()).unwrap_or_else(|other| Self::Damaged(other.to_string()))
+            }
             Err(other) => Self::Damaged(other.to_string()),
         }
     }

@@ -50,7 +50,8 @@ impl Reader {
     #[inline(always)]
     pub fn next(&mut self) -> Result<u32> {
         while self.left == 0 {
-            (self.start_run()).ok_or_else(|| Fault::damaged("a page ends before its last value"))?;
+            (self.start_run())
+                .ok_or_else(|| Fault::damaged("a page ends before its last value"))?;
         }
         self.left -= 1;
         if let Some(value) = self.repeated {

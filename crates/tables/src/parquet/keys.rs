@@ -28,13 +28,20 @@ pub(super) fn natural_type(meaning: Meaning) -> Option<KeyType> {
         Meaning::Null | Meaning::Unordered => None,
         Meaning::Bytes => Some(KeyType::Text),
         Meaning::Date | Meaning::Timestamp { .. } | Meaning::Int96 => Some(KeyType::Timestamp),
-        Meaning::Unsigned | Meaning::Signed { .. } | Meaning::Decimal { .. } | Meaning::Float { .. } => Some(KeyType::Number),
+        Meaning::Unsigned
+        | Meaning::Signed { .. }
+        | Meaning::Decimal { .. }
+        | Meaning::Float { .. } => Some(KeyType::Number),
     }
 }
 
 /// The fault of a file that has no column `name`.
 pub(super) fn missing(name: &str, schema: &Schema) -> Fault {
-    let names: Vec<_> = schema.columns().iter().map(|column| column.name()).collect();
+    let names: Vec<_> = schema
+        .columns()
+        .iter()
+        .map(|column| column.name())
+        .collect();
     Fault::Refused(format!(
         "it has no column `{name}`. Give --by one of those that it has: {}",
         names.join(", ")
@@ -66,15 +73,20 @@ impl KeyColumn {
         let field = schema.columns().iter().find(|column| column.name() == name);
         let field = field.ok_or_else(|| missing(name, schema))?;
         let meaning = Meaning::of(field);
-        let refuse = |why: &str| Fault::Refused(format!("column `{name}` is `{}`, {why}", describe(field)));
-        let index = schema.flat_leaf(name).filter(|_| meaning != Meaning::Unordered);
+        let refuse =
+            |why: &str| Fault::Refused(format!("column `{name}` is `{}`, {why}", describe(field)));
+        let index = schema
+            .flat_leaf(name)
+            .filter(|_| meaning != Meaning::Unordered);
         let index = index.ok_or_else(|| refuse("which has no order. Give --by another column"))?;
         match natural_type(meaning) {
-            Some(natural) if natural != key.key_type && !can_be_parsed(field) => Err(refuse(&format!(
-                "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
+            Some(natural) if natural != key.key_type && !can_be_parsed(field) => {
+                Err(refuse(&format!(
+                    "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
                  files differ, sort the two kinds separately",
-                key.key_type
-            ))),
+                    key.key_type
+                )))
+            }
             _ => Ok(Self {
                 key: key.clone(),
                 index,
@@ -93,24 +105,50 @@ impl KeyColumn {
             return Ok(());
         };
         match self.meaning {
-            Meaning::Bytes if value.is_empty() && self.key.key_type != KeyType::Text => key::null(out),
+            Meaning::Bytes if value.is_empty() && self.key.key_type != KeyType::Text => {
+                key::null(out)
+            }
             Meaning::Bytes if key::value(&self.key, value, out) => {}
             Meaning::Bytes => return Err(self.not_of_type(value)),
             Meaning::Unsigned => key::integer(number(value).into(), descending, out),
             Meaning::Signed { bytes, scale } => {
-                key::decimal(sign_extended(number(value), bytes).into(), scale as i8, descending, out);
+                key::decimal(
+                    sign_extended(number(value), bytes).into(),
+                    scale as i8,
+                    descending,
+                    out,
+                );
             }
             Meaning::Decimal { scale } => put_decimal(value, scale, descending, out)?,
-            Meaning::Float { bytes: 8 } => key::float(f64::from_bits(number(value)), descending, out),
-            Meaning::Float { bytes: 4 } => put_single(f32::from_bits(number(value) as u32), descending, out),
-            Meaning::Float { .. } => put_single(half::f16::from_bits(number(value) as u16).into(), descending, out),
-            Meaning::Date => key::instant(i128::from(number(value) as i32) * DAY_NANOS, descending, out),
+            Meaning::Float { bytes: 8 } => {
+                key::float(f64::from_bits(number(value)), descending, out)
+            }
+            Meaning::Float { bytes: 4 } => {
+                put_single(f32::from_bits(number(value) as u32), descending, out)
+            }
+            Meaning::Float { .. } => put_single(
+                half::f16::from_bits(number(value) as u16).into(),
+                descending,
+                out,
+            ),
+            Meaning::Date => key::instant(
+                i128::from(number(value) as i32) * DAY_NANOS,
+                descending,
+                out,
+            ),
             Meaning::Timestamp { nanos } => {
                 // The same bytes as `key::instant` gives, with no division of 128 bits.
-                key::decimal((number(value) as i64).into(), -(nanos.ilog10() as i8), descending, out);
+                key::decimal(
+                    (number(value) as i64).into(),
+                    -(nanos.ilog10() as i8),
+                    descending,
+                    out,
+                );
             }
             Meaning::Int96 => key::instant(int96_nanos(value), descending, out),
-            Meaning::Null | Meaning::Unordered => return Err(Fault::damaged("a column of nulls has a value")),
+            Meaning::Null | Meaning::Unordered => {
+                return Err(Fault::damaged("a column of nulls has a value"));
+            }
         }
         Ok(())
     }
@@ -132,19 +170,26 @@ fn can_be_parsed(field: &Type) -> bool {
 
 /// Appends the shortest decimal that reads back as `value`, as [`key::float`] does for a double.
 fn put_single(value: f32, descending: bool, out: &mut Vec<u8>) {
-    assert!(key::number(format!("{value:e}").as_bytes(), descending, out));
+    assert!(key::number(
+        format!("{value:e}").as_bytes(),
+        descending,
+        out
+    ));
 }
 
 /// Appends the big-endian integer `value` over ten to the power of `scale`.
 fn put_decimal(value: &[u8], scale: i32, descending: bool, out: &mut Vec<u8>) -> Result<()> {
     let is_negative = value.first().is_some_and(|&byte| byte >= 0x80);
     if let (..=16, Ok(scale)) = (value.len(), i8::try_from(scale)) {
-        let unscaled = (value.iter()).fold(-i128::from(is_negative), |sum, &byte| sum << 8 | i128::from(byte));
+        let unscaled = (value.iter()).fold(-i128::from(is_negative), |sum, &byte| {
+            sum << 8 | i128::from(byte)
+        });
         key::decimal(unscaled, scale, descending, out);
         return Ok(());
     }
     let sign = if is_negative { "-" } else { "" };
-    let written = (value.len() <= MAX_DECIMAL_BYTES).then(|| format!("{sign}{}e-{scale}", magnitude(value, is_negative)));
+    let written = (value.len() <= MAX_DECIMAL_BYTES)
+        .then(|| format!("{sign}{}e-{scale}", magnitude(value, is_negative)));
     if !written.is_some_and(|written| key::number(written.as_bytes(), descending, out)) {
         return Err(Fault::damaged("a decimal has hundreds of digits"));
     }

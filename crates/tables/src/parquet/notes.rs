@@ -53,8 +53,14 @@ pub(super) fn of_union(union: &Schema, schemas: &[Schema]) -> Result<Vec<KeyValu
 
 /// The Arrow field for a `column` of the union: that of its `versions` in the files, if those that
 /// are stored like it agree, or else the `plain` one.
-fn common_field(column: &TypePtr, plain: &Field, versions: &[(&TypePtr, &FieldRef)]) -> Result<Field> {
-    let alike = versions.iter().filter(|(c, _)| differ_only_in_nulls(c, column));
+fn common_field(
+    column: &TypePtr,
+    plain: &Field,
+    versions: &[(&TypePtr, &FieldRef)],
+) -> Result<Field> {
+    let alike = versions
+        .iter()
+        .filter(|(c, _)| differ_only_in_nulls(c, column));
     let mut alike = alike.map(|(_, field)| field.as_ref());
     let first = alike.next();
     let agreed = first.filter(|first| alike.all(|other| other.data_type() == first.data_type()));
@@ -64,7 +70,9 @@ fn common_field(column: &TypePtr, plain: &Field, versions: &[(&TypePtr, &FieldRe
     let types = versions.iter().map(|(_, field)| field.data_type());
     let mut types = types.filter(|data_type| !data_type.is_null());
     if let Some(odd) = types.clone().find(|other| duration_units(other) != units) {
-        let other = types.find(|other| *other != odd).unwrap_or(field.data_type());
+        let other = types
+            .find(|other| *other != odd)
+            .unwrap_or(field.data_type());
         return Err(super::union::disagreement(column.name(), odd, other));
     }
     let is_nullable = repetition(column) == Repetition::OPTIONAL;
@@ -90,12 +98,16 @@ pub(super) fn arrow_fields(schema: &Schema) -> std::result::Result<Fields, Fault
 }
 
 fn spark_notes(pairs: &[KeyValue]) -> Vec<KeyValue> {
-    let notes = pairs.iter().filter(|pair| pair.key.starts_with(SPARK_PREFIX));
+    let notes = pairs
+        .iter()
+        .filter(|pair| pair.key.starts_with(SPARK_PREFIX));
     notes.cloned().collect()
 }
 
 fn noted_fields(pairs: &[KeyValue]) -> Option<Fields> {
-    let note = pairs.iter().find(|pair| pair.key == ARROW_SCHEMA_META_KEY)?;
+    let note = pairs
+        .iter()
+        .find(|pair| pair.key == ARROW_SCHEMA_META_KEY)?;
     let bytes = BASE64_STANDARD.decode(note.value.as_ref()?).ok()?;
     let schema = guarded(|| Ok(arrow_ipc::convert::try_schema_from_ipc_buffer(&bytes)?));
     Some(schema.ok()?.fields)

@@ -33,7 +33,10 @@ fn check_ids<'a>(schemas: impl Iterator<Item = &'a Schema>) -> Result<()> {
     let mut known = HashMap::new();
     for schema in schemas {
         let file = schema.bare_file()?;
-        if known.insert(schema.id, file.clone()).is_some_and(|other| other != file) {
+        if known
+            .insert(schema.id, file.clone())
+            .is_some_and(|other| other != file)
+        {
             return Err(Fault::Refused(
                 "two of the files' schemas have the same checksum, by a chance of one in billions. \
                  Sort half of the files first, and then its result with the other half".to_owned(),
@@ -77,7 +80,11 @@ impl Pairing {
             }
             _ => false,
         };
-        if is_wrapper { Self::ByPosition } else { Self::ByName }
+        if is_wrapper {
+            Self::ByPosition
+        } else {
+            Self::ByName
+        }
     }
 
     /// Which of the `others` goes with `field`, whose own position is `index`.
@@ -165,7 +172,8 @@ fn named_twice(fields: &[TypePtr]) -> Option<&TypePtr> {
 
 /// Whichever of two fields can hold the other's values too. At least one is a leaf.
 fn wider<'a>(a: &'a Type, b: &'a Type) -> Option<&'a Type> {
-    let is_utc = |field| matches!(logical(field), Some(LogicalType::Timestamp(t)) if t.is_adjusted_to_u_t_c);
+    let is_utc =
+        |field| matches!(logical(field), Some(LogicalType::Timestamp(t)) if t.is_adjusted_to_u_t_c);
     match (Meaning::of(a), Meaning::of(b)) {
         (_, Meaning::Null) | (Meaning::Int96, Meaning::Timestamp { .. }) => Some(a),
         (Meaning::Null, _) | (Meaning::Timestamp { .. }, Meaning::Int96) => Some(b),
@@ -193,7 +201,10 @@ fn fixed_length(field: &Type) -> Option<i32> {
 /// `field` with another `repetition`, and for a group, other `fields` if they are given.
 fn rebuild(field: &Type, repetition: Repetition, fields: Option<Vec<TypePtr>>) -> Result<TypePtr> {
     let info = field.get_basic_info();
-    let (logical, id) = (info.logical_type_ref().cloned(), info.has_id().then(|| info.id()));
+    let (logical, id) = (
+        info.logical_type_ref().cloned(),
+        info.has_id().then(|| info.id()),
+    );
     let converted = info.converted_type();
     let built = match field {
         Type::GroupType { fields: own, .. } => Type::group_type_builder(info.name())

@@ -39,7 +39,11 @@ enum Value {
     Dropped,
     Kept,
     /// A timestamp in units of `nanos` gets a finer type.
-    Refined { nanos: i64, to: Meaning, column: String },
+    Refined {
+        nanos: i64,
+        to: Meaning,
+        column: String,
+    },
 }
 
 /// How far a walk down both schemas has come.
@@ -67,7 +71,14 @@ impl Widener {
         widener
     }
 
-    fn plan_fields(&mut self, from: &Type, to: &Type, parent: Option<&Type>, walk: &Walk, leaves: &[Leaf]) {
+    fn plan_fields(
+        &mut self,
+        from: &Type,
+        to: &Type,
+        parent: Option<&Type>,
+        walk: &Walk,
+        leaves: &[Leaf],
+    ) {
         let (pairing, fields) = (Pairing::of(to, parent), from.get_fields());
         let firsts = fields.iter().scan(walk.source, |next, field| {
             Some(std::mem::replace(next, *next + leaf_count(field)))
@@ -75,7 +86,8 @@ impl Widener {
         let firsts: Vec<usize> = firsts.collect();
         for (index, wide) in to.get_fields().iter().enumerate() {
             let partner = pairing.partner(index, wide, fields);
-            let Some(partner) = partner.filter(|&p| Meaning::of(&fields[p]) != Meaning::Null) else {
+            let Some(partner) = partner.filter(|&p| Meaning::of(&fields[p]) != Meaning::Null)
+            else {
                 (0..leaf_count(wide)).for_each(|_| self.add(walk, Value::Dropped, leaves));
                 continue;
             };

@@ -22,33 +22,63 @@ fn example() -> Bytes {
     write(&batch([
         ("id", Arc::new(Int64Array::from(vec![1, 2]))),
         ("code", Arc::new(StringArray::from(vec!["7", "n/a"]))),
-        ("tags", Arc::new(ListArray::from_iter_primitive::<Int32Type, [_; 1], _>([Some([Some(1)]), None]))),
+        (
+            "tags",
+            Arc::new(ListArray::from_iter_primitive::<Int32Type, [_; 1], _>([
+                Some([Some(1)]),
+                None,
+            ])),
+        ),
     ]))
 }
 
 #[test]
 fn a_key_that_cannot_be_used_says_what_to_pass() {
     let files = [example()];
-    assert_has(&JOB.refusal("user", &files), &["file-0", "no column `user`", "id, code, tags"]);
-    assert_has(&JOB.refusal("tags", &files), &["file-0", "`tags`", "no order"]);
-    assert_has(&JOB.refusal("id:timestamp", &files), &["file-0", "INT64", "--by id:number"]);
-    assert_has(&JOB.refusal("code:number", &files), &["file-0", "row 2", "\"n/a\"", "--by code:text"]);
+    assert_has(
+        &JOB.refusal("user", &files),
+        &["file-0", "no column `user`", "id, code, tags"],
+    );
+    assert_has(
+        &JOB.refusal("tags", &files),
+        &["file-0", "`tags`", "no order"],
+    );
+    assert_has(
+        &JOB.refusal("id:timestamp", &files),
+        &["file-0", "INT64", "--by id:number"],
+    );
+    assert_has(
+        &JOB.refusal("code:number", &files),
+        &["file-0", "row 2", "\"n/a\"", "--by code:text"],
+    );
 }
 
 #[test]
 fn files_outside_the_sample_are_checked_too() {
     let job = Job { sampled: 1, ..JOB };
     let other = write(&batch([("code", Arc::new(Int64Array::from(vec![1])))]));
-    assert_has(&job.refusal("id", &[example(), other.clone()]), &["file-1", "no column `id`"]);
-    assert_has(&job.refusal("code", &[example(), other]), &["file-1", "INT64", "`text`"]);
+    assert_has(
+        &job.refusal("id", &[example(), other.clone()]),
+        &["file-1", "no column `id`"],
+    );
+    assert_has(
+        &job.refusal("code", &[example(), other]),
+        &["file-1", "INT64", "`text`"],
+    );
     for end in [3, 9, example().len() - 1] {
-        assert_has(&job.refusal("id", &[example(), example().slice(..end)]), &["file-1", "cut short"]);
+        assert_has(
+            &job.refusal("id", &[example(), example().slice(..end)]),
+            &["file-1", "cut short"],
+        );
     }
 }
 
 fn zeros(rows: usize, row_bytes: usize) -> Bytes {
     let values = BinaryArray::from_iter_values((0..rows).map(|_| vec![0; row_bytes]));
-    let input = batch([("id", Arc::new(Int64Array::from(vec![1; rows]))), ("zeros", Arc::new(values))]);
+    let input = batch([
+        ("id", Arc::new(Int64Array::from(vec![1; rows]))),
+        ("zeros", Arc::new(values)),
+    ]);
     let properties = WriterProperties::builder()
         .set_dictionary_enabled(false)
         .set_compression(Compression::ZSTD(Default::default()))
@@ -59,16 +89,36 @@ fn zeros(rows: usize, row_bytes: usize) -> Bytes {
 #[test]
 fn a_page_larger_than_memory_names_a_memory_that_will_do() {
     let files = [zeros(20, 1 << 20)];
-    let message = Job { memory_bytes: 16 << 20, ..JOB }.refusal("id", &files);
+    let message = Job {
+        memory_bytes: 16 << 20,
+        ..JOB
+    }
+    .refusal("id", &files);
     assert_has(&message, &["file-0", "pages are too large"]);
-    let mebibytes: u64 = message.split("--memory ").nth(1).unwrap().split("MiB").next().unwrap().parse().unwrap();
+    let mebibytes: u64 = message
+        .split("--memory ")
+        .nth(1)
+        .unwrap()
+        .split("MiB")
+        .next()
+        .unwrap()
+        .parse()
+        .unwrap();
     assert!(mebibytes <= 512, "{message}");
-    Job { memory_bytes: (mebibytes << 20) / 8, ..JOB }.sort("id", &files).unwrap();
+    Job {
+        memory_bytes: (mebibytes << 20) / 8,
+        ..JOB
+    }
+    .sort("id", &files)
+    .unwrap();
 }
 
 #[test]
 fn a_row_over_the_limit_is_refused() {
-    assert_has(&JOB.refusal("id", &[zeros(1, 6 << 20)]), &["file-0", "row 1", "5 MiB"]);
+    assert_has(
+        &JOB.refusal("id", &[zeros(1, 6 << 20)]),
+        &["file-0", "row 1", "5 MiB"],
+    );
 }
 
 #[test]
@@ -109,9 +159,15 @@ fn a_body_that_fails_is_not_bad_input() {
     let table = table_of(&request("id"), std::slice::from_ref(&bytes)).unwrap();
     let file: Arc<dyn File> = Arc::new(named(0, &bytes));
     for (end, memory_bytes) in [(10, 1 << 20), (10, 1 << 10), (bytes.len(), 1 << 20)] {
-        let (mut body, mut discard) = (BufReader::new(bytes[..end].chain(Broken)), |_: &mut Vec<u8>| Ok(()));
+        let (mut body, mut discard) = (
+            BufReader::new(bytes[..end].chain(Broken)),
+            |_: &mut Vec<u8>| Ok(()),
+        );
         let mut rows = Rows::new(1 << 20, &mut discard);
-        let outcome = Decoder::new(&table, memory_bytes).decode(&file, 0..file.bytes(), &mut body, &mut rows);
-        assert!(matches!(outcome, Err(Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionReset));
+        let outcome =
+            Decoder::new(&table, memory_bytes).decode(&file, 0..file.bytes(), &mut body, &mut rows);
+        assert!(
+            matches!(outcome, Err(Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionReset)
+        );
     }
 }

@@ -14,8 +14,13 @@ fn converted(by: &str, text: &str) -> String {
 
 /// The type of a CSV column with these `values`, which are each in a file of their own.
 fn type_of(values: &[&str]) -> String {
-    let files: Vec<Bytes> = values.iter().map(|value| format!("key,value\n1,{value}\n").into()).collect();
-    read(&JOB.sort("key", &files).unwrap())["value"].data_type().to_string()
+    let files: Vec<Bytes> = values
+        .iter()
+        .map(|value| format!("key,value\n1,{value}\n").into())
+        .collect();
+    read(&JOB.sort("key", &files).unwrap())["value"]
+        .data_type()
+        .to_string()
 }
 
 #[test]
@@ -24,10 +29,19 @@ fn a_column_is_narrower_than_text_only_if_nothing_is_lost() {
         (&["true", "FALSE", ""], "Boolean"),
         (&["0", "-9223372036854775808", "\"7\"", "\"\""], "Int64"),
         (&["0", "18446744073709551615"], "UInt64"),
-        (&["1", "2.50", "-1e-7", "0.30000000000000004", "NaN", "-0"], "Float64"),
+        (
+            &["1", "2.50", "-1e-7", "0.30000000000000004", "NaN", "-0"],
+            "Float64",
+        ),
         (&["2026-01-05", ""], "Date32"),
         (&["2026-01-05", "9999-12-31 23:59:59.5"], "Timestamp(µs)"),
-        (&["2026-01-05T09:30:00Z", "2026-01-05T09:30:00.123456789+02:00"], "Timestamp(ns, \"UTC\")"),
+        (
+            &[
+                "2026-01-05T09:30:00Z",
+                "2026-01-05T09:30:00.123456789+02:00",
+            ],
+            "Timestamp(ns, \"UTC\")",
+        ),
     ];
     for (values, expected) in cases {
         assert_eq!(type_of(values), *expected, "{values:?}");
@@ -55,7 +69,8 @@ fn a_column_is_narrower_than_text_only_if_nothing_is_lost() {
 
 #[test]
 fn csv_values_arrive_whole() {
-    let text = "id,note,note,,day,price\n2,\"a,\"\"b\"\"\nc\",\"\",true,1969-12-31,-0.5\n-1,,x,,,3\n";
+    let text =
+        "id,note,note,,day,price\n2,\"a,\"\"b\"\"\nc\",\"\",true,1969-12-31,-0.5\n-1,,x,,,3\n";
     let expected = r#"{"id":-1,"note_3":"x","price":3.0}
 {"id":2,"note":"a,\"b\"\nc","note_3":"","column_4":true,"day":"1969-12-31","price":-0.5}
 "#;
@@ -64,18 +79,40 @@ fn csv_values_arrive_whole() {
 
 #[test]
 fn keys_read_back_as_they_were_read() {
-    assert_eq!(converted("id:text", "id,n\n10,1\n9,2\n\"\",3\n"), "{\"id\":\"10\",\"n\":1}\n{\"id\":\"9\",\"n\":2}\n{\"n\":3}\n");
-    assert_eq!(converted("id", "id,n\n010,1\n9,2\n"), "{\"id\":\"9\",\"n\":2}\n{\"id\":\"010\",\"n\":1}\n");
-    assert_eq!(converted("k:text", r#"{"k":"b"}{"k":1}{"k":"\u0061"}"#), "{\"k\":\"1\"}\n{\"k\":\"a\"}\n{\"k\":\"b\"}\n");
-    assert_eq!(converted("k", r#"{"k":1e999}{"k":0.1}"#), "{\"k\":\"0.1\"}\n{\"k\":\"1e999\"}\n");
-    assert_eq!(converted("k", r#"{"k":0.30000000000000004}{"k":1}"#), "{\"k\":0.30000000000000004}\n{\"k\":1.0}\n");
+    assert_eq!(
+        converted("id:text", "id,n\n10,1\n9,2\n\"\",3\n"),
+        "{\"id\":\"10\",\"n\":1}\n{\"id\":\"9\",\"n\":2}\n{\"n\":3}\n"
+    );
+    assert_eq!(
+        converted("id", "id,n\n010,1\n9,2\n"),
+        "{\"id\":\"9\",\"n\":2}\n{\"id\":\"010\",\"n\":1}\n"
+    );
+    assert_eq!(
+        converted("k:text", r#"{"k":"b"}{"k":1}{"k":"\u0061"}"#),
+        "{\"k\":\"1\"}\n{\"k\":\"a\"}\n{\"k\":\"b\"}\n"
+    );
+    assert_eq!(
+        converted("k", r#"{"k":1e999}{"k":0.1}"#),
+        "{\"k\":\"0.1\"}\n{\"k\":\"1e999\"}\n"
+    );
+    assert_eq!(
+        converted("k", r#"{"k":0.30000000000000004}{"k":1}"#),
+        "{\"k\":0.30000000000000004}\n{\"k\":1.0}\n"
+    );
 }
 
 #[test]
 fn lines_become_one_column() {
-    let request = Request { format: Some(Format::Lines), to_parquet: true, ..Request::default() };
+    let request = Request {
+        format: Some(Format::Lines),
+        to_parquet: true,
+        ..Request::default()
+    };
     let result = JOB.sort_as(&request, &["2\n\n10\n".into()]).unwrap();
-    assert_eq!(json_lines(&read(&result)), "{\"line\":\"\"}\n{\"line\":\"10\"}\n{\"line\":\"2\"}\n");
+    assert_eq!(
+        json_lines(&read(&result)),
+        "{\"line\":\"\"}\n{\"line\":\"10\"}\n{\"line\":\"2\"}\n"
+    );
 }
 
 #[test]
@@ -93,7 +130,10 @@ fn nested_json_becomes_structs_and_lists() {
         let files = [0, 20, 40].map(|start| json_lines(&input.slice(start, 20)).into());
         // An object that never has a member stays JSON.
         let found = json_lines(&read(&JOB.sort("key", &files).unwrap())).replace("\"{}\"", "{}");
-        assert!(objects(&found) == objects(&json_lines(&random::sorted(&input))), "seed {seed}");
+        assert!(
+            objects(&found) == objects(&json_lines(&random::sorted(&input))),
+            "seed {seed}"
+        );
     }
 }
 
@@ -111,15 +151,36 @@ fn json_that_no_one_type_holds_stays_as_it_was_written() {
         &[&format!("{{{}}}", map.join(","))],
     ];
     for values in cases {
-        let files: Vec<Bytes> = values.iter().map(|value| format!("{{\"k\":1,\"v\":{value}}}").into()).collect();
+        let files: Vec<Bytes> = values
+            .iter()
+            .map(|value| format!("{{\"k\":1,\"v\":{value}}}").into())
+            .collect();
         let result = JOB.sort("k", &files).unwrap();
-        let logical = footer(&result).file_metadata().schema_descr().column(1).logical_type_ref().cloned();
-        assert_eq!(logical, Some(parquet::basic::LogicalType::Json), "{values:?}");
-        assert_eq!(read(&result)["v"].as_ref(), &arrow_array::StringArray::from(values.to_vec()));
+        let logical = footer(&result)
+            .file_metadata()
+            .schema_descr()
+            .column(1)
+            .logical_type_ref()
+            .cloned();
+        assert_eq!(
+            logical,
+            Some(parquet::basic::LogicalType::Json),
+            "{values:?}"
+        );
+        assert_eq!(
+            read(&result)["v"].as_ref(),
+            &arrow_array::StringArray::from(values.to_vec())
+        );
     }
-    let result = read(&JOB.sort("k", &[format!("{{\"k\":1,\"v\":{deep}}}").into()]).unwrap());
+    let result = read(
+        &JOB.sort("k", &[format!("{{\"k\":1,\"v\":{deep}}}").into()])
+            .unwrap(),
+    );
     assert!(matches!(result["v"].data_type(), DataType::List(_)));
-    assert_eq!(json_lines(&result).replace('"', ""), format!("{{k:1,v:{deep}}}\n"));
+    assert_eq!(
+        json_lines(&result).replace('"', ""),
+        format!("{{k:1,v:{deep}}}\n")
+    );
 }
 
 #[test]
@@ -133,6 +194,9 @@ fn json_that_parquet_cannot_hold_is_refused_with_its_line() {
     ];
     for (record, cause) in cases {
         let message = JOB.refusal("k", &[format!("{{\"k\":\"a\"}}\n{record}\n").into()]);
-        assert!(message.contains("line 2") && message.contains(cause), "{message}");
+        assert!(
+            message.contains("line 2") && message.contains(cause),
+            "{message}"
+        );
     }
 }

@@ -17,18 +17,40 @@ pub const PLAIN_TYPES: &[DataType] = &[DataType::Boolean, DataType::Int64, DataT
 pub fn all_types() -> Vec<DataType> {
     use DataType::*;
     vec![
-        Boolean, Int8, Int16, Int32, Int64, UInt8, UInt32, UInt64, Float16, Float32, Float64, Date32,
-        Time32(TimeUnit::Millisecond), Time64(TimeUnit::Nanosecond), Duration(TimeUnit::Second),
-        Timestamp(TimeUnit::Millisecond, None), Timestamp(TimeUnit::Nanosecond, Some("+02:00".into())),
-        Decimal128(9, 2), Decimal128(18, 0), Decimal128(38, 10), Decimal256(70, 3),
-        Utf8, Binary, FixedSizeBinary(5), Dictionary(Box::new(Int32), Box::new(Utf8)),
+        Boolean,
+        Int8,
+        Int16,
+        Int32,
+        Int64,
+        UInt8,
+        UInt32,
+        UInt64,
+        Float16,
+        Float32,
+        Float64,
+        Date32,
+        Time32(TimeUnit::Millisecond),
+        Time64(TimeUnit::Nanosecond),
+        Duration(TimeUnit::Second),
+        Timestamp(TimeUnit::Millisecond, None),
+        Timestamp(TimeUnit::Nanosecond, Some("+02:00".into())),
+        Decimal128(9, 2),
+        Decimal128(18, 0),
+        Decimal128(38, 10),
+        Decimal256(70, 3),
+        Utf8,
+        Binary,
+        FixedSizeBinary(5),
+        Dictionary(Box::new(Int32), Box::new(Utf8)),
     ]
 }
 
 /// Up to four fields, with structs and lists up to `depth` deep around the given `leaves`.
 pub fn fields(rng: &mut StdRng, leaves: &[DataType], depth: u32) -> Fields {
     let count = rng.random_range(1..=4);
-    (0..count).map(|index| field(rng, &format!("f{index}"), leaves, depth)).collect()
+    (0..count)
+        .map(|index| field(rng, &format!("f{index}"), leaves, depth))
+        .collect()
 }
 
 fn field(rng: &mut StdRng, name: &str, leaves: &[DataType], depth: u32) -> Field {
@@ -54,13 +76,19 @@ pub fn batch(rng: &mut StdRng, fields: &Fields, rows: usize) -> RecordBatch {
 pub fn sorted(batch: &RecordBatch) -> RecordBatch {
     let keys: &Int64Array = batch["key"].as_any().downcast_ref().unwrap();
     let mut order: Vec<u32> = (0..keys.len() as u32).collect();
-    order.sort_by_key(|&row| keys.is_valid(row as usize).then(|| keys.value(row as usize)).ok_or(()));
+    order.sort_by_key(|&row| {
+        keys.is_valid(row as usize)
+            .then(|| keys.value(row as usize))
+            .ok_or(())
+    });
     arrow_select::take::take_record_batch(batch, &UInt32Array::from(order)).unwrap()
 }
 
 pub fn array(rng: &mut StdRng, field: &Field, len: usize) -> ArrayRef {
     let valid_share = *[1.0, 0.99, 0.6, 0.6, 0.0].choose(rng).unwrap();
-    let nulls = (0..len).map(|_| rng.random_bool(valid_share)).collect::<NullBuffer>();
+    let nulls = (0..len)
+        .map(|_| rng.random_bool(valid_share))
+        .collect::<NullBuffer>();
     let nulls = Some(nulls).filter(|_| field.is_nullable());
     match field.data_type() {
         DataType::Struct(fields) => {
@@ -70,13 +98,20 @@ pub fn array(rng: &mut StdRng, field: &Field, len: usize) -> ArrayRef {
         DataType::List(element) => {
             let lengths: Vec<usize> = (0..len).map(|_| rng.random_range(0..4)).collect();
             let values = array(rng, element, lengths.iter().sum());
-            Arc::new(ListArray::new(element.clone(), OffsetBuffer::from_lengths(lengths), values, nulls))
+            Arc::new(ListArray::new(
+                element.clone(),
+                OffsetBuffer::from_lengths(lengths),
+                values,
+                nulls,
+            ))
         }
         data_type => {
             // Drawing from a pool gives dictionaries and runs something to do.
             let distinct = *[1, 5, len + 1].choose(rng).unwrap();
             let pool = values(rng, data_type, distinct);
-            let picks = (0..len).map(|_| rng.random_range(0..distinct as u32)).collect();
+            let picks = (0..len)
+                .map(|_| rng.random_range(0..distinct as u32))
+                .collect();
             arrow_select::take::take(&pool, &UInt32Array::new(picks, nulls), None).unwrap()
         }
     }
@@ -85,16 +120,26 @@ pub fn array(rng: &mut StdRng, field: &Field, len: usize) -> ArrayRef {
 fn values(rng: &mut StdRng, data_type: &DataType, len: usize) -> ArrayRef {
     let texts: Vec<String> = (0..len).map(|_| text(rng)).collect();
     match *data_type {
-        DataType::Boolean => Arc::new((0..len).map(|_| Some(rng.random::<bool>())).collect::<BooleanArray>()),
+        DataType::Boolean => Arc::new(
+            (0..len)
+                .map(|_| Some(rng.random::<bool>()))
+                .collect::<BooleanArray>(),
+        ),
         DataType::Utf8 => Arc::new(StringArray::from(texts)),
         DataType::Binary => Arc::new(BinaryArray::from_iter_values((0..len).map(|_| {
             let size = rng.random_range(0..12);
             bytes(rng, size)
         }))),
-        DataType::Dictionary(..) => Arc::new(texts.iter().map(String::as_str).collect::<DictionaryArray<Int32Type>>()),
+        DataType::Dictionary(..) => Arc::new(
+            texts
+                .iter()
+                .map(String::as_str)
+                .collect::<DictionaryArray<Int32Type>>(),
+        ),
         DataType::Decimal128(precision, _) => {
             let limit = 10i128.pow(precision.into());
-            let values = (0..len).map(|_| rng.random_range(1 - limit..limit) >> rng.random_range(0..40));
+            let values =
+                (0..len).map(|_| rng.random_range(1 - limit..limit) >> rng.random_range(0..40));
             Arc::new(Decimal128Array::from_iter_values(values).with_data_type(data_type.clone()))
         }
         DataType::Decimal256(..) => {
@@ -104,19 +149,29 @@ fn values(rng: &mut StdRng, data_type: &DataType, len: usize) -> ArrayRef {
         _ => {
             let width = data_type.primitive_width().unwrap_or(5);
             let buffer = Buffer::from_slice_ref(bytes(rng, len * width));
-            make_array(ArrayData::builder(data_type.clone()).len(len).add_buffer(buffer).build().unwrap())
+            make_array(
+                ArrayData::builder(data_type.clone())
+                    .len(len)
+                    .add_buffer(buffer)
+                    .build()
+                    .unwrap(),
+            )
         }
     }
 }
 
 /// Many are 0 or 255, which makes small, extreme and special numbers.
 fn bytes(rng: &mut StdRng, size: usize) -> Vec<u8> {
-    (0..size).map(|_| [0, 0, 255, rng.random()][rng.random_range(0..4)]).collect()
+    (0..size)
+        .map(|_| [0, 0, 255, rng.random()][rng.random_range(0..4)])
+        .collect()
 }
 
 fn text(rng: &mut StdRng) -> String {
     let size = *[0, 1, 3, 7, 8, 9, 30, 130].choose(rng).unwrap();
-    (0..size).map(|_| *['a', 'a', 'b', '\0', '"', 'é', '語'].choose(rng).unwrap()).collect()
+    (0..size)
+        .map(|_| *['a', 'a', 'b', '\0', '"', 'é', '語'].choose(rng).unwrap())
+        .collect()
 }
 
 /// Any codec, version, encoding and size of page and row group that suits `batch`.
@@ -132,22 +187,34 @@ pub fn properties(rng: &mut StdRng, batch: &RecordBatch) -> WriterProperties {
     ];
     let mut properties = WriterProperties::builder()
         .set_compression(*codecs.choose(rng).unwrap())
-        .set_writer_version(*[WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0].choose(rng).unwrap())
+        .set_writer_version(
+            *[WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0]
+                .choose(rng)
+                .unwrap(),
+        )
         .set_dictionary_enabled(rng.random())
         .set_dictionary_page_size_limit(rng.random_range(100..5_000))
         .set_write_batch_size(rng.random_range(20..100))
         .set_data_page_row_count_limit(rng.random_range(20..600))
         .set_max_row_group_row_count(Some(rng.random_range(100..900)));
-    let schema = parquet::arrow::ArrowSchemaConverter::new().convert(&batch.schema()).unwrap();
+    let schema = parquet::arrow::ArrowSchemaConverter::new()
+        .convert(&batch.schema())
+        .unwrap();
     for leaf in schema.columns() {
         let others: &[Encoding] = match leaf.physical_type() {
             Physical::BOOLEAN => &[Encoding::RLE],
-            Physical::INT32 | Physical::INT64 => &[Encoding::DELTA_BINARY_PACKED, Encoding::BYTE_STREAM_SPLIT],
-            Physical::BYTE_ARRAY => &[Encoding::DELTA_BYTE_ARRAY, Encoding::DELTA_LENGTH_BYTE_ARRAY],
+            Physical::INT32 | Physical::INT64 => {
+                &[Encoding::DELTA_BINARY_PACKED, Encoding::BYTE_STREAM_SPLIT]
+            }
+            Physical::BYTE_ARRAY => &[
+                Encoding::DELTA_BYTE_ARRAY,
+                Encoding::DELTA_LENGTH_BYTE_ARRAY,
+            ],
             _ => &[Encoding::BYTE_STREAM_SPLIT],
         };
         let encoding = others.choose(rng).filter(|_| rng.random());
-        properties = properties.set_column_encoding(leaf.path().clone(), *encoding.unwrap_or(&Encoding::PLAIN));
+        properties = properties
+            .set_column_encoding(leaf.path().clone(), *encoding.unwrap_or(&Encoding::PLAIN));
     }
     properties.build()
 }

@@ -10,7 +10,9 @@ use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataR
 use parquet::file::properties::WriterProperties;
 use skysort_core::records::Row;
 use skysort_core::table::{Profile, Request, Table};
-use skysort_tables::{Converter, Decoder, Encoder, Error, File, Rows, Sample, align, infer, merge_profiles};
+use skysort_tables::{
+    Converter, Decoder, Encoder, Error, File, Rows, Sample, align, infer, merge_profiles,
+};
 
 /// A key and a payload.
 pub type OwnedRow = (Vec<u8>, Vec<u8>);
@@ -24,11 +26,19 @@ pub struct Job {
     pub sampled: usize,
 }
 
-pub const JOB: Job = Job { memory_bytes: 64 << 20, split_bytes: u64::MAX, sampled: usize::MAX };
+pub const JOB: Job = Job {
+    memory_bytes: 64 << 20,
+    split_bytes: u64::MAX,
+    sampled: usize::MAX,
+};
 
 pub fn request(by: &str) -> Request {
     let keys = by.split(',').map(|key| key.parse().unwrap()).collect();
-    Request { keys, to_parquet: true, ..Request::default() }
+    Request {
+        keys,
+        to_parquet: true,
+        ..Request::default()
+    }
 }
 
 pub fn named(index: usize, bytes: &Bytes) -> (String, Bytes) {
@@ -47,9 +57,16 @@ pub fn table_of(request: &Request, files: &[Bytes]) -> Result<Table, Error> {
 
 impl Job {
     /// The rows of `file`, whose true bytes are `bytes`, and the profile of each of its splits.
-    pub fn decode(self, table: &Table, file: &Arc<dyn File>, bytes: &[u8]) -> Result<(Vec<OwnedRow>, Vec<Profile>), Error> {
+    pub fn decode(
+        self,
+        table: &Table,
+        file: &Arc<dyn File>,
+        bytes: &[u8],
+    ) -> Result<(Vec<OwnedRow>, Vec<Profile>), Error> {
         let inner = (0..file.bytes()).step_by(self.split_bytes as usize).skip(1);
-        let inner: Vec<u64> = inner.map(|offset| align(table, file, offset)).collect::<Result<_, _>>()?;
+        let inner: Vec<u64> = inner
+            .map(|offset| align(table, file, offset))
+            .collect::<Result<_, _>>()?;
         let cuts = [&[0], &inner[..], &[file.bytes()]].concat();
         let (mut stored, mut profiles) = (Vec::new(), Vec::new());
         let mut deliver = |chunk: &mut Vec<u8>| {
@@ -86,11 +103,21 @@ impl Job {
         rows.sort_by(|a, b| a.0.cmp(&b.0));
         convert(&table, &profile, &mut rows)?;
         let mut encoder = Encoder::new(&table, Some(&profile), self.memory_bytes, Vec::new())?;
-        rows.iter().try_for_each(|(_, payload)| encoder.push(payload))?;
+        rows.iter()
+            .try_for_each(|(_, payload)| encoder.push(payload))?;
         let result = Bytes::from(encoder.finish()?);
 
-        let job = Self { split_bytes: u64::MAX, ..self };
-        let (mut again, _) = job.decode(&table.of_result(), &(Arc::new(named(0, &result)) as _), &result).unwrap();
+        let job = Self {
+            split_bytes: u64::MAX,
+            ..self
+        };
+        let (mut again, _) = job
+            .decode(
+                &table.of_result(),
+                &(Arc::new(named(0, &result)) as _),
+                &result,
+            )
+            .unwrap();
         convert(&table.of_result(), &profile, &mut again).unwrap();
         assert!(again == rows, "the result reads back as other rows");
         Ok(result)
@@ -107,7 +134,10 @@ impl Job {
 fn merged(table: &Table, profiles: &[Profile]) -> Result<Profile, Error> {
     let merge = |profiles: &[Profile]| merge_profiles(table, &profiles.iter().collect::<Vec<_>>());
     let whole = merge(profiles)?;
-    let staged: Vec<_> = profiles.chunks(2).map(|pair| merge(pair).unwrap()).collect();
+    let staged: Vec<_> = profiles
+        .chunks(2)
+        .map(|pair| merge(pair).unwrap())
+        .collect();
     assert_eq!(merge(&staged).unwrap(), whole);
     Ok(whole)
 }
@@ -124,7 +154,8 @@ fn convert(table: &Table, profile: &Profile, rows: &mut [OwnedRow]) -> Result<()
 
 /// A batch whose columns can all be null.
 pub fn batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
-    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true))).unwrap()
+    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true)))
+        .unwrap()
 }
 
 pub fn write(batch: &RecordBatch) -> Bytes {
@@ -138,10 +169,10 @@ pub fn write_with(batch: &RecordBatch, properties: WriterProperties) -> Bytes {
 }
 
 pub fn read(file: &Bytes) -> RecordBatch {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file.clone()).unwrap().build().unwrap();
-    let schema = reader.schema();
-    let batches: Vec<_> = reader.map(Result::unwrap).collect();
-    arrow_select::concat::concat_batches(&schema, &batches).unwrap()
+    let builder = ParquetRecordBatchReaderBuilder::try_new(file.clone()).unwrap();
+    let mut reader = builder.with_batch_size(usize::MAX).build().unwrap();
+    let empty = RecordBatch::new_empty(reader.schema());
+    reader.next().map_or(empty, Result::unwrap)
 }
 
 pub fn footer(file: &Bytes) -> ParquetMetaData {
@@ -158,5 +189,8 @@ pub fn json_lines(batch: &RecordBatch) -> String {
 
 /// The objects in `lines`, which compare whatever the order of their members.
 pub fn objects(lines: &str) -> Vec<serde_json::Value> {
-    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    lines
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
 }

@@ -6,6 +6,7 @@ use arrow_array::*;
 use arrow_schema::{DataType, Field, Fields};
 use bytes::Bytes;
 use parquet::data_type::{Int96, Int96Type};
+use parquet::file::reader::FileReader;
 use parquet::file::writer::SerializedFileWriter;
 use rand::prelude::*;
 
@@ -43,7 +44,10 @@ fn columns_and_fields_that_a_file_lacks_are_null() {
         let mut expected = objects(&parts.iter().map(json_lines).collect::<String>());
         expected.sort_by_key(|row| row["key"].as_i64().ok_or(()));
         let result = JOB.sort("key", &parts.each_ref().map(write)).unwrap();
-        assert!(objects(&json_lines(&read(&result))) == expected, "seed {seed}");
+        assert!(
+            objects(&json_lines(&read(&result))) == expected,
+            "seed {seed}"
+        );
     }
 }
 
@@ -55,63 +59,131 @@ fn file(column: impl Array + 'static) -> Bytes {
 #[test]
 fn timestamps_take_the_finest_unit_and_keep_their_zone() {
     let files = [
-        file(TimestampMillisecondArray::from(vec![Some(2), None, Some(-1)]).with_timezone("+02:00")),
+        file(
+            TimestampMillisecondArray::from(vec![Some(2), None, Some(-1)]).with_timezone("+02:00"),
+        ),
         file(TimestampMicrosecondArray::from(vec![1_999, 2_001]).with_timezone("+02:00")),
     ];
-    let expected = TimestampMicrosecondArray::from(vec![Some(-1_000), Some(1_999), Some(2_000), Some(2_001), None]);
-    assert_eq!(read(&JOB.sort("at", &files).unwrap())["at"].as_ref(), &expected.with_timezone("+02:00"));
+    let expected = TimestampMicrosecondArray::from(vec![
+        Some(-1_000),
+        Some(1_999),
+        Some(2_000),
+        Some(2_001),
+        None,
+    ]);
+    assert_eq!(
+        read(&JOB.sort("at", &files).unwrap())["at"].as_ref(),
+        &expected.with_timezone("+02:00")
+    );
 }
 
 #[test]
 fn a_timestamp_that_the_finest_unit_cannot_hold_is_refused() {
-    let files = [file(TimestampMillisecondArray::from(vec![253_402_214_400_000])), file(TimestampNanosecondArray::from(vec![1]))];
+    let files = [
+        file(TimestampMillisecondArray::from(vec![253_402_214_400_000])),
+        file(TimestampNanosecondArray::from(vec![1])),
+    ];
     let message = JOB.refusal("key", &files);
-    assert!(message.contains("`at`") && message.contains("253402214400 seconds"), "{message}");
+    assert!(
+        message.contains("`at`") && message.contains("253402214400 seconds"),
+        "{message}"
+    );
 }
 
 #[test]
 fn int96_keeps_the_year_9999_and_takes_in_other_units() {
-    let schema = parquet::schema::parser::parse_message_type("message m { required int96 at; }").unwrap();
-    let mut writer = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Default::default()).unwrap();
+    let schema =
+        parquet::schema::parser::parse_message_type("message m { required int96 at; }").unwrap();
+    let mut writer =
+        SerializedFileWriter::new(Vec::new(), Arc::new(schema), Default::default()).unwrap();
     let mut group = writer.next_row_group().unwrap();
     let mut column = group.next_column().unwrap().unwrap();
     let (epoch, year_9999) = (2_440_588, 5_373_484);
-    let values = [[0, 0, year_9999], [5, 0, epoch], [0, 0, epoch - 1]].map(|words| Int96::from(words.to_vec()));
-    column.typed::<Int96Type>().write_batch(&values, None, None).unwrap();
+    let values = [[0, 0, year_9999], [5, 0, epoch], [0, 0, epoch - 1]]
+        .map(|words| Int96::from(words.to_vec()));
+    column
+        .typed::<Int96Type>()
+        .write_batch(&values, None, None)
+        .unwrap();
     column.close().unwrap();
     group.close().unwrap();
-    let files = [writer.into_inner().unwrap().into(), file(TimestampMillisecondArray::from(vec![-1, 1]))];
+    let files = [
+        writer.into_inner().unwrap().into(),
+        file(TimestampMillisecondArray::from(vec![-1, 1])),
+    ];
 
     let result = JOB.sort("at:desc", &files).unwrap();
     let reader = parquet::file::reader::SerializedFileReader::new(result).unwrap();
-    let rows = reader.into_iter().map(|row| parquet::record::RowAccessor::get_timestamp_millis(&row.unwrap(), 0).unwrap());
-    assert_eq!(rows.collect::<Vec<_>>(), [253_402_214_400_000, 1, 0, -1, -86_400_000]);
+    let rows = reader
+        .get_row_iter(None)
+        .unwrap()
+        .map(|row| parquet::record::RowAccessor::get_timestamp_millis(&row.unwrap(), 0).unwrap());
+    assert_eq!(
+        rows.collect::<Vec<_>>(),
+        [253_402_214_400_000, 1, 0, -1, -86_400_000]
+    );
 }
 
 #[test]
 fn a_column_of_nulls_takes_the_type_that_other_files_have() {
     let files = [file(NullArray::new(1)), file(Int32Array::from(vec![7, 5]))];
     let result = read(&JOB.sort("at", &files).unwrap());
-    assert_eq!(result["at"].as_ref(), &Int32Array::from(vec![Some(5), Some(7), None]));
+    assert_eq!(
+        result["at"].as_ref(),
+        &Int32Array::from(vec![Some(5), Some(7), None])
+    );
 }
 
 #[test]
 fn other_disagreements_show_both_types() {
     let cases = [
-        ([file(Int32Array::from(vec![1])), file(StringArray::from(vec!["1"]))], ["INT32", "STRING"]),
-        ([file(Int64Array::from(vec![1])), file(UInt64Array::from(vec![1]))], ["`OPTIONAL INT64 at`", "INTEGER(64,false)"]),
-        ([file(DurationSecondArray::from(vec![1])), file(DurationMillisecondArray::from(vec![1]))], ["Duration(s)", "Duration(ms)"]),
-        ([file(DurationSecondArray::from(vec![1])), file(Int64Array::from(vec![1]))], ["Duration(s)", "Int64"]),
         (
-            [file(TimestampMillisecondArray::from(vec![1])), file(TimestampMillisecondArray::from(vec![1]).with_timezone("UTC"))],
+            [
+                file(Int32Array::from(vec![1])),
+                file(StringArray::from(vec!["1"])),
+            ],
+            ["INT32", "STRING"],
+        ),
+        (
+            [
+                file(Int64Array::from(vec![1])),
+                file(UInt64Array::from(vec![1])),
+            ],
+            ["`OPTIONAL INT64 at`", "INTEGER(64,false)"],
+        ),
+        (
+            [
+                file(DurationSecondArray::from(vec![1])),
+                file(DurationMillisecondArray::from(vec![1])),
+            ],
+            ["Duration(s)", "Duration(ms)"],
+        ),
+        (
+            [
+                file(DurationSecondArray::from(vec![1])),
+                file(Int64Array::from(vec![1])),
+            ],
+            ["Duration(s)", "Int64"],
+        ),
+        (
+            [
+                file(TimestampMillisecondArray::from(vec![1])),
+                file(TimestampMillisecondArray::from(vec![1]).with_timezone("UTC")),
+            ],
             ["MILLIS,false", "MILLIS,true"],
         ),
     ];
     for (files, types) in cases {
         let early = JOB.refusal("key", &files);
-        assert!(early.starts_with("file-0 and file-1: column `at`"), "{early}");
+        assert!(
+            early.starts_with("file-0 and file-1: column `at`"),
+            "{early}"
+        );
         let late = Job { sampled: 1, ..JOB }.refusal("key", &files);
-        assert!(early.ends_with(&late) && types.iter().all(|name| late.contains(name)), "{late}");
+        assert!(
+            early.ends_with(&late) && types.iter().all(|name| late.contains(name)),
+            "{late}"
+        );
     }
 }
 
@@ -121,5 +193,8 @@ fn an_earlier_result_combines_with_new_data() {
     let fields = random::fields(rng, &random::all_types(), 2);
     let [old, new] = [(); 2].map(|()| write(&random::batch(rng, &fields, 200)));
     let earlier = JOB.sort("key", std::slice::from_ref(&old)).unwrap();
-    assert_eq!(JOB.sort("key", &[earlier, new.clone()]).unwrap(), JOB.sort("key", &[old, new]).unwrap());
+    assert_eq!(
+        JOB.sort("key", &[earlier, new.clone()]).unwrap(),
+        JOB.sort("key", &[old, new]).unwrap()
+    );
 }

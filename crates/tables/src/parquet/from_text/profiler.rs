@@ -60,7 +60,11 @@ impl Profiler {
                 let fields = csv::fields(record, separator, quoting);
                 shapes.zip(fields.map(|field| field.text)).for_each(observe);
             }
-            _ => shapes.next().zip(Some(record.into())).into_iter().for_each(observe),
+            _ => shapes
+                .next()
+                .zip(Some(record.into()))
+                .into_iter()
+                .for_each(observe),
         }
         Ok(())
     }
@@ -75,16 +79,26 @@ impl Profiler {
     fn observe_json(&mut self, record: &[u8]) -> Result<(), String> {
         let is_key = |name: &str| self.table.keys.iter().any(|key| key.name == name);
         let mut broken_key = None;
-        let outcome = observe_object(&mut self.fields, record, MAX_LEAVES, &mut self.spare_fields, |name, shape, written, spare| {
-            observe_value(shape, written, 0, spare);
-            // A key must read back as it was, so one that no narrower type holds is text, not JSON.
-            if matches!(shape, Shape::Scalar(types) if *types & Types::TEXT == Types::NONE) && is_key(name) {
-                shape.narrow(|types| types | Types::TEXT);
-                if written.starts_with(b"\"") && str::from_utf8(&json::unescape(written)).is_err() {
-                    broken_key = Some(name.to_owned());
+        let outcome = observe_object(
+            &mut self.fields,
+            record,
+            MAX_LEAVES,
+            &mut self.spare_fields,
+            |name, shape, written, spare| {
+                observe_value(shape, written, 0, spare);
+                // A key must read back as it was, so one that no narrower type holds is text, not JSON.
+                if matches!(shape, Shape::Scalar(types) if *types & Types::TEXT == Types::NONE)
+                    && is_key(name)
+                {
+                    shape.narrow(|types| types | Types::TEXT);
+                    if written.starts_with(b"\"")
+                        && str::from_utf8(&json::unescape(written)).is_err()
+                    {
+                        broken_key = Some(name.to_owned());
+                    }
                 }
-            }
-        });
+            },
+        );
         if self.spare_fields == 0 {
             self.spare_fields = MAX_TRACKED_FIELDS.saturating_sub(self.fields.leaf_count());
             if self.spare_fields < MAX_LEAVES {
@@ -98,7 +112,9 @@ impl Profiler {
             (Err(Unfit::NameIsNotUnicode), _) => "a name has half of a surrogate pair".to_owned(),
             (_, Some(name)) => format!("`{name}` has half of a surrogate pair"),
         };
-        Err(format!("{what}, which Parquet cannot hold. Correct it, or sort without --to parquet"))
+        Err(format!(
+            "{what}, which Parquet cannot hold. Correct it, or sort without --to parquet"
+        ))
     }
 }
 
@@ -119,7 +135,10 @@ fn observe_object(
             None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
             None => {
                 *spare = spare.saturating_sub(1);
-                fields.find_or_add(str::from_utf8(&name).map_err(|_| Unfit::NameIsNotUnicode)?, 0)
+                fields.find_or_add(
+                    str::from_utf8(&name).map_err(|_| Unfit::NameIsNotUnicode)?,
+                    0,
+                )
             }
         };
         let (name, shape) = &mut fields.0[index];
@@ -148,15 +167,22 @@ fn observe_value(shape: &mut Shape, written: &[u8], depth: usize, spare: &mut us
             observe_value(shape, written, depth, spare);
         }
         (Some(b'{'), Shape::Struct(fields)) => {
-            let outcome = observe_object(fields, written, MAX_STRUCT_FIELDS, spare, |_, shape, written, spare| {
-                observe_value(shape, written, depth + 1, spare);
-            });
+            let outcome = observe_object(
+                fields,
+                written,
+                MAX_STRUCT_FIELDS,
+                spare,
+                |_, shape, written, spare| {
+                    observe_value(shape, written, depth + 1, spare);
+                },
+            );
             if outcome.is_err() {
                 *shape = Shape::JSON;
             }
         }
         (Some(b'['), Shape::List(element)) => {
-            json::elements(written).for_each(|written| observe_value(element, written, depth + 1, spare));
+            json::elements(written)
+                .for_each(|written| observe_value(element, written, depth + 1, spare));
         }
         (Some(b'{' | b'['), _) => *shape = Shape::JSON,
         _ => shape.narrow(|types| (types & Types::BARE).fitting(written)),

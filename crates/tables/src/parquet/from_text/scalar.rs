@@ -25,9 +25,23 @@ pub(super) enum Scalar {
     Json,
 }
 
-use Scalar::{Boolean, Date, Double, Json, LocalMicros, LocalNanos, Signed, Text, Unsigned, UtcMicros, UtcNanos};
+use Scalar::{
+    Boolean, Date, Double, Json, LocalMicros, LocalNanos, Signed, Text, Unsigned, UtcMicros,
+    UtcNanos,
+};
 
-const PREFERENCE: [Scalar; 10] = [Boolean, Signed, Unsigned, Double, Date, LocalMicros, LocalNanos, UtcMicros, UtcNanos, Text];
+const PREFERENCE: [Scalar; 10] = [
+    Boolean,
+    Signed,
+    Unsigned,
+    Double,
+    Date,
+    LocalMicros,
+    LocalNanos,
+    UtcMicros,
+    UtcNanos,
+    Text,
+];
 
 /// A set of types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +88,10 @@ impl Types {
 
     /// The type of a column whose values all fit these.
     pub(super) fn best(self) -> Scalar {
-        PREFERENCE.into_iter().find(|&scalar| self.has(scalar)).unwrap_or(Json)
+        PREFERENCE
+            .into_iter()
+            .find(|&scalar| self.has(scalar))
+            .unwrap_or(Json)
     }
 
     /// Those of these that hold the `written` value without loss. Text always does.
@@ -95,7 +112,8 @@ impl Types {
             let is_double = self.has(Double) && is_exact_double(written);
             return Self::when(Double, is_double) | Self::when(Boolean, boolean(written).is_some());
         };
-        let is_double = value.abs() <= 1 << f64::MANTISSA_DIGITS || (self.has(Double) && is_exact_double(written));
+        let is_double = value.abs() <= 1 << f64::MANTISSA_DIGITS
+            || (self.has(Double) && is_exact_double(written));
         Self::when(Signed, i64::try_from(value).is_ok())
             | Self::when(Unsigned, u64::try_from(value).is_ok())
             | Self::when(Double, is_double)
@@ -103,12 +121,17 @@ impl Types {
 }
 
 fn fitting_time(time: Timestamp) -> Types {
-    let (in_micros, in_nanos) = (micros(time).is_some(), i64::try_from(time.nanoseconds).is_ok());
+    let (in_micros, in_nanos) = (
+        micros(time).is_some(),
+        i64::try_from(time.nanoseconds).is_ok(),
+    );
     let [micros, nanos] = match time.offset_seconds {
         Some(_) => [UtcMicros, UtcNanos],
         None => [LocalMicros, LocalNanos],
     };
-    Types::when(Date, !time.has_time) | Types::when(micros, in_micros) | Types::when(nanos, in_nanos)
+    Types::when(Date, !time.has_time)
+        | Types::when(micros, in_micros)
+        | Types::when(nanos, in_nanos)
 }
 
 impl Scalar {
@@ -140,7 +163,9 @@ impl Scalar {
             Double => double(written)?.to_bits(),
             Date => ((Timestamp::parse(written)?.nanoseconds / DAY_NANOS) as u32).into(),
             LocalMicros | UtcMicros => micros(Timestamp::parse(written)?)? as u64,
-            LocalNanos | UtcNanos => i64::try_from(Timestamp::parse(written)?.nanoseconds).ok()? as u64,
+            LocalNanos | UtcNanos => {
+                i64::try_from(Timestamp::parse(written)?.nanoseconds).ok()? as u64
+            }
             Text | Json => return None,
         })
     }
@@ -171,7 +196,8 @@ fn integer(written: &[u8]) -> Option<i128> {
         return (written == b"0").then_some(0);
     }
     let magnitude = digits.iter().try_fold(0u64, |sum, byte| {
-        sum.checked_mul(10)?.checked_add(char::from(*byte).to_digit(10)?.into())
+        sum.checked_mul(10)?
+            .checked_add(char::from(*byte).to_digit(10)?.into())
     })?;
     Some(i128::from(magnitude) * if digits.len() < written.len() { -1 } else { 1 })
 }
@@ -184,11 +210,17 @@ fn double(written: &[u8]) -> Option<f64> {
 /// nearest double would be printed as the same number.
 fn is_exact_double(written: &[u8]) -> bool {
     let unsigned = written.strip_prefix(b"-").unwrap_or(written);
-    let (whole, rest) = unsigned.split_at(unsigned.iter().take_while(|b| b.is_ascii_digit()).count());
+    let (whole, rest) =
+        unsigned.split_at(unsigned.iter().take_while(|b| b.is_ascii_digit()).count());
     match (whole, rest) {
         ([], _) => matches!(rest, b"inf" | b"Infinity") || matches!(written, b"NaN" | b"nan"),
         ([b'0', _, ..], _) | (_, [b'.']) => false,
-        (_, [b'.', fraction @ ..]) if fraction.iter().all(u8::is_ascii_digit) && whole.len() + fraction.len() <= f64::DIGITS as usize => true,
+        (_, [b'.', fraction @ ..])
+            if fraction.iter().all(u8::is_ascii_digit)
+                && whole.len() + fraction.len() <= f64::DIGITS as usize =>
+        {
+            true
+        }
         _ => double(written).is_some_and(|value| {
             let (mut exact, mut rounded) = (Vec::new(), Vec::new());
             key::float(value, false, &mut rounded);

@@ -36,7 +36,9 @@ pub(in crate::parquet) struct Fields(pub(super) Vec<(String, Shape)>);
 #[inline]
 pub(super) fn position<T>(fields: &[(String, T)], name: &[u8], guess: usize) -> Option<usize> {
     let guess = guess.min(fields.len());
-    (guess..fields.len()).chain(0..guess).find(|&index| fields[index].0.as_bytes() == name)
+    (guess..fields.len())
+        .chain(0..guess)
+        .find(|&index| fields[index].0.as_bytes() == name)
 }
 
 impl Shape {
@@ -97,12 +99,17 @@ impl Shape {
                     .with_repetition(Repetition::REPEATED)
                     .with_fields(vec![element.field("element")?]);
                 let list = vec![Arc::new(list.build()?)];
-                group.with_logical_type(Some(LogicalType::List)).with_fields(list).build()
+                group
+                    .with_logical_type(Some(LogicalType::List))
+                    .with_fields(list)
+                    .build()
             }
             (None, Self::Struct(fields)) => group.with_fields(fields.to_parquet()?).build(),
             (scalar, _) => {
                 let (physical, logical) = scalar.expect("the rest are single values").stored();
-                Type::primitive_type_builder(name, physical).with_logical_type(logical).build()
+                Type::primitive_type_builder(name, physical)
+                    .with_logical_type(logical)
+                    .build()
             }
         };
         field.map(Arc::new)
@@ -132,6 +139,9 @@ impl Fields {
     }
 
     pub(super) fn to_parquet(&self) -> Result<Vec<TypePtr>> {
-        self.0.iter().map(|(name, shape)| shape.field(name)).collect()
+        self.0
+            .iter()
+            .map(|(name, shape)| shape.field(name))
+            .collect()
     }
 }

@@ -47,7 +47,10 @@ enum Kind {
 }
 
 /// The levels of a top-level column that can be null.
-const TOP_LEVEL: Leaf = Leaf { defined: 1, depth: 0 };
+const TOP_LEVEL: Leaf = Leaf {
+    defined: 1,
+    depth: 0,
+};
 
 impl Shredder {
     /// For records of `table` that have these `fields`, which gave this `schema`.
@@ -58,14 +61,24 @@ impl Shredder {
         });
         let records = match (table.format, Syntax::of(table)) {
             (Format::Jsonl, _) => {
-                let root = Node::new_struct(fields, Leaf { defined: 0, depth: 0 }, 0);
+                let root = Node::new_struct(
+                    fields,
+                    Leaf {
+                        defined: 0,
+                        depth: 0,
+                    },
+                    0,
+                );
                 let cells = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
                 Records::Json(root, cells.collect())
             }
             (_, Some(syntax)) => Records::Separated(syntax, flat.collect()),
             _ => Records::Line(flat.next().expect("a schema has a column")),
         };
-        Self { id: schema.id, records }
+        Self {
+            id: schema.id,
+            records,
+        }
     }
 
     /// Appends the row for `record`.
@@ -103,7 +116,9 @@ impl Flat {
     #[inline]
     fn put(&self, written: &[u8], can_be_empty_text: bool, out: &mut Vec<u8>) -> Option<()> {
         match self.scalar {
-            Scalar::Text if can_be_empty_text || !written.is_empty() => TOP_LEVEL.put_bytes(written, out),
+            Scalar::Text if can_be_empty_text || !written.is_empty() => {
+                TOP_LEVEL.put_bytes(written, out)
+            }
             _ if written.is_empty() => out.push(0),
             scalar => TOP_LEVEL.put_number(scalar.bits(written)?, out),
         }
@@ -114,18 +129,32 @@ impl Flat {
 impl Node {
     /// For an optional field of this `shape`, inside a group with the levels `outer`.
     fn new(shape: &Shape, outer: Leaf, first_leaf: usize) -> Self {
-        let levels = Leaf { defined: outer.defined + 1, ..outer };
+        let levels = Leaf {
+            defined: outer.defined + 1,
+            ..outer
+        };
         let (kind, end) = match (shape.scalar(), shape) {
             (None, Shape::Struct(fields)) => return Self::new_struct(fields, levels, first_leaf),
             (None, Shape::List(element)) => {
-                let repeated = Leaf { defined: levels.defined + 1, depth: levels.depth + 1 };
+                let repeated = Leaf {
+                    defined: levels.defined + 1,
+                    depth: levels.depth + 1,
+                };
                 let element = Self::new(element, repeated, first_leaf);
                 let end = element.leaves.end;
                 (Kind::List(Box::new(element)), end)
             }
-            (scalar, _) => (Kind::Scalar(scalar.expect("the rest are single values")), first_leaf + 1),
+            (scalar, _) => (
+                Kind::Scalar(scalar.expect("the rest are single values")),
+                first_leaf + 1,
+            ),
         };
-        Self { kind, leaves: first_leaf..end, levels, is_seen: false }
+        Self {
+            kind,
+            leaves: first_leaf..end,
+            levels,
+            is_seen: false,
+        }
     }
 
     fn new_struct(fields: &Fields, levels: Leaf, first_leaf: usize) -> Self {
@@ -135,12 +164,22 @@ impl Node {
             end = member.leaves.end;
             (name.clone(), member)
         });
-        Self { kind: Kind::Struct(members.collect()), leaves: first_leaf..end, levels, is_seen: false }
+        Self {
+            kind: Kind::Struct(members.collect()),
+            leaves: first_leaf..end,
+            levels,
+            is_seen: false,
+        }
     }
 
     /// Adds the `written` value to the `cells` of its leaves. Their first entries for it have this
     /// `repetition` level.
-    fn shred(&mut self, written: &[u8], repetition: u8, cells: &mut [(Leaf, Vec<u8>)]) -> Option<()> {
+    fn shred(
+        &mut self,
+        written: &[u8],
+        repetition: u8,
+        cells: &mut [(Leaf, Vec<u8>)],
+    ) -> Option<()> {
         match (&mut self.kind, written.first()?) {
             (_, b'n') => self.put_nulls(self.levels.defined.checked_sub(1)?, repetition, cells),
             (Kind::Scalar(scalar), &first) => {
@@ -160,7 +199,9 @@ impl Node {
                 match elements.next() {
                     Some(first) => {
                         element.shred(first, repetition, cells)?;
-                        elements.try_for_each(|next| element.shred(next, self.levels.depth + 1, cells))?;
+                        elements.try_for_each(|next| {
+                            element.shred(next, self.levels.depth + 1, cells)
+                        })?;
                     }
                     None => self.put_nulls(self.levels.defined, repetition, cells),
                 }

@@ -55,7 +55,10 @@ impl<'a> Column<'a> {
     /// Uses the next `count` cells. Gives the bytes that they are in, and their bounds.
     pub fn take(&mut self, count: usize) -> (&[u8], &[u32]) {
         self.used += count;
-        (&self.cells.bytes, &self.cells.bounds[self.used - count..=self.used])
+        (
+            &self.cells.bytes,
+            &self.cells.bounds[self.used - count..=self.used],
+        )
     }
 
     fn refill(&mut self) -> Result<()> {
@@ -83,7 +86,12 @@ impl<'a> Column<'a> {
     }
 }
 
-fn fill_flat(page: &mut DataPage, leaf: Leaf, dictionary: &Pieces, cells: &mut Pieces) -> Result<()> {
+fn fill_flat(
+    page: &mut DataPage,
+    leaf: Leaf,
+    dictionary: &Pieces,
+    cells: &mut Pieces,
+) -> Result<()> {
     for _ in 0..BATCH_CELLS.min(page.left as usize) {
         copy_entry(page, leaf, dictionary, &mut cells.bytes)?;
         cells.end_piece();
@@ -95,7 +103,12 @@ fn fill_flat(page: &mut DataPage, leaf: Leaf, dictionary: &Pieces, cells: &mut P
 }
 
 /// A cell ends only when the next begins, which may be in a later page.
-fn fill_lists(page: &mut DataPage, leaf: Leaf, dictionary: &Pieces, cells: &mut Pieces) -> Result<()> {
+fn fill_lists(
+    page: &mut DataPage,
+    leaf: Leaf,
+    dictionary: &Pieces,
+    cells: &mut Pieces,
+) -> Result<()> {
     while page.left > 0 && (cells.count() == 0 || cells.bytes.len() < BATCH_BYTES) {
         match (page.repetitions.next()?, cells.bytes.len()) {
             (0, 0) => {}
@@ -115,13 +128,20 @@ fn end_list(cells: &mut Pieces) {
 }
 
 #[inline(always)]
-fn copy_entry(page: &mut DataPage, leaf: Leaf, dictionary: &Pieces, out: &mut Vec<u8>) -> Result<()> {
+fn copy_entry(
+    page: &mut DataPage,
+    leaf: Leaf,
+    dictionary: &Pieces,
+    out: &mut Vec<u8>,
+) -> Result<()> {
     page.left -= 1;
     let level = page.definitions.next()?;
     match level.cmp(&leaf.defined.into()) {
         std::cmp::Ordering::Equal => return page.values.copy_next(leaf, dictionary, out),
         std::cmp::Ordering::Less => out.push(level as u8),
-        std::cmp::Ordering::Greater => return Err(Fault::damaged("a definition level is out of range")),
+        std::cmp::Ordering::Greater => {
+            return Err(Fault::damaged("a definition level is out of range"));
+        }
     }
     Ok(())
 }

@@ -45,7 +45,9 @@ pub(in crate::parquet) struct Chunk {
 
 /// The size of the footer of a file that ends with `tail`, with the size and the magic after it.
 pub(in crate::parquet) fn footer_bytes(tail: &[u8]) -> Result<u64> {
-    let end = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
+    let end = tail
+        .last_chunk()
+        .and_then(|end| FooterTail::try_new(end).ok());
     match end {
         Some(end) if end.is_encrypted_footer() => Err(Fault::Refused(
             "it is encrypted. Decrypt it, or leave it out of the input".to_owned(),
@@ -82,7 +84,8 @@ impl Footer {
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll)
             .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll);
         let thrift = &tail[start..tail.len() - FOOTER_SIZE];
-        let footer = guarded(|| ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(&options)));
+        let footer =
+            guarded(|| ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(&options)));
         let footer = footer.map_err(|fault| fault.at("footer"))?;
 
         let mut free = MAGIC.len() as u64..file_bytes.saturating_sub(bytes);
@@ -96,7 +99,9 @@ impl Footer {
         }
         let file = footer.file_metadata().clone();
         if u64::try_from(file.num_rows()) != Ok(rows) {
-            return Err(Fault::damaged("its row groups do not add up to its count of rows"));
+            return Err(Fault::damaged(
+                "its row groups do not add up to its count of rows",
+            ));
         }
         Ok(Self { file, groups })
     }

@@ -34,12 +34,21 @@ impl GroupReader<'_> {
     pub fn can_hold(&self, group: &RowGroup) -> bool {
         let stored = group.range.end - group.range.start;
         let overhead = COLUMN_BYTES * group.chunks.len() as u64;
-        let at_worst = group.plain_bytes().saturating_mul(2).saturating_add(stored + overhead);
+        let at_worst = group
+            .plain_bytes()
+            .saturating_mul(2)
+            .saturating_add(stored + overhead);
         stored <= self.memory_bytes / 4 || at_worst <= self.memory_bytes
     }
 
     /// Gives `rows` the first `count` rows of `group`, whose bytes are in `source`.
-    pub(super) fn read(&self, group: &RowGroup, source: Source, count: u64, rows: &mut Rows<'_>) -> Result<()> {
+    pub(super) fn read(
+        &self,
+        group: &RowGroup,
+        source: Source,
+        count: u64,
+        rows: &mut Rows<'_>,
+    ) -> Result<()> {
         let leaves = self.schema.descriptor.columns();
         let width = leaves.len() as u64;
         let request_bytes = (self.memory_bytes / 4 / width).min(MAX_REQUEST_BYTES);
@@ -47,12 +56,18 @@ impl GroupReader<'_> {
             Source::Held { .. } => group.range.end - group.range.start,
             Source::Reread { .. } => request_bytes * width,
         };
-        let allowance = Allowance::new(self.memory_bytes.saturating_sub(source_bytes + COLUMN_BYTES * width));
+        let allowance = Allowance::new(
+            self.memory_bytes
+                .saturating_sub(source_bytes + COLUMN_BYTES * width),
+        );
         let source = Arc::new(source);
         let mut columns = Vec::new();
         for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(self.schema.leaves()) {
             let window = Window::new(source.clone(), chunk.range.clone(), request_bytes);
-            columns.push(Column::new(leaf, Pages::new(column.clone(), chunk, window, &allowance)?));
+            columns.push(Column::new(
+                leaf,
+                Pages::new(column.clone(), chunk, window, &allowance)?,
+            ));
         }
 
         let mut done = 0;
@@ -61,7 +76,9 @@ impl GroupReader<'_> {
             let mut ready = count - done;
             for (column, leaf) in columns.iter_mut().zip(leaves) {
                 let place = || format!("column `{}`, near row {row}", leaf.path().string());
-                let cells = column.ready().map_err(|fault| self.explain(fault, group).at(&place()))?;
+                let cells = column
+                    .ready()
+                    .map_err(|fault| self.explain(fault, group).at(&place()))?;
                 if (cells == 0) != (done == group.rows) {
                     let fault = Fault::damaged("it does not have as many rows as its row group");
                     return Err(fault.at(&place()));
@@ -77,22 +94,36 @@ impl GroupReader<'_> {
     }
 
     /// Gives `rows` the next `count` rows, of which the `columns` have the cells ready.
-    fn assemble(&self, columns: &mut [Column<'_>], count: usize, first_row: u64, rows: &mut Rows<'_>) -> Result<()> {
-        let batches: Vec<_> = columns.iter_mut().map(|column| column.take(count)).collect();
+    fn assemble(
+        &self,
+        columns: &mut [Column<'_>],
+        count: usize,
+        first_row: u64,
+        rows: &mut Rows<'_>,
+    ) -> Result<()> {
+        let batches: Vec<_> = columns
+            .iter_mut()
+            .map(|column| column.take(count))
+            .collect();
         let (mut key, mut payload) = (Vec::new(), self.schema.id.to_vec());
         for index in 0..count {
             let place = |fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
             key.clear();
             for column in self.keys {
                 let (cells, bounds) = batches[column.index];
-                column.encode(&cells[bounds[index] as usize..], &mut key).map_err(place)?;
+                column
+                    .encode(&cells[bounds[index] as usize..], &mut key)
+                    .map_err(place)?;
             }
             payload.truncate(self.schema.id.len());
             for (cells, bounds) in &batches {
                 let (start, end) = (bounds[index] as usize, bounds[index + 1] as usize);
                 append(&mut payload, &cells[start..], end - start);
             }
-            let row = Row { key: &key, payload: &payload };
+            let row = Row {
+                key: &key,
+                payload: &payload,
+            };
             if row.bytes() > Row::MAX_BYTES {
                 return Err(place(too_large()));
             }
@@ -108,7 +139,10 @@ impl GroupReader<'_> {
             return fault;
         };
         let chunks = group.chunks.iter().map(|chunk| chunk.plain_bytes);
-        if chunks.clone().all(|plain_bytes| plain_bytes.saturating_mul(8) < page_bytes) {
+        if chunks
+            .clone()
+            .all(|plain_bytes| plain_bytes.saturating_mul(8) < page_bytes)
+        {
             return Fault::damaged("a page is larger than its column");
         }
         let usual_page_bytes = page_bytes.max(1 << 20);

@@ -3,7 +3,9 @@
 use parquet::basic::Type as Physical;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
 use skysort_core::records::Row;
-use skysort_core::table::{Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns};
+use skysort_core::table::{
+    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
+};
 
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
 use super::group::GroupReader;
@@ -30,7 +32,11 @@ pub(crate) fn wanted_tail_bytes(sample: &Sample) -> u64 {
         [] => FIRST_TAIL_BYTES.min(sample.file_bytes),
         tail => footer_bytes(tail).unwrap_or(0),
     };
-    if wanted > sample.file_bytes || is_whole(sample) { 0 } else { wanted }
+    if wanted > sample.file_bytes || is_whole(sample) {
+        0
+    } else {
+        wanted
+    }
 }
 
 fn is_whole(sample: &Sample) -> bool {
@@ -38,7 +44,11 @@ fn is_whole(sample: &Sample) -> bool {
 }
 
 fn tail(sample: &Sample) -> &[u8] {
-    if is_whole(sample) { &sample.head } else { &sample.tail }
+    if is_whole(sample) {
+        &sample.head
+    } else {
+        &sample.tail
+    }
 }
 
 /// A sampled file.
@@ -50,15 +60,21 @@ struct Known<'a> {
 
 /// The table that `request` means, for Parquet files with these `samples`.
 pub(crate) fn infer(request: &Request, samples: &[Sample]) -> std::result::Result<Inferred, Error> {
-    let files = samples.iter().map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
+    let files = samples
+        .iter()
+        .map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
     let files = files.collect::<std::result::Result<Vec<_>, _>>()?;
     let all = union_of(&files)?;
     let keys = request.keys.iter().map(|wanted| key(wanted, &all));
-    let keys = keys.collect::<Result<Vec<_>>>().map_err(|fault| fault.of_file(&samples[0].name))?;
+    let keys = keys
+        .collect::<Result<Vec<_>>>()
+        .map_err(|fault| fault.of_file(&samples[0].name))?;
 
     let (mut rows, mut row_bytes) = (Vec::new(), 0.0);
     for file in &files {
-        row_bytes += file.measure(&keys, &mut rows).map_err(|fault| fault.of_file(&file.sample.name))?;
+        row_bytes += file
+            .measure(&keys, &mut rows)
+            .map_err(|fault| fault.of_file(&file.sample.name))?;
     }
     let file_bytes: u64 = samples.iter().map(|sample| sample.file_bytes).sum();
     Ok(Inferred {
@@ -80,17 +96,28 @@ pub(crate) fn infer(request: &Request, samples: &[Sample]) -> std::result::Resul
 fn union_of(files: &[Known<'_>]) -> std::result::Result<Schema, Error> {
     let schemas: Vec<_> = files.iter().map(|file| file.schema.clone()).collect();
     union(&schemas).map_err(|fault| {
-        let mut pairs = (0..files.len()).flat_map(|later| (0..later).map(move |earlier| [earlier, later]));
+        let mut pairs =
+            (0..files.len()).flat_map(|later| (0..later).map(move |earlier| [earlier, later]));
         let named = pairs.find_map(|pair| {
             let fault = union(&pair.map(|index| schemas[index].clone())).err()?;
-            Some(fault.of_file(&pair.map(|index| &files[index].sample.name[..]).join(" and ")))
+            Some(
+                fault.of_file(
+                    &pair
+                        .map(|index| &files[index].sample.name[..])
+                        .join(" and "),
+                ),
+            )
         });
         named.unwrap_or_else(|| of_input(fault))
     })
 }
 
 fn key(wanted: &KeyRequest, schema: &Schema) -> Result<Key> {
-    let names: Vec<String> = schema.columns().iter().map(|column| column.name().to_owned()).collect();
+    let names: Vec<String> = schema
+        .columns()
+        .iter()
+        .map(|column| column.name().to_owned())
+        .collect();
     match find_columns(&names, &wanted.name)[..] {
         [] => Err(missing(&wanted.name, schema)),
         [index] => {
@@ -112,7 +139,11 @@ impl<'a> Known<'a> {
     fn new(sample: &'a Sample) -> Result<Self> {
         let footer = Footer::parse(tail(sample), sample.file_bytes)?;
         let schema = Schema::of_file(&footer.file)?;
-        Ok(Self { sample, footer, schema })
+        Ok(Self {
+            sample,
+            footer,
+            schema,
+        })
     }
 
     /// About how many bytes of rows the whole file gives. If the sample has its first row group, the
@@ -121,11 +152,20 @@ impl<'a> Known<'a> {
         let keys = KeyColumn::all(keys, &self.schema)?;
         let (head, row_count) = (&self.sample.head, self.footer.file.num_rows() as f64);
         let estimate = self.estimate(&keys)?;
-        let Some(group) = self.footer.groups.first().filter(|group| group.range.end <= head.len() as u64) else {
+        let Some(group) = self
+            .footer
+            .groups
+            .first()
+            .filter(|group| group.range.end <= head.len() as u64)
+        else {
             return Ok(estimate);
         };
         let count = ((SAMPLED_BYTES * row_count / estimate) as u64).clamp(1, group.rows);
-        let reader = GroupReader { schema: &self.schema, keys: &keys, memory_bytes: SAMPLING_MEMORY_BYTES };
+        let reader = GroupReader {
+            schema: &self.schema,
+            keys: &keys,
+            memory_bytes: SAMPLING_MEMORY_BYTES,
+        };
         let (room, mut bytes) = (rows.len() + 2 * SAMPLED_BYTES as usize, 0);
         let mut keep = |chunk: &mut Vec<u8>| {
             bytes += chunk.len();
@@ -136,7 +176,15 @@ impl<'a> Known<'a> {
             Ok(())
         };
         let mut sink = Rows::new(SAMPLED_BYTES as usize, &mut keep);
-        match reader.read(group, Source::Held { start: 0, bytes: head.clone() }, count, &mut sink) {
+        match reader.read(
+            group,
+            Source::Held {
+                start: 0,
+                bytes: head.clone(),
+            },
+            count,
+            &mut sink,
+        ) {
             Err(Fault::Memory(..)) => return Ok(estimate),
             outcome => outcome?,
         }
@@ -150,11 +198,21 @@ impl<'a> Known<'a> {
         let tail = tail(self.sample);
         let thrift = &tail[tail.len() - footer_bytes(tail)? as usize..];
         let Ok(footer) = guarded(|| ParquetMetaDataReader::decode_metadata(thrift)) else {
-            return Ok(self.footer.groups.iter().map(|group| group.plain_bytes() as f64).sum());
+            return Ok(self
+                .footer
+                .groups
+                .iter()
+                .map(|group| group.plain_bytes() as f64)
+                .sum());
         };
         let groups = footer.row_groups().iter().map(|group| {
             let key_chunks = keys.iter().filter_map(|key| group.columns().get(key.index));
-            let cells: f64 = group.columns().iter().chain(key_chunks).map(cell_bytes).sum();
+            let cells: f64 = group
+                .columns()
+                .iter()
+                .chain(key_chunks)
+                .map(cell_bytes)
+                .sum();
             cells + group.num_rows() as f64 * (Row::HEADER_BYTES + ID_BYTES) as f64
         });
         Ok(groups.sum())
@@ -165,18 +223,26 @@ impl<'a> Known<'a> {
 fn cell_bytes(chunk: &ColumnChunkMetaData) -> f64 {
     let (column, statistics) = (chunk.column_descr(), chunk.statistics());
     let entries = chunk.num_values() as f64;
-    let values = (entries - statistics.and_then(|s| s.null_count_opt()).unwrap_or(0) as f64).max(0.0);
+    let values =
+        (entries - statistics.and_then(|s| s.null_count_opt()).unwrap_or(0) as f64).max(0.0);
     let bounds = statistics.and_then(|s| Some([s.min_bytes_opt()?, s.max_bytes_opt()?]));
     let value_bytes = match (number_bytes(column.physical_type()), column.physical_type()) {
         (Some(width), _) => {
-            let used = |bound: &[u8]| bound.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1);
+            let used = |bound: &[u8]| {
+                bound
+                    .iter()
+                    .rposition(|&byte| byte != 0)
+                    .map_or(0, |at| at + 1)
+            };
             values * bounds.map_or(width, |[min, max]| used(min).max(used(max))) as f64
         }
         (None, Physical::INT96) => values * 12.0,
         (None, Physical::FIXED_LEN_BYTE_ARRAY) => values * f64::from(column.type_length()),
         (None, _) => chunk.unencoded_byte_array_data_bytes().map_or_else(
             || {
-                let usual = bounds.map_or(GUESSED_STRING_BYTES, |[min, max]| (min.len() + max.len()) / 2);
+                let usual = bounds.map_or(GUESSED_STRING_BYTES, |[min, max]| {
+                    (min.len() + max.len()) / 2
+                });
                 (values * usual as f64).max(chunk.uncompressed_size() as f64 - 4.0 * values)
             },
             |bytes| bytes as f64,

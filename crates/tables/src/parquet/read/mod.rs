@@ -34,7 +34,9 @@ pub(crate) fn align(file: &Arc<dyn File>, offset: u64) -> std::result::Result<u6
     let footer = Footer::read(&**file, MAX_FOOTER_MEMORY_BYTES);
     let footer = footer.map_err(|fault| fault.of_file(file.name()))?;
     let mut starts = footer.groups.iter().skip(1).map(|group| group.range.start);
-    Ok(starts.find(|&start| start >= offset).unwrap_or(file.bytes()))
+    Ok(starts
+        .find(|&start| start >= offset)
+        .unwrap_or(file.bytes()))
 }
 
 /// Reads the Parquet files of one table.
@@ -80,20 +82,33 @@ impl Decoder {
         Some(Seen::Schemas(std::mem::take(&mut self.schemas)).into_profile())
     }
 
-    fn read(&mut self, file: &Arc<dyn File>, range: Range<u64>, body: &mut dyn BufRead, rows: &mut Rows<'_>) -> Result<()> {
+    fn read(
+        &mut self,
+        file: &Arc<dyn File>,
+        range: Range<u64>,
+        body: &mut dyn BufRead,
+        rows: &mut Rows<'_>,
+    ) -> Result<()> {
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
             let bytes = take(body, range.end)?;
             let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
             let reader = self.reader(&footer, self.memory_bytes - range.end)?;
             for group in &footer.groups {
-                let source = Source::Held { start: 0, bytes: bytes.clone() };
+                let source = Source::Held {
+                    start: 0,
+                    bytes: bytes.clone(),
+                };
                 reader.read(group, source, group.rows, rows)?;
             }
         } else if !range.is_empty() {
             let footer = Footer::read(&**file, self.memory_bytes)?;
             let reader = self.reader(&footer, self.memory_bytes)?;
             let mut position = range.start;
-            for group in footer.groups.iter().filter(|g| range.contains(&g.range.start)) {
+            for group in footer
+                .groups
+                .iter()
+                .filter(|g| range.contains(&g.range.start))
+            {
                 let Range { start, end } = group.range;
                 if end > range.end {
                     return Err(Fault::damaged("its footer changed while it was being read"));
@@ -117,7 +132,12 @@ impl Decoder {
     fn reader(&mut self, footer: &Footer, memory_bytes: u64) -> Result<GroupReader<'_>> {
         let file = &footer.file;
         let layout = match self.layout.take() {
-            Some(last) if last.file.schema() == file.schema() && last.file.key_value_metadata() == file.key_value_metadata() => last,
+            Some(last)
+                if last.file.schema() == file.schema()
+                    && last.file.key_value_metadata() == file.key_value_metadata() =>
+            {
+                last
+            }
             _ => {
                 let schema = Schema::of_file(file)?;
                 Layout {

@@ -25,7 +25,10 @@ pub(super) struct Allowance {
 
 impl Allowance {
     pub fn new(limit: u64) -> Self {
-        Self { limit, used: Cell::new(0) }
+        Self {
+            limit,
+            used: Cell::new(0),
+        }
     }
 
     fn take(&self, bytes: u64) -> Result<()> {
@@ -62,7 +65,12 @@ pub(super) struct Pages<'a> {
 }
 
 impl<'a> Pages<'a> {
-    pub fn new(column: ColumnDescPtr, chunk: &Chunk, window: Window, allowance: &'a Allowance) -> Result<Self> {
+    pub fn new(
+        column: ColumnDescPtr,
+        chunk: &Chunk,
+        window: Window,
+        allowance: &'a Allowance,
+    ) -> Result<Self> {
         let metadata = ColumnChunkMetaData::builder(column.clone())
             .set_compression_codec(chunk.codec)
             .set_data_page_offset(chunk.range.start as i64)
@@ -81,7 +89,8 @@ impl<'a> Pages<'a> {
     /// The next page of data. The caller must have dropped the one before.
     pub fn next(&mut self) -> Result<Option<DataPage>> {
         loop {
-            self.allowance.give_back(std::mem::take(&mut self.page_bytes));
+            self.allowance
+                .give_back(std::mem::take(&mut self.page_bytes));
             let Some([plain_bytes, stored_bytes]) = self.next_sizes()? else {
                 return Ok(None);
             };
@@ -90,7 +99,9 @@ impl<'a> Pages<'a> {
             let page = guarded(|| self.reader.get_next_page())?;
             self.allowance.give_back(stored_bytes);
             match page {
-                Some(Page::DictionaryPage { buf, num_values, .. }) => self.load_dictionary(buf, num_values)?,
+                Some(Page::DictionaryPage {
+                    buf, num_values, ..
+                }) => self.load_dictionary(buf, num_values)?,
                 page => return page.map(|page| self.open(&page)).transpose(),
             }
         }
@@ -105,7 +116,9 @@ impl<'a> Pages<'a> {
         let mut rest = &header[..];
         let mut field = || {
             rest = rest.strip_prefix(&[NEXT_FIELD_IS_I32])?;
-            take_varint(&mut rest).filter(|zigzag| zigzag % 2 == 0).map(|zigzag| zigzag / 2)
+            take_varint(&mut rest)
+                .filter(|zigzag| zigzag % 2 == 0)
+                .map(|zigzag| zigzag / 2)
         };
         match [field(), field(), field()] {
             [Some(_), Some(plain), Some(stored)] => Ok(Some([plain, stored])),
@@ -141,11 +154,19 @@ impl<'a> Pages<'a> {
     fn open(&mut self, page: &Page) -> Result<DataPage> {
         let (leaf, mut bytes) = (Leaf::of(&self.column), page.buffer().clone());
         let [repetitions, definitions] = match *page {
-            Page::DataPage { rep_level_encoding, def_level_encoding, .. } => [
+            Page::DataPage {
+                rep_level_encoding,
+                def_level_encoding,
+                ..
+            } => [
                 take_sized_levels(&mut bytes, rep_level_encoding, leaf.depth)?,
                 take_sized_levels(&mut bytes, def_level_encoding, leaf.defined)?,
             ],
-            Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } => [
+            Page::DataPageV2 {
+                rep_levels_byte_len,
+                def_levels_byte_len,
+                ..
+            } => [
                 take_levels(&mut bytes, rep_levels_byte_len, leaf.depth)?,
                 take_levels(&mut bytes, def_levels_byte_len, leaf.defined)?,
             ],
@@ -158,7 +179,9 @@ impl<'a> Pages<'a> {
         }
         let count_values = || {
             let mut levels = definitions.clone();
-            (0..left).map(|_| Ok(u32::from(levels.next()? == u32::from(leaf.defined)))).sum()
+            (0..left)
+                .map(|_| Ok(u32::from(levels.next()? == u32::from(leaf.defined))))
+                .sum()
         };
         Ok(DataPage {
             left,

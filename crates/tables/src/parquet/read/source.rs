@@ -19,8 +19,15 @@ const BLOCK_BYTES: u64 = 16 << 10;
 
 /// A row group's bytes.
 pub(super) enum Source {
-    Held { start: u64, bytes: Bytes },
-    Reread { file: Arc<dyn File>, range: Range<u64>, crcs: Vec<u32> },
+    Held {
+        start: u64,
+        bytes: Bytes,
+    },
+    Reread {
+        file: Arc<dyn File>,
+        range: Range<u64>,
+        crcs: Vec<u32>,
+    },
 }
 
 /// Takes the next `bytes` of `body`.
@@ -31,7 +38,11 @@ pub(super) fn take(body: &mut dyn BufRead, bytes: u64) -> io::Result<Bytes> {
 }
 
 /// Shows `see` the next `bytes` of `body`, piece by piece.
-pub(super) fn pass(body: &mut dyn BufRead, mut bytes: u64, mut see: impl FnMut(&[u8])) -> io::Result<()> {
+pub(super) fn pass(
+    body: &mut dyn BufRead,
+    mut bytes: u64,
+    mut see: impl FnMut(&[u8]),
+) -> io::Result<()> {
     while bytes > 0 {
         let ready = body.fill_buf()?;
         let size = (ready.len() as u64).min(bytes) as usize;
@@ -47,10 +58,16 @@ pub(super) fn pass(body: &mut dyn BufRead, mut bytes: u64, mut see: impl FnMut(&
 
 impl Source {
     /// Notes the CRCs of `range` of `file`, which is next in `body`.
-    pub fn reread(file: &Arc<dyn File>, range: Range<u64>, body: &mut dyn BufRead) -> io::Result<Self> {
+    pub fn reread(
+        file: &Arc<dyn File>,
+        range: Range<u64>,
+        body: &mut dyn BufRead,
+    ) -> io::Result<Self> {
         let crcs = range.clone().step_by(BLOCK_BYTES as usize).map(|start| {
             let mut crc = crc32fast::Hasher::new();
-            pass(body, BLOCK_BYTES.min(range.end - start), |piece| crc.update(piece))?;
+            pass(body, BLOCK_BYTES.min(range.end - start), |piece| {
+                crc.update(piece)
+            })?;
             Ok(crc.finalize())
         });
         Ok(Self::Reread {
@@ -67,7 +84,9 @@ impl Source {
             Self::Reread { file, range, crcs } => {
                 let first = (wanted.start - range.start) / BLOCK_BYTES;
                 let start = range.start + first * BLOCK_BYTES;
-                let end = range.end.min(start + (wanted.end - start).next_multiple_of(BLOCK_BYTES));
+                let end = range
+                    .end
+                    .min(start + (wanted.end - start).next_multiple_of(BLOCK_BYTES));
                 let bytes = file.read_unchecked(start..end)?;
                 let found = bytes.chunks(BLOCK_BYTES as usize).map(crc32fast::hash);
                 let agree = found.zip(&crcs[first as usize..]).all(|(a, b)| a == *b);

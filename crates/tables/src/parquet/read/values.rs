@@ -91,7 +91,9 @@ impl Values {
             (Encoding::PLAIN, Physical::INT64 | Physical::DOUBLE) => Self::Eight(bytes, 0),
             (Encoding::PLAIN, Physical::BYTE_ARRAY) => Self::Sized(bytes, 0),
             (Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY, _) => match bytes.first() {
-                Some(&width @ 0..=32) => Self::Indices(hybrid::Reader::new(bytes.slice(1..), width.into())),
+                Some(&width @ 0..=32) => {
+                    Self::Indices(hybrid::Reader::new(bytes.slice(1..), width.into()))
+                }
                 // A page of nulls needs no indices. Any other will run out of them.
                 _ => Self::Indices(hybrid::Reader::default()),
             },
@@ -140,7 +142,12 @@ impl Values {
 
 impl Decoded {
     /// Shows the library the values as the only page of a column with no levels.
-    fn new(column: &ColumnDescriptor, encoding: Encoding, bytes: Bytes, count: u32) -> Result<Self> {
+    fn new(
+        column: &ColumnDescriptor,
+        encoding: Encoding,
+        bytes: Bytes,
+        count: u32,
+    ) -> Result<Self> {
         let field = Type::primitive_type_builder(column.name(), column.physical_type())
             .with_repetition(Repetition::REQUIRED)
             .with_length(column.type_length());
@@ -156,7 +163,11 @@ impl Decoded {
         Ok(Self {
             reader: get_column_reader(Arc::new(flat), Box::new(page)),
             // Values that share prefixes can each be nearly as large as their page.
-            batch: if encoding == Encoding::DELTA_BYTE_ARRAY { 4 } else { 256 },
+            batch: if encoding == Encoding::DELTA_BYTE_ARRAY {
+                4
+            } else {
+                256
+            },
             entries: Pieces::default(),
             next: 0,
         })
@@ -174,12 +185,19 @@ impl Decoded {
             ColumnReader::FloatColumnReader(reader) => decode(reader, batch, leaf, entries),
             ColumnReader::DoubleColumnReader(reader) => decode(reader, batch, leaf, entries),
             ColumnReader::ByteArrayColumnReader(reader) => decode(reader, batch, leaf, entries),
-            ColumnReader::FixedLenByteArrayColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::FixedLenByteArrayColumnReader(reader) => {
+                decode(reader, batch, leaf, entries)
+            }
         })
     }
 }
 
-fn decode<T: DataType>(reader: &mut ColumnReaderImpl<T>, batch: usize, leaf: Leaf, entries: &mut Pieces) -> LibraryResult<()> {
+fn decode<T: DataType>(
+    reader: &mut ColumnReaderImpl<T>,
+    batch: usize,
+    leaf: Leaf,
+    entries: &mut Pieces,
+) -> LibraryResult<()> {
     let mut values = Vec::with_capacity(batch);
     reader.read_records(batch, None, None, &mut values)?;
     for value in &values {

@@ -115,11 +115,18 @@ impl Chunk {
         Ok(())
     }
 
-    fn finish_page(&mut self, page: StoredPage, plain_bytes: usize, rows: usize) -> Result<Finished> {
+    fn finish_page(
+        &mut self,
+        page: StoredPage,
+        plain_bytes: usize,
+        rows: usize,
+    ) -> Result<Finished> {
         const MAX_HEADER_BYTES: usize = 40;
         let kind = (page.page_type(), page.encoding());
-        let mut sink = TrackedWrite::new(Vec::with_capacity(MAX_HEADER_BYTES + page.buffer().len()));
-        let written = SerializedPageWriter::new(&mut sink).write_page(CompressedPage::new(page, plain_bytes))?;
+        let mut sink =
+            TrackedWrite::new(Vec::with_capacity(MAX_HEADER_BYTES + page.buffer().len()));
+        let written = SerializedPageWriter::new(&mut sink)
+            .write_page(CompressedPage::new(page, plain_bytes))?;
         self.bytes += written.compressed_size;
         Ok(Finished {
             bytes: sink.into_inner()?.into(),
@@ -130,7 +137,12 @@ impl Chunk {
     }
 
     /// Writes the chunk, which has `rows`, as the next of `group`.
-    pub fn write<W: Write + Send>(mut self, rows: usize, codec: &mut Codec, group: &mut SerializedRowGroupWriter<'_, W>) -> Result<()> {
+    pub fn write<W: Write + Send>(
+        mut self,
+        rows: usize,
+        codec: &mut Codec,
+        group: &mut SerializedRowGroupWriter<'_, W>,
+    ) -> Result<()> {
         self.end_dictionary(codec)?;
         let (mut offsets, mut offset) = (OffsetIndexBuilder::new(), 0);
         for page in &self.pages {
@@ -148,27 +160,45 @@ impl Chunk {
             column_index: self.bounds.column_index()?,
             offset_index: Some(offsets.build()),
         };
-        group.append_column(&Joined(self.pages.into_iter().map(|page| page.bytes).collect()), summary)
+        group.append_column(
+            &Joined(self.pages.into_iter().map(|page| page.bytes).collect()),
+            summary,
+        )
     }
 
     /// Its offsets are from the start of the chunk.
     fn metadata(&self, codec: &Codec) -> Result<ColumnChunkMetaData> {
         let mut counts: Vec<PageEncodingStats> = Vec::new();
         for &Finished { kind, .. } in &self.pages {
-            match counts.iter_mut().find(|c| (c.page_type, c.encoding) == kind) {
+            match counts
+                .iter_mut()
+                .find(|c| (c.page_type, c.encoding) == kind)
+            {
                 Some(counted) => counted.count += 1,
-                None => counts.push(PageEncodingStats { page_type: kind.0, encoding: kind.1, count: 1 }),
+                None => counts.push(PageEncodingStats {
+                    page_type: kind.0,
+                    encoding: kind.1,
+                    count: 1,
+                }),
             }
         }
-        let encodings = counts.iter().map(|counted| &counted.encoding).chain([&Encoding::RLE]);
-        let dictionary = self.pages.front().filter(|page| page.kind.0 == PageType::DICTIONARY_PAGE);
+        let encodings = counts
+            .iter()
+            .map(|counted| &counted.encoding)
+            .chain([&Encoding::RLE]);
+        let dictionary = self
+            .pages
+            .front()
+            .filter(|page| page.kind.0 == PageType::DICTIONARY_PAGE);
         ColumnChunkMetaData::builder(self.column.clone())
             .set_compression_codec(codec.name())
             .set_encodings_mask(EncodingMask::new_from_encodings(encodings))
             .set_page_encoding_stats(counts)
             .set_num_values(self.entry_count as i64)
             .set_total_compressed_size(self.bytes as i64)
-            .set_total_uncompressed_size(self.pages.iter().map(|page| page.plain_bytes as i64).sum())
+            .set_total_uncompressed_size(
+                self.pages.iter().map(|page| page.plain_bytes as i64).sum(),
+            )
             .set_dictionary_page_offset(dictionary.map(|_| 0))
             .set_data_page_offset(dictionary.map_or(0, |page| page.bytes.len() as i64))
             .set_statistics(self.bounds.statistics())
@@ -183,7 +213,9 @@ struct Joined(VecDeque<Bytes>);
 impl Read for Joined {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.pop_front_if(|page| page.is_empty());
-        self.0.front_mut().map_or(Ok(0), |page| page.reader().read(buffer))
+        self.0
+            .front_mut()
+            .map_or(Ok(0), |page| page.reader().read(buffer))
     }
 }
 

@@ -38,7 +38,8 @@ impl Codec {
         match self {
             Self::None => Ok(Bytes::copy_from_slice(page)),
             Self::Gzip => {
-                let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+                let mut gzip =
+                    flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
                 gzip.write_all(page)?;
                 Ok(gzip.finish()?.into())
             }

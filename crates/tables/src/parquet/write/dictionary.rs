@@ -39,24 +39,32 @@ impl Dictionary {
     /// Puts in `indices` the index of each of the plain `values`. If that is not worth it, or takes
     /// more than `max_bytes`, it says no and forgets their entries.
     #[inline(always)]
-    pub fn encode<'a>(&mut self, values: impl Iterator<Item = &'a [u8]>, max_bytes: usize, indices: &mut Vec<u16>) -> bool {
+    pub fn encode<'a>(
+        &mut self,
+        values: impl Iterator<Item = &'a [u8]>,
+        max_bytes: usize,
+        indices: &mut Vec<u16>,
+    ) -> bool {
         let (entries_before, bytes_before) = (self.len(), self.plain.len());
         indices.clear();
         for value in values {
             let hash = hash(&self.hasher, value);
             let is_it = |entry: &Entry| {
-                entry.size as usize == value.len() && self.plain[entry.start as usize..][..value.len()] == *value
+                entry.size as usize == value.len()
+                    && self.plain[entry.start as usize..][..value.len()] == *value
             };
             if let Some(entry) = self.table.find(hash, is_it) {
                 indices.push(entry.index);
                 continue;
             }
             let repeats = (indices.len() + entries_before) - self.len();
-            let looks_unique = entries_before == 0 && indices.len() >= TRIAL_VALUES && repeats < TRIAL_REPEATS;
+            let looks_unique =
+                entries_before == 0 && indices.len() >= TRIAL_VALUES && repeats < TRIAL_REPEATS;
             let bytes = self.plain.len() + value.len() + ENTRY_BYTES * self.len();
             if looks_unique || self.len() == MAX_ENTRIES || bytes > max_bytes {
                 self.plain.truncate(bytes_before);
-                self.table.retain(|entry| usize::from(entry.index) < entries_before);
+                self.table
+                    .retain(|entry| usize::from(entry.index) < entries_before);
                 return false;
             }
             indices.push(self.insert(hash, value));
@@ -68,8 +76,14 @@ impl Dictionary {
         let index = self.len() as u16;
         let (start, size) = (self.plain.len() as u32, value.len() as u32);
         self.plain.extend_from_slice(value);
-        let rehash = |entry: &Entry| hash(&self.hasher, &self.plain[entry.start as usize..][..entry.size as usize]);
-        self.table.insert_unique(hash_of_value, Entry { start, size, index }, rehash);
+        let rehash = |entry: &Entry| {
+            hash(
+                &self.hasher,
+                &self.plain[entry.start as usize..][..entry.size as usize],
+            )
+        };
+        self.table
+            .insert_unique(hash_of_value, Entry { start, size, index }, rehash);
         index
     }
 

@@ -58,14 +58,20 @@ pub(crate) struct Encoder<W: Write + Send> {
 }
 
 impl<W: Write + Send> Encoder<W> {
-    pub fn new(table: &Table, profile: &Profile, memory_bytes: u64, out: W) -> std::result::Result<Self, Error> {
+    pub fn new(
+        table: &Table,
+        profile: &Profile,
+        memory_bytes: u64,
+        out: W,
+    ) -> std::result::Result<Self, Error> {
         let schema = Seen::of(table, profile)?.schema()?;
         let properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
             .set_key_value_metadata(Some(schema.notes.clone()).filter(|notes| !notes.is_empty()))
             .set_sorting_columns(sorting_columns(&table.keys, &schema));
         let root = schema.descriptor.root_schema_ptr();
-        let file = SerializedFileWriter::new(out, root, Arc::new(properties.build())).map_err(failure)?;
+        let file =
+            SerializedFileWriter::new(out, root, Arc::new(properties.build())).map_err(failure)?;
 
         // Three eighths of the memory are for finished pages, and an eighth each for the open ones
         // and for dictionaries. The rest covers spare capacity, the largest row and the footer.
@@ -76,7 +82,10 @@ impl<W: Write + Send> Encoder<W> {
             file,
             batch: Vec::new(),
             starts: Vec::new(),
-            columns: leaves.iter().map(|leaf| (Page::new(leaf), Chunk::new(leaf.clone()))).collect(),
+            columns: leaves
+                .iter()
+                .map(|leaf| (Page::new(leaf), Chunk::new(leaf.clone())))
+                .collect(),
             tools: Tools {
                 codec: Codec::new(table.compression)?,
                 dictionary_bytes: column_bytes.min(2 * MAX_PAGE_BYTES),
@@ -92,7 +101,10 @@ impl<W: Write + Send> Encoder<W> {
 
     #[inline]
     pub fn push(&mut self, payload: &[u8]) -> std::result::Result<(), Error> {
-        assert!(payload.starts_with(&self.schema.id), "a row is converted before it is encoded");
+        assert!(
+            payload.starts_with(&self.schema.id),
+            "a row is converted before it is encoded"
+        );
         self.starts.push(self.batch.len());
         self.batch.extend_from_slice(&payload[ID_BYTES..]);
         self.group_rows += 1;
@@ -109,7 +121,11 @@ impl<W: Write + Send> Encoder<W> {
 
     fn end_batch(&mut self, is_last: bool) -> Result<()> {
         self.batch.extend_from_slice(&PADDING);
-        let mut rows: Vec<&[u8]> = self.starts.drain(..).map(|start| &self.batch[start..]).collect();
+        let mut rows: Vec<&[u8]> = self
+            .starts
+            .drain(..)
+            .map(|start| &self.batch[start..])
+            .collect();
         let mut stored_bytes = 0;
         for (page, chunk) in &mut self.columns {
             page.take_cells(&mut rows);
@@ -129,7 +145,11 @@ impl<W: Write + Send> Encoder<W> {
 
     fn end_group(&mut self) -> Result<()> {
         let mut group = self.file.next_row_group()?;
-        for ((page, chunk), leaf) in self.columns.iter_mut().zip(self.schema.descriptor.columns()) {
+        for ((page, chunk), leaf) in self
+            .columns
+            .iter_mut()
+            .zip(self.schema.descriptor.columns())
+        {
             if page.rows > 0 {
                 chunk.add(page, &mut self.tools)?;
                 page.clear(self.page_bytes);
@@ -145,7 +165,9 @@ impl<W: Write + Send> Encoder<W> {
 /// Rows that have been converted can always be written, so the input is never at fault.
 fn failure(error: ParquetError) -> Error {
     Error::Io(match error {
-        ParquetError::External(cause) => cause.downcast().map_or_else(io::Error::other, |error| *error),
+        ParquetError::External(cause) => cause
+            .downcast()
+            .map_or_else(io::Error::other, |error| *error),
         error => io::Error::other(error),
     })
 }

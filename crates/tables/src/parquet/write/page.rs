@@ -38,15 +38,26 @@ macro_rules! with_values {
         use $crate::parquet::write::page::Width;
         match $page.width {
             Width::Number(4) => {
-                let $values = $page.plain.as_chunks::<4>().0.iter().map(|value| &value[..]);
+                let $values = $page
+                    .plain
+                    .as_chunks::<4>()
+                    .0
+                    .iter()
+                    .map(|value| &value[..]);
                 $body
             }
             Width::Number(8) => {
-                let $values = $page.plain.as_chunks::<8>().0.iter().map(|value| &value[..]);
+                let $values = $page
+                    .plain
+                    .as_chunks::<8>()
+                    .0
+                    .iter()
+                    .map(|value| &value[..]);
                 $body
             }
             Width::Number(size) | Width::Fixed(size) => {
-                let $values = (0..$page.value_count).map(|index| &$page.plain[index * size..][..size]);
+                let $values =
+                    (0..$page.value_count).map(|index| &$page.plain[index * size..][..size]);
                 $body
             }
             Width::Sized => {
@@ -123,7 +134,11 @@ impl Page {
                     Entry::Value(value) => {
                         self.definitions.push(leaf.defined);
                         self.value_count += 1;
-                        put(&mut self.plain, &row[row.len() - rest.len() - value.len()..], value.len());
+                        put(
+                            &mut self.plain,
+                            &row[row.len() - rest.len() - value.len()..],
+                            value.len(),
+                        );
                     }
                 }
                 repetition = leaf.take_repetition(&mut rest);
@@ -144,7 +159,10 @@ impl Page {
 
     /// Appends the levels that the leaf has, each kind after its size.
     pub fn write_levels(&self, out: &mut Vec<u8>) {
-        let kinds = [(&self.repetitions, self.leaf.depth), (&self.definitions, self.leaf.defined)];
+        let kinds = [
+            (&self.repetitions, self.leaf.depth),
+            (&self.definitions, self.leaf.defined),
+        ];
         for (levels, max) in kinds.into_iter().filter(|&(_, max)| max > 0) {
             let start = out.len();
             out.extend_from_slice(&[0; 4]);
@@ -157,7 +175,11 @@ impl Page {
     /// Empties the page. What one huge row made it grow beyond `usual_bytes` is freed.
     pub fn clear(&mut self, usual_bytes: usize) {
         (self.rows, self.value_count) = (0, 0);
-        for buffer in [&mut self.repetitions, &mut self.definitions, &mut self.plain] {
+        for buffer in [
+            &mut self.repetitions,
+            &mut self.definitions,
+            &mut self.plain,
+        ] {
             let was_huge = buffer.len() > 2 * usual_bytes;
             buffer.clear();
             if was_huge {

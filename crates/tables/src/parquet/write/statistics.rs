@@ -58,25 +58,40 @@ impl Bounds {
 
     fn of_page(&self, page: &Page) -> Option<[Bound; 2]> {
         let [least, greatest] = match (self.meaning, self.physical) {
-            (Meaning::Bytes, Physical::BYTE_ARRAY) => extreme_strings(page.sized_values().map(|v| &v[4..])),
+            (Meaning::Bytes, Physical::BYTE_ARRAY) => {
+                extreme_strings(page.sized_values().map(|v| &v[4..]))
+            }
             (Meaning::Decimal { .. }, Physical::BYTE_ARRAY) => {
                 extremes(page.sized_values().map(|v| &v[4..]), decimal_rank)
             }
             (Meaning::Bytes, _) => with_values!(page, values => extreme_strings(values)),
-            (Meaning::Decimal { .. }, _) => with_values!(page, values => extremes(values, decimal_rank)),
+            (Meaning::Decimal { .. }, _) => {
+                with_values!(page, values => extremes(values, decimal_rank))
+            }
             (Meaning::Int96, _) => with_values!(page, values => extremes(values, int96_nanos)),
-            (meaning, _) => with_values!(page, values => extremes(values, |v| number_rank(meaning, v))),
+            (meaning, _) => {
+                with_values!(page, values => extremes(values, |v| number_rank(meaning, v)))
+            }
         }?;
         if matches!(self.meaning, Meaning::Float { .. }) && (is_nan(least) || is_nan(greatest)) {
             return None;
         }
         let can_cut = self.meaning == Meaning::Bytes && self.physical == Physical::BYTE_ARRAY;
         let bound = |value: &[u8], cut: fn(&[u8]) -> Option<Vec<u8>>| match value.len() {
-            0..=MAX_BOUND_BYTES => Some(Bound { value: value.to_vec(), is_exact: true }),
-            _ if can_cut => cut(value).map(|value| Bound { value, is_exact: false }),
+            0..=MAX_BOUND_BYTES => Some(Bound {
+                value: value.to_vec(),
+                is_exact: true,
+            }),
+            _ if can_cut => cut(value).map(|value| Bound {
+                value,
+                is_exact: false,
+            }),
             _ => None,
         };
-        Some([bound(least, |value| Some(prefix(value).to_vec()))?, bound(greatest, above)?])
+        Some([
+            bound(least, |value| Some(prefix(value).to_vec()))?,
+            bound(greatest, above)?,
+        ])
     }
 
     fn compare(&self, a: &Bound, b: &Bound) -> Ordering {
@@ -106,19 +121,34 @@ impl Bounds {
             Physical::BOOLEAN => self.typed(|value| number(value) == 1).into(),
             Physical::INT32 => self.typed(|value| number(value) as i32).into(),
             Physical::INT64 => self.typed(|value| number(value) as i64).into(),
-            Physical::FLOAT => self.typed(|value| f32::from_bits(number(value) as u32)).into(),
+            Physical::FLOAT => self
+                .typed(|value| f32::from_bits(number(value) as u32))
+                .into(),
             Physical::DOUBLE => self.typed(|value| f64::from_bits(number(value))).into(),
             Physical::INT96 => Statistics::Int96(self.typed(|value| {
-                Int96::from(value.chunks(4).map(|word| number(word) as u32).collect::<Vec<_>>())
+                Int96::from(
+                    value
+                        .chunks(4)
+                        .map(|word| number(word) as u32)
+                        .collect::<Vec<_>>(),
+                )
             })),
             Physical::BYTE_ARRAY => self.typed(bytes).into(),
-            Physical::FIXED_LEN_BYTE_ARRAY => Statistics::FixedLenByteArray(self.typed(|value| bytes(value).into())),
+            Physical::FIXED_LEN_BYTE_ARRAY => {
+                Statistics::FixedLenByteArray(self.typed(|value| bytes(value).into()))
+            }
         }
     }
 
     fn typed<T>(&self, value: impl Fn(&[u8]) -> T) -> ValueStatistics<T> {
-        let least = self.known_pages().map(|page| &page[0]).min_by(|a, b| self.compare(a, b));
-        let greatest = self.known_pages().map(|page| &page[1]).max_by(|a, b| self.compare(a, b));
+        let least = self
+            .known_pages()
+            .map(|page| &page[0])
+            .min_by(|a, b| self.compare(a, b));
+        let greatest = self
+            .known_pages()
+            .map(|page| &page[1])
+            .max_by(|a, b| self.compare(a, b));
         let nulls = self.pages.iter().map(|(nulls, _)| *nulls as u64).sum();
         let [min, max] = [least, greatest].map(|bound| bound.map(|bound| value(&bound.value)));
         ValueStatistics::new(min, max, None, Some(nulls), false)
@@ -134,11 +164,21 @@ impl Bounds {
         }
         let mut index = ColumnIndexBuilder::new(self.physical);
         for (nulls, bounds) in &self.pages {
-            let [min, max] = bounds.clone().map(|b| b.map(|bound| bound.value)).unwrap_or_default();
-            index.append(bounds.is_none(), min, max, *nulls as i64, self.nans().map(i64::from));
+            let [min, max] = bounds
+                .clone()
+                .map(|b| b.map(|bound| bound.value))
+                .unwrap_or_default();
+            index.append(
+                bounds.is_none(),
+                min,
+                max,
+                *nulls as i64,
+                self.nans().map(i64::from),
+            );
         }
         let steps = self.known_pages().zip(self.known_pages().skip(1));
-        let steps = steps.flat_map(|(a, b)| [self.compare(&a[0], &b[0]), self.compare(&a[1], &b[1])]);
+        let steps =
+            steps.flat_map(|(a, b)| [self.compare(&a[0], &b[0]), self.compare(&a[1], &b[1])]);
         if steps.clone().all(Ordering::is_le) {
             index.set_boundary_order(BoundaryOrder::ASCENDING);
         } else if steps.clone().all(Ordering::is_ge) {
@@ -150,7 +190,10 @@ impl Bounds {
 
 /// The `values` with the lowest and the highest `rank`.
 #[inline(always)]
-fn extremes<'a, R: Ord + Copy>(mut values: impl Iterator<Item = &'a [u8]>, rank: impl Fn(&'a [u8]) -> R) -> Option<[&'a [u8]; 2]> {
+fn extremes<'a, R: Ord + Copy>(
+    mut values: impl Iterator<Item = &'a [u8]>,
+    rank: impl Fn(&'a [u8]) -> R,
+) -> Option<[&'a [u8]; 2]> {
     let first = values.next()?;
     let [mut least, mut greatest] = [(rank(first), first); 2];
     for value in values {
