@@ -11,8 +11,8 @@ use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
 use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
-use crate::records::{Checksum, Generator, Layout};
-use crate::table::Table;
+use crate::records::{Checksum, Generator, Layout, Ties};
+use crate::table::{Profile, Table};
 
 /// Long enough for a worker to be stopped many times, if it has only a share of a processor.
 pub const PROBE_TIME: Duration = Duration::from_millis(300);
@@ -114,7 +114,18 @@ pub enum Work {
         files: u32,
     },
     /// Each cell is a split of records, summarized.
-    Scan(Selection),
+    Scan(ScanTask),
+}
+
+/// Splits to summarize.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanTask {
+    /// What to read.
+    pub splits: Selection,
+    /// What the rows of a Parquet result showed of their columns, and so are converted by.
+    pub profile: Option<Profile>,
+    /// What the job did about equal keys, if the splits are the files of its result.
+    pub result: Option<Ties>,
 }
 
 impl Work {

@@ -11,7 +11,7 @@ use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Layout, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
-use skysort_core::task::Work;
+use skysort_core::task::{ScanTask, Work};
 use tokio::time::Instant;
 
 use super::input::Listing;
@@ -147,7 +147,13 @@ impl Client {
             select,
         } = scan;
         let step = Step::new(Kind::Scan, cells, weight / u64::from(cells.max(1))).naming_input();
-        let work = |span: &Span| Work::Scan(select(span.cells.clone()));
+        let work = |span: &Span| {
+            Work::Scan(ScanTask {
+                splits: select(span.cells.clone()),
+                profile: None,
+                result: None,
+            })
+        };
         let workers = self.most_workers(&fleet.platform);
         let (job, steps, stored) = (self.new_job_id(), &[step], Vec::new());
         let run = Run {

@@ -151,7 +151,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Generate { generator, files } => {
             sweep::generate(invocation, *generator, *files, outbox).await
         }
-        Work::Scan(splits) => sweep::scan(invocation, splits, outbox).await,
+        Work::Scan(task) => sweep::scan(invocation, task, outbox).await,
     }
 }
 

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use skysort_core::cuts::rank;
-use skysort_core::input::Selection;
 use skysort_core::records::{Generator, Summary};
-use skysort_core::task::Stop;
+use skysort_core::task::{ScanTask, Stop};
 
 use super::cell::write_plain;
 use super::invocation::{Invocation, compute};
@@ -44,10 +43,10 @@ pub(super) async fn generate(
 
 pub(super) async fn scan(
     invocation: &Invocation,
-    selection: &Selection,
+    task: &ScanTask,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    let (_download, mut chunks) = pieces::read(invocation, &outbox, selection, u64::MAX).await?;
+    let (_download, mut chunks) = pieces::read(invocation, &outbox, &task.splits, u64::MAX).await?;
     let layout = invocation.layout;
     let cells = invocation.task.cells.clone();
     compute(move || {
