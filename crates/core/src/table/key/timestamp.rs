@@ -5,6 +5,18 @@
 use super::number::{self, split_digits};
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
+/// What each decimal place of a second is worth.
+const NANOS_PER_PLACE: [u32; 9] = [
+    100_000_000,
+    10_000_000,
+    1_000_000,
+    100_000,
+    10_000,
+    1000,
+    100,
+    10,
+    1,
+];
 const SECONDS_PER_DAY: i64 = 86_400;
 /// The days from 1 March of the year 0 to 1 January 1970.
 const DAYS_TO_EPOCH: i64 = 719_468;
@@ -17,7 +29,6 @@ pub fn instant(nanoseconds: i128, descending: bool, out: &mut Vec<u8>) {
 
 /// Appends the instant that is `written` as a [`Timestamp`]. If it is not, appends nothing and
 /// returns false.
-#[inline]
 #[must_use]
 pub fn timestamp(written: &[u8], descending: bool, out: &mut Vec<u8>) -> bool {
     let parsed = Timestamp::parse(written);
@@ -38,7 +49,7 @@ pub struct Timestamp {
 
 impl Timestamp {
     /// The timestamp that is `written`, perhaps between spaces.
-    #[inline]
+    #[inline(always)]
     pub fn parse(written: &[u8]) -> Option<Self> {
         let mut reader = Reader(written.trim_ascii());
         let days = reader.date()?;
@@ -63,7 +74,7 @@ struct Reader<'a>(&'a [u8]);
 
 impl Reader<'_> {
     /// The next byte, if it is one of `these`.
-    #[inline]
+    #[inline(always)]
     fn take(&mut self, these: &[u8]) -> Option<u8> {
         let (&byte, rest) = self.0.split_first()?;
         these.contains(&byte).then(|| {
@@ -73,7 +84,7 @@ impl Reader<'_> {
     }
 
     /// A number of two digits or else of one, if it is below `limit`.
-    #[inline]
+    #[inline(always)]
     fn field(&mut self, limit: u8) -> Option<i64> {
         let (value, rest) = match self.0 {
             [a @ b'0'..=b'9', b @ b'0'..=b'9', rest @ ..] => ((a - b'0') * 10 + (b - b'0'), rest),
@@ -85,14 +96,16 @@ impl Reader<'_> {
     }
 
     /// A number of two digits, if it is below `limit`.
-    #[inline]
+    #[inline(always)]
     fn pair(&mut self, limit: u8) -> Option<i64> {
-        let before = self.0.len();
-        self.field(limit).filter(|_| self.0.len() + 2 == before)
+        let (&digits, rest) = self.0.split_first_chunk()?;
+        let [tens, units] = digits.map(|digit| i64::from(digit ^ b'0'));
+        self.0 = rest;
+        Some(tens * 10 + units).filter(|&value| units < 10 && value < limit.into())
     }
 
     /// The days since 1970 began.
-    #[inline]
+    #[inline(always)]
     fn date(&mut self) -> Option<i64> {
         let year = self.pair(100)? * 100 + self.pair(100)?;
         let separator = self.take(b"-/")?;
@@ -104,7 +117,7 @@ impl Reader<'_> {
     }
 
     /// The seconds since midnight, and the nanoseconds after them.
-    #[inline]
+    #[inline(always)]
     fn time(&mut self) -> Option<(i64, u32)> {
         let hour = self.field(24)?;
         self.take(b":")?;
@@ -121,11 +134,11 @@ impl Reader<'_> {
         let (kept, finer) = digits.split_at(digits.len().min(9));
         let fraction = (kept.iter()).fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'));
         let is_exact = !kept.is_empty() && finer.iter().all(|&digit| digit == b'0');
-        is_exact.then(|| (seconds, fraction * 10u32.pow(9 - kept.len() as u32)))
+        is_exact.then(|| (seconds, fraction * NANOS_PER_PLACE[kept.len() - 1]))
     }
 
     /// The seconds ahead of UTC, which must be all that is left.
-    #[inline]
+    #[inline(always)]
     fn offset(&mut self) -> Option<i32> {
         self.take(b" ");
         if matches!(self.0, b"Z" | b"z" | b"UTC" | b"GMT") {
@@ -142,7 +155,7 @@ impl Reader<'_> {
 }
 
 /// The days from the start of 1970 to that of `month`, which is from 1 to 13.
-#[inline]
+#[inline(always)]
 fn first_day(year: i64, month: i64) -> i64 {
     // A year that starts in March ends with its leap day, and any five of its other months in a
     // row have 153 days.

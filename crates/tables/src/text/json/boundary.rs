@@ -15,6 +15,8 @@ use crate::text::align::Lookahead;
 struct Hypothesis {
     is_in_string: bool,
     is_escaped: bool,
+    /// Whether a string is the last thing that was read, apart from space.
+    is_after_string: bool,
     /// Where a `}` ended, if only space has followed it.
     closed: Option<u64>,
     /// How much of the current record has been seen, at least.
@@ -42,8 +44,11 @@ impl Hypothesis {
         self.closed = (byte == b'}').then_some(offset + 1);
         self.is_in_string = byte == b'"';
         self.record_bytes += 1;
-        b"{}[]:,\"0123456789+-.Etruefalsenull".contains(&byte)
-            && self.record_bytes <= MAX_RECORD_BYTES
+        let allowed: &[u8] = match std::mem::replace(&mut self.is_after_string, byte == b'"') {
+            true => b":,}]",
+            false => b"{}[]:,\"0123456789+-.Etruefalsenull",
+        };
+        allowed.contains(&byte) && self.record_bytes <= MAX_RECORD_BYTES
     }
 }
 
