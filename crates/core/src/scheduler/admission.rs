@@ -27,7 +27,7 @@ const HIGH_BACKGROUND: f64 = 0.1;
 /// The window, in round trips at the pace. Acknowledgements are read a little late.
 const WINDOW_ROUND_TRIPS: f64 = 2.0;
 /// The window starts at about what a rested partition serves at once, in reads. As in TCP's slow
-/// start it grows by each read that is served without a refusal.
+/// start it grows by each read that is served, less one for each that is refused.
 const FIRST_WINDOW: f64 = 1000.0;
 /// The share of the rate that running attempts may take. The rest is for openings and checks.
 const MOST_STEADY_SHARE: f64 = 0.9;
@@ -185,11 +185,8 @@ impl Admission {
         let (mut reads, writes) = requests_between(&attempt.report, report);
         let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
         let was_opening = attempt.demand.opening > 0.0;
-        // One that is still opening, but has had nothing refused, is not waiting for the store.
-        let is_served =
-            report.usage.throttled == 0 && report.usage.requests.get >= LEAST_PACED.into();
-        if was_opening && (report.phase != Phase::Opening || is_served) {
-            self.on_opened(std::mem::take(&mut attempt.demand.opening), report);
+        if was_opening {
+            self.acknowledge(&mut attempt.demand, reads, report);
         }
         if !was_opening && attempt.owns() && interval >= LEAST_INTERVAL {
             let per_s = reads.served / interval.as_secs_f64();
@@ -210,7 +207,11 @@ impl Admission {
             steady: self.demand.per_s,
             backlog_since: self.backlog(now).map(|backlog| backlog.since),
         };
+        let rate = self.reads_per_s();
         self.congestion.on_requests(now, reads, writes, load);
+        let wait = self.served_by.saturating_sub(now);
+        // Reads that were let in at one rate are served at the next.
+        self.served_by = now + wait.mul_f64(rate / self.reads_per_s());
     }
 
     /// Takes in that an attempt no longer makes its `demand`.
@@ -226,17 +227,22 @@ impl Admission {
         self.recent.total() >= RECENT_READS / 2.0 && refused > OVERLOADED
     }
 
-    fn on_opened(&mut self, reads: f64, report: &Report) {
-        self.demand.opening -= reads;
-        self.congestion.on_opened(reads);
-        let is_clean = report.usage.throttled == 0 || self.background() > HIGH_BACKGROUND;
-        if is_clean {
-            self.proven_window += reads;
-        }
-        if report.phase != Phase::Opening {
+    /// Takes an opener's new `reads` out of its `demand`, or all that is left once it is open.
+    fn acknowledge(&mut self, demand: &mut Demand, reads: Outcomes, report: &Report) {
+        let is_open = report.phase != Phase::Opening;
+        let served = match is_open {
+            true => demand.opening,
+            false => demand.opening.min(reads.served),
+        };
+        demand.opening -= served;
+        self.demand.opening -= served;
+        self.congestion.on_opened(served);
+        let refused = self.congestion.beyond_background(reads.refused_share());
+        self.proven_window += served * (1.0 - 2.0 * refused).clamp(0.0, 1.0);
+        if is_open {
             let took = report.opened_after.unwrap_or(report.elapsed);
             smooth(&mut self.opening_time, took);
-            if is_clean {
+            if report.usage.throttled == 0 || self.background() > HIGH_BACKGROUND {
                 smooth(&mut self.base_opening_time, took);
             }
         }

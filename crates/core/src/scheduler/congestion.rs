@@ -22,10 +22,15 @@ const LEAST_SAMPLE: f64 = 48.0;
 const ROUND: Duration = Duration::from_millis(1500);
 /// The share of reads that may be refused. Some must be, if the store is never to be idle.
 const TOLERATED: f64 = 0.1;
-/// The first rise after a cut, as a share of the rate. Each later one doubles, as in CUBIC: the
-/// rate stays near the limit that it met, and yet finds a much higher one in a few rounds.
+/// The first rise after a cut, as a share of the rate. It doubles with each round in which fewer
+/// than `CLEAN` of the reads are refused, and otherwise halves. So, as in CUBIC, the rate stays near
+/// the limit that it met, and yet finds a much higher one in a few rounds.
 const FIRST_RISE: f64 = 0.04;
 const MOST_RISE: f64 = 0.5;
+const CLEAN: f64 = 0.02;
+/// How far below what was delivered the rate falls if all reads are refused. The refused ones come
+/// back by themselves, so deeper cuts only leave the store idle.
+const DEEPEST_CUT: f64 = 0.1;
 /// The store has kept up if it delivered this share of the rate.
 const KEPT_UP: f64 = 0.8;
 /// Workers back off after refusals, and leave the store idle for a moment. So as in BBR, its rate is
@@ -37,7 +42,8 @@ const AVERAGED_ROUNDS: f64 = 40.0;
 pub(super) const OVERLOADED: f64 = 0.75;
 /// Refusals that stay while the rate falls to this share are not caused by the load.
 const LIGHT_LOAD: f64 = 0.3;
-/// How many of the latest writes their refused share is taken from.
+/// How many of the latest writes their refused share is taken from. Older ones lose half their
+/// weight in each round, since a job that is ending makes few.
 const RECENT_WRITES: f64 = 200.0;
 
 /// Requests of one kind.
@@ -61,13 +67,14 @@ pub(super) struct Load {
 pub(super) struct Congestion {
     rate: f64,
     rise: f64,
-    /// A slow average of the rate, over the rounds in which it held work back.
-    average: Option<f64>,
+    /// A slow average of what was delivered while work was held back, and of how many rounds.
+    average: Option<(f64, f64)>,
     round: Round,
     previous: Round,
     /// The reads a second that the latest rounds delivered.
     deliveries: [f64; REMEMBERED_ROUNDS],
     writes: Outcomes,
+    writes_at: Duration,
     /// The share of reads that were refused even at a light load.
     stubborn: f64,
     /// The rate and the refused share when the store began to refuse reads although it kept up.
@@ -94,7 +101,7 @@ impl Outcomes {
 
     /// Adds `more`, after scaling down what there was to a total of `most`.
     pub fn add_keeping(&mut self, most: f64, more: Self) {
-        let keep = (most / self.total().max(1.0)).min(1.0);
+        let keep = (most / self.total().max(1e-9)).min(1.0);
         self.served = self.served * keep + more.served;
         self.refused = self.refused * keep + more.refused;
     }
@@ -111,6 +118,7 @@ impl Congestion {
             previous: Round::default(),
             deliveries: [0.0; REMEMBERED_ROUNDS],
             writes: Outcomes::default(),
+            writes_at: Duration::ZERO,
             stubborn: 0.0,
             onset: None,
             last_cut: None,
@@ -125,8 +133,9 @@ impl Congestion {
     /// The rate to plan with. Spans that are too short cost only a few more openings, but one that
     /// is too long holds up its pass, so a dip is taken to be passing.
     pub fn expected_rate(&self) -> f64 {
+        let recent = self.deliveries.iter().sum::<f64>() / REMEMBERED_ROUNDS as f64;
         self.average
-            .map_or(self.rate, |average| average.max(self.rate))
+            .map_or(self.rate, |(average, _)| average.max(recent.min(self.rate)))
     }
 
     /// When the rate was last set.
@@ -150,14 +159,17 @@ impl Congestion {
         (refused - background) / (1.0 - background).max(0.01)
     }
 
-    /// Takes in that an attempt's opening `reads` have all been served.
+    /// Takes in that so many opening `reads` have been served.
     pub fn on_opened(&mut self, reads: f64) {
         self.round.opened += reads;
     }
 
     /// Takes in the requests that a worker has made since its last report.
     pub fn on_requests(&mut self, now: Duration, reads: Outcomes, writes: Outcomes, load: Load) {
-        self.writes.add_keeping(RECENT_WRITES, writes);
+        let age = now.saturating_sub(std::mem::replace(&mut self.writes_at, now));
+        let kept =
+            self.writes.total().min(RECENT_WRITES) * 0.5_f64.powf(age.div_duration_f64(ROUND));
+        self.writes.add_keeping(kept, writes);
         self.round.reads.add_keeping(f64::INFINITY, reads);
         if self.round.reads.total() >= LEAST_SAMPLE && now >= self.round.started + ROUND {
             self.end_round(now, load);
@@ -171,35 +183,24 @@ impl Congestion {
         self.deliveries[0] = delivered;
         let has_kept_up = delivered >= KEPT_UP * self.rate;
         let excess = self.excess(refused, has_kept_up);
+        // What was delivered shows the store's rate only if there was more to ask of it.
+        let was_saturated = load
+            .backlog_since
+            .is_some_and(|since| since <= self.previous.started);
         // Both shares are noisy, and more so the larger they are.
         if excess > TOLERATED + self.background() / 2.0 {
-            // What was delivered shows the store's rate only if there was more to ask of it.
-            let was_saturated = load
-                .backlog_since
-                .is_some_and(|since| since <= self.previous.started);
-            let best = self.deliveries.iter().copied().fold(0.0, f64::max);
-            let ceiling = if was_saturated || excess > OVERLOADED {
-                best.min(self.rate)
-            } else {
-                self.rate
-            };
-            // Attempts under way cannot be slowed. Cutting far below what they take would only
-            // leave the store idle once they end.
-            let least = (KEPT_UP * delivered).min(self.rate).max(LEAST_RATE);
-            self.rate = (ceiling * (1.0 - excess / 4.0)).max(least);
-            self.rise = FIRST_RISE;
+            self.cut(excess, was_saturated);
             self.last_cut = Some(now);
         } else {
             self.onset = None;
             if has_kept_up && load.backlog_since.is_some() {
-                // Steady reads cannot be called back, so they are raised with care.
-                self.rate += self.rise * (self.rate - load.steady).max(self.rate / 3.0);
-                self.rise = (2.0 * self.rise).min(MOST_RISE);
+                self.raise(excess, load.steady);
             }
         }
-        if load.backlog_since.is_some() && has_kept_up {
-            let average = self.average.get_or_insert(self.rate);
-            *average += (self.rate - *average) / AVERAGED_ROUNDS;
+        if was_saturated {
+            let (average, rounds) = self.average.get_or_insert_default();
+            *rounds = (*rounds + 1.0).min(AVERAGED_ROUNDS);
+            *average += (delivered - *average) / *rounds;
         }
         debug!(
             rate = self.rate as u64,
@@ -213,6 +214,28 @@ impl Congestion {
             started: now,
             ..Round::default()
         };
+    }
+
+    /// Lowers the rate, after the load has caused an `excess` share of reads to be refused.
+    fn cut(&mut self, excess: f64, was_saturated: bool) {
+        let best = self.deliveries.iter().copied().fold(0.0, f64::max);
+        let ceiling = if was_saturated || excess > OVERLOADED {
+            best.min(self.rate)
+        } else {
+            self.rate
+        };
+        // Deliveries are heard of late, so few refusals never mean a much lower rate.
+        let least = self.rate * (1.0 - excess) / 2.0;
+        let rate = ceiling * (1.0 - DEEPEST_CUT * excess);
+        self.rate = rate.max(least).max(LEAST_RATE);
+        self.rise = FIRST_RISE;
+    }
+
+    /// Raises the rate. `steady` reads cannot be called back, so their part rises more slowly.
+    fn raise(&mut self, excess: f64, steady: f64) {
+        self.rate += self.rise * (self.rate - steady).max(self.rate / 3.0);
+        let factor = if excess < CLEAN { 2.0 } else { 0.5 };
+        self.rise = (self.rise * factor).clamp(FIRST_RISE, MOST_RISE);
     }
 
     /// Opening reads a second. Acknowledgements come in clumps, so this takes two rounds.
@@ -289,6 +312,21 @@ mod tests {
             let rate = path.run(1, 150.0, 0.0, 0.0);
             assert!((125.0..225.0).contains(&rate), "{rate}");
         }
+    }
+
+    #[test]
+    fn a_few_refusals_do_not_sink_it_before_any_opening_is_acknowledged() {
+        let mut path = Path::new();
+        let reads = Outcomes {
+            served: 80.0,
+            refused: 20.0,
+        };
+        let load = Load {
+            steady: 0.0,
+            backlog_since: Some(Duration::ZERO),
+        };
+        (path.congestion).on_requests(ROUND, reads, Outcomes::default(), load);
+        assert_eq!(path.congestion.rate(), 2000.0);
     }
 
     #[test]

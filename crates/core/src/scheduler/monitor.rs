@@ -243,7 +243,11 @@ impl Scheduler {
         {
             info!(ticket = ticket.0, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
             self.has_faults = true;
-            self.revoke(ticket, Reason::Speculation);
+            if left <= RACED_CELLS {
+                self.dismiss(ticket, Reason::Speculation, None);
+            } else {
+                self.revoke(ticket, Reason::Speculation);
+            }
         }
     }
 

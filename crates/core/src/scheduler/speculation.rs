@@ -14,15 +14,20 @@ use crate::report::Phase;
 use crate::step::{Kind, Step};
 
 /// How many times the usual time a worker may take, by what that time rests on. A link that both
-/// directions share makes healthy peers differ by up to 1.5, and guesses have been 7 times too fast.
+/// directions share makes healthy peers differ by up to 1.5. A guess can be any number of times too
+/// fast, so it counts only against workers that keep no records.
 const TOLERANCE_OF_PEERS: f64 = 1.6;
 const TOLERANCE_OF_OTHERS: f64 = 4.0;
 const TOLERANCE_OF_GUESS: f64 = 24.0;
 /// A delay that any worker can meet: a cold start, or a request that is hedged.
 const JITTER: Duration = Duration::from_millis(500);
-/// With more than this share of requests refused, a record may be late by several back-offs.
-const THROTTLED_SHARE: f64 = 0.3;
-const THROTTLED_GRACE: Duration = Duration::from_secs(6);
+/// The most that the socket of one source holds. Together they hold a cell at most.
+const SOCKET_BYTES: u64 = 256 << 10;
+/// A record is waited for until all but this share would have got past the store's refusals.
+const UNLUCKY: f64 = 1e-3;
+/// A worker's first tries follow each other closely, and later ones this far apart at most.
+const QUICK_TRIES: f64 = 4.0;
+const BACKOFF: Duration = Duration::from_secs(1);
 /// At most one worker in this many is replaced in a `BUDGET_PERIOD`, or `LEAST_BUDGET` of them.
 const WORKERS_PER_COPY: f64 = 8.0;
 const LEAST_BUDGET: f64 = 4.0;
@@ -57,6 +62,9 @@ impl Speculation {
         speeds: &Speeds,
         is_refusing: bool,
     ) -> bool {
+        if speeds.basis(step) == Basis::Guess {
+            return false;
+        }
         let report = &attempt.report;
         let cells = attempt.span.count();
         let all_bytes = work_bytes(step, cells);
@@ -66,7 +74,9 @@ impl Speculation {
             true => read_bytes(step, report),
             false => all_bytes.max(report.read_bytes),
         };
-        let mut usual = speeds.time_for(step, done_bytes);
+        // Its link has also filled the sockets of sources that it is not reading yet.
+        let unseen_bytes = (u64::from(step.opens) * SOCKET_BYTES).min(step.cell_bytes);
+        let mut usual = speeds.time_for(step, done_bytes + unseen_bytes);
         if report.phase == Phase::Opening {
             usual += speeds.lead_time(step);
         }
@@ -107,10 +117,12 @@ impl Speculation {
     /// refused `refused_share` of all requests.
     pub fn silent_at(&self, attempt: &Attempt, refused_share: f64) -> Duration {
         let pause = attempt.renewal_pause();
-        let mut grace = JITTER.max(pause / 4);
-        if refused_share > THROTTLED_SHARE || attempt.report.trouble.is_some() {
-            grace += THROTTLED_GRACE;
-        }
+        let refused_share = match attempt.report.trouble {
+            Some(_) => refused_share.max(0.5),
+            None => refused_share,
+        };
+        let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, 0.85).ln();
+        let grace = JITTER.max(pause / 4) + BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
         attempt.heard + pause + self.extended(grace, attempt)
     }
 
@@ -187,6 +199,23 @@ mod tests {
     fn a_worker_is_slow_beside_its_peers() {
         assert!(is_slow(working(2.0, 10.0), 0));
         assert!(!is_slow(working(2.0, 3.0), 0));
+    }
+
+    #[test]
+    fn nobody_is_slow_beside_a_guess() {
+        let attempt = Attempt {
+            report: working(0.01, 10.0),
+            ..attempt(0..10)
+        };
+        let speeds = Speeds::new(&platform());
+        assert!(!Speculation::new(&platform(), 32).is_slow(&attempt, &merge(10), &speeds, false));
+    }
+
+    #[test]
+    fn the_more_writes_are_refused_the_longer_a_record_may_take() {
+        let speculation = Speculation::new(&platform(), 32);
+        let silent_s = |share| speculation.silent_at(&attempt(0..10), share).as_secs();
+        assert_eq!([0.0, 0.1, 0.5, 0.8].map(silent_s), [1, 1, 7, 28]);
     }
 
     #[test]

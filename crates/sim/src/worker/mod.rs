@@ -196,7 +196,13 @@ impl Worker<'_> {
 
     /// Waits for `bytes` on this many `streams`.
     async fn download(&self, bytes: u64, streams: usize) {
-        sleep(self.book_download(bytes, streams)).await;
+        let time = self.book_download(bytes, streams);
+        progress(time, bytes, |bytes| self.count_download(bytes)).await;
+    }
+
+    /// The scheduler judges a worker by its downloads too, and the engine's `Store` does not see these.
+    fn count_download(&self, bytes: u64) {
+        self.invocation.report().read_bytes += bytes;
     }
 
     /// How long `bytes` of records take if the link or the processor is all that holds them up.
@@ -214,7 +220,11 @@ impl Worker<'_> {
             let taken = bytes.min((granted as f64 / cost.memory_share).ceil() as u64);
             let transfer = self.book_download(cost.downloaded(taken), streams);
             let time = transfer.max(self.book_cpu(taken, cost));
-            progress(time, taken, |bytes| self.outbox.advance(bytes)).await;
+            let advance = |bytes| {
+                self.count_download(cost.downloaded(bytes));
+                self.outbox.advance(bytes);
+            };
+            progress(time, taken, advance).await;
             bytes -= taken;
         }
     }

@@ -26,7 +26,6 @@ use super::source::Opened;
 use super::{Worker, side_by_side};
 use crate::keys::Position;
 use crate::records::Flaws;
-use crate::time::sleep;
 
 /// Well below the period of sips, so that a stream that is drawn on in each slice needs none.
 const LONGEST_SLICE: Duration = Duration::from_millis(1500);
@@ -146,7 +145,7 @@ impl<'a> Merge<'a> {
         let first_bytes = self
             .cost
             .downloaded(streams as u64 * self.group.block_bytes);
-        let arrival = sleep(worker.book_download(first_bytes, streams));
+        let arrival = worker.download(first_bytes, streams);
         let opening = async {
             self.open(openings).await?;
             worker.outbox.advance(0);
@@ -214,7 +213,9 @@ impl<'a> Merge<'a> {
         let needs = self.draw(&slice);
         let mut bytes = slice.bytes.end - slice.bytes.start;
         let traffic = self.streams.take_traffic();
-        worker.book_download(traffic.sipped_bytes, self.sources.len());
+        if traffic.sipped_bytes > 0 {
+            (worker.download(traffic.sipped_bytes, self.sources.len())).await;
+        }
         let stored_bytes = self.cost.downloaded(bytes).max(1);
         let cost =
             (self.cost).with_in_memory(traffic.from_backlog_bytes as f64 / stored_bytes as f64);
