@@ -77,10 +77,10 @@ impl Leaf {
     #[inline(always)]
     pub fn put_number(self, bits: u64, out: &mut Vec<u8>) {
         let size = (u64::BITS - bits.leading_zeros()).div_ceil(8) as u8;
-        let mut entry = [self.defined + size; 9];
-        entry[1..].copy_from_slice(&bits.to_le_bytes());
-        out.extend_from_slice(&entry);
-        out.truncate(out.len() - 8 + usize::from(size));
+        out.push(self.defined + size);
+        let end = out.len() + usize::from(size);
+        out.extend_from_slice(&bits.to_le_bytes());
+        out.truncate(end);
     }
 
     /// Appends the entry for any other value.
@@ -111,6 +111,16 @@ pub(super) fn number_bytes(physical: Physical) -> Option<usize> {
 #[inline]
 pub(super) fn number(value: &[u8]) -> u64 {
     (value.iter().rev()).fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+}
+
+/// The [`number`] in the first `size` of `bytes`. Sizes vary, so where there is a whole word to read,
+/// masking it avoids a branch that would often be mispredicted.
+#[inline(always)]
+pub(super) fn leading_number(bytes: &[u8], size: usize) -> u64 {
+    match bytes.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word) & ((1u128 << (8 * size)) - 1) as u64,
+        None => number(&bytes[..size]),
+    }
 }
 
 /// Appends the first `size` bytes of `source`. Most values are short, and copying a fixed block and

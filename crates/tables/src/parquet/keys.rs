@@ -5,7 +5,7 @@ use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
 use skysort_core::table::{Key, KeyType, key};
 
-use super::cell::{Entry, Leaf, number};
+use super::cell::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::Schema;
@@ -98,48 +98,42 @@ impl KeyColumn {
 
     /// Appends the key of the `cell` that these bytes start with.
     #[inline]
-    pub fn encode(&self, mut cell: &[u8], out: &mut Vec<u8>) -> Result<()> {
+    pub fn encode(&self, cell: &[u8], out: &mut Vec<u8>) -> Result<()> {
         let descending = self.key.descending;
-        let Entry::Value(value) = self.leaf.take_entry(&mut cell) else {
+        let mut rest = cell;
+        let Entry::Value(value) = self.leaf.take_entry(&mut rest) else {
             key::null(out);
             return Ok(());
         };
+        let bits = || leading_number(&cell[cell.len() - rest.len() - value.len()..], value.len());
         match self.meaning {
             Meaning::Bytes if value.is_empty() && self.key.key_type != KeyType::Text => {
                 key::null(out)
             }
             Meaning::Bytes if key::value(&self.key, value, out) => {}
             Meaning::Bytes => return Err(self.not_of_type(value)),
-            Meaning::Unsigned => key::integer(number(value).into(), descending, out),
+            Meaning::Unsigned => key::integer(bits().into(), descending, out),
             Meaning::Signed { bytes, scale } => {
                 key::decimal(
-                    sign_extended(number(value), bytes).into(),
+                    sign_extended(bits(), bytes).into(),
                     scale as i8,
                     descending,
                     out,
                 );
             }
             Meaning::Decimal { scale } => put_decimal(value, scale, descending, out)?,
-            Meaning::Float { bytes: 8 } => {
-                key::float(f64::from_bits(number(value)), descending, out)
-            }
+            Meaning::Float { bytes: 8 } => key::float(f64::from_bits(bits()), descending, out),
             Meaning::Float { bytes: 4 } => {
-                put_single(f32::from_bits(number(value) as u32), descending, out)
+                put_single(f32::from_bits(bits() as u32), descending, out)
             }
-            Meaning::Float { .. } => put_single(
-                half::f16::from_bits(number(value) as u16).into(),
-                descending,
-                out,
-            ),
-            Meaning::Date => key::instant(
-                i128::from(number(value) as i32) * DAY_NANOS,
-                descending,
-                out,
-            ),
+            Meaning::Float { .. } => {
+                put_single(half::f16::from_bits(bits() as u16).into(), descending, out)
+            }
+            Meaning::Date => key::instant(i128::from(bits() as i32) * DAY_NANOS, descending, out),
             Meaning::Timestamp { nanos } => {
                 // The same bytes as `key::instant` gives, with no division of 128 bits.
                 key::decimal(
-                    (number(value) as i64).into(),
+                    (bits() as i64).into(),
                     -(nanos.ilog10() as i8),
                     descending,
                     out,

@@ -99,6 +99,9 @@ fn fill_flat(
             break;
         }
     }
+    if cells.bytes.len() > BATCH_BYTES + Row::MAX_BYTES {
+        return Err(too_large());
+    }
     Ok(())
 }
 

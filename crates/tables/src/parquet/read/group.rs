@@ -8,6 +8,7 @@ use super::column::{Column, too_large};
 use super::footer::RowGroup;
 use super::page::{Allowance, Pages};
 use super::source::{Source, Window};
+use super::values::Pieces;
 use crate::Rows;
 use crate::parquet::cell::append;
 use crate::parquet::fault::{Fault, Result};
@@ -70,7 +71,7 @@ impl GroupReader<'_> {
             ));
         }
 
-        let mut done = 0;
+        let (mut done, mut buffers) = (0, Default::default());
         loop {
             let row = group.first_row + done + 1;
             let mut ready = count - done;
@@ -88,7 +89,7 @@ impl GroupReader<'_> {
             if ready == 0 {
                 return Ok(());
             }
-            self.assemble(&mut columns, ready as usize, row, rows)?;
+            self.assemble(&mut columns, ready as usize, row, &mut buffers, rows)?;
             done += ready;
         }
     }
@@ -99,33 +100,37 @@ impl GroupReader<'_> {
         columns: &mut [Column<'_>],
         count: usize,
         first_row: u64,
+        [keys, payloads]: &mut [Pieces; 2],
         rows: &mut Rows<'_>,
     ) -> Result<()> {
-        let batches: Vec<_> = columns
+        let cells: Vec<_> = columns
             .iter_mut()
             .map(|column| column.take(count))
             .collect();
-        let (mut key, mut payload) = (Vec::new(), self.schema.id.to_vec());
+        let place = |index, fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
+        // With a loop for each step, the processor works on several rows at once.
+        keys.drop_pieces();
         for index in 0..count {
-            let place = |fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
-            key.clear();
             for column in self.keys {
-                let (cells, bounds) = batches[column.index];
-                column
-                    .encode(&cells[bounds[index] as usize..], &mut key)
-                    .map_err(place)?;
+                let (bytes, bounds) = cells[column.index];
+                (column.encode(&bytes[bounds[index] as usize..], &mut keys.bytes))
+                    .map_err(|fault| place(index, fault))?;
             }
-            payload.truncate(self.schema.id.len());
-            for (cells, bounds) in &batches {
+            keys.end_piece();
+        }
+        payloads.drop_pieces();
+        for index in 0..count {
+            payloads.bytes.extend_from_slice(&self.schema.id);
+            for (bytes, bounds) in &cells {
                 let (start, end) = (bounds[index] as usize, bounds[index + 1] as usize);
-                append(&mut payload, &cells[start..], end - start);
+                append(&mut payloads.bytes, &bytes[start..], end - start);
             }
-            let row = Row {
-                key: &key,
-                payload: &payload,
-            };
+            payloads.end_piece();
+        }
+        for (index, (key, payload)) in keys.iter().zip(payloads.iter()).enumerate() {
+            let row = Row { key, payload };
             if row.bytes() > Row::MAX_BYTES {
-                return Err(place(too_large()));
+                return Err(place(index, too_large()));
             }
             rows.push(row)?;
         }

@@ -17,7 +17,7 @@ use crate::parquet::cell::{Leaf, append, number, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
 
-/// Entries or cells, one after another.
+/// Entries, cells, keys or payloads, one after another.
 #[derive(Debug)]
 pub(super) struct Pieces {
     pub bytes: Vec<u8>,
@@ -51,6 +51,10 @@ impl Pieces {
         let &[start, end] = self.bounds.get(index..)?.first_chunk()?;
         append(out, &self.bytes[start as usize..], (end - start) as usize);
         Some(())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        (self.bounds.array_windows()).map(|&[start, end]| &self.bytes[start as usize..end as usize])
     }
 
     /// Drops the pieces, but not the bytes after the last.

@@ -22,8 +22,10 @@ use crate::parquet::hybrid;
 /// What the columns of a file use in turn.
 pub(super) struct Tools {
     pub codec: Codec,
-    /// The most that one column's dictionary may take.
+    /// What each column's dictionary may take.
     pub dictionary_bytes: usize,
+    /// What is left for those that need more.
+    pub spare_dictionary_bytes: usize,
     /// The page in hand, before compression.
     pub encoded: Vec<u8>,
     pub indices: Vec<u16>,
@@ -42,6 +44,8 @@ pub(super) struct Chunk {
     column: ColumnDescPtr,
     /// Once a page has done without it, so do the rest.
     dictionary: Option<Dictionary>,
+    /// What the dictionary has of the spare bytes.
+    borrowed_bytes: usize,
     pages: VecDeque<Finished>,
     bounds: Bounds,
     entry_count: usize,
@@ -53,6 +57,7 @@ impl Chunk {
     pub fn new(column: ColumnDescPtr) -> Self {
         Self {
             dictionary: (column.physical_type() != Physical::BOOLEAN).then(Dictionary::default),
+            borrowed_bytes: 0,
             pages: VecDeque::new(),
             bounds: Bounds::new(&column),
             entry_count: 0,
@@ -83,14 +88,18 @@ impl Chunk {
         tools.encoded.clear();
         page.write_levels(&mut tools.encoded);
         if let Some(dictionary) = self.dictionary.as_mut().filter(|_| page.value_count > 0) {
-            let (max_bytes, indices) = (tools.dictionary_bytes, &mut tools.indices);
-            if with_values!(page, values => dictionary.encode(values, max_bytes, indices)) {
+            let (own_bytes, indices) = (tools.dictionary_bytes, &mut tools.indices);
+            let spare_bytes = tools.spare_dictionary_bytes + self.borrowed_bytes;
+            if with_values!(page, values => dictionary.encode(values, own_bytes + spare_bytes, indices))
+            {
+                self.borrowed_bytes = dictionary.bytes().saturating_sub(own_bytes);
+                tools.spare_dictionary_bytes = spare_bytes - self.borrowed_bytes;
                 let width = hybrid::bit_width(dictionary.len() as u32 - 1).max(1);
                 tools.encoded.push(width as u8);
                 hybrid::write(indices, width, &mut tools.encoded);
                 return Ok(Encoding::RLE_DICTIONARY);
             }
-            self.end_dictionary(&mut tools.codec)?;
+            self.end_dictionary(tools)?;
         }
         match self.column.physical_type() {
             Physical::BOOLEAN => hybrid::pack(&page.plain, 1, &mut tools.encoded),
@@ -100,12 +109,13 @@ impl Chunk {
     }
 
     /// Makes the dictionary the first page, if any page uses it.
-    fn end_dictionary(&mut self, codec: &mut Codec) -> Result<()> {
+    fn end_dictionary(&mut self, tools: &mut Tools) -> Result<()> {
+        tools.spare_dictionary_bytes += std::mem::take(&mut self.borrowed_bytes);
         let Some(dictionary) = self.dictionary.take().filter(|d| d.len() > 0) else {
             return Ok(());
         };
         let stored = StoredPage::DictionaryPage {
-            buf: codec.compress(dictionary.plain())?,
+            buf: tools.codec.compress(dictionary.plain())?,
             num_values: dictionary.len() as u32,
             encoding: Encoding::PLAIN,
             is_sorted: false,
@@ -140,10 +150,10 @@ impl Chunk {
     pub fn write<W: Write + Send>(
         mut self,
         rows: usize,
-        codec: &mut Codec,
+        tools: &mut Tools,
         group: &mut SerializedRowGroupWriter<'_, W>,
     ) -> Result<()> {
-        self.end_dictionary(codec)?;
+        self.end_dictionary(tools)?;
         let (mut offsets, mut offset) = (OffsetIndexBuilder::new(), 0);
         for page in &self.pages {
             if page.kind.0 == PageType::DATA_PAGE {
@@ -155,7 +165,7 @@ impl Chunk {
         let summary = ColumnCloseResult {
             bytes_written: self.bytes as u64,
             rows_written: rows as u64,
-            metadata: self.metadata(codec)?,
+            metadata: self.metadata(&tools.codec)?,
             bloom_filter: None,
             column_index: self.bounds.column_index()?,
             offset_index: Some(offsets.build()),

@@ -8,6 +8,9 @@ use hashbrown::HashTable;
 /// Beyond this many entries the table leaves the cache, and indices save little.
 const MAX_ENTRIES: usize = 1 << 15;
 
+/// A reader holds the dictionary as one page. This is the usual limit.
+const MAX_PLAIN_BYTES: usize = 1 << 20;
+
 /// If nearly all of a chunk's first values differ, it has more than [`MAX_ENTRIES`]. Of 2,048 drawn
 /// evenly from that many, 63 are repeats.
 const TRIAL_VALUES: usize = 2048;
@@ -36,6 +39,11 @@ impl Dictionary {
         self.table.len()
     }
 
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.plain.len() + ENTRY_BYTES * self.len()
+    }
+
     /// Puts in `indices` the index of each of the plain `values`. If that is not worth it, or takes
     /// more than `max_bytes`, it says no and forgets their entries.
     #[inline(always)]
@@ -60,8 +68,12 @@ impl Dictionary {
             let repeats = (indices.len() + entries_before) - self.len();
             let looks_unique =
                 entries_before == 0 && indices.len() >= TRIAL_VALUES && repeats < TRIAL_REPEATS;
-            let bytes = self.plain.len() + value.len() + ENTRY_BYTES * self.len();
-            if looks_unique || self.len() == MAX_ENTRIES || bytes > max_bytes {
+            let bytes = self.bytes() + value.len() + ENTRY_BYTES;
+            if looks_unique
+                || self.len() == MAX_ENTRIES
+                || self.plain.len() >= MAX_PLAIN_BYTES
+                || bytes > max_bytes
+            {
                 self.plain.truncate(bytes_before);
                 self.table
                     .retain(|entry| usize::from(entry.index) < entries_before);

@@ -20,7 +20,7 @@ use skysort_core::table::{Profile, Table};
 
 use self::chunk::{Chunk, Tools};
 use self::codec::Codec;
-use self::page::{PADDING, Page};
+use self::page::Page;
 use super::cell::ID_BYTES;
 use super::keys::sorting_columns;
 use super::profile::Seen;
@@ -88,7 +88,8 @@ impl<W: Write + Send> Encoder<W> {
                 .collect(),
             tools: Tools {
                 codec: Codec::new(table.compression)?,
-                dictionary_bytes: column_bytes.min(2 * MAX_PAGE_BYTES),
+                dictionary_bytes: column_bytes / 2,
+                spare_dictionary_bytes: eighth / 2,
                 encoded: Vec::new(),
                 indices: Vec::new(),
             },
@@ -120,7 +121,6 @@ impl<W: Write + Send> Encoder<W> {
     }
 
     fn end_batch(&mut self, is_last: bool) -> Result<()> {
-        self.batch.extend_from_slice(&PADDING);
         let mut rows: Vec<&[u8]> = self
             .starts
             .drain(..)
@@ -155,7 +155,7 @@ impl<W: Write + Send> Encoder<W> {
                 page.clear(self.page_bytes);
             }
             let chunk = std::mem::replace(chunk, Chunk::new(leaf.clone()));
-            chunk.write(self.group_rows, &mut self.tools.codec, &mut group)?;
+            chunk.write(self.group_rows, &mut self.tools, &mut group)?;
         }
         self.group_rows = 0;
         group.close().map(drop)

@@ -3,11 +3,8 @@
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
 
-use crate::parquet::cell::{Entry, Leaf, append, number_bytes};
+use crate::parquet::cell::{Entry, Leaf, append, leading_number, number_bytes};
 use crate::parquet::hybrid;
-
-/// What must follow the last row of a batch, so that a number can be read as a whole word.
-pub(super) const PADDING: [u8; 8] = [0; 8];
 
 /// How the values of a leaf lie in a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,12 +97,11 @@ impl Page {
         self.repetitions.len() + self.definitions.len() + self.plain.len()
     }
 
-    /// Takes the next cell of each of the `rows`, which run on into [`PADDING`].
+    /// Takes the next cell of each of the `rows`.
     pub fn take_cells(&mut self, rows: &mut [&[u8]]) {
         match self.width {
             Width::Number(width) => self.take_with(rows, |plain, from, size| {
-                let word = u64::from_le_bytes(*from.first_chunk().expect("a batch is padded"));
-                let bits = word & ((1u128 << (8 * size)) - 1) as u64;
+                let bits = leading_number(from, size);
                 let end = plain.len() + width;
                 plain.extend_from_slice(&bits.to_le_bytes());
                 plain.truncate(end);
