@@ -8,13 +8,13 @@ use crate::{demo, deploy, generate, job, local_cloud, report, simulate, sort, st
 
 const EXAMPLES: &str = "\
 Examples:
-  skysort demo                                   see a sort survive faults, with no AWS account
-  skysort sort records/ sorted/                  sort local files
-  skysort sort s3://lake/raw/ s3://lake/sorted/  sort on Lambda, after `skysort deploy`
+  skysort demo                                                see a sort survive faults, with no AWS account
+  skysort sort clicks.csv sorted/ --by user_id,ts             sort local files
+  skysort sort s3://lake/raw/ s3://lake/sorted/ --by user_id  sort on Lambda, after `skysort deploy`
 
 `skysort COMMAND --help` has more.";
 
-/// Sort fixed-width records in S3 on Lambda workers, or in local files on this machine
+/// Sort CSV, JSON Lines, Parquet or fixed-width records: in S3 on Lambda workers, or in local files on this machine
 #[derive(Parser)]
 #[command(name = "skysort", version, max_term_width = 120, after_help = EXAMPLES)]
 // So that a flag that an error advises can simply be added to the command.

@@ -7,8 +7,9 @@ use serde::Serialize;
 use skysort_core::cost::{self, Usage};
 use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Plan;
-use skysort_core::records::Totals;
+use skysort_core::records::{Layout, Totals};
 use skysort_core::scheduler::PassProgress;
+use skysort_core::table::{Key, KeyType, Table, key};
 
 use crate::human;
 
@@ -191,6 +192,44 @@ pub fn skipped(paths: &[String]) -> String {
         names += " and others";
     }
     names + " (a name starts with _ or .)"
+}
+
+/// How the input is read and some of its `keys`, as lines with a label each.
+pub fn reading(
+    layout: Layout,
+    table: Option<&Table>,
+    keys: &[Vec<u8>],
+) -> Vec<(&'static str, String)> {
+    let mut lines = vec![match table {
+        Some(table) => ("Table", human::printable(&table.to_string())),
+        None => ("Layout", layout.to_string()),
+    }];
+    if !keys.is_empty() {
+        lines.push((
+            "Keys",
+            table.map_or_else(|| self::keys(keys), |table| table_keys(table, keys)),
+        ));
+    }
+    lines
+}
+
+/// The values in some keys of `table`.
+fn table_keys(table: &Table, keys: &[Vec<u8>]) -> String {
+    const SHOWN_CHARS: usize = 48;
+    let show_value = |(column, value): (&Key, Option<String>)| match value {
+        None => "null".to_owned(),
+        Some(text) if column.key_type == KeyType::Text => {
+            let start: String = text.chars().take(SHOWN_CHARS).collect();
+            let rest = if start.len() < text.len() { "…" } else { "" };
+            format!("\"{}{rest}\"", start.escape_debug())
+        }
+        Some(value) => value,
+    };
+    let show = |encoded: &Vec<u8>| {
+        let values = table.keys.iter().zip(key::decode(&table.keys, encoded));
+        format!("({})", Vec::from_iter(values.map(show_value)).join(", "))
+    };
+    keys.iter().map(show).collect::<Vec<_>>().join(", ") + ", …"
 }
 
 /// Some keys: as text if that is what they all are, and otherwise in hexadecimal.

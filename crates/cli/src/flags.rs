@@ -1,22 +1,25 @@
 //! The flags that several commands share, and the parsers of their values.
 
+mod table;
+
 use std::str::FromStr;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{Args, ValueEnum, value_parser};
-use skysort_core::input::{Filter, Glob, Waivers};
+use clap::{Args, value_parser};
+use skysort_core::input::{Filter, Glob};
 use skysort_core::planner::{MAX_PASSES, Prefer};
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, ErrorKind, Inputs, Location, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
 
+pub use self::table::TableFlags;
 use crate::interrupt;
 use crate::progress::Display;
 
 /// How bytes divide into records and keys.
 #[derive(Args, Clone, Copy, Debug)]
-#[command(next_help_heading = "Records")]
+#[command(next_help_heading = "Fixed-width records")]
 pub struct LayoutFlags {
     /// Bytes in each record, counting any line ending
     #[arg(long, default_value_t = 100, value_name = "BYTES")]
@@ -37,6 +40,17 @@ impl LayoutFlags {
                 "{error}; check --record-size, --key-offset and --key-size"
             ))
         })
+    }
+
+    /// Fails if the three flags describe records, although the `other` flag says that they are rows.
+    pub fn refuse_beside(self, other: &str) -> Result<(), Error> {
+        if self.layout().is_ok_and(|it| it == Layout::default()) {
+            return Ok(());
+        }
+        Err(ErrorKind::Usage.error(format!(
+            "{other} is for tables, but --record-size, --key-offset and --key-size are for \
+             fixed-width records; leave out one or the other"
+        )))
     }
 }
 
@@ -60,33 +74,6 @@ impl FilterFlags {
             table: None,
             locations,
             filter: Filter { include, exclude },
-        }
-    }
-}
-
-/// Which checks of the input to leave out.
-#[derive(Args, Clone, Copy, Debug)]
-#[command(next_help_heading = "Records")]
-pub struct WaiverFlags {
-    /// What the input is, whatever it looks like [default: judge each file by its content]
-    #[arg(long)]
-    format: Option<Format>,
-    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on the way
-    #[arg(long, hide_short_help = true)]
-    allow_unchecked_input: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-enum Format {
-    /// Records of --record-size bytes
-    Fixed,
-}
-
-impl From<WaiverFlags> for Waivers {
-    fn from(flags: WaiverFlags) -> Self {
-        Self {
-            fixed_format: flags.format == Some(Format::Fixed),
-            unchecked_input: flags.allow_unchecked_input,
         }
     }
 }

@@ -3,16 +3,18 @@
 use anstream::{eprintln, println};
 use clap::{Args, ValueHint};
 use serde::Serialize;
+use skysort_core::input::Waivers;
 use skysort_core::plan::Plan;
 use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
-use skysort_core::records::Checksum;
+use skysort_core::records::{Checksum, Ties, Totals};
+use skysort_core::table::Table;
 use skysort_engine::{Error, ErrorKind, Location, Preview, SortRequest, Sorted};
 
 use crate::advice::Adviser;
 use crate::exit::Unfinished;
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{
-    self, AccessFlags, FilterFlags, LayoutFlags, Passes, WaiverFlags, WorkerFlags, parse_dollars,
+    self, AccessFlags, FilterFlags, LayoutFlags, Passes, TableFlags, WorkerFlags, parse_dollars,
     parse_positive_size,
 };
 use crate::human;
@@ -20,10 +22,10 @@ use crate::progress::{self, Display, Work};
 
 const EXAMPLES: &str = "\
 Examples:
-  skysort sort records/ sorted/
-  skysort sort s3://lake/raw/ s3://lake/sorted/ --dry-run
-  skysort sort s3://lake/raw/ s3://lake/sorted/ --max-cost 20
-  skysort sort 2025/ 2026/ sorted/ --include '*.dat'
+  skysort sort clicks.csv sorted/ --by user_id,ts:desc
+  skysort sort s3://lake/raw/ s3://lake/sorted/ --by user_id --to parquet --dry-run
+  skysort sort s3://lake/raw/ s3://lake/sorted/ --by event_id:text --unique --max-cost 20
+  skysort sort 2025/ 2026/ sorted/ --include '*.jsonl.gz' --by user_id
   skysort sort events.dat sorted/ --record-size 64 --key-offset 8 --key-size 16
 
 The result is the files that OUTPUT/_manifest.json lists. Equal keys keep their input order.
@@ -40,6 +42,12 @@ pub struct Sort {
     /// The last path: an empty or new folder or prefix, outside INPUT
     #[arg(required = true, value_hint = ValueHint::AnyPath)]
     output: Vec<String>,
+    /// Keep only the first record of each key
+    #[arg(long)]
+    unique: bool,
+    /// End files only where the first column of the key changes
+    #[arg(long)]
+    keep_together: bool,
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
     dry_run: bool,
@@ -61,12 +69,15 @@ pub struct Sort {
     /// Print the outcome as one JSON object
     #[arg(long)]
     json: bool,
+    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on the way
+    #[arg(long, hide_short_help = true)]
+    allow_unchecked_input: bool,
+    #[command(flatten)]
+    table: TableFlags,
     #[command(flatten)]
     filter: FilterFlags,
     #[command(flatten)]
     layout: LayoutFlags,
-    #[command(flatten)]
-    waivers: WaiverFlags,
     #[command(flatten)]
     workers: WorkerFlags,
     #[command(flatten)]
@@ -77,13 +88,21 @@ impl Sort {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let (inputs, output) = self.locations()?;
         let mut request = SortRequest::new(self.filter.select(inputs), output);
+        request.inputs.table = self.table.request(self.layout)?;
         request.layout = self.layout.layout()?;
+        request.ties = Ties {
+            unique: self.unique,
+            keep_together: self.keep_together,
+        };
         request.passes = self.passes.0;
         request.file_bytes = self.file_size;
         request.max_dollars = self.max_cost;
         request.prefer = self.prefer;
         request.restart = self.restart;
-        request.waivers = self.waivers.into();
+        request.waivers = Waivers {
+            fixed_format: self.table.insist_on_fixed(),
+            unchecked_input: self.allow_unchecked_input,
+        };
         let display = Display::new(Work::Sort, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
         if self.dry_run {
@@ -125,6 +144,10 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
     struct Json<'a> {
         manifest: &'a str,
         checksum: Checksum,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        dropped: Option<Totals>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        table: Option<&'a Table>,
         skipped: &'a [String],
         #[serde(flatten)]
         figures: Figures,
@@ -135,6 +158,8 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
         return figures::print_json(&Json {
             manifest: &sorted.manifest_path,
             checksum: manifest.checksum,
+            dropped: manifest.dropped,
+            table: manifest.table.as_ref(),
             skipped: &manifest.skipped,
             figures: Figures {
                 records: manifest.records,
@@ -155,6 +180,12 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
             bill.price_clause()
         ),
     }
+    if let Some(dropped) = manifest.dropped {
+        println!(
+            "Left out {} whose key had come before.",
+            human::count(dropped.records, "record")
+        );
+    }
     println!("Manifest: {}", sorted.manifest_path);
 }
 
@@ -166,10 +197,13 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         input_files: u64,
         output_files: u32,
         skipped: &'a [String],
+        #[serde(skip_serializing_if = "Option::is_none")]
+        table: Option<&'a Table>,
         plan: &'a Plan,
     }
     let plan = &preview.plan;
-    let records = request.layout.count(preview.bytes);
+    let decoded_bytes = preview.layout.decoded_bytes(preview.bytes);
+    let records = preview.layout.count(decoded_bytes);
     let bill = Bill::new(&preview.bill, request.output.is_s3());
     if json {
         return figures::print_json(&Json {
@@ -183,17 +217,25 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
             input_files: preview.files,
             output_files: preview.parts,
             skipped: &preview.skipped,
+            table: preview.table.as_ref(),
             plan,
         });
     }
     let data = figures::data(records, preview.bytes);
-    println!("Input   {data} in {}", human::count(preview.files, "file"));
-    println!("Layout  {}", request.layout);
-    if !preview.keys.is_empty() {
-        println!("Keys    {}", figures::keys(&preview.keys));
+    let about = if preview.table.is_some() {
+        "about "
+    } else {
+        ""
+    };
+    println!(
+        "Input   {about}{data} in {}",
+        human::count(preview.files, "file")
+    );
+    for (label, text) in figures::reading(preview.layout, preview.table.as_ref(), &preview.keys) {
+        println!("{label:8}{text}");
     }
     println!("Plan    {}", figures::plan_headline(plan));
-    for (pass, number) in figures::plan_passes(plan, preview.bytes).iter().zip(1..) {
+    for (pass, number) in figures::plan_passes(plan, decoded_bytes).iter().zip(1..) {
         println!("          {number}. {pass}");
     }
     let parts = human::count(preview.parts, "file");

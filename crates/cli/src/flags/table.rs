@@ -1,0 +1,93 @@
+//! The flags that say what the records are: of a fixed width, or the rows of a table.
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, ValueEnum};
+use skysort_core::table::{Compression, Format, KeyRequest, Request};
+use skysort_engine::{Error, ErrorKind};
+
+use super::LayoutFlags;
+
+/// A value of `--format`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FormatName {
+    Csv,
+    Tsv,
+    #[value(aliases = ["json", "ndjson"])]
+    Jsonl,
+    Parquet,
+    Lines,
+    Fixed,
+}
+
+impl FormatName {
+    /// The format, if it is a table's.
+    pub fn of_table(self) -> Option<Format> {
+        match self {
+            Self::Csv => Some(Format::Csv),
+            Self::Tsv => Some(Format::Tsv),
+            Self::Jsonl => Some(Format::Jsonl),
+            Self::Parquet => Some(Format::Parquet),
+            Self::Lines => Some(Format::Lines),
+            Self::Fixed => None,
+        }
+    }
+}
+
+/// A parser of `--compress`, whose values help and completions can list.
+pub fn compression() -> impl TypedValueParser<Value = Compression> {
+    PossibleValuesParser::new(["none", "gzip", "zstd"]).try_map(|name| name.parse())
+}
+
+/// How a table is read, ordered and written.
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Tables")]
+pub struct TableFlags {
+    /// The columns to sort by, each as NAME[:text|number|timestamp][:asc|desc]
+    #[arg(long, value_name = "KEY,...", value_delimiter = ',', action = clap::ArgAction::Set)]
+    by: Vec<KeyRequest>,
+    /// What the input is [default: with --by, what its names and first bytes show; else fixed]
+    #[arg(long)]
+    format: Option<FormatName>,
+    /// Convert the result to this format [default: the input's]
+    #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
+    to: Option<String>,
+    /// The result's compression [default: the input's; zstd for Parquet]
+    #[arg(long, value_name = "CODEC", value_parser = compression())]
+    compress: Option<Compression>,
+}
+
+impl TableFlags {
+    /// Whether the input is to be taken as fixed-width records, whatever it looks like.
+    pub fn insist_on_fixed(&self) -> bool {
+        self.format == Some(FormatName::Fixed)
+    }
+
+    /// What the flags ask for, unless the records have a fixed width.
+    pub fn request(&self, layout: LayoutFlags) -> Result<Option<Request>, Error> {
+        let refuse = |why: &str| Err(ErrorKind::Usage.error(why));
+        let format = self.format.and_then(FormatName::of_table);
+        let has_keys = !self.by.is_empty();
+        match format {
+            None if has_keys && self.insist_on_fixed() => refuse(
+                "--by names columns, and --format fixed has none: use --key-offset and --key-size",
+            ),
+            None if !has_keys && self.to.is_some() => refuse("--to is for tables: pass --by too"),
+            None if !has_keys && self.compress.is_some() => {
+                refuse("--compress is for tables: pass --by too")
+            }
+            None if !has_keys => Ok(None),
+            Some(format) if !has_keys && format != Format::Lines => refuse(&format!(
+                "--format {format} needs the columns to sort by: pass --by too"
+            )),
+            _ => {
+                layout.refuse_beside(if has_keys { "--by" } else { "this --format" })?;
+                Ok(Some(Request {
+                    format,
+                    keys: self.by.clone(),
+                    to_parquet: self.to.is_some(),
+                    compression: self.compress,
+                }))
+            }
+        }
+    }
+}
