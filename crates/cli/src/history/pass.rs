@@ -301,6 +301,14 @@ mod tests {
     }
 
     #[test]
+    fn the_floor_falls_if_the_links_are_faster_than_assumed_but_not_for_one_burst() {
+        assert_eq!(diagnose(&job(5.0, |_| {})).floor_s, 5.0);
+        let mut session = job(12.0, |_| {});
+        session.attempts[0].end_s = 1.0;
+        assert_eq!(diagnose(&session).floor_s, 10.0);
+    }
+
+    #[test]
     fn work_that_was_done_twice_does_not_raise_the_floor() {
         let twice = [attempt(0, 0.0, 12.0), attempt(0, 12.0, 24.0)];
         let session = session(twice.iter().cycle().take(40).cloned().collect());

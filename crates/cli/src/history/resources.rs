@@ -19,13 +19,9 @@ const CORE_BYTES: f64 = (1769 << 20) as f64;
 pub fn floor_s(history: &History, bulk: &[&Invocation], stored_bytes: f64, limits: &Limits) -> f64 {
     let needed = (stored_bytes / total(bulk, |it| it.record_bytes as f64)).min(1.0);
     let workers = f64::from(limits.workers).max(history.most_workers() as f64);
-    // The limits are guesses, and one that the workers were measured to beat is no limit.
-    let rates = bulk
-        .iter()
-        .filter(|it| !it.attempt.estimated)
-        .map(|it| link_bytes(it.attempt) / working_s(it.attempt));
-    let link = rates.fold(limits.link_bytes_per_s, f64::max);
-    let links_s = total(bulk, link_bytes) / link / workers;
+    // The link's speed is a guess, and one that the workers beat on the whole is no limit.
+    let transfers_s = total(bulk, link_bytes) / limits.link_bytes_per_s;
+    let links_s = transfers_s.min(total(bulk, working_s)) / workers;
     let processors = Processors::of(history, limits);
     let processors_s = total(bulk, |it| processors.busy_s(it)) / workers;
     let reads = total(bulk, |it| it.requests.get as f64);
