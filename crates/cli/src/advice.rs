@@ -4,7 +4,7 @@
 //! every piece of advice can be copied into a shell and works there.
 
 use clap::ArgMatches;
-use skysort_engine::{Error, Remedy};
+use skysort_engine::{Error, ErrorKind, Remedy};
 
 const MIB: u64 = 1 << 20;
 /// The flags without which another command would not reach the same account.
@@ -28,10 +28,13 @@ impl<'a> Adviser<'a> {
     /// The error's message, followed by its remedies.
     pub fn explain(&self, error: &Error) -> String {
         let remedies: Vec<_> = error.remedies().iter().map(|it| self.word(it)).collect();
-        if remedies.is_empty() {
-            error.to_string()
-        } else {
-            format!("{error}; {}", remedies.join(", or "))
+        match (error.kind(), error.remedies()) {
+            (_, []) => error.to_string(),
+            // A restart alone would fail in the same way.
+            (ErrorKind::Input, [Remedy::Restart]) => {
+                format!("{error}; put that right, and {}", remedies[0])
+            }
+            _ => format!("{error}; {}", remedies.join(", or ")),
         }
     }
 
@@ -72,6 +75,9 @@ impl<'a> Adviser<'a> {
             Remedy::RecordSize(bytes) => self.record_size(*bytes),
             Remedy::AllowUnchecked => {
                 "use an https:// endpoint, or pass --allow-unchecked-input".to_owned()
+            }
+            Remedy::Table => {
+                "pass --by COLUMN,... to sort a table, or --format lines to sort lines".to_owned()
             }
             Remedy::FixedFormat => {
                 "pass --format fixed if it does hold fixed-width records".to_owned()
@@ -164,7 +170,6 @@ fn size(bytes: u64, divide: fn(u64, u64) -> u64) -> String {
 #[cfg(test)]
 mod tests {
     use clap::CommandFactory;
-    use skysort_engine::ErrorKind;
 
     use super::*;
     use crate::command::Cli;

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::session::Request;
 use skysort_core::records::Layout;
+use skysort_core::table::Key;
 use skysort_engine::{Location, State, Status};
 
 use crate::human;
@@ -47,6 +48,14 @@ pub fn explanation(status: &Status) -> Option<String> {
     }
 }
 
+/// How many records its result has. For a table with no result yet, that is an estimate.
+pub fn records(Status { job, manifest, .. }: &Status) -> u64 {
+    match manifest {
+        Some(manifest) => manifest.records,
+        None => job.layout.count(job.layout.decoded_bytes(job.bytes())),
+    }
+}
+
 /// The `sort` that a job with no result and no driver needs.
 pub struct NextStep {
     /// What it does.
@@ -62,7 +71,7 @@ impl NextStep {
         let last = status.sessions.last();
         let request = last.and_then(|session| session.request.clone());
         let request = request.unwrap_or_else(|| guess_request(&status.job));
-        let mut words = sort_words(&request, output, &status.job.layout);
+        let mut words = sort_words(&request, output, &status.job);
         let limits = last.and_then(|session| session.limits);
         if output.is_s3() && limits.is_some_and(|limits| !limits.on_lambda) {
             words.push("--local".to_owned());
@@ -70,11 +79,12 @@ impl NextStep {
         let purpose = match status.state {
             State::Running | State::Committed => return None,
             State::Abandoned | State::Publishing => "To resume",
-            State::Cancelled | State::Failed => {
-                words.push("--restart".to_owned());
-                "To start afresh"
-            }
+            State::Cancelled => "To start afresh",
+            State::Failed => "To start afresh once that is put right",
         };
+        if matches!(status.state, State::Cancelled | State::Failed) {
+            words.push("--restart".to_owned());
+        }
         // The old limit may be what stopped the job, and would then stop it again.
         let caution = request.max_dollars.map(|dollars| {
             format!("The last run had --max-cost {dollars}. This has no limit unless you add one.")
@@ -87,7 +97,7 @@ impl NextStep {
     }
 }
 
-fn sort_words(request: &Request, output: &Location, layout: &Layout) -> Vec<String> {
+fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
     let mut words = vec!["sort".to_owned()];
     words.extend(request.inputs.iter().cloned());
     words.push(output.to_string());
@@ -105,7 +115,15 @@ fn sort_words(request: &Request, output: &Location, layout: &Layout) -> Vec<Stri
         .function
         .iter()
         .for_each(|name| flag("--function", name));
-    if *layout != Layout::default() {
+    let layout = job.layout;
+    if let Some(table) = &job.table {
+        flag("--by", &Key::list(&table.keys));
+        flag("--format", &table.format);
+        if table.output != table.format {
+            flag("--to", &table.output);
+        }
+        flag("--compress", &table.compression);
+    } else if layout != Layout::default() {
         flag("--record-size", &layout.record_size());
         flag("--key-offset", &layout.key_offset());
         flag("--key-size", &layout.key_size());
@@ -113,9 +131,13 @@ fn sort_words(request: &Request, output: &Location, layout: &Layout) -> Vec<Stri
     if request.waivers.fixed_format {
         flag("--format", &"fixed");
     }
-    if request.waivers.unchecked_input {
-        words.push("--allow-unchecked-input".to_owned());
-    }
+    let switches = [
+        ("--unique", job.plan.ties.unique),
+        ("--keep-together", job.plan.ties.keep_together),
+        ("--allow-unchecked-input", request.waivers.unchecked_input),
+    ];
+    let set = switches.into_iter().filter(|(_, is_set)| *is_set);
+    words.extend(set.map(|(name, _)| name.to_owned()));
     words
 }
 

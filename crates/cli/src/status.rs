@@ -80,7 +80,9 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
     if !job.skipped.is_empty() {
         row("Skipped", figures::skipped(&job.skipped));
     }
-    row("Layout", job.layout.to_string());
+    for (label, text) in figures::reading(job.layout, job.table.as_ref(), &[]) {
+        row(label, text);
+    }
     row("Plan", figures::plan_headline(&job.plan));
     for (index, work) in figures::plan_passes(&job.plan, job.bytes())
         .iter()
@@ -158,7 +160,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
         skipped: &job.skipped,
         checksum: status.manifest.as_ref().map(|manifest| manifest.checksum),
         figures: Figures {
-            records: job.layout.count(job.bytes()),
+            records: state::records(status),
             bytes: job.bytes(),
             passes: job.plan.passes(),
             seconds: history.job_s(),

@@ -86,6 +86,8 @@ pub enum Remedy {
     Passes(usize),
     /// Say that records have this many bytes.
     RecordSize(usize),
+    /// Sort the input as a table.
+    Table,
     /// Declare the input to be fixed-width records, whatever it looks like.
     FixedFormat,
     /// Reach the store over TLS, or accept input that nothing protects on its way.

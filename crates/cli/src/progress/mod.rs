@@ -68,7 +68,7 @@ impl Display {
             ),
             Event::Leftovers(error) => screen.leftovers = Some(error),
             Event::Planned {
-                table: _,
+                table,
                 plan,
                 forecast,
                 bill,
@@ -79,9 +79,8 @@ impl Display {
                 let time = human::seconds(forecast.seconds);
                 let plan = figures::plan_headline(&plan);
                 TERMINAL.suspend(|| {
-                    eprintln!("Layout: {layout}.");
-                    if !keys.is_empty() {
-                        eprintln!("Keys: {}", figures::keys(&keys));
+                    for (label, text) in figures::reading(layout, table.as_deref(), &keys) {
+                        eprintln!("{label}: {text}");
                     }
                     eprintln!("Plan: {plan}, in about {time}{price}.");
                 });

@@ -89,7 +89,10 @@ fn headline(output: &Location, status: &Status, history: &History) -> Markup {
         State::Committed => human::rate(job.bytes(), history.job_s()),
         _ => "of work so far".to_owned(),
     };
-    let records = human::count(job.layout.count(job.bytes()), "record");
+    let mut records = human::count(state::records(status), "record");
+    if job.table.is_some() && status.manifest.is_none() {
+        records.insert_str(0, "about ");
+    }
     let workers = human::count(history.most_workers(), "worker");
     let invocations = human::count(usage.invocations, "invocation");
     let requests = human::count(usage.requests.total(), "request");
@@ -139,9 +142,10 @@ fn workers(history: &History, numbered: &[&Invocation]) -> Markup {
 }
 
 fn plan(Status { job, manifest, .. }: &Status) -> Markup {
+    let (_, records) = figures::reading(job.layout, job.table.as_ref(), &[]).remove(0);
     html! {
         h2 { "Plan" }
-        p { (figures::plan_headline(&job.plan)) ", for " (job.layout) "." }
+        p { (figures::plan_headline(&job.plan)) ", for " (records) "." }
         ol { @for pass in figures::plan_passes(&job.plan, job.bytes()) { li { (pass) } } }
         p.note { "A run is a stretch of sorted records, which is stored until the next pass has merged it." }
         @if let Some(manifest) = manifest {

@@ -235,3 +235,40 @@ fn the_commands_that_status_gives_resume_and_restart_the_job() {
         assert_eq!((manifest.records, manifest.layout.key_size()), (1000, 4));
     }
 }
+
+/// CSV with `count` rows, of which each two have the same id.
+fn csv(count: usize) -> String {
+    let rows = (0..count).map(|row| format!("{},page {row}\n", row / 2));
+    format!("id,page\n{}", rows.collect::<String>())
+}
+
+#[test]
+fn the_command_that_status_gives_resumes_a_table_and_status_then_counts_its_rows() {
+    let mut world = World::cloud("");
+    world.put("in/a.csv", csv(1000).as_bytes());
+    for (flags, output, rows) in [
+        ("--by ID:desc --unique --compress gzip", "ids", 500),
+        ("--format lines --keep-together", "lines", 1001),
+    ] {
+        world.run_until_parts(&format!("sort @in @{output} {flags}"));
+        let said = text(world.run(&format!("status @{output}")));
+        follow_command(&world, &said).fails(0, &["resuming"]);
+        let status = world.run(&format!("status @{output} --json")).ok().json();
+        assert_eq!(status["records"], rows, "{flags}");
+    }
+    assert!(text(world.run("report @ids")).contains("</b>500 records"));
+}
+
+#[test]
+fn a_table_with_a_bad_row_is_sorted_once_that_is_put_right() {
+    let world = World::local();
+    let sound = csv(200_000);
+    world.put("in/a.csv", format!("{sound}1,2,3\n").as_bytes());
+    let line = "sort in out --by id";
+    let advice = ["a.csv", "put that right, and pass --restart"];
+    world.run(line).fails(1, &advice);
+    world.put("in/a.csv", sound.as_bytes());
+    world.run(line).fails(1, &["--restart"]);
+    follow_command(&world, &text(world.run("status out"))).ok();
+    assert_eq!(world.manifest("out").records, 200_000);
+}

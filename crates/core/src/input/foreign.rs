@@ -23,6 +23,8 @@ pub struct Foreign {
     description: String,
     /// The length of its lines, if they all have the same.
     pub likely_record_size: Option<usize>,
+    /// Whether it could be sorted as a table.
+    pub may_be_table: bool,
 }
 
 impl Foreign {
@@ -42,9 +44,10 @@ impl Foreign {
         if is_text(name, head) {
             return Self::text(layout, head);
         }
-        Some(Self {
-            description: signature::find(name, head, tail)?.to_owned(),
+        signature::find(name, head, tail).map(|signature| Self {
+            description: signature.description.to_owned(),
             likely_record_size: None,
+            may_be_table: signature.may_be_table(),
         })
     }
 
@@ -68,6 +71,7 @@ impl Foreign {
             return (starts_as_json(head) && !is_padded_json).then(|| Self {
                 description: "JSON text".to_owned(),
                 likely_record_size: None,
+                may_be_table: true,
             });
         };
         let odd = lines.iter().position(|line| line.len() != size)?;
@@ -92,6 +96,7 @@ impl Foreign {
         Some(Self {
             description,
             likely_record_size: is_even.then_some(first.len()),
+            may_be_table: true,
         })
     }
 }
@@ -170,6 +175,8 @@ mod tests {
             let foreign = find(head).expect(words);
             assert!(foreign.to_string().contains(words), "{foreign}");
             assert_eq!(foreign.likely_record_size, None);
+            let has_no_decoder = ["LZ4", "UTF-16", "zip"].contains(&words);
+            assert_eq!(foreign.may_be_table, !has_no_decoder, "{foreign}");
         }
     }
 

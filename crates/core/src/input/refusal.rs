@@ -49,7 +49,7 @@ pub enum Refusal {
         bytes: u64,
         record_size: usize,
     },
-    #[error("{file} is {foreign}; skysort sorts only plain fixed-width records")]
+    #[error("{file} is {foreign}")]
     Foreign { file: String, foreign: Foreign },
     #[error(
         "{0} has no checksum and the endpoint has no TLS, so a byte that changed on the way would go unnoticed"

@@ -15,12 +15,19 @@ pub(super) const TEXT_EXTENSIONS: &[&str] =
     &["csv", "tsv", "json", "jsonl", "ndjson", "txt", "log"];
 
 /// A binary format.
-struct Signature {
-    description: &'static str,
+pub(super) struct Signature {
+    pub description: &'static str,
     extensions: &'static [&'static str],
     magic: &'static [u8],
     /// Whether a head that starts with the magic number goes on as the format demands.
     confirm: fn(&[u8]) -> bool,
+}
+
+impl Signature {
+    /// Whether a table can be read from a file of this format.
+    pub fn may_be_table(&self) -> bool {
+        ["gz", "zst", "parquet"].contains(&self.extensions[0])
+    }
 }
 
 /// With its confirmation, each matches random bytes less than once in 10^11 times.
@@ -121,14 +128,13 @@ const SIGNATURES: &[Signature] = &[
 ];
 
 /// What the file `name` is, if its `head` and perhaps its `tail` are those of a known format.
-pub(super) fn find(name: &str, head: &[u8], tail: &[u8]) -> Option<&'static str> {
-    let signature = SIGNATURES.iter().find(|signature| {
+pub(super) fn find(name: &str, head: &[u8], tail: &[u8]) -> Option<&'static Signature> {
+    SIGNATURES.iter().find(|signature| {
         head.starts_with(signature.magic)
             && (has_extension(name, signature.extensions)
                 || (signature.confirm)(head)
                 || closes_with(tail, signature.magic))
-    })?;
-    Some(signature.description)
+    })
 }
 
 /// Whether `head` is that of a format that repeats its magic number at its end.
