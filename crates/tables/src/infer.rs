@@ -69,8 +69,8 @@ pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
 fn infer_text(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
     let heads = samples
         .iter()
-        .map(|sample| Head::new(sample, samples.len()));
-    let heads = heads.collect::<Result<Vec<_>, _>>()?;
+        .map(Head::new)
+        .collect::<Result<Vec<_>, _>>()?;
     let seems = |format| {
         heads
             .iter()

@@ -8,7 +8,7 @@ use skysort_core::table::{Compression, Table};
 use super::source::{self, BOM};
 use crate::Error;
 
-/// How much text is gathered for one call of the compressor: one block of zstd.
+/// How much text is gathered before the compressor is called: one block of zstd.
 const BUFFER_BYTES: usize = 128 << 10;
 /// The levels of compression. `journal/text-compression.md` has the measurements behind them.
 const GZIP_LEVEL: u32 = 2;
@@ -18,7 +18,7 @@ const ZSTD_LEVEL: i32 = 1;
 pub struct Encoder<W: Write> {
     sink: Sink<W>,
     buffer: Vec<u8>,
-    is_empty: bool,
+    is_at_start: bool,
 }
 
 enum Sink<W: Write> {
@@ -41,11 +41,11 @@ impl<W: Write> Encoder<W> {
                 Sink::Zstd(encoder)
             }
         };
-        let buffer = Vec::with_capacity(BUFFER_BYTES);
+        let buffer = Vec::new();
         let mut encoder = Self {
             sink,
             buffer,
-            is_empty: true,
+            is_at_start: true,
         };
         if let Some(header) = (table.dialect.as_ref()).and_then(|dialect| dialect.header.as_ref()) {
             encoder.push(header.as_bytes())?;
@@ -55,17 +55,11 @@ impl<W: Write> Encoder<W> {
 
     #[inline]
     pub fn push(&mut self, payload: &[u8]) -> Result<(), Error> {
-        // A reader takes a mark of ours away, and leaves the record whole, whatever it starts with.
-        if std::mem::take(&mut self.is_empty)
-            && (payload.starts_with(BOM) || source::refusal(payload).is_some())
-        {
-            self.buffer.extend_from_slice(BOM);
-        }
-        if self.buffer.len() + payload.len() >= BUFFER_BYTES {
-            self.drain()?;
-        }
         self.buffer.extend_from_slice(payload);
         self.buffer.push(b'\n');
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.drain()?;
+        }
         Ok(())
     }
 
@@ -79,6 +73,12 @@ impl<W: Write> Encoder<W> {
     }
 
     fn drain(&mut self) -> io::Result<()> {
+        // Text that would be taken for something else gets a byte order mark, which readers drop.
+        if std::mem::take(&mut self.is_at_start)
+            && (self.buffer.starts_with(BOM) || source::refusal(&self.buffer).is_some())
+        {
+            self.buffer.splice(..0, BOM.iter().copied());
+        }
         match &mut self.sink {
             Sink::Plain(out) => out.write_all(&self.buffer),
             Sink::Gzip(encoder) => encoder.write_all(&self.buffer),

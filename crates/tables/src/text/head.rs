@@ -5,12 +5,12 @@ use skysort_core::table::{Compression, Format, Table};
 
 use super::decoder::{after_bom, rows_start};
 use super::fault::Stop;
-use super::scanner::{MAX_REST_BYTES, Scanner, Visit};
+use super::scanner::{Scanner, Visit};
 use super::source::{self, Source};
-use crate::{Error, Sample};
+use crate::{Error, MAX_RECORD_BYTES, Sample};
 
-/// How much text is looked at, in all the files together. That takes about 20 ms.
-const ALL_TEXT_BYTES: usize = 4 << 20;
+/// How much text is looked at: enough for a header and the longest record.
+const TEXT_BYTES: usize = MAX_RECORD_BYTES / 4 * 5;
 /// What a sample's decompressor may take, which allows zstd's usual long window of 128 MiB.
 const MEMORY_BYTES: u64 = 256 << 20;
 
@@ -25,24 +25,14 @@ pub struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    /// That of `sample`, which is one of so many `files`.
-    pub fn new(sample: &'a Sample, files: usize) -> Result<Self, Error> {
-        let head = Self::with_limit(sample, ALL_TEXT_BYTES / files)?;
-        // A header and a long record may need more.
-        if head.is_last || memchr::memchr_iter(b'\n', &head.text).nth(1).is_some() {
-            return Ok(head);
-        }
-        Self::with_limit(sample, ALL_TEXT_BYTES.max(MAX_REST_BYTES + 1))
-    }
-
-    fn with_limit(sample: &'a Sample, limit: usize) -> Result<Self, Error> {
+    pub fn new(sample: &'a Sample) -> Result<Self, Error> {
         let is_whole = sample.head.len() as u64 == sample.file_bytes;
         let (text, is_last, ratio) = if source::compression(&sample.head) == Compression::None {
-            let text = sample.head.slice(..sample.head.len().min(limit));
-            (text, is_whole && sample.head.len() <= limit, 1.0)
+            let text = sample.head.slice(..sample.head.len().min(TEXT_BYTES));
+            (text, is_whole && sample.head.len() <= TEXT_BYTES, 1.0)
         } else {
             let mut stored = &sample.head[..];
-            let (mut text, mut filled) = (vec![0; limit], 0);
+            let (mut text, mut filled) = (vec![0; TEXT_BYTES], 0);
             let has_ended = Source::open(&mut stored, MEMORY_BYTES)?.fill(&mut text, &mut filled);
             let has_ended = match has_ended {
                 Ok(has_ended) => has_ended && is_whole,

@@ -171,6 +171,7 @@ fn a_sample_shows_what_cannot_be_sorted() {
             "mixes formats: g is Parquet, and f is not",
         ),
         ("a", &[b"\n"], "empty"),
+        ("a", &[b"a,\""], "f, line 1: a quote is never closed"),
     ];
     for (by, files, expected) in cases {
         let files: Vec<_> = ["f", "g"].into_iter().zip(files.iter().copied()).collect();

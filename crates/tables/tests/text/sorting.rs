@@ -160,7 +160,7 @@ proptest! {
 
     #[test]
     fn lines_are_all_kept_and_read_back_as_they_are(
-        mut lines in vec(select(&["", " ", "a", "a\tb", "\"", "\0", "\u{feff}x", "PK\x03\x04", "\u{1f}"]), 0..6),
+        mut lines in vec(select(&["", " ", "a", "a\tb", "\"", "\0", "\u{feff}x", "PK\x03\x04", "\0~\0"]), 0..6),
     ) {
         let table = crate::reading::table(Format::Lines, "line:text");
         let written = encode(&table, &lines.iter().map(|line| line.as_bytes()).collect::<Vec<_>>());

@@ -2,10 +2,10 @@
 
 use skysort_core::table::{Dialect, KeyRequest, find_columns};
 
-use super::Syntax;
 use super::header::{Candidate, line_starts};
+use super::{Scanner, Syntax};
 use crate::text::fault::{Stop, excerpt, list};
-use crate::text::scanner::not_utf8_at;
+use crate::text::scanner::{Record, not_utf8_at};
 
 /// How many of the records after a header are compared with it.
 const COMPARED_RECORDS: usize = 20;
@@ -110,7 +110,11 @@ pub fn detect(
     let Some(header) = likeliest(syntaxes.iter().filter_map(first_naming)) else {
         return Err(no_such_column(usual, keys));
     };
-    let Candidate { start, bytes, .. } = header.first;
+    let Candidate {
+        start, bytes, next, ..
+    } = header.first;
+    let mut scanner = Scanner::new(header.syntax, &header.names, &[]);
+    scanner.scan(&text[..next], start, true, &mut |_: Record<'_>| Ok(()))?;
     let is_row_above = |r: &&Reading| {
         r.syntax == header.syntax
             && r.first.start < start
