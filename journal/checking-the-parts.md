@@ -48,7 +48,9 @@ Both columns are of b525a86, with `DELEGATION_S` set to force each way. The work
 manifest; in the driver that takes a further 0.4, 4.0 and 18.6 s. The worker's tally of 1 TB first took 1.35 s, with 64 reads
 in flight. With 256, and more pages of the listing at once, it takes 0.64 s.
 
-So the driver does it while its estimate of the traffic is under 0.4 s, which is 2,000 parts. `cancel` and `clean`
+So the driver does it unless a worker's link would save 0.4 s, which under those conditions is about 2,000 parts. The first rule
+looked only at the driver's link. With workers held to 512 KiB/s, it spent 14 s of a 74 s job on the two invocations, for 3,780 parts.
+The driver then took 0.25 s for 3,724, over loopback. `cancel` and `clean`
 have no workers, and must be able to finish a commit themselves anyway.
 
 Not built: one worker that tallies, decides and publishes. It would save an invocation, about 0.3 s, but a worker cannot

@@ -5,7 +5,8 @@ Nothing here has run on AWS, and a stand-in shares its author's mistakes. So the
 sources. The stand-in's uploads and multipart calls were not read; the conformance suite and AWS's clients exercise them.
 
 Sources: **model** is botocore 1.45.12's service model, **SDK** the source of the Rust SDK in `Cargo.lock`, and **run** a
-test against MinIO (2025-01-20), moto 5.2.7 or the Runtime Interface Emulator from SAM CLI 1.170.0.
+test against MinIO (2025-01-20), moto 5.2.7 or the Runtime Interface Emulator from SAM CLI 1.170.0. A **guide** is a stored
+copy of a page of the S3 User Guide or the Lambda Developer Guide.
 
 ## Confirmed
 
@@ -29,12 +30,23 @@ test against MinIO (2025-01-20), moto 5.2.7 or the Runtime Interface Emulator fr
 | A package holds 50 MB zipped and 250 MB unzipped, and a role's inline policies 10,240 characters. | AWS's guides, as others quote them |
 | IAM reads `${*}`, `${?}` and `${$}` as those characters. | the same |
 | A new role is refused with InvalidParameterValueException, "cannot be assumed". | users' reports |
-| GetObjectAttributes needs `s3:GetObject` and `s3:GetObjectAttributes`, takes no If-Match, and lists parts only if they have checksums. | model |
+| GetObjectAttributes needs `s3:GetObject` and `s3:GetObjectAttributes`, also in a versioned bucket (older pages ask for the two rights on versions there), takes no If-Match, and lists parts only if they have checksums. | model |
 | Listing versions needs `s3:ListBucketVersions`, and deleting one `s3:DeleteObjectVersion`. | model |
 | Every bucket has a default encryption, which `s3:GetEncryptionConfiguration` reads. `aws:kms` with no key id means AWS's managed key. | model |
 | A bucket's owner need not send the Requester Pays header. | model |
 | 2xx and, with listed exceptions, 4xx answers are billed, and 5xx answers are not. | S3 user guide, "Billing for Amazon S3 error responses" |
 | A version is a snapshot of code and configuration, and none is published if neither has changed. | model, run |
+| A PUT with If-Match needs `s3:GetObject` too, and one with If-None-Match only `s3:PutObject`. The role has both wherever it writes. | guide, "How to prevent object overwrites with conditional writes" |
+| If-Match on a key that is gone, or under a delete marker, gives 404; If-None-Match succeeds there. A worker takes 404 and 412 alike for a revoked lease. | that page, as others quote it |
+| A conditional request that fails is billed. Records' rewrites and lost races are counted. | guide, "Conditional requests" |
+| The versions of a key are listed newest first, 1,000 to a page. Pruning a session keeps the first. | guide, "Listing objects in a versioning-enabled bucket" |
+| Deleting a version needs `s3:DeleteObject` as well as `s3:DeleteObjectVersion`. | model |
+| HEAD gives the checksum of an object under KMS only with `kms:Decrypt`, which `--kms-key` grants. | model |
+| A listing gives an object's class and, if asked, whether it is restored. It has no field for the archive tiers of Intelligent-Tiering, so such a file fails when it is first read, by name. | model |
+| S3 has five checksums more than the five that we knew (SHA-512, MD5 and three XXHash). They take the second read. | model |
+| A function's variables hold 4 KB. The names of 64 scratch buckets take 2.3 KB. | guide, "Lambda quotas" |
+| The scale-up rate is 1,000 in 10 s for a function, refilled continuously, and unused rate is not saved. The stand-in does the same. | guide, "Lambda scaling behavior" |
+| A right on a function's plain ARN does not cover its aliases, so the docs name `function:skysort:*` too. | guide, "Using Lambda aliases", which says so of resource policies |
 | rustls keeps 8 TLS 1.3 tickets for a server, and uses each once. | rustls's source |
 
 ## Mismatches
@@ -51,12 +63,15 @@ test against MinIO (2025-01-20), moto 5.2.7 or the Runtime Interface Emulator fr
 | MinIO lets If-Match create a missing object, and cuts an unread download of an object that is replaced. | Those two cases are skipped on MinIO alone. |
 | moto numbers a new version by counting those that exist, so after a deletion it repeats a number. | `deploy` deletes old versions only after it has published all the new ones. |
 | An error with no code, as from a server that is not AWS, was printed as "unhandled error: Error". | The message gives the HTTP status. |
+| A function that has long been idle refuses its first invocations, with 502 ResourceNotReadyException. Every 502 counted as a lost reply, so a weekly job would have held slots for workers that never began. | A 502 that names its error counts as not started. The stand-in has no such state; a unit test has the answers. |
+| The limits on events are set for one qualifier, so the aliases of the sizes lack them. | Nothing: `sort` sends no events. The docs say so. |
+| Each save of a session left a version in a versioned bucket. | The driver deletes all but the newest, if its user has the right. The workers' role still has it only under `_work/`. |
 
 ## Not confirmed
 
 These come from AWS's guides as remembered, or from published measurements, and no source at hand could check them:
 
-- The request rates of a cold bucket, a worker's link, the scale-up rate, and 128 streams on an HTTP/2 connection to Lambda.
+- The request rates of a cold bucket, a worker's link, that a function's versions share one scale-up rate, and 128 streams on an HTTP/2 connection to Lambda.
 - That 10 s is enough for a changed policy to reach S3, and that the list of permissions for `deploy` is complete.
 - TLS with public roots, and whether S3 resumes TLS sessions. Host-name addressing is tested only against the stand-in.
 - The static worker's resolver against Lambda's DNS server. Tests have it find only `localhost`.

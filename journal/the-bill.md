@@ -39,3 +39,22 @@ What is left cannot be known when the command ends: a frozen worker and a vanish
 The third wrong guess was to free the slot of a dead driver's worker as soon as its record was stale. The checker then saw
 12 workers under `--workers 8`. Such a worker now keeps its slot for the minute that the scheduler allows its own. The
 price is that a resume waits up to that long if the workers died together with their driver.
+
+## Measured on real processes
+
+The checker's `bill-*` and `cost-limit-*` scenarios sort 60 MB on 8 workers. These are the reported figures over the logs', from
+the least to the most of all the commands in a scenario's trials. The build was 5b0ffe6 with the label's seal of 4cb21df.
+
+| scenario | trials | GB-seconds | requests |
+| --- | --- | --- | --- |
+| calm, several sizes, arm64, cold input | 12 | 0.993 to 0.999 | 0.998 to 1.000 |
+| 30% of replies cut, or swallowed | 8 | 0.984 to 0.998 | 0.998 to 1.001 |
+| 10% killed | 4 | 0.988 to 0.998 | 0.959 to 1.005 |
+| a killed and an interrupted driver | 8 | 0.981 to 0.995 | 0.958 to 0.998 |
+| three such drivers, with kills and lost replies | 6 | 0.984 to 0.992 | 0.964 to 0.994 |
+| `--max-cost`, with every reply cut twice | 4 | 0.985 to 0.994 | 0.963 to 1.000 |
+
+No trial ran more than 8 workers at once. The requests err low, for two reasons. A merger that was killed after 0.15 s had made
+all its 26 openings and written no record, and an even pace credited it with one. Since 6b08353 it is billed for half. And a
+killed driver's own requests since its last save are lost: about 100 for a resume that dies in its first second, which is a lot
+only beside a job of 2,000.
