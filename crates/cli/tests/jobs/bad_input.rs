@@ -260,3 +260,13 @@ fn too_little_disk() {
         .fails(1, &["out", "free disk space"]);
     assert_eq!(world.names(""), ["in"]);
 }
+
+#[test]
+fn a_table_or_its_result_without_columns_to_sort_by() {
+    let world = World::local();
+    world.put("in/a.csv", b"id,page\n2,b\n1,a\n");
+    world.run("sort in plain").fails(1, &["a.csv", "--by"]);
+    world.run("sort in out --by id --compress gzip").ok();
+    world.run("sort out again").fails(1, &["gzip", "--by"]);
+    world.run("sort out again --by page").ok();
+}

@@ -304,11 +304,17 @@ impl From<Refusal> for Error {
             Refusal::Unfinished(folder) => error.with_remedy(Remedy::FinishOrCancel(folder)),
             Refusal::Uncommitted { folder, .. } => error.with_remedy(Remedy::Clean(folder)),
             Refusal::RecordSize { found, .. } => error.with_remedy(Remedy::RecordSize(found)),
-            Refusal::Foreign { foreign, .. } => match foreign.likely_record_size {
-                Some(size) => error.with_remedy(Remedy::RecordSize(size)),
-                None => error,
+            Refusal::Foreign { foreign, .. } => {
+                let remedies = [
+                    foreign.likely_record_size.map(Remedy::RecordSize),
+                    foreign.may_be_table.then_some(Remedy::Table),
+                    Some(Remedy::FixedFormat),
+                ];
+                remedies
+                    .into_iter()
+                    .flatten()
+                    .fold(error, Error::with_remedy)
             }
-            .with_remedy(Remedy::FixedFormat),
             Refusal::Unchecked(_) => error.with_remedy(Remedy::AllowUnchecked),
             _ => error,
         }
