@@ -42,6 +42,12 @@ impl Stop {
         Self::fault(at, what)
     }
 
+    /// The fault of text from `at` whose lines end as they did on old Macs.
+    pub fn lone_return(at: usize) -> Self {
+        let what = "lines end with CR alone. Convert that to LF, for example with `tr '\\r' '\\n'`";
+        Self::fault(at, what)
+    }
+
     /// The error, if `text` was being scanned, and `lines_before` lines of `file` precede that.
     pub fn in_file(self, file: &str, lines_before: u64, text: &[u8]) -> Error {
         match self {

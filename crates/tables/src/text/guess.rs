@@ -1,140 +1,169 @@
-//! Guessing the type of a key from a sample of its values.
+//! Guessing the types of keys from a sample of their values.
 
-use skysort_core::table::KeyType;
+use std::collections::BTreeMap;
 
-use super::keys::Value;
+use skysort_core::table::{KeyRequest, KeyType, Table};
 
-/// A way to write values that is not read as what it means, and would sort wrongly as text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lookalike {
-    /// Like `1,234`, `12,5` or `$3`.
+use super::csv::header::repeats_header;
+use super::fault::{Stop, excerpt};
+use super::head::Head;
+use super::keys::{Value, by_with};
+use super::lookalike;
+use super::scanner::Record;
+use crate::Error;
+
+/// What one value says about its column.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
     Number,
+    Timestamp,
+    /// Like `1,234`, `12,5` or `$3`.
+    LikeNumber,
     /// Like `03/04/2026` or `5 Jan 2026`.
-    Date,
+    LikeDate,
+    /// Like `N/A`.
+    Placeholder,
+    /// Text in the first record of a file that is said to have no header.
+    LikeHeader,
+    Text,
 }
 
-impl Lookalike {
-    /// What is wrong with a value of this kind, and how to write it.
-    pub fn advice(self) -> &'static str {
-        match self {
-            Self::Number => {
+impl Kind {
+    /// That of `value`, unless it says nothing.
+    fn of(value: &Value<'_>, may_be_header: bool, scratch: &mut Vec<u8>) -> Option<Self> {
+        let (text, may_be_number) = match value {
+            Value::Untyped(text) => (text.trim_ascii(), true),
+            Value::String(text) => (text.trim_ascii(), false),
+            Value::Null | Value::Nested => return None,
+        };
+        Some(match text {
+            _ if value.fits(KeyType::Number, scratch) => Self::Number,
+            _ if value.fits(KeyType::Timestamp, scratch) => Self::Timestamp,
+            text if lookalike::is_date(text) => Self::LikeDate,
+            text if may_be_number && lookalike::is_number(text) => Self::LikeNumber,
+            text if lookalike::is_placeholder(text) => Self::Placeholder,
+            _ if may_be_header => Self::LikeHeader,
+            _ => Self::Text,
+        })
+    }
+
+    /// What is odd about such a value among numbers or timestamps, and what to do about it.
+    fn doubt(self) -> Option<&'static str> {
+        Some(match self {
+            Self::LikeNumber => {
                 "looks like a number, but separators and signs mean different things in different \
                  places. Write numbers like -1234.5"
             }
-            Self::Date => {
+            Self::LikeDate => {
                 "looks like a date, but the order of day and month differs from place to place. \
                  Write dates like 2026-04-03 or 2026-04-03T09:30:00Z"
             }
-        }
+            Self::Placeholder => {
+                "is text among numbers or timestamps. Write a null as an empty field, or in JSON \
+                 as null"
+            }
+            Self::LikeHeader => {
+                "looks like a header. If it is, name the columns in --by rather than number them"
+            }
+            Self::Number | Self::Timestamp | Self::Text => return None,
+        })
     }
 }
 
-/// What the values so far have in common.
-pub struct Guess {
-    /// Whether all are numbers, and whether all at least look like numbers.
-    numbers: (bool, bool),
-    /// The same for timestamps.
-    timestamps: (bool, bool),
-    scratch: Vec<u8>,
+/// Where a value was seen.
+struct Sighting<'a> {
+    head: &'a Head<'a>,
+    at: usize,
+    written: String,
 }
 
-impl Guess {
-    pub fn new() -> Self {
-        Self {
-            numbers: (true, true),
-            timestamps: (true, true),
-            scratch: Vec::new(),
-        }
-    }
+/// The first value of each kind in one column.
+#[derive(Default)]
+struct Column<'a>(BTreeMap<Kind, Sighting<'a>>);
 
-    /// Takes `value` into account, and says whether it changed the type.
-    pub fn observe(&mut self, value: &Value<'_>) -> bool {
-        let before = self.key_type();
-        let text = match value {
-            Value::Untyped(text) | Value::String(text) => text.trim_ascii(),
-            Value::Null | Value::Nested => return false,
-        };
-        if self.numbers.1 && !value.fits(KeyType::Number, &mut self.scratch) {
-            let is_untyped = matches!(value, Value::Untyped(_));
-            self.numbers = (false, is_untyped && looks_like_number(text));
-        }
-        if self.timestamps.1 && !value.fits(KeyType::Timestamp, &mut self.scratch) {
-            self.timestamps = (false, looks_like_date(text));
-        }
-        self.key_type() != before
-    }
-
+impl Column<'_> {
     /// The first of number, timestamp and text that fits all the values.
-    pub fn key_type(&self) -> KeyType {
-        match (self.numbers.0, self.timestamps.0) {
-            (true, _) => KeyType::Number,
-            (_, true) => KeyType::Timestamp,
+    fn key_type(&self) -> KeyType {
+        match self.0.keys().collect::<Vec<_>>()[..] {
+            [] | [Kind::Number] => KeyType::Number,
+            [Kind::Timestamp] => KeyType::Timestamp,
             _ => KeyType::Text,
         }
     }
 
-    /// Whether the values are numbers or timestamps, and not just nulls.
-    pub fn is_typed(&self) -> bool {
-        self.numbers.0 != self.timestamps.0
+    /// A value that makes text of what seems meant to be numbers, or timestamps, and what is odd.
+    fn doubt(&self) -> Option<(&Sighting<'_>, &'static str)> {
+        let has = |kind| self.0.contains_key(&kind);
+        let has_numbers = has(Kind::Number) || has(Kind::LikeNumber);
+        let has_dates = has(Kind::Timestamp) || has(Kind::LikeDate);
+        let mut doubts = (self.0.iter()).filter_map(|(kind, seen)| Some((seen, kind.doubt()?)));
+        doubts
+            .next()
+            .filter(|_| has_numbers != has_dates && !has(Kind::Text))
     }
+}
 
-    /// What all the values look like, if they are text only because of how they are written.
-    pub fn lookalike(&self) -> Option<Lookalike> {
-        match (self.key_type(), self.numbers.1, self.timestamps.1) {
-            (KeyType::Text, _, true) => Some(Lookalike::Date),
-            (KeyType::Text, true, _) => Some(Lookalike::Number),
-            _ => None,
+/// Gives a type to each key of `table` that was `asked` for without one.
+pub fn guess_types(
+    table: &mut Table,
+    asked: &[KeyRequest],
+    heads: &[Head<'_>],
+) -> Result<(), Error> {
+    let open = (0..asked.len()).filter(|&index| asked[index].key_type.is_none());
+    let mut columns: Vec<(usize, Column)> = open.map(|index| (index, Column::default())).collect();
+    for head in heads {
+        observe(table, head, &mut columns)?;
+    }
+    for (index, column) in &columns {
+        table.keys[*index].key_type = column.key_type();
+    }
+    for (index, column) in &columns {
+        if let Some((Sighting { head, at, written }, doubt)) = column.doubt() {
+            let (name, by) = (
+                &table.keys[*index].name,
+                by_with(&table.keys, *index, KeyType::Text),
+            );
+            let what = format!(
+                "`{name}` is {written}, which {doubt}, or sort the column as text with {by}"
+            );
+            return Err(head.locate(Stop::fault(*at, what)));
         }
     }
+    Ok(())
 }
 
-/// Whether `text` is a number with thousands separators, a decimal comma, a currency or a sign
-/// that accountants use.
-fn looks_like_number(text: &[u8]) -> bool {
-    let text = String::from_utf8_lossy(text);
-    let digits = text.trim_matches(|c: char| c.is_whitespace() || "$€£¥₹%+-−()".contains(c));
-    let groups: Vec<&str> = digits
-        .split([',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}'])
-        .collect();
-    // The last group may be a fraction. India groups by two.
-    let inner = groups.get(1..groups.len() - 1).unwrap_or_default();
-    let is_grouped = |group: &&str| group.len() == 3 || group.len() == 2 && digits.contains(',');
-    let is_address = groups.len() == 4 && digits.matches('.').count() == 3;
-    (groups.iter()).all(|group| !group.is_empty() && group.bytes().all(|b| b.is_ascii_digit()))
-        && (inner.is_empty() || groups[0].len() <= 3 && inner.iter().all(is_grouped))
-        && !is_address
-}
-
-/// Whether `text` has a day, a month and a year near its start, in any order.
-fn looks_like_date(text: &[u8]) -> bool {
-    const MONTHS: &str =
-        "january february march april may june july august september october november december";
-    const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday";
-    let is_among = |names: &str, word: &str| {
-        word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word))
-    };
-    let text = String::from_utf8_lossy(&text[..text.len().min(64)]).to_lowercase();
-    let words = text
-        .split(|c: char| !c.is_alphanumeric())
-        .filter(|word| !word.is_empty());
-    // For each word: M for a month's name, or else how many digits it has, or else ?.
-    let shape: String = (words.skip_while(|word| is_among(WEEKDAYS, word)).take(3))
-        .map(|word| match word.len() {
-            _ if is_among(MONTHS, word) => 'M',
-            digits @ 1..=4 if word.bytes().all(|b| b.is_ascii_digit()) => {
-                (b'0' + digits as u8) as char
+/// Adds the values in `head` to `columns`, each of which is with the index of its key.
+fn observe<'a>(
+    table: &Table,
+    head: &'a Head<'a>,
+    columns: &mut [(usize, Column<'a>)],
+) -> Result<(), Error> {
+    let mut may_be_header = table
+        .dialect
+        .as_ref()
+        .is_some_and(|dialect| dialect.header.is_none());
+    let mut scratch = Vec::new();
+    let visit = |record: Record<'_>| {
+        let may_be_header = std::mem::take(&mut may_be_header);
+        // A header that is repeated is reported as that, and must not make text of its columns.
+        if repeats_header(table, record.bytes()) {
+            return Ok(());
+        }
+        for (index, Column(seen)) in columns.iter_mut() {
+            let written = record.values().nth(*index).unwrap_or_default();
+            let value = Value::new(written, table.format, KeyType::Number);
+            if !seen.contains_key(&Kind::Text)
+                && let Some(kind) = Kind::of(&value, may_be_header, &mut scratch)
+            {
+                let at = record.start();
+                seen.entry(kind).or_insert_with(|| Sighting {
+                    head,
+                    at,
+                    written: excerpt(written),
+                });
             }
-            _ => '?',
-        })
-        .collect();
-    let has_only = |separator: char| text.matches(separator).count() == 2;
-    match shape.as_bytes() {
-        [b'1' | b'2', b'M', b'2' | b'4'] | [b'M', b'1' | b'2', b'2' | b'4'] => true,
-        [b'1' | b'2', b'1' | b'2', b'4'] => ['/', '-', '.'].into_iter().any(|s| text.contains(s)),
-        // Times and versions have these shapes too.
-        [b'1' | b'2', b'1' | b'2', b'2'] => has_only('/') || shape == "222" && has_only('.'),
-        // With the year first, only a clock of 12 hours is out of order as text.
-        [b'4', b'1' | b'2', b'1' | b'2'] => text.ends_with(" am") || text.ends_with(" pm"),
-        _ => false,
-    }
+        }
+        Ok(())
+    };
+    head.scan(table, visit).map(drop)
 }

@@ -91,9 +91,18 @@ impl<'a> Head<'a> {
             .filter(|byte| !byte.is_ascii_whitespace());
         match (marks.next()?, marks.next(), self.named_format()) {
             (b'{', Some(b'"' | b'}'), _) | (b'[', Some(b'{'), _) => Some(Format::Jsonl),
-            (b'{' | b'[', _, Some(Format::Jsonl)) => Some(Format::Jsonl),
+            (_, _, Some(Format::Jsonl)) => Some(Format::Jsonl),
             _ => Some(Format::Csv),
         }
+    }
+
+    /// Refuses text whose lines end with CR alone, since it would be read as one line.
+    pub fn check_line_endings(&self) -> Result<(), Error> {
+        let text = self.text().trim_ascii();
+        if !text.contains(&b'\n') && text.contains(&b'\r') {
+            return Err(self.locate(Stop::lone_return(0)));
+        }
+        Ok(())
     }
 
     /// Visits its whole records as those of `table`, and returns where the last one ends.

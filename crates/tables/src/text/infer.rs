@@ -7,12 +7,13 @@ use skysort_core::table::{
     is_same_name,
 };
 
-use super::csv::{Syntax, dialect};
-use super::fault::{Stop, excerpt, list};
-use super::guess::Guess;
+use super::csv::Syntax;
+use super::csv::dialect::Detector;
+use super::fault::list;
+use super::guess::guess_types;
 use super::head::Head;
 use super::json;
-use super::keys::{RowMaker, Value, by_with};
+use super::keys::RowMaker;
 use super::scanner::Record;
 use crate::{Error, Inferred};
 
@@ -32,6 +33,9 @@ pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<In
         compressed
     };
     let asked = request.keys_or_line();
+    for head in heads.iter().filter(|_| format != Format::Jsonl) {
+        head.check_line_endings()?;
+    }
     let (format, dialect) = match format {
         Format::Csv | Format::Tsv => detect_dialect(request, heads)?,
         _ => (format, None),
@@ -70,22 +74,27 @@ fn detect_dialect(
         return Err(Error::Input(format!("{what}. Leave empty files out")));
     };
     let named = request.format.or(head.named_format());
-    // Spreadsheets write tabs with quoting too, and call that CSV.
-    let tab = Syntax {
-        separator: b'\t',
-        quoting: named == Some(Format::Csv),
-    };
-    let [comma, semicolon, bar] = b",;|".map(|separator| Syntax {
+    let [comma, semicolon, bar, quoted_tab] = b",;|\t".map(|separator| Syntax {
         separator,
         quoting: true,
     });
+    let tab = Syntax {
+        quoting: false,
+        ..quoted_tab
+    };
     let syntaxes = match (request.format, named) {
         (Some(Format::Tsv), _) => &[tab][..],
-        (_, Some(Format::Tsv)) => &[tab, comma, semicolon, bar],
-        _ => &[comma, semicolon, bar, tab],
+        (_, Some(Format::Tsv)) => &[tab, quoted_tab, comma, semicolon, bar],
+        (_, Some(Format::Csv)) => &[comma, semicolon, bar, quoted_tab],
+        _ => &[comma, semicolon, bar, tab, quoted_tab],
     };
     let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
-    match dialect::detect(head.text(), head.is_last, syntaxes, &request.keys) {
+    let detector = Detector {
+        text: head.text(),
+        is_last: head.is_last,
+        syntaxes,
+    };
+    match detector.detect(&request.keys) {
         Ok((syntax, dialect)) => Ok((
             if syntax.quoting {
                 Format::Csv
@@ -161,55 +170,6 @@ fn member_names(
         })?;
     }
     Ok(names)
-}
-
-/// Gives a type to each key of `table` that was `asked` for without one.
-fn guess_types(table: &mut Table, asked: &[KeyRequest], heads: &[Head<'_>]) -> Result<(), Error> {
-    let header = (table.dialect.as_ref()).and_then(|dialect| dialect.header.clone());
-    let has_numbered_columns = table.dialect.is_some() && header.is_none();
-    let mut doubts = Vec::new();
-    for index in (0..asked.len()).filter(|&index| asked[index].key_type.is_none()) {
-        // The second guess leaves out the first record of each file, which may be a header.
-        let (mut guess, mut below_first) = (Guess::new(), Guess::new());
-        let mut decisive = None;
-        for head in heads {
-            let mut is_first = true;
-            head.scan(table, |record: Record<'_>| {
-                let written = record.values().nth(index).unwrap_or_default();
-                let value = Value::new(written, table.format, KeyType::Number);
-                let is_header = |header: &String| record.bytes().ends_with(header.as_bytes());
-                if !header.as_ref().is_some_and(is_header) && guess.observe(&value) {
-                    decisive = Some((head, record.start(), excerpt(written)));
-                }
-                if has_numbered_columns && !std::mem::take(&mut is_first) {
-                    below_first.observe(&value);
-                }
-                Ok(())
-            })?;
-        }
-        table.keys[index].key_type = guess.key_type();
-        let seems_header = guess.key_type() == KeyType::Text && below_first.is_typed();
-        let doubt = guess
-            .lookalike()
-            .map(|kind| kind.advice())
-            .or(seems_header.then_some(
-                "looks like a header. If it is, name the columns in --by rather than number them",
-            ));
-        doubts.extend(
-            doubt
-                .zip(decisive)
-                .map(|(doubt, decisive)| (index, doubt, decisive)),
-        );
-    }
-    let Some((index, doubt, (head, at, value))) = doubts.into_iter().next() else {
-        return Ok(());
-    };
-    let (name, by) = (
-        &table.keys[index].name,
-        by_with(&table.keys, index, KeyType::Text),
-    );
-    let what = format!("`{name}` is {value}, which {doubt}, or sort the column as text with {by}");
-    Err(head.locate(Stop::fault(at, what)))
 }
 
 /// The first rows of each file, and how many bytes of rows a stored byte gives.

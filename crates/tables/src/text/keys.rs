@@ -6,6 +6,7 @@ use skysort_core::records::Row;
 use skysort_core::table::{Format, Key, KeyType, Table, key};
 
 use super::csv::Field;
+use super::csv::header::repeats_header;
 use super::fault::{Stop, excerpt};
 use super::json::unescape;
 use super::scanner::Record;
@@ -102,7 +103,6 @@ impl RowMaker {
     fn misfit(&self, index: usize, written: &[u8], record: &[u8]) -> String {
         let Key { name, key_type, .. } = &self.table.keys[index];
         let value = Value::new(written, self.table.format, *key_type);
-        let header = (self.table.dialect.as_ref()).and_then(|dialect| dialect.header.as_ref());
         let shown = excerpt(written);
         let fault = match value {
             Value::Nested => {
@@ -111,7 +111,7 @@ impl RowMaker {
                      another column"
                 );
             }
-            _ if header.is_some_and(|header| record.ends_with(header.as_bytes())) => {
+            _ if repeats_header(&self.table, record) => {
                 return "the header is repeated. Remove it, or keep the files that were joined apart"
                     .to_owned();
             }

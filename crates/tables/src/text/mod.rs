@@ -15,6 +15,7 @@ mod infer;
 pub(crate) mod json;
 mod keys;
 mod lines;
+mod lookalike;
 mod scanner;
 mod source;
 mod window;

@@ -171,6 +171,26 @@ fn a_sample_shows_what_cannot_be_sorted() {
             "mixes formats: g is Parquet, and f is not",
         ),
         ("a", &[b"\n"], "empty"),
+        (
+            "a",
+            &[b"a,b\r1,\"\n\"\r"],
+            "f, line 1: lines end with CR alone",
+        ),
+        (
+            "1",
+            &[b"1,5;2\n2,5;1\n"],
+            "f, line 1: either `,` or `;` could be the separator",
+        ),
+        (
+            "a",
+            &[b"a,b\n9,\nNULL,\n10,\n"],
+            "f, line 3: `a` is `NULL`, which is text among numbers…--by a:text",
+        ),
+        (
+            "a",
+            &[b"a,b\n9,\na,b\n"],
+            "f, line 3: the header is repeated",
+        ),
         ("a", &[b"a,\""], "f, line 1: a quote is never closed"),
     ];
     for (by, files, expected) in cases {
@@ -189,6 +209,7 @@ fn ambiguous_values_are_never_guessed() {
         "$3",
         "(12)",
         "15%",
+        "１２",
     ];
     let dates = [
         "03/04/2026",

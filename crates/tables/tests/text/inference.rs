@@ -71,6 +71,13 @@ fn the_format_and_the_dialect_are_told() {
             "\"a\nz\",\"b\"\ny,1\nx,2\n",
         ),
         ("b", "B,b\n1,2\n2,1\n", "csv by b:number", "B,b\n2,1\n1,2\n"),
+        (
+            "b",
+            "\"a\"\t\"b\"\n\"\t\"\t2\n\t1\n",
+            "csv by b:number",
+            "\"a\"\t\"b\"\n\t1\n\"\t\"\t2\n",
+        ),
+        ("a", "a\nNA\nEU\n1\n", "csv by a:text", "a\n1\nEU\nNA\n"),
         ("a", "a\n2\n1\n", "csv by a:number", "a\n1\n2\n"),
         ("a", "a,b\n", "csv by a:number", "a,b\n"),
         ("2", "2;10\n1;9\n", "csv by 2:number", "1;9\n2;10\n"),

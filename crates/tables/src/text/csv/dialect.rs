@@ -1,8 +1,10 @@
 //! Telling the separator and the header from the start of a file, and the names of the keys.
 
+use std::cmp::Reverse;
+
 use skysort_core::table::{Dialect, KeyRequest, find_columns};
 
-use super::header::{Candidate, line_starts};
+use super::header::{Candidate, line_starts, resembles_row};
 use super::{Scanner, Syntax};
 use crate::text::fault::{Stop, excerpt, list};
 use crate::text::scanner::{Record, not_utf8_at};
@@ -10,130 +12,164 @@ use crate::text::scanner::{Record, not_utf8_at};
 /// How many of the records after a header are compared with it.
 const COMPARED_RECORDS: usize = 20;
 
-/// One way to read the start of a file.
-struct Reading<'a> {
-    syntax: Syntax,
-    first: Candidate<'a>,
-    names: Vec<String>,
-    /// Whether the records after the first have as many fields.
-    is_even: bool,
+/// The start of a file, which is written in one of several syntaxes.
+pub struct Detector<'a> {
+    /// Its text.
+    pub text: &'a [u8],
+    /// Whether that is all of it.
+    pub is_last: bool,
+    /// The syntaxes. Of those that fit equally well, the first is taken.
+    pub syntaxes: &'a [Syntax],
 }
 
-impl<'a> Reading<'a> {
-    fn new(text: &'a [u8], start: usize, is_last: bool, syntax: Syntax) -> Option<Self> {
-        let first = Candidate::at(text, start, is_last, syntax)?;
-        let names: Vec<String> = first.names().collect();
+impl<'a> Detector<'a> {
+    /// The file's syntax and dialect. Its header is the line that names all the `keys`. If they are
+    /// the numbers of columns, it has none.
+    pub fn detect(&self, keys: &[KeyRequest]) -> Result<(Syntax, Dialect), Stop> {
+        let numbers: Option<Vec<usize>> = keys.iter().map(|key| key.name.parse().ok()).collect();
+        if let Some(last) = numbers.and_then(|numbers| numbers.into_iter().max())
+            && let Some(row) = self.first_row(last)?
+        {
+            let names = (1..=row.width()).map(|number| number.to_string());
+            return Ok(dialect(row.syntax, None, names.collect()));
+        }
+        let headers = self
+            .syntaxes
+            .iter()
+            .filter_map(|&syntax| self.header(syntax, keys));
+        let header = self
+            .likeliest(headers)
+            .ok_or_else(|| self.no_such_column(keys))?;
+        let names: Vec<String> = header.names().collect();
+        let line = self.check(&header, &names)?;
+        Ok(dialect(header.syntax, Some(line.to_owned()), names))
+    }
+
+    /// The records that start on the first lines.
+    fn candidates(&self, syntax: Syntax) -> impl Iterator<Item = Candidate<'a>> {
+        line_starts(self.text, 0)
+            .filter_map(move |at| Candidate::at(self.text, at, self.is_last, syntax))
+    }
+
+    /// Whether the records after `first` have as many fields as it has.
+    fn is_even(&self, first: &Candidate<'a>) -> bool {
         let after = |record: &Candidate<'a>| {
-            let next = Some(record.next).filter(|&next| next < text.len())?;
-            Candidate::at(text, next, is_last, syntax)
+            let next = Some(record.next).filter(|&next| next < self.text.len())?;
+            Candidate::at(self.text, next, self.is_last, first.syntax)
         };
-        let is_even = std::iter::successors(after(&first), after)
+        let width = first.width();
+        std::iter::successors(after(first), after)
             .filter(|record| !record.bytes.trim_ascii().is_empty())
             .take(COMPARED_RECORDS)
-            .all(|record| record.names().count() == names.len());
-        Some(Self {
-            syntax,
-            first,
-            names,
-            is_even,
-        })
+            .all(|record| record.width() == width)
     }
 
-    /// Higher is likelier. Almost any text is even when it is read as one column.
-    fn likelihood(&self) -> impl Ord + use<> {
-        (self.is_even && self.names.len() > 1, self.names.len())
+    /// Whether `first` starts a table. Almost any text is even when it is read as one column.
+    fn starts_columns(&self, first: &Candidate<'a>) -> bool {
+        first.width() > 1 && self.is_even(first)
     }
 
-    fn has(&self, key: &KeyRequest) -> bool {
-        !find_columns(&self.names, &key.name).is_empty()
+    fn likeliest(&self, records: impl Iterator<Item = Candidate<'a>>) -> Option<Candidate<'a>> {
+        records.min_by_key(|record| Reverse((self.starts_columns(record), record.width())))
     }
 
-    /// Whether it is a title, which a spreadsheet has padded with empty fields.
-    fn is_padded_title(&self) -> bool {
-        self.names.len() > 2 && !self.first.resembles_row(self.names.len())
+    /// The first record, if it can be a row of at least `width` fields.
+    fn first_row(&self, width: usize) -> Result<Option<Candidate<'a>>, Stop> {
+        let rows = || {
+            let rows = self
+                .syntaxes
+                .iter()
+                .filter_map(|&syntax| self.candidates(syntax).next());
+            rows.filter(|row| row.width() >= width)
+        };
+        let mut even = rows().filter(|row| self.starts_columns(row));
+        let Some(row) = even.next() else {
+            return Ok(self.likeliest(rows()));
+        };
+        // Tabs come first only if the file is said to be TSV.
+        match even.find(|other| other.syntax.separator != row.syntax.separator) {
+            Some(other) if row.syntax.quoting => {
+                let [one, other] = [row.syntax, other.syntax].map(|s| excerpt(&[s.separator]));
+                let what = format!(
+                    "either {one} or {other} could be the separator. Add a header and name the \
+                     columns in --by, or for tabs pass --format tsv"
+                );
+                Err(Stop::fault(row.start, what))
+            }
+            _ => Ok(Some(row)),
+        }
+    }
+
+    /// The record that names all the `keys` in `syntax`. A title or a row may do so too.
+    fn header(&self, syntax: Syntax, keys: &[KeyRequest]) -> Option<Candidate<'a>> {
+        let headers = || {
+            self.candidates(syntax)
+                .filter(|record| missing(record, keys).is_empty())
+        };
+        let sound = headers().find(|record| !is_padded_title(record) && self.is_even(record));
+        sound.or_else(|| headers().next())
+    }
+
+    /// The line of `header`, which has these `names`, if it is well formed and above all rows.
+    fn check(&self, header: &Candidate<'a>, names: &[String]) -> Result<&'a str, Stop> {
+        let (text, start) = (self.text, header.start);
+        if header.syntax.find(b'\r', header.bytes).is_some() {
+            return Err(Stop::lone_return(start));
+        }
+        let mut scanner = Scanner::new(header.syntax, names, &[]);
+        scanner.scan(&text[..header.next], start, true, &mut |_: Record<'_>| {
+            Ok(())
+        })?;
+        let is_row =
+            |&at: &usize| resembles_row(text, at, self.is_last, header.syntax, names.len());
+        if let Some(at) = line_starts(text, 0)
+            .take_while(|&at| at < start)
+            .find(is_row)
+        {
+            let (row, header) = (excerpt(&text[at..]), excerpt(header.bytes));
+            let what =
+                format!("{row} looks like a row, but stands above the header {header}. Remove it");
+            return Err(Stop::fault(at, what));
+        }
+        str::from_utf8(header.bytes)
+            .map_err(|error| not_utf8_at(text, start, start + error.valid_up_to()))
+    }
+
+    fn no_such_column(&self, keys: &[KeyRequest]) -> Stop {
+        let records = self
+            .syntaxes
+            .iter()
+            .flat_map(|&syntax| self.candidates(syntax));
+        let Some(header) = self.likeliest(records.filter(|record| !is_padded_title(record))) else {
+            return Stop::fault(
+                0,
+                format!("the first {} bytes have no header", self.text.len()),
+            );
+        };
+        let advice = if !header.syntax.quoting && header.bytes.starts_with(b"\"") {
+            "TSV has no quoting: if this file has, pass --format csv"
+        } else {
+            "If that is a row and there is no header, give --by the columns' numbers, from 1"
+        };
+        let names: Vec<String> = header.names().collect();
+        let (missing, names) = (list(&missing(&header, keys)), list(&names));
+        let what = format!("no column is named {missing}. The header has {names}. {advice}");
+        Stop::fault(header.start, what)
     }
 }
 
-/// The likeliest of `readings`, and the first of those.
-fn likeliest<'r, 'a>(readings: impl Iterator<Item = &'r Reading<'a>>) -> Option<&'r Reading<'a>> {
-    readings.min_by_key(|reading| std::cmp::Reverse(reading.likelihood()))
+/// The names of those `keys` that `header` lacks.
+fn missing(header: &Candidate<'_>, keys: &[KeyRequest]) -> Vec<String> {
+    let names: Vec<String> = header.names().collect();
+    let missing = keys
+        .iter()
+        .filter(|key| find_columns(&names, &key.name).is_empty());
+    missing.map(|key| key.name.clone()).collect()
 }
 
-/// The one of `syntaxes` that the file which starts with `text` is written in, and its dialect.
-/// Its header is the line that names all the `keys`. If they are numbers, it has none.
-pub fn detect(
-    text: &[u8],
-    is_last: bool,
-    syntaxes: &[Syntax],
-    keys: &[KeyRequest],
-) -> Result<(Syntax, Dialect), Stop> {
-    let readings_at =
-        |at| (syntaxes.iter()).filter_map(move |&s| Reading::new(text, at, is_last, s));
-    let top = line_starts(text, 0).next().unwrap_or(0);
-    let first_line = text[top..]
-        .split(|&byte| byte == b'\n')
-        .next()
-        .unwrap_or(text);
-    if first_line.trim_ascii().contains(&b'\r') {
-        let what = "lines end with CR alone. Convert that to LF, for example with `tr '\\r' '\\n'`";
-        return Err(Stop::fault(top, what));
-    }
-
-    let readings: Vec<Reading> = line_starts(text, 0).flat_map(readings_at).collect();
-    let Some(usual) =
-        likeliest(readings.iter().filter(|r| !r.is_padded_title())).or(readings.first())
-    else {
-        let what = format!("no record ends in the first {} bytes", text.len());
-        return Err(Stop::fault(top, what));
-    };
-    let is_number = |key: &KeyRequest| {
-        (key.name.parse()).is_ok_and(|number: usize| (1..=usual.names.len()).contains(&number))
-    };
-    if !keys.is_empty() && keys.iter().all(is_number) {
-        let first = likeliest(readings.iter().filter(|r| r.first.start == top));
-        let chosen = first
-            .filter(|first| first.names.len() > 1 && first.is_even)
-            .unwrap_or(usual);
-        let names = (1..=chosen.names.len()).map(|number| number.to_string());
-        return Ok(dialect(chosen.syntax, None, names.collect()));
-    }
-
-    // The first line that names the keys, under each syntax: a row further down may do so too.
-    let first_naming = |&syntax: &Syntax| {
-        let is_header = |r: &&Reading| r.syntax == syntax && keys.iter().all(|key| r.has(key));
-        let mut headers = readings.iter().filter(is_header);
-        let first = headers.clone().next();
-        headers
-            .find(|r| r.is_even && !r.is_padded_title())
-            .or(first)
-    };
-    let Some(header) = likeliest(syntaxes.iter().filter_map(first_naming)) else {
-        return Err(no_such_column(usual, keys));
-    };
-    let Candidate {
-        start, bytes, next, ..
-    } = header.first;
-    let mut scanner = Scanner::new(header.syntax, &header.names, &[]);
-    scanner.scan(&text[..next], start, true, &mut |_: Record<'_>| Ok(()))?;
-    let is_row_above = |r: &&Reading| {
-        r.syntax == header.syntax
-            && r.first.start < start
-            && r.first.resembles_row(header.names.len())
-    };
-    if let Some(above) = readings.iter().find(is_row_above) {
-        let (above_header, header) = (excerpt(above.first.bytes), excerpt(bytes));
-        let what = format!(
-            "{above_header} looks like a row, but stands above the header {header}. Remove it"
-        );
-        return Err(Stop::fault(above.first.start, what));
-    }
-    let line = str::from_utf8(bytes)
-        .map_err(|error| not_utf8_at(text, start, start + error.valid_up_to()))?;
-    Ok(dialect(
-        header.syntax,
-        Some(line.to_owned()),
-        header.names.clone(),
-    ))
+/// Whether `record` is a title, which a spreadsheet has padded with empty fields.
+fn is_padded_title(record: &Candidate<'_>) -> bool {
+    record.width() > 2 && record.filled_fields() < 2
 }
 
 fn dialect(syntax: Syntax, header: Option<String>, names: Vec<String>) -> (Syntax, Dialect) {
@@ -146,17 +182,4 @@ fn dialect(syntax: Syntax, header: Option<String>, names: Vec<String>) -> (Synta
             names,
         },
     )
-}
-
-fn no_such_column(reading: &Reading<'_>, keys: &[KeyRequest]) -> Stop {
-    let missing = keys.iter().filter(|key| !reading.has(key));
-    let missing: Vec<String> = missing.map(|key| key.name.clone()).collect();
-    let advice = if !reading.syntax.quoting && reading.first.bytes.starts_with(b"\"") {
-        "TSV has no quoting: if this file has, pass --format csv"
-    } else {
-        "If that is a row and there is no header, give --by the columns' numbers, from 1"
-    };
-    let (missing, names) = (list(&missing), list(&reading.names));
-    let what = format!("no column is named {missing}. The header has {names}. {advice}");
-    Stop::fault(reading.first.start, what)
 }

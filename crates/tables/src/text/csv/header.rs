@@ -1,11 +1,12 @@
 //! The header of a file, and the title that may stand above it.
 
-use skysort_core::table::Dialect;
+use skysort_core::table::{Dialect, Table};
 
-use super::{Syntax, fields};
+use super::{Field, Syntax, fields};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::lines::without_ending;
 use crate::text::scanner::MAX_REST_BYTES;
+use crate::text::source::BOM;
 
 /// How many lines that are not blank are searched for a header. Reports seldom put ten above it.
 const SEARCHED_LINES: usize = 64;
@@ -18,7 +19,8 @@ pub struct Candidate<'a> {
     pub bytes: &'a [u8],
     /// Where the next one starts.
     pub next: usize,
-    syntax: Syntax,
+    /// How it is read.
+    pub syntax: Syntax,
 }
 
 impl<'a> Candidate<'a> {
@@ -34,17 +36,55 @@ impl<'a> Candidate<'a> {
         })
     }
 
-    /// Its fields, without spaces around them, as names of columns.
-    pub fn names(&self) -> impl Iterator<Item = String> {
-        fields(self.bytes, self.syntax.separator, self.syntax.quoting)
-            .map(|field| String::from_utf8_lossy(field.text.trim_ascii()).into_owned())
+    /// How many fields it has.
+    pub fn width(&self) -> usize {
+        self.fields().count()
     }
 
-    /// Whether it could be a row of `width` fields. A spreadsheet pads a title with empty fields.
-    pub fn resembles_row(&self, width: usize) -> bool {
-        let filled = self.names().filter(|name| !name.is_empty()).count();
-        self.names().count() == width && filled >= width.min(2)
+    /// How many of them are not blank.
+    pub fn filled_fields(&self) -> usize {
+        self.fields()
+            .filter(|field| !field.text.trim_ascii().is_empty())
+            .count()
     }
+
+    fn fields(&self) -> impl Iterator<Item = Field<'a>> {
+        fields(self.bytes, self.syntax.separator, self.syntax.quoting)
+    }
+
+    /// Its fields, without spaces around them, as names of columns.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.fields()
+            .map(|field| String::from_utf8_lossy(field.text.trim_ascii()).into_owned())
+    }
+}
+
+/// Whether the line at `start` in `text` could be a row of `width` fields. A spreadsheet pads a
+/// title with empty fields. A title's quotes need not be paired, so they do not extend the line.
+pub fn resembles_row(
+    text: &[u8],
+    start: usize,
+    is_last: bool,
+    syntax: Syntax,
+    width: usize,
+) -> bool {
+    let unquoted = Syntax {
+        quoting: false,
+        ..syntax
+    };
+    Candidate::at(text, start, is_last, unquoted).is_some_and(|line| {
+        let line = Candidate { syntax, ..line };
+        line.width() == width && line.filled_fields() >= width.min(2)
+    })
+}
+
+/// Whether `record` is the header of `table` once more, as it is in files that were joined.
+pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
+    let header = table
+        .dialect
+        .as_ref()
+        .and_then(|dialect| dialect.header.as_ref());
+    header.is_some_and(|header| record.strip_prefix(BOM).unwrap_or(record) == header.as_bytes())
 }
 
 /// Where the first lines of `text` from `next` that are not blank start.
@@ -72,12 +112,14 @@ pub fn skip(
         return Ok(Some(start));
     };
     let mut other = None;
-    for line in line_starts(text, start).filter_map(|at| Candidate::at(text, at, is_last, syntax)) {
-        if line.names().eq(dialect.names.iter().cloned()) {
-            return Ok(Some(line.next));
+    for at in line_starts(text, start) {
+        if let Some(record) = Candidate::at(text, at, is_last, syntax)
+            && record.names().eq(dialect.names.iter().cloned())
+        {
+            return Ok(Some(record.next));
         }
-        if line.resembles_row(dialect.names.len()) {
-            other = Some(line.start);
+        if resembles_row(text, at, is_last, syntax, dialect.names.len()) {
+            other = Some(at);
             break;
         }
     }

@@ -144,10 +144,12 @@ impl Scanner {
 
     #[cold]
     fn wrong_width(&self, record: &[u8], fields: usize) -> Stop {
-        let advice = match (fields > self.width, self.syntax.quoting) {
-            (true, true) => "Put quotes around a field that holds the separator",
-            (true, false) => "TSV has no quoting: if this file has, pass --format csv",
-            (false, _) => "Complete the record, or remove it",
+        let advice = if !self.syntax.quoting && record.contains(&b'"') {
+            "TSV has no quoting: if this file has, pass --format csv"
+        } else if fields > self.width && self.syntax.quoting {
+            "Put quotes around a field that holds the separator"
+        } else {
+            "Correct the record, or remove it"
         };
         let (width, record) = (self.width, excerpt(record));
         let plural = if fields == 1 { "" } else { "s" };
