@@ -4,7 +4,9 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
-use crate::{demo, deploy, generate, job, local_cloud, report, simulate, sort, status, verify};
+use crate::{
+    cat, demo, deploy, generate, job, local_cloud, report, simulate, sort, status, verify,
+};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -36,9 +38,8 @@ enum Command {
     Gen(generate::Generate),
     /// Read a result again, and check its order, count and checksum
     Verify(verify::Verify),
-    /// Write a result's records to standard output, in order
-    #[command(after_help = "Example:\n  skysort cat s3://lake/sorted/ | head -c 1000 | xxd -c 100")]
-    Cat(job::Job),
+    /// Write a result's records to standard output, in order, or those of some keys
+    Cat(cat::Cat),
     /// Say how far a job has come, and what it has cost
     Status(status::Status),
     /// Draw a job as one HTML page: where its time went, its incidents and its bill
@@ -90,7 +91,7 @@ impl Cli {
             Command::Sort(sort) => block_on(sort.run(adviser)),
             Command::Gen(generate) => block_on(generate.run()),
             Command::Verify(verify) => block_on(verify.run()),
-            Command::Cat(job) => block_on(job.cat()),
+            Command::Cat(cat) => block_on(cat.run()),
             Command::Status(status) => block_on(status.run(adviser)),
             Command::Report(report) => block_on(report.run()),
             Command::Cancel(job) => block_on(job.cancel()),

@@ -17,6 +17,13 @@ const CLOUD: &str =
 const INPUT: &str = "s3://demo/raw/";
 const OUTPUT: &str = "s3://demo/sorted/";
 const SIZE: &str = "600MB";
+/// Users are numbered at random below ten billion, so `cat` prints a handful of clicks.
+const TABLE_COMMANDS: [&str; 4] = [
+    "gen s3://demo/clicks/ --size 200MB --format jsonl --compress gzip --keys hot",
+    "sort s3://demo/clicks/ s3://demo/by-user/ --by user_id,ts:desc --to parquet",
+    "verify s3://demo/by-user/ --input s3://demo/clicks/",
+    "cat s3://demo/by-user/ --through 60000",
+];
 
 const EXAMPLES: &str = "\
 Example:
@@ -72,6 +79,13 @@ impl Demo {
         run(env, "status", &[OUTPUT]).await?;
         if let Some(file) = &self.report {
             run(env, "report", &[OUTPUT, "--out", file]).await?;
+        }
+        println!(
+            "\nNow a table: a week of clicks in gzip JSON Lines becomes Parquet, by user and time."
+        );
+        for line in TABLE_COMMANDS {
+            let words: Vec<_> = line.split(' ').collect();
+            run(env, words[0], &words[1..]).await?;
         }
         println!(
             "\nThe demo passed. The prices above are AWS's for the same use; nothing was spent."

@@ -44,6 +44,8 @@ pub struct Sweep {
     pub bytes: u64,
     #[serde(flatten)]
     pub totals: Totals,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dropped: Option<Totals>,
     pub seconds: f64,
     #[serde(flatten)]
     pub bill: Bill,
@@ -233,7 +235,7 @@ fn table_keys(table: &Table, keys: &[Vec<u8>]) -> String {
 }
 
 /// Some keys: as text if that is what they all are, and otherwise in hexadecimal.
-pub fn keys(keys: &[Vec<u8>]) -> String {
+fn keys(keys: &[Vec<u8>]) -> String {
     const SHOWN_BYTES: usize = 24;
     let is_text = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
     let all_text = keys.iter().flatten().all(is_text);

@@ -13,7 +13,7 @@ use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, ErrorKind, Inputs, Location, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
 
-pub use self::table::TableFlags;
+pub use self::table::{FormatName, TableFlags, compression};
 use crate::interrupt;
 use crate::progress::Display;
 

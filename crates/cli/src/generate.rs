@@ -3,20 +3,23 @@
 use anstream::println;
 use clap::{Args, ValueHint};
 use skysort_core::records::Keys;
-use skysort_engine::{GenerateRequest, Location};
+use skysort_core::table::{Compression, Format};
+use skysort_engine::{Content, Error, ErrorKind, GenerateRequest, Location};
 use skysort_units::parse_size;
 
 use crate::figures::{self, Bill};
-use crate::flags::{self, AccessFlags, LayoutFlags, WorkerFlags, parse_positive_size};
+use crate::flags::{self, AccessFlags, FormatName, LayoutFlags, WorkerFlags, parse_positive_size};
 use crate::human;
 use crate::progress::{Display, Work};
 
 const EXAMPLES: &str = "\
 Examples:
+  skysort gen clicks/ --size 1GB --format jsonl --compress gzip
   skysort gen records/ --size 1GB
   skysort gen s3://lake/raw/ --size 1TB --keys zipf --seed 7
 
-`hot` gives 30% of the records one key, `few` has 10,000 keys, and `clickstream` is lines of text.";
+A table holds a week of clicks, and --keys shapes their user_id. Its size is that of the text before compression.
+`hot` gives 30% of the records one key, `few` has 10,000 keys, and `clickstream` makes fixed-width records text.";
 
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
@@ -27,6 +30,12 @@ pub struct Generate {
     /// How much to make, such as 10GB
     #[arg(long, value_parser = parse_size)]
     size: u64,
+    /// Fixed-width records, or a table of clicks
+    #[arg(long, default_value = "fixed")]
+    format: FormatName,
+    /// How a table is compressed [default: zstd for Parquet, else none]
+    #[arg(long, value_name = "CODEC", value_parser = flags::compression())]
+    compress: Option<Compression>,
     /// How the keys are distributed
     #[arg(long, default_value = "uniform", value_parser = flags::keys())]
     keys: Keys,
@@ -50,8 +59,8 @@ pub struct Generate {
 impl Generate {
     pub async fn run(self) -> anyhow::Result<()> {
         let request = GenerateRequest {
+            content: self.content()?,
             output: self.output,
-            layout: self.layout.layout()?,
             bytes: self.size,
             keys: self.keys,
             seed: self.seed,
@@ -66,6 +75,7 @@ impl Generate {
                 files: made.files as usize,
                 bytes: made.bytes,
                 totals: made.totals,
+                dropped: None,
                 seconds: made.seconds,
                 bill,
             });
@@ -80,5 +90,22 @@ impl Generate {
         );
         println!("Checksum: {}", made.totals.checksum);
         Ok(())
+    }
+
+    fn content(&self) -> Result<Content, Error> {
+        let Some(format) = self.format.of_table() else {
+            return match self.compress {
+                Some(_) => {
+                    Err(ErrorKind::Usage.error("--compress is for tables: pass --format too"))
+                }
+                None => self.layout.layout().map(Content::Records),
+            };
+        };
+        self.layout.refuse_beside("this --format")?;
+        let usual = match format {
+            Format::Parquet => Compression::Zstd,
+            _ => Compression::None,
+        };
+        Ok(Content::Clicks(format, self.compress.unwrap_or(usual)))
     }
 }

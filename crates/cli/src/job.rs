@@ -1,4 +1,4 @@
-//! The arguments that name a job, and the commands that need no others: `cat`, `cancel` and `clean`.
+//! The arguments that name a job, and the commands that need no others: `cancel` and `clean`.
 
 use anstream::println;
 use clap::{Args, ValueHint};
@@ -24,15 +24,6 @@ impl Job {
         let display = Display::new(Work::Sort, &self.output);
         let client = self.access.client(WorkerFlags::default(), display)?;
         Ok((client, self.output))
-    }
-
-    pub async fn cat(self) -> anyhow::Result<()> {
-        let (client, output) = self.open()?;
-        match client.cat(&output, tokio::io::stdout()).await {
-            // The reader has all that it wants, as `head` soon does.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-            result => Ok(result?),
-        }
     }
 
     pub async fn cancel(self) -> anyhow::Result<()> {

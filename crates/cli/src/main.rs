@@ -1,6 +1,7 @@
 //! The `skysort` binary: the driver, the worker and the stand-in cloud in one program.
 
 mod advice;
+mod cat;
 mod command;
 mod demo;
 mod deploy;

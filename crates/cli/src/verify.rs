@@ -51,6 +51,7 @@ impl Verify {
                 files: manifest.files.len(),
                 bytes: manifest.bytes,
                 totals: manifest.totals(),
+                dropped: manifest.dropped,
                 seconds: verified.seconds,
                 bill,
             });
@@ -71,6 +72,10 @@ impl Verify {
             "They are in order, and their count and checksum ({}) match {against}.",
             manifest.checksum
         );
+        if let Some(dropped) = manifest.dropped {
+            let dropped = human::count(dropped.records, "record");
+            println!("No key repeats. The input had {dropped} more, which --unique left out.");
+        }
         Ok(())
     }
 }

@@ -128,6 +128,17 @@ pub struct ScanTask {
     pub result: Option<Ties>,
 }
 
+impl ScanTask {
+    /// How much of its first and last key the summary of a result's file has. That is more than
+    /// the manifest has, and little enough for a reply to hold hundreds.
+    pub const KEY_BYTES: usize = 4 << 10;
+
+    /// Whether no key may occur twice.
+    pub fn is_unique(&self) -> bool {
+        self.result.is_some_and(|ties| ties.unique)
+    }
+}
+
 impl Work {
     /// The series that its cells are stored in, if they are stored.
     pub fn series(&self) -> Option<Series> {

@@ -14,8 +14,8 @@ pub mod store;
 pub mod worker;
 
 pub use driver::{
-    Check, Client, Environment, Event, Fleet, GenerateRequest, Generated, JobHandle, Preview,
-    Progress, Settings, SortRequest, Sorted, State, Status, Verified,
+    Check, Client, Content, Environment, Event, Fleet, GenerateRequest, Generated, JobHandle,
+    KeyBounds, Preview, Progress, Settings, SortRequest, Sorted, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
 pub use store::Location;

@@ -4,21 +4,26 @@
 //! - [`align`] moves the ends of a split to where a file can be divided, and a [`Decoder`] turns
 //!   what lies between them into [rows](skysort_core::records::Row).
 //! - A [`Converter`] gives a row the form that the result has, and an [`Encoder`] writes a file.
+//! - [`write_clicks`] makes test data, and [`print()`] shows a result as text.
 
 mod decoder;
 mod encoder;
 mod error;
+mod generate;
 mod infer;
 mod io;
 mod parquet;
+mod print;
 mod text;
 
 pub use decoder::{Decoder, align};
 pub use encoder::{Converter, Encoder};
 pub use error::Error;
+pub use generate::{clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer};
 pub use io::{File, Rows};
 pub use parquet::{Profiler, columns, merge_profiles};
+pub use print::print;
 
 /// The largest record of the input, in bytes.
 pub const MAX_RECORD_BYTES: usize = 2 << 20;

@@ -8,8 +8,9 @@ use skysort_core::input::Waivers;
 use skysort_core::names::{JobId, Series};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
-use skysort_core::records::{Generator, Keys, Layout, Summary, Totals};
+use skysort_core::records::{Generator, Keys, Layout, RowEstimate, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
+use skysort_core::table::{Compression, Format, Table};
 use skysort_core::task::Work;
 use tokio::time::Instant;
 
@@ -29,9 +30,10 @@ const MOST_FILES: u32 = 100_000_000;
 pub struct GenerateRequest {
     /// An empty folder, or one that holds part of the same data.
     pub output: Location,
-    /// The records' layout.
-    pub layout: Layout,
-    /// Their size in all, which is rounded down to whole records.
+    /// What the records are.
+    pub content: Content,
+    /// Their size in all, which is rounded down to whole records. Of clicks it is about that of
+    /// their text, and for Parquet that of CSV.
     pub bytes: u64,
     /// The distribution of their keys.
     pub keys: Keys,
@@ -39,6 +41,45 @@ pub struct GenerateRequest {
     pub seed: u64,
     /// The size of each file, if the planner is not to choose.
     pub file_bytes: Option<u64>,
+}
+
+/// The kinds of test data.
+#[derive(Clone, Copy, Debug)]
+pub enum Content {
+    /// Fixed-width records.
+    Records(Layout),
+    /// A table of clicks.
+    Clicks(Format, Compression),
+}
+
+impl Content {
+    fn layout(self) -> Layout {
+        match self {
+            Self::Records(layout) => layout,
+            Self::Clicks(..) => RowEstimate::default().into(),
+        }
+    }
+
+    fn table(self) -> Option<Table> {
+        match self {
+            Self::Records(_) => None,
+            Self::Clicks(format, compression) => {
+                Some(skysort_tables::clicks_table(format, compression))
+            }
+        }
+    }
+
+    fn record_bytes(self) -> u64 {
+        match self {
+            Self::Records(layout) => layout.unit(),
+            Self::Clicks(format, _) => Generator::click_bytes(format),
+        }
+    }
+
+    /// The size of the whole records in `bytes`.
+    fn floor(self, bytes: u64) -> u64 {
+        bytes - bytes % self.record_bytes()
+    }
 }
 
 /// Data that has been made.
@@ -64,12 +105,15 @@ impl Client {
 
     async fn generate_all(&self, request: &GenerateRequest) -> Result<Generated> {
         let started = Instant::now();
-        let (layout, bytes) = (request.layout, request.layout.floor(request.bytes));
+        let content = request.content;
+        let layout = content.layout();
+        let table = content.table();
+        let bytes = content.floor(request.bytes);
         if bytes == 0 {
             return Err(ErrorKind::Usage.error(format!(
                 "a size of {} is less than one record of {} bytes",
                 request.bytes,
-                layout.record_size()
+                content.record_bytes()
             )));
         }
         let access = self.access(&request.output, &[]).await?;
@@ -85,9 +129,12 @@ impl Client {
         let generator = Generator {
             keys: request.keys,
             seed: request.seed,
-            records: layout.count(bytes),
+            records: bytes / content.record_bytes(),
         };
-        let job = name_of(&(generator, layout, files));
+        let job = match &table {
+            Some(table) => name_of(&(generator, table, files)),
+            None => name_of(&(generator, layout, files)),
+        };
 
         let output = access.output();
         let prefix = Series::Generated.prefix(job);
@@ -109,7 +156,7 @@ impl Client {
             job,
             generation: None,
             layout,
-            table: None,
+            table: table.clone(),
             memory_bytes: fleet.platform.memory_bytes,
             workers,
             steps: &[step],
@@ -124,14 +171,20 @@ impl Client {
         // A summary that is not known, because a worker's reply was lost, is in the file's label.
         let summary = async |cell| match known.get(&cell) {
             Some(summary) => Ok(summary.clone()),
-            None => labelled(&output.store, &Series::Generated.name(job, cell)).await,
+            None => {
+                labelled(
+                    &output.store,
+                    &Series::Generated.file_name(job, cell, table.as_ref()),
+                )
+                .await
+            }
         };
         let summaries = try_join_all((0..files).map(summary)).await?;
         let totals = summaries.iter().map(|summary| summary.totals).sum();
         output.store.tidy(&prefix).await?;
         Ok(Generated {
             files,
-            bytes,
+            bytes: summaries.iter().map(|it| it.file_bytes(&layout)).sum(),
             totals,
             seconds: ledger.seconds(),
             bill: ledger.bill(),
@@ -149,12 +202,14 @@ async fn labelled(store: &Store, name: &str) -> Result<Summary> {
 }
 
 fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
-    let (layout, bytes) = (request.layout, request.layout.floor(request.bytes));
-    let budget = Budget::new(layout, platform.memory_bytes);
-    let most_bytes = |at_once| layout.floor(budget.run_bytes(at_once));
+    let content = request.content;
+    let record_bytes = content.record_bytes();
+    let bytes = content.floor(request.bytes);
+    let budget = Budget::new(content.layout(), platform.memory_bytes);
+    let most_bytes = |at_once| content.floor(budget.run_bytes(at_once));
     let files = match request
         .file_bytes
-        .map(|file_bytes| layout.fit(file_bytes).min(bytes))
+        .map(|file_bytes| content.floor(file_bytes).clamp(record_bytes, bytes))
     {
         _ if platform.memory_bytes < Budget::MIN_MEMORY_BYTES || most_bytes(2) == 0 => {
             Err(PlanError::Memory {
@@ -169,12 +224,12 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
         Some(file_bytes) => Ok(bytes.div_ceil(file_bytes)),
         None => Ok(planner::sweep(platform, bytes, most_bytes(2)).into()),
     };
-    let files = files?.min(layout.count(bytes));
+    let files = files?.min(bytes / record_bytes);
     let too_many = || {
         ErrorKind::Usage
             .error(format!("that would make {files} files"))
             .with_remedy(Remedy::FileSizeAtLeast(
-                bytes / u64::from(MOST_FILES) + layout.record_size() as u64,
+                bytes / u64::from(MOST_FILES) + record_bytes,
             ))
     };
     u32::try_from(files)

@@ -27,9 +27,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+pub use cat::KeyBounds;
 use environment::Host;
 pub use environment::{Environment, Fleet};
-pub use generate::{GenerateRequest, Generated};
+pub use generate::{Content, GenerateRequest, Generated};
 pub use manage::{JobHandle, State, Status};
 use output::Output;
 use skysort_core::cost::Bill;

@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
-use skysort_core::formats::manifest::{File, Manifest};
+use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece, Selection};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
-use skysort_core::records::{Layout, Summary, Totals};
+use skysort_core::records::{Summary, Ties, Totals};
 use skysort_core::step::{Kind, Span, Step};
+use skysort_core::table::Table;
 use skysort_core::task::{ScanTask, Work};
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ use super::ledger::Ledger;
 use super::output::Output;
 use super::run::Run;
 use super::{Check, Client, Fleet};
-use crate::error::{ErrorKind, Result};
+use crate::error::{Error, ErrorKind, Result};
 use crate::store::{Location, Store};
 use crate::worker::list::Inputs;
 
@@ -36,6 +37,10 @@ pub struct Verified {
 
 /// Records to read and summarize.
 struct Scan<'a> {
+    /// The table that they are, if any.
+    table: Option<Table>,
+    /// What was done about equal keys, if they are a result.
+    result: Option<Ties>,
     cells: u32,
     /// Of all the cells.
     weight: u64,
@@ -72,6 +77,8 @@ impl Client {
 
             let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
             let scan = Scan {
+                table: manifest.table.as_ref().map(Table::of_result),
+                result: Some(manifest.ties),
                 cells: parts.len() as u32,
                 weight: Input::new(&parts).weight(),
                 select: &|cells| {
@@ -79,14 +86,13 @@ impl Client {
                     Selection::new(output.url(), parts.iter().map(whole).collect())
                 },
             };
-            let found = self
-                .scan(&fleet, &output.store, layout, scan, &mut ledger)
-                .await?;
-            manifest
-                .files
-                .iter()
-                .zip(&found)
-                .try_for_each(|(file, found)| compare(&output.store, file, found))?;
+            let found = self.scan(&fleet, &output.store, &manifest, scan, &mut ledger);
+            let found = found.await.map_err(|error| match error.kind() {
+                // To the workers, a file that they cannot decode is bad input.
+                ErrorKind::Input => ErrorKind::Damaged.error(error),
+                _ => error,
+            })?;
+            compare_all(&output.store, &manifest, &found)?;
 
             if let Some((folder, files)) = input {
                 ledger.check = Some(Check::Input);
@@ -100,20 +106,16 @@ impl Client {
                 let splits =
                     input.splits(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
                 let scan = Scan {
+                    table: manifest.table.clone(),
+                    result: None,
                     cells: splits.count(),
                     weight: input.weight(),
                     select: &|cells| splits.select(&folder, cells),
                 };
                 let found = self
-                    .scan(&fleet, &output.store, layout, scan, &mut ledger)
+                    .scan(&fleet, &output.store, &manifest, scan, &mut ledger)
                     .await?;
-                let read: Totals = found.iter().map(|summary| summary.totals).sum();
-                if read != manifest.totals() {
-                    return Err(ErrorKind::Damaged.error(format!(
-                        "the result has {}, but the input has {read}",
-                        manifest.totals()
-                    )));
-                }
+                compare_input(&manifest, found.iter().map(|it| it.totals).sum())?;
             }
             Ok(Verified {
                 manifest,
@@ -129,7 +131,7 @@ impl Client {
         &self,
         fleet: &Fleet,
         store: &Store,
-        layout: Layout,
+        manifest: &Manifest,
         scan: Scan<'_>,
         ledger: &mut Ledger,
     ) -> Result<Vec<Summary>> {
@@ -142,6 +144,8 @@ impl Client {
             .into());
         }
         let Scan {
+            table,
+            result,
             cells,
             weight,
             select,
@@ -150,8 +154,8 @@ impl Client {
         let work = |span: &Span| {
             Work::Scan(ScanTask {
                 splits: select(span.cells.clone()),
-                profile: None,
-                result: None,
+                profile: manifest.profile.clone(),
+                result,
             })
         };
         let workers = self.most_workers(&fleet.platform);
@@ -161,8 +165,8 @@ impl Client {
             output: store,
             job,
             generation: None,
-            layout,
-            table: None,
+            layout: manifest.layout,
+            table,
             memory_bytes,
             workers,
             steps,
@@ -199,9 +203,61 @@ pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFil
     Ok((manifest, files))
 }
 
+/// Fails unless what was `found` in the files is what the `manifest` says, and each follows the one before.
+fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<()> {
+    for (file, found) in manifest.files.iter().zip(found) {
+        compare(store, file, found)?;
+        if let Some(encoded) = &found.encoded {
+            compare_bytes(store, file, encoded.crc32)?;
+        }
+    }
+    for (file, pair) in manifest.files.iter().skip(1).zip(found.windows(2)) {
+        let (before, first) = (&pair[0].last_key, &pair[1].first_key);
+        let repeats = before == first && first.len() < ScanTask::KEY_BYTES;
+        if before > first || (repeats && manifest.ties.unique) {
+            return Err(damaged(store, file, "record 0 is out of order"));
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless the records that the job kept and dropped add up to those `read` from the input.
+fn compare_input(manifest: &Manifest, read: Totals) -> Result<()> {
+    let sorted: Totals = manifest
+        .dropped
+        .into_iter()
+        .chain([manifest.totals()])
+        .sum();
+    if sorted == read {
+        return Ok(());
+    }
+    let what = match manifest.dropped {
+        Some(_) => "the result and what it left out have",
+        None => "the result has",
+    };
+    Err(ErrorKind::Damaged.error(format!("{what} {sorted}, but the input has {read}")))
+}
+
+/// Fails unless `crc32` is the one that the manifest has for the bytes of a file.
+pub(super) fn compare_bytes(store: &Store, file: &File, crc32: u32) -> Result<()> {
+    match file.crc32 == Some(crc32) {
+        true => Ok(()),
+        false => Err(damaged(
+            store,
+            file,
+            "its CRC-32 is not that in the manifest",
+        )),
+    }
+}
+
 /// Fails unless what was `found` in a file is what the manifest says.
 pub(super) fn compare(store: &Store, file: &File, found: &Summary) -> Result<()> {
     let listed = file.summary();
+    let mut found = Summary {
+        encoded: None,
+        ..found.clone()
+    };
+    found.clip(KEY_BYTES);
     let fault = match found.disorder {
         Some(record) => format!("record {record} is out of order"),
         None if found.totals != listed.totals => {
@@ -210,10 +266,14 @@ pub(super) fn compare(store: &Store, file: &File, found: &Summary) -> Result<()>
                 found.totals, listed.totals
             )
         }
-        None if *found != listed => {
+        None if found != listed => {
             "its first and last keys are not those in the manifest".to_owned()
         }
         None => return Ok(()),
     };
-    Err(ErrorKind::Damaged.error(format!("{}: {fault}", store.url(&file.path))))
+    Err(damaged(store, file, &fault))
+}
+
+fn damaged(store: &Store, file: &File, fault: &str) -> Error {
+    ErrorKind::Damaged.error(format!("{}: {fault}", store.url(&file.path)))
 }

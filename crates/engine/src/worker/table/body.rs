@@ -21,6 +21,8 @@ pub(super) struct Download {
     buffer: Option<BytesMut>,
     /// What is left to read in `buffer`.
     unread: Range<usize>,
+    /// Of what has arrived, if anyone wants it.
+    pub crc: Option<crc32fast::Hasher>,
 }
 
 impl Download {
@@ -30,6 +32,7 @@ impl Download {
             outbox,
             buffer: None,
             unread: 0..0,
+            crc: None,
         }
     }
 
@@ -54,6 +57,9 @@ impl Download {
         match self.chunks.wait()? {
             Arrival::Chunk { buffer, bytes, .. } => {
                 self.outbox.advance(bytes as u64);
+                if let Some(crc) = &mut self.crc {
+                    crc.update(&buffer[..bytes]);
+                }
                 self.buffer = Some(buffer);
                 self.unread = 0..bytes;
                 Ok(None)

@@ -115,6 +115,16 @@ impl TableReader {
         })
     }
 
+    /// Starts a CRC-32 of the stored bytes of the splits that follow.
+    pub fn begin_crc(&mut self) {
+        self.download.crc = Some(crc32fast::Hasher::new());
+    }
+
+    /// That CRC-32.
+    pub fn end_crc(&mut self) -> u32 {
+        self.download.crc.take().unwrap_or_default().finalize()
+    }
+
     /// Tells bad input from a misread, after `range` of `file` could not be decoded. Its bytes had
     /// not been checked yet, so it is decoded again from reads that can be trusted.
     fn blame(&mut self, file: &Arc<dyn File>, range: Range<u64>) -> Stop {

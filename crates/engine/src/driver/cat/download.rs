@@ -1,0 +1,145 @@
+//! Reading the files of a result on many connections, and checking them against the manifest.
+
+use std::ops::Range;
+
+use futures::{Stream, StreamExt, stream};
+use skysort_core::formats::manifest::File;
+use skysort_core::records::{Layout, Summary};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::held::Held;
+use crate::driver::verify::{compare, compare_bytes};
+use crate::error::{ErrorKind, Result};
+use crate::store::{END, READS_OF_DAMAGE, Store};
+
+/// The size of one read. At 80 ms a round trip, one stream of these carries up to 100 MB/s.
+const CHUNK_BYTES: u64 = 8 << 20;
+/// How many reads are under way, or waiting for their turn to be checked.
+const READ_AHEAD: usize = 32;
+
+/// A stretch of a file, which is whole records if they have a fixed width.
+pub(super) struct Chunk {
+    bytes: Vec<u8>,
+    evidence: Evidence,
+}
+
+/// What some bytes are checked by: fixed-width records by their summary, and a table by its CRC-32.
+#[derive(Default)]
+struct Evidence {
+    summary: Summary,
+    crc: crc32fast::Hasher,
+}
+
+impl Chunk {
+    fn new(layout: &Layout, mut bytes: Vec<u8>) -> Self {
+        bytes.truncate(layout.floor(bytes.len() as u64) as usize);
+        let mut evidence = Evidence::default();
+        match layout.is_fixed() {
+            true => evidence.summary.absorb(layout, &bytes),
+            false => evidence.crc.update(&bytes),
+        }
+        Self { bytes, evidence }
+    }
+
+    /// Adds it to the end of a file, of which so much is `held`, with this `evidence`.
+    fn append_to(self, held: &mut Held, evidence: &mut Evidence) -> Result<()> {
+        evidence.summary.append(&self.evidence.summary);
+        evidence.crc.combine(&self.evidence.crc);
+        Ok(held.push(self.bytes)?)
+    }
+}
+
+fn ranges(layout: &Layout, file: &File) -> impl Iterator<Item = Range<u64>> + use<> {
+    let step = layout.fit(CHUNK_BYTES);
+    let end = file.bytes;
+    let starts = (0..end).step_by(step as usize);
+    starts.map(move |start| start..end.min(start + step))
+}
+
+/// The chunks of all the `files`, in order.
+pub(super) fn read_ahead(
+    store: &Store,
+    layout: Layout,
+    files: &[File],
+) -> impl Stream<Item = Result<Chunk>> + Unpin {
+    let chunks = files
+        .iter()
+        .flat_map(move |file| ranges(&layout, file).map(|range| (file.path.clone(), range)));
+    let read = move |(name, range): (String, Range<u64>)| {
+        let store = store.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let bytes = store.open(&name, range, None).await?.read_to_end().await?;
+            Ok(Chunk::new(&layout, bytes))
+        }))
+    };
+    let joined = stream::iter(chunks).map(read).buffered(READ_AHEAD);
+    joined.map(|joined| joined.map_err(|panic| ErrorKind::Io.error(panic))?)
+}
+
+/// The bytes of `file`, which are the next of the `chunks`. If they differ from the manifest they
+/// may have been damaged on the way, so the file is read again, in one request.
+pub(super) async fn gather(
+    store: &Store,
+    layout: Layout,
+    file: &File,
+    chunks: impl Stream<Item = Result<Chunk>> + Unpin,
+) -> Result<Held> {
+    let check = |evidence: &Evidence| match layout.is_fixed() {
+        true => compare(store, file, &evidence.summary),
+        false => compare_bytes(store, file, evidence.crc.clone().finalize()),
+    };
+    let mut held = Held::new(store.url(&file.path));
+    let mut evidence = Evidence::default();
+    let mut chunks = chunks.take(ranges(&layout, file).count());
+    while let Some(chunk) = chunks.next().await {
+        chunk?.append_to(&mut held, &mut evidence)?;
+    }
+    for _ in 1..READS_OF_DAMAGE {
+        let Err(error) = check(&evidence) else {
+            break;
+        };
+        tracing::warn!(%error, "reading the file again");
+        held = Held::new(store.url(&file.path));
+        evidence = Evidence::default();
+        let mut reader = store.open(&file.path, 0..END, None).await?;
+        while let size @ 1.. = reader.remaining().min(layout.fit(CHUNK_BYTES)) {
+            let mut bytes = vec![0; size as usize];
+            reader.read_exact(&mut bytes).await?;
+            Chunk::new(&layout, bytes).append_to(&mut held, &mut evidence)?;
+        }
+    }
+    check(&evidence).map(|()| held)
+}
+
+#[cfg(test)]
+mod tests {
+    use skysort_core::records::RowEstimate;
+
+    use super::*;
+
+    /// With a step back at a seam and inside a chunk.
+    #[test]
+    fn a_file_in_chunks_has_the_evidence_of_the_whole() {
+        let evidence = |layout: Layout, bytes: &[u8], chunk_bytes| {
+            let mut held = Held::new(String::new());
+            let mut evidence = Evidence::default();
+            for chunk in bytes.chunks(chunk_bytes) {
+                let chunk = Chunk::new(&layout, chunk.to_vec());
+                chunk.append_to(&mut held, &mut evidence).unwrap();
+            }
+            evidence
+        };
+        for step_back in [None, Some(90), Some(91)] {
+            let key = |number| if Some(number) == step_back { 0 } else { number };
+            let bytes: Vec<u8> = (0..120).flat_map(|number| [key(number); 100]).collect();
+            let summary = evidence(Layout::default(), &bytes, 300).summary;
+            assert_eq!(
+                summary,
+                evidence(Layout::default(), &bytes, bytes.len()).summary
+            );
+            assert_eq!(summary.disorder, step_back.map(u64::from));
+            let crc = evidence(RowEstimate::default().into(), &bytes, 300).crc;
+            assert_eq!(crc.finalize(), crc32fast::hash(&bytes));
+        }
+    }
+}

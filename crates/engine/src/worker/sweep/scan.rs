@@ -1,0 +1,136 @@
+//! Reading splits to summarize them, for `verify`.
+//!
+//! A misread here can only make a comparison fail, so the evidence of a split is not needed.
+
+use std::collections::BTreeMap;
+
+use skysort_core::records::{Encoded, Layout, Row, Summary, Totals};
+use skysort_core::table::Table;
+use skysort_core::task::{ScanTask, Stop};
+use skysort_tables::Converter;
+
+use crate::worker::invocation::{Invocation, compute};
+use crate::worker::outbox::{Cell, Outbox};
+use crate::worker::pieces::{self, Chunks};
+use crate::worker::stop::table_stop;
+use crate::worker::table::read::TableReader;
+
+/// In a result that was to have each key once, a repeated key counts as out of order.
+pub(in crate::worker) async fn scan(
+    invocation: &Invocation,
+    task: &ScanTask,
+    outbox: Outbox,
+) -> Result<(), Stop> {
+    match &invocation.task.context.table {
+        Some(table) => scan_table(invocation, table, task, outbox).await,
+        None => scan_fixed(invocation, task, outbox).await,
+    }
+}
+
+async fn scan_fixed(invocation: &Invocation, task: &ScanTask, outbox: Outbox) -> Result<(), Stop> {
+    let (_download, mut chunks) = pieces::read(invocation, &outbox, &task.splits, u64::MAX).await?;
+    let layout = invocation.layout;
+    let unique = task.is_unique();
+    send_each(invocation, outbox.clone(), move || {
+        summarize_records(&layout, unique, &mut chunks, &outbox)
+    })
+    .await
+}
+
+async fn scan_table(
+    invocation: &Invocation,
+    table: &Table,
+    task: &ScanTask,
+    outbox: Outbox,
+) -> Result<(), Stop> {
+    let (_download, mut reader) = TableReader::open(invocation, &outbox, &task.splits).await?;
+    let mut converter = Converter::new(table, task.profile.as_ref()).map_err(table_stop)?;
+    let unique = task.is_unique();
+    let key_bytes = task.result.map_or(0, |_| ScanTask::KEY_BYTES);
+    send_each(invocation, outbox, move || {
+        let mut summary = summarize_rows(unique, &mut reader, &mut converter)?;
+        summary.clip(key_bytes);
+        Ok(summary)
+    })
+    .await
+}
+
+/// Sends for each cell of the task the summary of the `next` split.
+async fn send_each(
+    invocation: &Invocation,
+    outbox: Outbox,
+    mut next: impl FnMut() -> Result<Summary, Stop> + Send + 'static,
+) -> Result<(), Stop> {
+    let mut cells = invocation.task.cells.clone();
+    compute(move || {
+        cells.try_for_each(|number| {
+            outbox.send(Cell {
+                number,
+                object: None,
+                summary: Some(next()?),
+            })
+        })
+    })
+    .await
+}
+
+fn summarize_records(
+    layout: &Layout,
+    unique: bool,
+    chunks: &mut Chunks,
+    outbox: &Outbox,
+) -> Result<Summary, Stop> {
+    let mut summaries = BTreeMap::<u64, Summary>::new();
+    chunks.split(|offset, chunk| {
+        let summary = summaries.entry(offset).or_default();
+        if unique {
+            for record in layout.records(chunk) {
+                note_repeat(summary, layout.key(record));
+                summary.push(layout.key(record), Totals::of(record));
+            }
+        } else {
+            summary.absorb(layout, chunk);
+        }
+        outbox.advance(chunk.len() as u64);
+        Ok(())
+    })?;
+    let mut summary = Summary::default();
+    for next in summaries.values() {
+        if unique {
+            note_repeat(&mut summary, &next.first_key);
+        }
+        summary.append(next);
+    }
+    Ok(summary)
+}
+
+fn summarize_rows(
+    unique: bool,
+    reader: &mut TableReader,
+    converter: &mut Converter,
+) -> Result<Summary, Stop> {
+    let mut summary = Summary::default();
+    reader.begin_crc();
+    reader.split(|chunk| {
+        for Row { key, payload } in Row::all(chunk) {
+            let converted = converter.convert(payload).map_err(table_stop)?;
+            if unique {
+                note_repeat(&mut summary, key);
+            }
+            summary.push(key, Totals::of(converted.unwrap_or(payload)));
+        }
+        Ok(())
+    })?;
+    summary.encoded = Some(Box::new(Encoded {
+        crc32: reader.end_crc(),
+        ..Encoded::default()
+    }));
+    Ok(summary)
+}
+
+/// Marks the record after those of `summary` as out of order, if its `key` is the last one's.
+fn note_repeat(summary: &mut Summary, key: &[u8]) {
+    if summary.totals.records > 0 && summary.last_key == key {
+        summary.disorder.get_or_insert(summary.totals.records);
+    }
+}
