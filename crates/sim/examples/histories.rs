@@ -1,4 +1,4 @@
-//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED [billed]]]`.
+//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED [billed|table]]]`.
 //!
 //! Each failure prints its seed. To see one history unfold, set `SKYSORT_LOG` to `debug`, or to
 //! `trace` for every write and invocation too.
@@ -8,7 +8,7 @@ use std::num::ParseIntError;
 use std::process::ExitCode;
 
 use rayon::prelude::*;
-use skysort_sim::history::{replay, replay_billed};
+use skysort_sim::history::{replay, replay_billed, replay_table};
 use tokio::time::Instant;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -32,8 +32,11 @@ fn argument(number: usize, default: u64) -> Result<u64, ParseIntError> {
 fn main() -> Result<ExitCode, ParseIntError> {
     let count = argument(1, 100_000)?;
     let first = argument(2, 0)?;
-    let is_billed = std::env::args().nth(3).is_some_and(|word| word == "billed");
-    let replay = if is_billed { replay_billed } else { replay };
+    let replay = match std::env::args().nth(3).as_deref() {
+        Some("billed") => replay_billed,
+        Some("table") => replay_table,
+        _ => replay,
+    };
     if let Ok(Ok(level)) = std::env::var("SKYSORT_LOG").map(|text| text.parse::<LevelFilter>()) {
         tracing_subscriber::fmt()
             .log_internal_errors(false)

@@ -19,6 +19,7 @@ use skysort_engine::{
 };
 use tokio_util::sync::CancellationToken;
 
+use crate::data::Clicks;
 use crate::functions::{self, Call};
 use crate::machine::Machine;
 use crate::tenant::{CommandId, Event, Tenant};
@@ -78,7 +79,7 @@ impl Command {
     pub async fn sort(&self, restart: bool) -> Result<Sorted> {
         let tenant = self.tenant();
         let scenario = &tenant.world.scenario;
-        let request = SortRequest {
+        let mut request = SortRequest {
             layout: scenario.layout,
             passes: scenario.passes,
             file_bytes: scenario.file_bytes,
@@ -86,6 +87,7 @@ impl Command {
             restart,
             ..SortRequest::new(location(&tenant.input()), self.output())
         };
+        request.inputs.table = scenario.table.map(Clicks::request);
         self.client.sort(&request).await
     }
 

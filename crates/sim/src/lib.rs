@@ -7,15 +7,16 @@
 //!
 //! - `store` and `functions` model the cloud, under the same
 //!   [`Conditions`](skysort_local_cloud::Conditions) as the stand-in.
+//! - `data` is what is sorted: records of a fixed width, or a table.
 //! - `laptop` joins the driver to that cloud, and `worker` models the computing part of a worker.
 //! - [`simulate`] times one [`Scenario`].
 //! - [`sweep`] draws jobs and clouds from a seed, and checks that none is slow.
 //! - [`history`] draws faults from a seed, and checks the promises against all that happens.
 
+mod data;
 mod figures;
 mod functions;
 pub mod history;
-mod keys;
 mod laptop;
 mod link;
 mod machine;
@@ -28,5 +29,6 @@ mod time;
 mod worker;
 mod world;
 
+pub use data::Clicks;
 pub use figures::{Figures, PassFigures};
 pub use scenario::{Scenario, SimulationError, simulate};

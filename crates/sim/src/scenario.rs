@@ -5,10 +5,11 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use skysort_core::cost::Usage;
 use skysort_core::planner::Prefer;
-use skysort_core::records::{Keys, Layout};
+use skysort_core::records::{Generator, Keys, Layout};
 use skysort_engine::Sorted;
 use skysort_local_cloud::Conditions;
 
+use crate::data::Clicks;
 use crate::figures::Figures;
 use crate::laptop::Command;
 use crate::tenant::Tenant;
@@ -18,12 +19,14 @@ use crate::world::World;
 /// What is sorted, how, and on what cloud.
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// The size of each job's input.
+    /// The size of each job's input. A table's is that of its plain text, and Parquet counts as CSV.
     pub bytes: u64,
-    /// The size of its files.
+    /// The size of its files, likewise.
     pub input_file_bytes: u64,
-    /// How it divides into records.
+    /// How it divides into records, unless it is a table.
     pub layout: Layout,
+    /// The table that it is, if it is one.
+    pub table: Option<Clicks>,
     /// How its keys are distributed.
     pub keys: Keys,
     /// How many such jobs start together, on one bucket and one quota.
@@ -68,6 +71,7 @@ impl Scenario {
             bytes,
             input_file_bytes: 1_000_000_000,
             layout: Layout::default(),
+            table: None,
             keys: Keys::Uniform,
             jobs: 1,
             workers: None,
@@ -81,15 +85,18 @@ impl Scenario {
         }
     }
 
-    pub(crate) fn input_files(&self) -> u32 {
-        let files = self.bytes.div_ceil(self.input_file_bytes.max(1));
-        u32::try_from(files.min(self.layout.count(self.bytes))).unwrap_or(u32::MAX)
+    /// How many records the input has. A table may have a few less, so that its files are equal.
+    pub fn records(&self) -> u64 {
+        match self.table {
+            Some(clicks) => self.bytes / Generator::click_bytes(clicks.format),
+            None => self.layout.count(self.bytes),
+        }
     }
 }
 
 /// Runs `scenario` from its commands to the end of its last worker.
 pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
-    if scenario.layout.count(scenario.bytes) == 0 {
+    if scenario.records() == 0 {
         return Err(SimulationError::Empty);
     }
     time::run(async {
@@ -105,6 +112,9 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
         let mut figures = Figures {
             plan,
             forecast,
+            records: world.data.records(),
+            input_bytes: world.data.bytes(),
+            record_bytes: world.data.records() * world.data.record_bytes(),
             seconds: 0.0,
             usage: Usage::default(),
             reported_usage: Usage::default(),

@@ -7,8 +7,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use skysort_core::cost::Usage;
-use skysort_core::cuts::rank;
-
 use skysort_core::names::Series;
 use skysort_core::plan::Blocks;
 
@@ -109,20 +107,16 @@ impl Tenant {
 
     /// Puts `version` of every input file in place. All versions have the same names and sizes.
     pub fn write_input(&self, version: u8) {
-        let scenario = &self.world.scenario;
-        let records = scenario.layout.count(scenario.bytes);
-        let files = scenario.input_files();
-        let record_bytes = scenario.layout.record_size() as u64;
+        let data = &self.world.data;
         let mut objects = self.objects.lock();
-        for file in 0..files {
-            let first_record = rank(records, files, file);
+        for file in 0..data.files() {
             let object = Object {
-                bytes: (rank(records, files, file + 1) - first_record) * record_bytes,
+                bytes: data.file_bytes(file),
                 version: version.into(),
                 label: None,
                 content: Content::Input {
                     marker: Marker::of_input(version),
-                    first_record,
+                    file,
                 },
                 is_corrupt: false,
                 written_at: self.world.elapsed(),

@@ -1,7 +1,7 @@
 //! The promises hold in thousands of fault histories.
 
 use rayon::prelude::*;
-use skysort_sim::history::{Ending, Failure, replay, replay_billed};
+use skysort_sim::history::{Ending, Failure, replay, replay_billed, replay_table};
 
 fn assert_all_pass(count: u64, replay: fn(u64) -> Result<Ending, Failure>) {
     let failures: Vec<_> = (0..count)
@@ -15,6 +15,11 @@ fn assert_all_pass(count: u64, replay: fn(u64) -> Result<Ending, Failure>) {
 #[test]
 fn every_promise_holds_and_every_job_ends() {
     assert_all_pass(2000, replay);
+}
+
+#[test]
+fn they_hold_for_tables_too() {
+    assert_all_pass(100, replay_table);
 }
 
 #[test]

@@ -6,9 +6,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use skysort_core::names::{PART, WORK};
-use skysort_core::records::Keys;
+use skysort_core::records::{Generator, Keys};
+use skysort_core::table::{Compression, Format};
 use skysort_local_cloud::Conditions;
 
+use crate::data::Clicks;
 use crate::scenario::Scenario;
 use crate::world::Faults;
 
@@ -140,6 +142,25 @@ impl Script {
             laptops: vec![attempts.chain([last]).collect()],
             judges_bill: true,
         }
+    }
+
+    /// The script of [`draw`](Self::draw), with a table for its input.
+    pub fn draw_table(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(!seed));
+        let (format, compression) = dice.pick([
+            (Format::Csv, Compression::None),
+            (Format::Jsonl, Compression::Gzip),
+            (Format::Parquet, Compression::Zstd),
+        ]);
+        let mut script = Self::draw(seed);
+        let scenario = &mut script.scenario;
+        scenario.bytes = scenario.bytes.max(Generator::click_bytes(format));
+        scenario.table = Some(Clicks {
+            format,
+            compression,
+            to_parquet: dice.pick([false, true]),
+        });
+        script
     }
 
     /// Whether anyone does `action`.

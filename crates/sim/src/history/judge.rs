@@ -154,10 +154,9 @@ impl<'a> Judge<'a> {
         let Ok(manifest) = Manifest::decode(bytes) else {
             return self.require(false, "the manifest cannot be read");
         };
-        let scenario = &self.tenant.world.scenario;
         self.require(self.commit.is_some(), "a manifest came before its commit");
         self.require(
-            manifest.bytes == scenario.bytes,
+            manifest.records == self.tenant.world.data.records(),
             "the result is not the size of the input",
         );
         let mut keys = BTreeSet::from([key.to_owned()]);

@@ -44,6 +44,11 @@ pub fn replay_billed(seed: u64) -> Result<Ending, Failure> {
     play(seed, Script::draw_billed(seed))
 }
 
+/// Replays the history of `seed` with a table for its input.
+pub fn replay_table(seed: u64) -> Result<Ending, Failure> {
+    play(seed, Script::draw_table(seed))
+}
+
 fn play(seed: u64, script: Script) -> Result<Ending, Failure> {
     tracing::debug!(?script);
     time::run(async {

@@ -8,7 +8,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rand::Rng;
 use skysort_core::input::CrcKind;
-use skysort_core::records::Generator;
 use skysort_engine::Location;
 use skysort_engine::store::{
     self, Backend, Condition, Download, Fault, Head, Page, Payload, Progress, Query,
@@ -80,25 +79,9 @@ impl Folder {
         let range = range.start..range.end.min(object.bytes);
         match &object.content {
             Content::Bytes(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
-            Content::Input { first_record, .. } => Ok(self.generate(*first_record, range)),
+            Content::Input { file, .. } => Ok(self.machine.world().data.read(*file, range)),
             Content::Made(_) => Err(Fault::Refused("it has no bytes".to_owned())),
         }
-    }
-
-    /// The bytes in `range` of the input file that starts at `first_record`.
-    fn generate(&self, first_record: u64, range: Range<u64>) -> Bytes {
-        let scenario = &self.machine.world().scenario;
-        let layout = scenario.layout;
-        let generator = Generator {
-            keys: scenario.keys,
-            seed: scenario.conditions.seed,
-            records: layout.count(scenario.bytes),
-        };
-        let start = layout.floor(range.start);
-        let end = range.end.next_multiple_of(layout.record_size() as u64);
-        let mut records = vec![0; (end - start) as usize];
-        generator.fill(&layout, first_record + layout.count(start), &mut records);
-        Bytes::from(records).slice((range.start - start) as usize..(range.end - start) as usize)
     }
 
     /// At most `most` entries of the listing that `query` asks for. A token is the last name that

@@ -40,7 +40,7 @@ pub enum Content {
     /// What a worker made of records.
     Made(Marker),
     /// A file of the input. Its records are generated when someone asks for them.
-    Input { marker: Marker, first_record: u64 },
+    Input { marker: Marker, file: u32 },
 }
 
 impl Objects {

@@ -1,12 +1,15 @@
-//! What records cost a worker in processor time, and how well they compress.
+//! What records cost a worker in processor time, and how large they are in each form.
 //!
-//! Times are processor seconds for a GB. Sources are in `docs/simulation.md`.
+//! Times are processor seconds for a GB of records. Sources are in `docs/simulation.md`.
 
 use std::time::Duration;
 
 use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Blocks;
 use skysort_core::records::Keys;
+use skysort_core::table::{Compression, Format};
+
+use crate::data::{ClickFile, Data};
 
 /// Sorting records, apart from moving them. Measured.
 const SORT: f64 = 0.9;
@@ -15,22 +18,22 @@ const MERGE: f64 = 0.55;
 /// Moving stored bytes one way, with TLS and checksums. Measured.
 const TRANSFER: f64 = 1.4;
 /// Measured on sorted blocks of `gen`'s clickstream.
-const LZ4: Compression = Compression {
+const LZ4: Form = Form {
     ratio: 1.9,
-    compress: 1.2,
-    expand: 0.3,
+    write: 1.2,
+    read: 0.3,
 };
 /// Likewise, in runs of 10 MB.
-const ZSTD: Compression = Compression {
+const ZSTD: Form = Form {
     ratio: 3.4,
-    compress: 1.8,
-    expand: 0.6,
+    write: 1.8,
+    read: 0.6,
 };
 /// Other keys have random payloads, of which only the first few blocks of an object are tried.
-const NONE: Compression = Compression {
+const PLAIN: Form = Form {
     ratio: 1.0,
-    compress: 0.0,
-    expand: 0.0,
+    write: 0.0,
+    read: 0.0,
 };
 
 /// The part of a sort's own work that comes after a run's last byte has arrived. Assumed.
@@ -38,11 +41,22 @@ const FINISH_SHARE: f64 = 0.4;
 /// The memory that comes with one vCPU. Published by AWS.
 const VCPU_BYTES: f64 = 1769.0 * 1024.0 * 1024.0;
 
+/// One way of storing records.
 #[derive(Clone, Copy)]
-struct Compression {
+struct Form {
+    /// How many times smaller it makes them.
     ratio: f64,
-    compress: f64,
-    expand: f64,
+    write: f64,
+    read: f64,
+}
+
+/// The forms that one job's records can take.
+#[derive(Clone, Copy)]
+pub struct Costs {
+    input: Form,
+    lz4: Form,
+    zstd: Form,
+    result: Form,
 }
 
 /// What it takes to bring records in and work on them.
@@ -53,46 +67,129 @@ pub struct Cost {
     /// The bytes of memory that each is then held in.
     pub memory_share: f64,
     cpu_s_per_gb: f64,
+    /// The part of that which one thread must do, however many processors there are.
+    serial_s_per_gb: f64,
 }
 
-impl Compression {
-    fn of(keys: Keys, blocks: Option<Blocks>) -> Self {
-        match blocks.map(|blocks| blocks.codec) {
-            Some(Codec::Lz4) if keys == Keys::Clickstream => LZ4,
-            Some(Codec::Zstd) if keys == Keys::Clickstream => ZSTD,
-            _ => NONE,
+impl Costs {
+    pub fn new(keys: Keys, data: &Data) -> Self {
+        let plain = Self {
+            input: PLAIN,
+            lz4: PLAIN,
+            zstd: PLAIN,
+            result: PLAIN,
+        };
+        match &data.table {
+            Some(file) => Self::of_table(file),
+            None if keys == Keys::Clickstream => Self {
+                lz4: LZ4,
+                zstd: ZSTD,
+                ..plain
+            },
+            None => plain,
         }
     }
-}
 
-impl Cost {
+    fn of_table(file: &ClickFile) -> Self {
+        let row_bytes = file.row_bytes as f64;
+        let (decode_ns, encode_ns) = row_nanoseconds(file);
+        Self {
+            input: Form {
+                ratio: row_bytes * file.rows as f64 / file.bytes() as f64,
+                read: decode_ns / row_bytes,
+                ..PLAIN
+            },
+            lz4: Form {
+                ratio: file.sample.lz4_ratio,
+                ..LZ4
+            },
+            zstd: Form {
+                ratio: file.sample.zstd_ratio,
+                ..ZSTD
+            },
+            result: Form {
+                ratio: row_bytes / file.result_bytes,
+                write: encode_ns / row_bytes,
+                ..PLAIN
+            },
+        }
+    }
+
     /// Of sorting input into `runs`: while it arrives, and after a run's last byte.
-    pub fn of_sort(keys: Keys, runs: Option<Blocks>) -> (Self, Self) {
-        let output = Compression::of(keys, runs);
-        let streaming = Self {
-            download_share: 1.0,
+    pub fn of_sort(&self, runs: Option<Blocks>) -> (Cost, Cost) {
+        let output = self.form(runs);
+        let sorting = self.input.read + SORT * (1.0 - FINISH_SHARE);
+        let streaming = Cost {
+            download_share: 1.0 / self.input.ratio,
             memory_share: 1.0,
-            cpu_s_per_gb: TRANSFER + SORT * (1.0 - FINISH_SHARE) + TRANSFER / output.ratio,
+            cpu_s_per_gb: TRANSFER / self.input.ratio + sorting + TRANSFER / output.ratio,
+            serial_s_per_gb: sorting,
         };
-        let finishing = Self {
-            cpu_s_per_gb: SORT * FINISH_SHARE + output.compress,
+        let merging = SORT * FINISH_SHARE + output.write;
+        let finishing = Cost {
+            cpu_s_per_gb: merging,
+            serial_s_per_gb: merging,
             ..streaming
         };
         (streaming, finishing)
     }
 
     /// Of merging `sources` into `cells`.
-    pub fn of_merge(keys: Keys, sources: Option<Blocks>, cells: Option<Blocks>) -> Self {
-        let input = Compression::of(keys, sources);
-        let output = Compression::of(keys, cells);
-        let reading = TRANSFER / input.ratio + input.expand;
-        let writing = output.compress + TRANSFER / output.ratio;
-        Self {
+    pub fn of_merge(&self, sources: Option<Blocks>, cells: Option<Blocks>) -> Cost {
+        let input = self.form(sources);
+        let output = self.form(cells);
+        let merging = MERGE + output.write;
+        Cost {
             download_share: 1.0 / input.ratio,
             memory_share: 1.0 / output.ratio,
-            cpu_s_per_gb: reading + MERGE + writing,
+            cpu_s_per_gb: TRANSFER / input.ratio + input.read + merging + TRANSFER / output.ratio,
+            serial_s_per_gb: merging,
         }
     }
+
+    /// The size of `bytes` of records as `blocks` without their index, or else as the result.
+    pub fn stored_bytes(&self, blocks: Option<Blocks>, bytes: u64) -> u64 {
+        (bytes as f64 / self.form(blocks).ratio) as u64
+    }
+
+    fn form(&self, blocks: Option<Blocks>) -> Form {
+        match blocks.map(|blocks| blocks.codec) {
+            Some(Codec::None) => PLAIN,
+            Some(Codec::Lz4) => self.lz4,
+            Some(Codec::Zstd) => self.zstd,
+            None => self.result,
+        }
+    }
+}
+
+/// The time to decode a click of `file`, and the time to write it into the result. Measured.
+fn row_nanoseconds(file: &ClickFile) -> (f64, f64) {
+    let clicks = file.clicks;
+    let (decode, encode) = match (clicks.format, clicks.compression) {
+        (Format::Parquet, _) => return (140.0, 195.0),
+        (Format::Jsonl, Compression::None) => (110.0, 25.0),
+        (Format::Jsonl, Compression::Gzip) => (345.0, 690.0),
+        (Format::Jsonl, Compression::Zstd) => (200.0, 265.0),
+        (_, Compression::None) => (70.0, 15.0),
+        (_, Compression::Gzip) => (255.0, 570.0),
+        (_, Compression::Zstd) => (125.0, 170.0),
+    };
+    match (clicks.to_parquet, clicks.format) {
+        (false, _) => (decode, encode),
+        (true, Format::Jsonl) => (decode + 210.0, 405.0),
+        (true, _) => (decode + 155.0, 325.0),
+    }
+}
+
+impl Cost {
+    /// Of placing cuts, by the size of the indexes. Samples go through a heap as records do, but
+    /// are much smaller, so this is five times a merge's. Assumed.
+    pub const OF_INDEXES: Self = Self {
+        download_share: 1.0,
+        memory_share: 1.0,
+        cpu_s_per_gb: 5.0 * (MERGE + 2.0 * TRANSFER),
+        serial_s_per_gb: 0.0,
+    };
 
     /// How much is downloaded for `bytes` of records.
     pub fn downloaded(self, bytes: u64) -> u64 {
@@ -109,13 +206,9 @@ impl Cost {
 
     /// The time that `vcpus` need for `bytes` of records.
     pub fn cpu_time(self, bytes: u64, vcpus: f64) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / 1e9 * self.cpu_s_per_gb / vcpus)
+        let s_per_gb = (self.cpu_s_per_gb / vcpus).max(self.serial_s_per_gb);
+        Duration::from_secs_f64(bytes as f64 / 1e9 * s_per_gb)
     }
-}
-
-/// The size of `bytes` of records once they are stored as `blocks`, without their index.
-pub fn stored_bytes(keys: Keys, blocks: Option<Blocks>, bytes: u64) -> u64 {
-    (bytes as f64 / Compression::of(keys, blocks).ratio) as u64
 }
 
 /// Lambda's share of a processor for a worker of `memory_bytes`.

@@ -15,10 +15,6 @@ use super::costs::Cost;
 use crate::records::{self, Flaws};
 use crate::time::sleep;
 
-/// Placing cuts takes as long as merging this many times the bytes of the indexes, since samples go
-/// through a heap as records do, and are much smaller. Assumed.
-const INDEX_WORK_FACTOR: u64 = 5;
-
 impl Worker<'_> {
     pub(super) async fn cut(&self, group: &Group) -> Result<(), Stop> {
         let layout = &self.invocation.layout;
@@ -39,8 +35,8 @@ impl Worker<'_> {
                 self.download(index_bytes, sources.len()).await;
             }
             self.prove(group, flaws).await?;
-            let cost = Cost::of_merge(self.scenario().keys, None, None);
-            sleep(cost.cpu_time(INDEX_WORK_FACTOR * index_bytes, self.vcpus)).await;
+            let cost = Cost::OF_INDEXES;
+            sleep(cost.cpu_time(index_bytes, self.vcpus)).await;
             let row_bytes = Rows::new(group.fan_in()).row_bytes();
             self.send_index(shard, group.cuts_in(shard).len() as u64 * row_bytes)?;
         }

@@ -19,8 +19,7 @@ use parking_lot::Mutex;
 use skysort_core::commit::Label;
 use skysort_core::formats::index::Index;
 use skysort_core::group::Target;
-use skysort_core::input::Piece;
-use skysort_core::records::{Summary, Totals};
+use skysort_core::records::{Encoded, Summary, Totals};
 use skysort_core::report::Report;
 use skysort_core::task::{PROBE_TIME, Stop, Task, Work};
 use skysort_engine::store::READS_AT_ONCE;
@@ -28,9 +27,10 @@ use skysort_engine::worker::{Cell, Invocation, Outbox, produce};
 use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 
-use self::costs::Cost;
+use self::costs::{Cost, Costs};
 use self::memory::Held;
 use self::sort::Sort;
+use crate::data::Data;
 use crate::link::Queue;
 use crate::machine::Machine;
 use crate::records::{self, Flaws};
@@ -55,6 +55,7 @@ struct Worker<'a> {
     invocation: &'a Invocation,
     outbox: Outbox,
     machine: &'a Machine,
+    costs: Costs,
     cpu: Mutex<Queue>,
     vcpus: f64,
     /// The most that one of its downloads carries in a second.
@@ -80,6 +81,7 @@ pub async fn run(host: &Host, task: Task) -> Report {
             invocation,
             outbox,
             machine,
+            costs: Costs::new(scenario.keys, &machine.world().data),
             cpu: Mutex::new(Queue::new()),
             vcpus: vcpus * host.speed,
             stream_bytes_per_s: stream_bytes_per_s(invocation, &scenario.conditions),
@@ -110,7 +112,10 @@ pub fn record_bytes(tenant: &Tenant, task: &Task) -> u64 {
                 Some(list.slice(range.start as usize..range.end as usize))
             });
             let pieces = splits.pieces(&task.context.layout, &excerpt.unwrap_or_default());
-            pieces.iter().flatten().flatten().map(Piece::bytes).sum()
+            let pieces = pieces.iter().flatten().flatten();
+            pieces
+                .map(|piece| tenant.world.data.record_bytes_in(piece))
+                .sum()
         }
         Work::Merge(group) => group.bytes / u64::from(group.cells) * task.cells.len() as u64,
         _ => 0,
@@ -161,6 +166,10 @@ impl Worker<'_> {
 
     fn scenario(&self) -> &Scenario {
         &self.machine.world().scenario
+    }
+
+    fn data(&self) -> &Data {
+        &self.machine.world().data
     }
 
     /// Notes that each source that is stored as `target` has this many `objects`.
@@ -232,9 +241,17 @@ impl Worker<'_> {
     /// Cell `number` of `target`, which has `bytes` of records in `memory`.
     fn cell(&self, number: u32, target: Target, bytes: u64, flaws: Flaws, memory: Held) -> Cell {
         let layout = &self.invocation.layout;
+        let stored_bytes = self.costs.stored_bytes(target.blocks, bytes);
         let Some(blocks) = target.blocks else {
-            let summary = self.summary(number, bytes, flaws);
-            let mut payload = records::payload(bytes, flaws, memory);
+            let mut summary = self.summary(number, bytes, flaws);
+            let mut payload = records::payload(stored_bytes, flaws, memory);
+            summary.encoded = self.data().table.is_some().then(|| {
+                Box::new(Encoded {
+                    bytes: payload.bytes(),
+                    taken: summary.totals,
+                    ..Encoded::default()
+                })
+            });
             payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
             return Cell {
                 number,
@@ -242,8 +259,7 @@ impl Worker<'_> {
                 summary: Some(summary),
             };
         };
-        let stored_bytes = costs::stored_bytes(self.scenario().keys, target.blocks, bytes)
-            + Index::size_hint(layout, bytes, blocks.bytes);
+        let stored_bytes = stored_bytes + Index::size_hint(layout, bytes, blocks.bytes);
         Cell {
             number,
             object: Some(records::payload(stored_bytes, flaws, memory)),
@@ -266,7 +282,7 @@ impl Worker<'_> {
 
     /// What `bytes` of records with `flaws` add up to.
     fn totals(&self, bytes: u64, flaws: Flaws) -> Totals {
-        let records = self.invocation.layout.count(bytes);
+        let records = bytes / self.data().record_bytes();
         let checksum = u128::from(records) * RECORD_CHECKSUM
             + u128::from(flaws.has(Flaws::GARBLED | Flaws::MISREAD));
         Totals {

@@ -24,7 +24,7 @@ use super::costs::Cost;
 use super::memory::{Held, Pool};
 use super::source::Opened;
 use super::{Worker, side_by_side};
-use crate::keys::Position;
+use crate::data::Position;
 use crate::records::Flaws;
 
 /// Well below the period of sips, so that a stream that is drawn on in each slice needs none.
@@ -101,7 +101,7 @@ impl<'a> Merge<'a> {
             object: None,
         };
         let scenario = worker.scenario();
-        let cost = Cost::of_merge(scenario.keys, shape(0).blocks, group.target.blocks);
+        let cost = (worker.costs).of_merge(shape(0).blocks, group.target.blocks);
         let memory = worker.invocation.budget.merge(group);
         let terms = Terms {
             idle_timeout: scenario.conditions.idle_timeout,
@@ -317,7 +317,7 @@ impl<'a> Merge<'a> {
         let straddling = u64::from(group.fan_in()) * group.block_bytes;
         let early = straddling.min(group.bytes / u64::from(group.cells)) / 2;
         let byte = rank(group.bytes, group.cells, cell).saturating_sub(early);
-        self.worker.invocation.layout.floor(byte)
+        self.worker.data().floor(byte)
     }
 }
 

@@ -1,12 +1,13 @@
 //! The first pass: splits of the input become sorted runs.
 
 mod reads;
+mod table;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::try_join;
 use rand::Rng;
-use skysort_core::facts::SplitFacts;
+use skysort_core::facts::{Bundle, SplitFacts};
 use skysort_core::group::Target;
 use skysort_core::input::{Evidence, Piece, Selection};
 use skysort_core::records::Checksum;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::reads::{Batch, LANES, Limits, Reads};
 use super::Worker;
-use super::costs::{self, Cost};
+use super::costs::Cost;
 use super::memory::{Held, Pool};
 use crate::records::Flaws;
 use crate::store::etag_version;
@@ -55,23 +56,25 @@ struct Intake<'a> {
 impl Worker<'_> {
     pub(super) async fn sort(&self, sort: Sort<'_>) -> Result<(), Stop> {
         self.note_shape(sort.target, 1);
-        let splits = resolve(self.invocation, sort.selection).await?;
+        let mut splits = resolve(self.invocation, sort.selection).await?;
         let budget = &self.invocation.budget;
         // A file of the result is one run, whatever its size.
         let run_bytes = sort.target.blocks.map_or(u64::MAX, |_| sort.run_bytes);
         let limits = Limits {
             chunk_bytes: budget.chunk_bytes(),
             ahead_bytes: (budget.chunks_ahead() + 1) * budget.chunk_bytes(),
-            run_bytes: self.invocation.layout.fit(run_bytes),
+            run_bytes: self.data().floor(run_bytes).max(self.data().record_bytes()),
         };
         let reserve_bytes = budget.reserve_pages(run_bytes) * budget.page_bytes();
         let folder = sort.selection.folder.parse().map_err(Stop::Abort)?;
+        let input = self.invocation.stores.open(&folder);
+        self.align(&input, &mut splits).await?;
         let (runs, arrived) = mpsc::unbounded();
         let intake = Intake {
             worker: self,
             sort,
             limits,
-            reads: Reads::new(self.invocation.stores.open(&folder), limits.ahead_bytes),
+            reads: Reads::new(input, limits.ahead_bytes),
             pool: Pool::new(budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes),
             runs,
         };
@@ -89,10 +92,11 @@ impl Worker<'_> {
         target: Target,
         mut runs: mpsc::UnboundedReceiver<Run>,
     ) -> Result<(), Stop> {
-        let mut facts = SplitFacts::default();
+        let mut written = Vec::new();
+        let mut stored_bytes = 0;
         while let Some(mut run) = runs.next().await {
             sleep_until(run.ready_at).await;
-            let held_bytes = costs::stored_bytes(self.scenario().keys, target.blocks, run.bytes);
+            let held_bytes = self.costs.stored_bytes(target.blocks, run.bytes);
             run.memory.shrink_to(held_bytes);
             let cell = self.cell(run.cell, target, run.bytes, run.flaws, run.memory);
             if target.blocks.is_none() {
@@ -104,22 +108,30 @@ impl Worker<'_> {
                 // No two misreads give the same bytes.
                 object.crc32 = self.machine.world().dice().random();
             }
-            facts.totals = [facts.totals, self.totals(run.bytes, run.flaws)]
-                .into_iter()
-                .sum();
-            facts.bytes += run.bytes;
-            facts.stored_bytes += object.bytes();
-            if let Some(evidence) = run.evidence {
-                facts.evidence = evidence;
-                let name = self.invocation.name(target.series, run.cell);
-                object.label = Some(facts.label(&name));
-                (self.outbox).send_split(run.cell, object, std::mem::take(&mut facts))?;
-            } else {
+            stored_bytes += object.bytes();
+            written.push(Bundle {
+                runs: 1,
+                totals: self.totals(run.bytes, run.flaws),
+                bytes: run.bytes,
+            });
+            let Some(evidence) = run.evidence else {
                 let job = self.invocation.task.context.job;
-                let name = target.series.spill_name(job, run.cell, facts.spills);
+                let name = (target.series).spill_name(job, run.cell, written.len() as u32 - 1);
                 self.outbox.send_spill(run.cell, name, object)?;
-                facts.spills += 1;
-            }
+                continue;
+            };
+            let all = Bundle::join(&written);
+            let facts = SplitFacts {
+                totals: all.totals,
+                bytes: all.bytes,
+                stored_bytes: std::mem::take(&mut stored_bytes),
+                spills: all.runs - 1,
+                evidence,
+                rows: self.describe_rows(run.cell)?,
+                bundles: Bundle::gather(&std::mem::take(&mut written)),
+            };
+            object.label = Some(facts.label(&self.invocation.name(target.series, run.cell)));
+            self.outbox.send_split(run.cell, object, facts)?;
         }
         Ok(())
     }
@@ -129,7 +141,8 @@ impl Intake<'_> {
     async fn read_all(mut self, splits: Vec<Vec<Piece>>) -> Result<(), Stop> {
         let mut schedule = Vec::new();
         for pieces in &splits {
-            let batches = reads::batches(pieces, self.limits);
+            let size = |piece| self.worker.data().record_bytes_in(piece);
+            let batches = reads::batches(&Vec::from_iter(pieces.iter().map(size)), self.limits);
             batches
                 .iter()
                 .for_each(|batch| self.reads.push(batch, pieces));
@@ -178,7 +191,12 @@ impl Intake<'_> {
                     .then(|| evidence(pieces, &residues))
                     .transpose()?,
             };
+            let ready_at = run.ready_at;
             self.runs.unbounded_send(run).map_err(|_| Stop::Yield)?;
+            // The thread that decodes a table also finishes its runs.
+            if worker.data().table.is_some() {
+                sleep_until(ready_at).await;
+            }
         }
         Ok(())
     }
@@ -225,6 +243,9 @@ impl Intake<'_> {
     fn book_finish(&self, bytes: u64) -> Instant {
         let worker = self.worker;
         let (streaming, finishing) = self.costs();
+        if worker.data().table.is_some() {
+            return Instant::now() + worker.book_cpu(bytes, finishing);
+        }
         let load = (streaming.cpu_time(bytes, worker.vcpus))
             .div_duration_f64(worker.usual_time(bytes, streaming));
         let vcpus = (worker.vcpus * (1.0 - load).max(0.5)).min(1.0);
@@ -236,7 +257,7 @@ impl Intake<'_> {
     }
 
     fn costs(&self) -> (Cost, Cost) {
-        Cost::of_sort(self.worker.scenario().keys, self.sort.target.blocks)
+        self.worker.costs.of_sort(self.sort.target.blocks)
     }
 }
 

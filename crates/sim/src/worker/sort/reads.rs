@@ -49,18 +49,24 @@ pub struct Reads {
     opened_bytes: u64,
 }
 
-/// The batches that read a split of these `pieces`, in order.
-pub fn batches(pieces: &[Piece], limits: Limits) -> Vec<Batch> {
+/// The batches that read a split, in order. Its pieces have records of these `sizes`.
+pub fn batches(sizes: &[u64], limits: Limits) -> Vec<Batch> {
     let mut starts = vec![0];
-    for piece in pieces {
-        starts.push(starts[starts.len() - 1] + piece.bytes());
+    for size in sizes {
+        starts.push(starts[starts.len() - 1] + size);
     }
-    let bytes = starts[pieces.len()];
+    let bytes = starts[sizes.len()];
+    if bytes == 0 {
+        return vec![Batch {
+            ends_run: true,
+            ..Batch::default()
+        }];
+    }
     let within = |range: &Range<u64>| {
         let first = starts.partition_point(|&start| start <= range.start) - 1;
         first..starts.partition_point(|&start| start < range.end)
     };
-    let are_small = bytes / pieces.len().max(1) as u64 * LANES <= limits.ahead_bytes;
+    let are_small = bytes / sizes.len() as u64 * LANES <= limits.ahead_bytes;
     let mut batches = Vec::new();
     for run in cut(0..bytes, limits.run_bytes) {
         if are_small {
@@ -158,18 +164,15 @@ async fn read(input: Store, piece: Piece, tries: u32) -> Result<Option<Marker>, 
 
 #[cfg(test)]
 mod tests {
-    use skysort_core::input::InputFile;
-
     use super::*;
 
     fn streams(file_bytes: u64, files: usize) -> Vec<(u64, Vec<usize>)> {
-        let piece = Piece::new(&InputFile::new("f", file_bytes, "e"), 0..file_bytes);
         let limits = Limits {
             chunk_bytes: 1,
             ahead_bytes: 120,
             run_bytes: 600,
         };
-        let batches = batches(&vec![piece; files], limits).into_iter();
+        let batches = batches(&vec![file_bytes; files], limits).into_iter();
         batches.map(|batch| (batch.bytes, batch.streams)).collect()
     }
 

@@ -1,0 +1,111 @@
+//! What a scenario sorts: the files of its input, and the records that they stand for.
+
+mod clicks;
+mod footer;
+mod keys;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use skysort_core::cuts::rank;
+use skysort_core::input::Piece;
+use skysort_core::records::{Generator, Layout};
+
+pub use self::clicks::{ClickFile, Clicks};
+pub use self::keys::Position;
+use crate::scenario::Scenario;
+
+/// The input of a job. Its bytes are made only when someone asks for them.
+pub struct Data {
+    generator: Generator,
+    layout: Layout,
+    files: u32,
+    /// What each file is, if the input is a table.
+    pub table: Option<ClickFile>,
+}
+
+impl Data {
+    /// The input of `scenario`, which must have a record.
+    pub fn new(scenario: &Scenario) -> Self {
+        let records = scenario.records();
+        let files = scenario.bytes.div_ceil(scenario.input_file_bytes.max(1));
+        let files = u32::try_from(files.min(records)).unwrap_or(u32::MAX);
+        let generator = Generator {
+            keys: scenario.keys,
+            seed: scenario.conditions.seed,
+            records,
+        };
+        let table = |clicks| ClickFile::new(clicks, generator, records / u64::from(files));
+        Self {
+            generator,
+            layout: scenario.layout,
+            files,
+            table: scenario.table.map(table),
+        }
+    }
+
+    pub fn files(&self) -> u32 {
+        self.files
+    }
+
+    pub fn records(&self) -> u64 {
+        match &self.table {
+            Some(file) => file.rows * u64::from(self.files),
+            None => self.generator.records,
+        }
+    }
+
+    /// The size of a record in runs and merges. Rows are all taken to have the mean size.
+    pub fn record_bytes(&self) -> u64 {
+        match &self.table {
+            Some(file) => file.row_bytes,
+            None => self.layout.unit(),
+        }
+    }
+
+    /// The largest size up to `bytes` that whole records have.
+    pub fn floor(&self, bytes: u64) -> u64 {
+        bytes - bytes % self.record_bytes()
+    }
+
+    /// The size of all its files.
+    pub fn bytes(&self) -> u64 {
+        (0..self.files).map(|file| self.file_bytes(file)).sum()
+    }
+
+    pub fn file_bytes(&self, file: u32) -> u64 {
+        match &self.table {
+            Some(file) => file.bytes(),
+            None => (self.first_record(file + 1) - self.first_record(file)) * self.layout.unit(),
+        }
+    }
+
+    /// The bytes in `range` of `file`.
+    pub fn read(&self, file: u32, range: Range<u64>) -> Bytes {
+        if let Some(file) = &self.table {
+            return file.read(range);
+        }
+        let layout = &self.layout;
+        let start = layout.floor(range.start);
+        let end = range.end.next_multiple_of(layout.unit());
+        let mut records = vec![0; (end - start) as usize];
+        let first_record = self.first_record(file) + layout.count(start);
+        self.generator.fill(layout, first_record, &mut records);
+        Bytes::from(records).slice((range.start - start) as usize..(range.end - start) as usize)
+    }
+
+    /// The size of the records that the reader of `piece` gets.
+    pub fn record_bytes_in(&self, piece: &Piece) -> u64 {
+        match &self.table {
+            Some(file) => {
+                let rows = file.rows_before(piece.range.end) - file.rows_before(piece.range.start);
+                rows * file.row_bytes
+            }
+            None => piece.bytes(),
+        }
+    }
+
+    fn first_record(&self, file: u32) -> u64 {
+        rank(self.generator.records, self.files, file)
+    }
+}

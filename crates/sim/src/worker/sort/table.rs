@@ -1,0 +1,76 @@
+//! What the first pass does for a table, and not for records of a fixed width.
+
+use skysort_core::facts::RowFacts;
+use skysort_core::formats::sealed::seal;
+use skysort_core::input::Piece;
+use skysort_core::table::{Format, Witness};
+use skysort_core::task::Stop;
+use skysort_engine::store::Store;
+use skysort_engine::worker::input_stop;
+
+use crate::records::PROBE;
+use crate::worker::{Worker, side_by_side};
+
+/// Bytes that no checksum covers are read twice: a boundary, a header or a footer.
+const READS_OF_UNCHECKED: usize = 2;
+
+impl Worker<'_> {
+    /// Moves the ends of `splits` to where files can be divided, and makes the reads that the
+    /// decoder needs besides the pieces themselves.
+    pub(super) async fn align(&self, input: &Store, splits: &mut [Vec<Piece>]) -> Result<(), Stop> {
+        let Some(file) = &self.data().table else {
+            return Ok(());
+        };
+        let is_inner = |piece: &Piece, offset| (1..piece.file_bytes).contains(&offset);
+        let looks = |piece: &Piece| {
+            let starts_inside = is_inner(piece, piece.range.start);
+            let reads_columns = match file.clicks.format {
+                Format::Parquet => true,
+                Format::Csv | Format::Tsv => starts_inside,
+                Format::Jsonl | Format::Lines => false,
+            };
+            [
+                starts_inside,
+                is_inner(piece, piece.range.end),
+                reads_columns,
+            ]
+            .map(usize::from)
+            .iter()
+            .sum::<usize>()
+        };
+        let pieces = splits.iter().flatten();
+        let reads =
+            pieces.flat_map(|piece| std::iter::repeat_n(piece, READS_OF_UNCHECKED * looks(piece)));
+        let read = async |piece: &Piece| {
+            let reader = input.open(&piece.path, PROBE, Some(&piece.etag)).await;
+            reader.map(drop).map_err(input_stop)
+        };
+        side_by_side(reads.map(read)).await?;
+
+        for pieces in splits.iter_mut().filter(|_| !file.is_divisible()) {
+            pieces.retain(|piece| piece.range.start == 0);
+            (pieces.iter_mut()).for_each(|piece| piece.range.end = piece.file_bytes);
+        }
+        Ok(())
+    }
+
+    /// The facts about the rows of the split `cell`. It stores the witness that they name.
+    pub(super) fn describe_rows(&self, cell: u32) -> Result<RowFacts, Stop> {
+        let Some(file) = &self.data().table else {
+            return Ok(RowFacts::default());
+        };
+        let mut facts = RowFacts {
+            longest_bytes: file.row_bytes as u32,
+            ..RowFacts::default()
+        };
+        if let Some(profile) = file.profile.clone() {
+            let file = "clicks".to_owned();
+            let witnesses = [Witness { file, profile }];
+            let id = Witness::id(&witnesses);
+            let name = self.invocation.task.context.job.witnesses(id);
+            (self.outbox).send_spill(cell, name, seal(&&witnesses[..]).into())?;
+            facts.witnesses = Some(id);
+        }
+        Ok(facts)
+    }
+}
