@@ -154,7 +154,7 @@ impl Parts {
         };
         let label = head.label.and_then(|label| label.parse::<Label>().ok());
         // A local file can be changed in place, and its label lies beside it until the clean-up.
-        let is_local = !self.store.url("").starts_with("s3://");
+        let is_local = self.store.is_local();
         if is_local && self.expected.is_plain() {
             let summary = self.summarize(object).await?;
             return Ok(Some(summary).filter(|it| label.is_none_or(|label| label.summary == *it)));

@@ -33,6 +33,11 @@ impl Store {
         }
     }
 
+    /// Whether it is in the file system.
+    pub fn is_local(&self) -> bool {
+        !self.url("").starts_with("s3://")
+    }
+
     /// The same folder, with the intermediates of `job` spread over the `scratch` buckets, if there are any.
     #[must_use]
     pub fn with_scratch(&self, job: JobId, scratch: &Scratch) -> Self {

@@ -170,7 +170,7 @@ impl History {
     fn usual_prices(&self) -> Prices {
         match self.sessions.values().find_map(|session| session.prices) {
             Some(prices) => prices,
-            None if self.store.url("").starts_with("s3://") => Prices::lambda(Architecture::X86_64),
+            None if !self.store.is_local() => Prices::lambda(Architecture::X86_64),
             None => Prices::default(),
         }
     }

@@ -28,12 +28,14 @@ pub(super) async fn examine(
     files: &[&InputFile],
     request: &Request,
 ) -> Result<Sample, SurveyError> {
-    let spread = (0..FILES.min(files.len()))
-        .map(|number| number * (files.len() - 1) / (FILES.min(files.len()) - 1).max(1));
-    let chosen: BTreeSet<_> = spread.collect();
-    let is_remote = origin.url("").starts_with("s3://");
-    let head_bytes =
-        if is_remote { REMOTE_BYTES } else { LOCAL_BYTES } / chosen.len().max(1) as u64;
+    let spread = (0..FILES).map(|number| number * files.len().saturating_sub(1) / (FILES - 1));
+    let chosen: BTreeSet<_> = spread.filter(|&at| at < files.len()).collect();
+    let all_bytes = if origin.is_local() {
+        LOCAL_BYTES
+    } else {
+        REMOTE_BYTES
+    };
+    let head_bytes = all_bytes / chosen.len().max(1) as u64;
     let infer = async |head_bytes| {
         let samples = chosen
             .iter()

@@ -36,6 +36,8 @@ use crate::store::{READS_AT_ONCE, StoreError};
 const BYTES_AT_ONCE: u64 = 24 << 20;
 /// However large the files are, this many streams may run: one for each lane, and one to follow it.
 const FEWEST_STREAMS: u64 = 2 * schedule::LANES;
+/// A local file has no wait for a first byte to cover, and memory is slow the first time it is used.
+const LOCAL_CHUNKS_AHEAD: u64 = 5;
 
 /// The computing thread's end of a download.
 pub(super) struct Chunks {
@@ -161,9 +163,14 @@ fn start(
     splits: Vec<Vec<Piece>>,
     window_bytes: u64,
 ) -> (AbortOnDropHandle<()>, Chunks) {
+    let most_ahead = if source.origin.is_local() {
+        LOCAL_CHUNKS_AHEAD
+    } else {
+        u64::MAX
+    };
     let limits = Limits {
         chunk_bytes: invocation.budget.chunk_bytes(),
-        buffers: invocation.budget.chunks_ahead() + 1,
+        buffers: invocation.budget.chunks_ahead().min(most_ahead) + 1,
         window_bytes,
         splits_overlap: matches!(invocation.task.work, Work::Scan(_)),
         in_order: !invocation.layout.is_fixed(),

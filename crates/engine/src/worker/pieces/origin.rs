@@ -32,6 +32,10 @@ impl Origin {
         }
     }
 
+    pub fn is_local(&self) -> bool {
+        matches!(self, Self::Folder(store) if store.is_local())
+    }
+
     /// Whether the way from `path` guards bytes against change.
     pub fn is_protected(&self, path: &str) -> bool {
         self.locate(path)

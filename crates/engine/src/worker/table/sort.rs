@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use skysort_core::input::{Evidence, Selection};
-use skysort_core::records::{Block, Layout, Merger, Place, Row, Sorter};
+use skysort_core::records::{Block, Layout, Merger, Place, Row, Sorter, Totals};
 use skysort_core::table::Format;
 use skysort_core::task::Stop;
 
@@ -74,14 +74,16 @@ struct Run {
 impl Run {
     fn add(&mut self, chunk: &[u8]) {
         let start = self.facts.bytes as usize;
-        self.sorter
-            .sort(chunk)
-            .fill(&mut self.memory.room()[start..]);
+        let mut room = &mut self.memory.room()[start..];
+        for record in self.sorter.sort(chunk) {
+            let (slot, rest) = room.split_at_mut(record.len());
+            slot.copy_from_slice(record);
+            room = rest;
+            self.facts.totals += Totals::of(Row::at(record).payload);
+            self.facts.longest_bytes = self.facts.longest_bytes.max(record.len() as u32);
+        }
         self.chunks.push(start..start + chunk.len());
-        self.facts.totals.absorb(&self.layout, chunk);
         self.facts.bytes += chunk.len() as u64;
-        let longest_bytes = Row::all(chunk).map(|row| row.bytes() as u32).max();
-        self.facts.longest_bytes = self.facts.longest_bytes.max(longest_bytes.unwrap_or(0));
     }
 
     /// Merges the chunks into a run of the split `cell`, and leaves room for the next.
