@@ -9,8 +9,7 @@ def timeline(invocations: list[Json], origin: float) -> list[str]:
     """A line for each step, with its invocations' first, median and last start and end in seconds from `origin`."""
     steps: dict[str, list[Json]] = defaultdict(list)
     for invocation in sorted(invocations, key=lambda invocation: invocation["start"]):
-        ((kind, work),) = invocation["request"]["work"].items()
-        steps[f"{kind}{work.get('id', {}).get('pass', '')}"].append(invocation)
+        steps[step_name(invocation["request"]["work"])].append(invocation)
 
     def spread(step: list[Json], edge: str) -> str:
         times = sorted(invocation[edge] - origin for invocation in step)
@@ -26,3 +25,11 @@ def timeline(invocations: list[Json], origin: float) -> list[str]:
         return f"{name} x{len(step)} {when} cells {cells} cpu_s {cpu_s:.0f} peak_mib {peak_mib}"
 
     return [line(name, step) for name, step in steps.items()]
+
+
+def step_name(work: Json | str) -> str:
+    """The kind of `work`, and its pass if it has one. Work that has no details, such as a probe, is only a word."""
+    if isinstance(work, str):
+        return work
+    ((kind, details),) = work.items()
+    return f"{kind}{details.get('id', {}).get('pass', '')}"
