@@ -9,17 +9,20 @@ use skysort_core::cost::{InputReads, Prices};
 use skysort_core::plan::Plan;
 use skysort_core::planner::Prefer;
 use skysort_core::records::Keys;
+use skysort_core::table::{Compression, Format};
+use skysort_engine::{Error, ErrorKind};
 use skysort_local_cloud::Conditions;
-use skysort_sim::{PassFigures, Scenario};
+use skysort_sim::{Clicks, PassFigures, Scenario};
 
 use crate::figures::{self, Bill, Figures};
-use crate::flags::{self, LayoutFlags, Passes, parse_finite_rate, parse_positive_size};
+use crate::flags::{self, FormatName, LayoutFlags, Passes, parse_finite_rate, parse_positive_size};
 use crate::human;
 
 const EXAMPLES: &str = "\
 Examples:
   skysort simulate --size 10TB --kill 1% --slow 1%
-  skysort simulate --size 1TB --concurrency 1000 --keys hot --json";
+  skysort simulate --size 1TB --concurrency 1000 --keys hot --json
+  skysort simulate --size 10TB --format jsonl --compress gzip --to parquet";
 
 /// The job to simulate. Unlike the stand-in's, its client is by default a laptop on a slow link.
 #[derive(Args, Clone, Debug)]
@@ -29,15 +32,24 @@ Examples:
     mut_arg("client_round_trip", |arg| arg.default_value("80ms"))
 )]
 pub struct Simulate {
-    /// Size of the input
+    /// Size of the input; of a table, as plain text (Parquet counts as CSV)
     #[arg(long, value_parser = parse_positive_size)]
     size: u64,
-    /// Size of the input's files
+    /// Size of the input's files, likewise
     #[arg(long, value_name = "SIZE", default_value = "1GB", value_parser = parse_positive_size)]
     input_file_size: u64,
     /// Distribution of the keys
     #[arg(long, default_value = "uniform", value_parser = flags::keys())]
     keys: Keys,
+    /// What the input is; a table is gen's clicks, sorted by user_id,ts
+    #[arg(long, default_value = "fixed")]
+    format: FormatName,
+    /// The table's compression [default: none; zstd for Parquet]
+    #[arg(long, value_name = "CODEC", value_parser = flags::compression())]
+    compress: Option<Compression>,
+    /// Convert the table to this format
+    #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
+    to: Option<String>,
     /// Jobs that start together, on one bucket and one quota
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1000))]
     jobs: u32,
@@ -87,11 +99,12 @@ impl Simulate {
     /// Simulates the job, and prints what it took.
     pub fn run(self) -> anyhow::Result<()> {
         let layout = self.layout.layout()?;
-        let bytes = layout.floor(self.size);
+        let table = self.table()?;
         let prices = Prices::lambda(self.conditions.functions.arch.unwrap_or_default());
         let run = skysort_sim::simulate(&Scenario {
             input_file_bytes: self.input_file_size,
             layout,
+            table,
             keys: self.keys,
             jobs: self.jobs,
             workers: self.workers,
@@ -101,7 +114,7 @@ impl Simulate {
             asks_status: self.report.is_some(),
             worker_link: self.worker_link,
             whole_cores: self.whole_cores,
-            ..Scenario::new(bytes, self.conditions)
+            ..Scenario::new(self.size, self.conditions)
         })?;
         let (plan, seconds, bill) = (
             &run.plan,
@@ -114,8 +127,8 @@ impl Simulate {
         if self.json {
             figures::print_json(&Simulated {
                 figures: Figures {
-                    records: layout.count(bytes),
-                    bytes,
+                    records: run.records,
+                    bytes: run.input_bytes,
                     passes: plan.passes(),
                     seconds,
                     bill,
@@ -130,14 +143,42 @@ impl Simulate {
         }
         println!(
             "Simulated {} in {}: {seconds:.1} s",
-            human::bytes(bytes),
+            human::bytes(run.input_bytes),
             figures::plan_headline(plan)
         );
-        for (work, pass) in figures::plan_passes(plan, bytes).iter().zip(&run.passes) {
+        for (work, pass) in figures::plan_passes(plan, run.record_bytes)
+            .iter()
+            .zip(&run.passes)
+        {
             println!("  {work}\n    {}", timeline(pass));
         }
         println!("{bill}");
         Ok(())
+    }
+
+    /// The table that the flags describe, unless the records have a fixed width.
+    fn table(&self) -> Result<Option<Clicks>, Error> {
+        let refuse = |why| Err(ErrorKind::Usage.error(why));
+        let format = match self.format.of_table() {
+            None if self.compress.is_some() || self.to.is_some() => {
+                return refuse("--compress and --to are for tables: pass --format too");
+            }
+            None => return Ok(None),
+            Some(Format::Lines) => {
+                return refuse("--format lines has no columns to sort clicks by");
+            }
+            Some(format) => format,
+        };
+        self.layout.refuse_beside("this --format")?;
+        let usual = match format {
+            Format::Parquet => Compression::Zstd,
+            _ => Compression::None,
+        };
+        Ok(Some(Clicks {
+            format,
+            compression: self.compress.unwrap_or(usual),
+            to_parquet: self.to.is_some(),
+        }))
     }
 }
 

@@ -137,7 +137,7 @@ impl Invocation {
             trouble: self.stores.trouble(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,
-            read_bytes: traffic.read_bytes,
+            read_bytes: report.read_bytes + traffic.read_bytes,
             written_bytes: traffic.written_bytes,
             usage: self.stores.usage(),
             ..report
