@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use skysort_core::input::{InputFile, Piece, Refusal, Sample};
 use skysort_core::records::{Layout, Row, RowEstimate};
-use skysort_core::table::Request;
+use skysort_core::table::{Format, Request};
 use skysort_tables::{self as tables, Inferred};
 
 use super::SurveyError;
@@ -20,7 +20,9 @@ const FILES: usize = 4;
 const REMOTE_BYTES: u64 = 256 << 10;
 const LOCAL_BYTES: u64 = 1 << 20;
 /// How much of the first file is read if that was too little, as it is for the largest records.
-const LONG_HEAD_BYTES: u64 = 3 * tables::MAX_RECORD_BYTES as u64;
+const LONG_HEAD_BYTES: u64 = tables::MAX_RECORD_BYTES as u64 + REMOTE_BYTES;
+/// Clicks shrink this many times with Zstandard, and about its square root with LZ4.
+const USUAL_RATIO: f64 = 3.0;
 
 /// What `files`, which all hold bytes, show of the table that `request` asks for.
 pub(super) async fn examine(
@@ -36,16 +38,16 @@ pub(super) async fn examine(
         REMOTE_BYTES
     };
     let head_bytes = all_bytes / chosen.len().max(1) as u64;
-    let infer = async |head_bytes| {
-        let samples = chosen
-            .iter()
-            .map(|&at| sample(origin, files[at], head_bytes));
-        Ok::<_, StoreError>(tables::infer(request, &try_join_all(samples).await?))
-    };
-    let inferred = match infer(head_bytes).await? {
-        Ok(inferred) if !inferred.rows.is_empty() => inferred,
-        _ => (infer(LONG_HEAD_BYTES).await?).map_err(|error| Refusal::Table(error.to_string()))?,
-    };
+    let samples = (chosen.iter()).map(|&at| sample(origin, files[at], head_bytes));
+    let mut samples = try_join_all(samples).await?;
+    let mut inferred = tables::infer(request, &samples);
+    // Parquet's footer says all that is needed, but text needs a whole record.
+    let is_enough = |it: &Inferred| !it.rows.is_empty() || it.table.format == Format::Parquet;
+    if !inferred.as_ref().is_ok_and(is_enough) && !samples.is_empty() {
+        samples[0] = sample(origin, files[0], LONG_HEAD_BYTES).await?;
+        inferred = tables::infer(request, &samples);
+    }
+    let inferred = inferred.map_err(|error| Refusal::Table(error.to_string()))?;
     Ok(summarize(inferred))
 }
 
@@ -96,8 +98,12 @@ fn summarize(inferred: Inferred) -> Sample {
         row.write(&mut blocks[last]);
     }
     blocks.truncate(FILES);
-    Sample {
-        table: Some(inferred.table),
-        ..Sample::new(&layout, &blocks)
+    let mut sample = Sample::new(&layout, &blocks);
+    if inferred.rows.is_empty() {
+        // What its files have compressed, blocks are likely to as well.
+        sample.zstd_ratio = inferred.expansion.clamp(1.0, USUAL_RATIO);
+        sample.lz4_ratio = sample.zstd_ratio.sqrt();
     }
+    sample.table = Some(inferred.table);
+    sample
 }
