@@ -88,7 +88,7 @@ impl Command {
             ..SortRequest::new(location(&tenant.input()), self.output())
         };
         request.inputs.table = scenario.table.map(Clicks::request);
-        self.client.sort(&request).await
+        Box::pin(self.client.sort(&request)).await
     }
 
     pub async fn cancel(&self) -> Result<()> {
