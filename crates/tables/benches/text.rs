@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::value::RawValue;
 use skysort_core::records::Row;
 use skysort_core::table::{Compression, Format, Request, Table};
-use skysort_tables::{Decoder, Encoder, File, Rows, Sample, infer};
+use skysort_tables::{Decoder, Encoder, File, Rows, Sample, align, infer};
 
 const BYTES: usize = 50_000_000;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -217,6 +217,22 @@ fn main() {
         .skip(1)
         .find(|argument| !argument.starts_with('-'));
     let filter = filter.unwrap_or_default();
+    if "boundary".contains(&filter) {
+        let like_rows = format!("1,\"{}\",3\n", "4,5,6\n".repeat(10_000));
+        boundary(
+            "no quotes",
+            Format::Csv,
+            "1234567,page_view,https://example.com/\n",
+        );
+        boundary(
+            "some quotes",
+            Format::Csv,
+            "1234567,\"view, click\",https://example.com/\n",
+        );
+        boundary("rows in quotes", Format::Csv, &like_rows);
+        boundary("well formed both ways", Format::Csv, ",,\"\n,,\"\n");
+        boundary("back to back", Format::Jsonl, "{\"a\":\"}{\"}");
+    }
     for (shape, by) in [
         ("clicks", "user_id,ts:desc"),
         ("narrow", "user_id,duration_ms"),
@@ -229,4 +245,22 @@ fn main() {
             run(shape, Format::Jsonl, by, &filter);
         }
     }
+}
+
+/// Shows what it takes to prove one boundary near the start of a file that repeats `record`.
+fn boundary(case: &str, format: Format, record: &str) {
+    let header = if format == Format::Csv { "a,b,c\n" } else { "" };
+    let text = Bytes::from(header.to_owned() + &record.repeat(BYTES / record.len()));
+    let table = table(&text, format, "a:text");
+    let file: Arc<dyn File> = Arc::new(("text".to_owned(), text));
+    let round = |_| {
+        let start = cpu_time();
+        black_box(align(&table, &file, 1000).unwrap());
+        cpu_time() - start
+    };
+    let (name, best) = (
+        format!("boundary {format}: {case}"),
+        (0..5).map(round).min().unwrap(),
+    );
+    println!("{name:45}{:6.2} ms", best.as_secs_f64() * 1e3);
 }

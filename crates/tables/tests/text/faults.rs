@@ -172,6 +172,11 @@ fn a_sample_shows_what_cannot_be_sorted() {
         ),
         ("a", &[b"\n"], "empty"),
         (
+            "x",
+            &[b"a,b\n1,\"\n2,3,4\n5,6,7\""],
+            "f, line 1: no column is named `x`. The header has `a`, `b`",
+        ),
+        (
             "a",
             &[b"a,b\r1,\"\n\"\r"],
             "f, line 1: lines end with CR alone",

@@ -39,7 +39,7 @@ fn assert_order(order: Ordering, encode: impl Fn(bool) -> [Vec<u8>; 2]) {
 
 /// Integers of every length, many of which end in zeros.
 fn integer() -> impl Strategy<Value = i128> {
-    (any::<i128>(), 0..128u32, 0..6u32).prop_map(|(bits, shift, zeros)| {
+    (any::<i128>(), 0..128u32, prop_oneof![0..6u32, 0..20u32]).prop_map(|(bits, shift, zeros)| {
         let value = bits >> shift;
         value - value % 10i128.pow(zeros)
     })

@@ -33,43 +33,56 @@ pub fn decimal(unscaled: i128, scale: i8, descending: bool, out: &mut Vec<u8>) {
     // Digits in base 100 need an even scale.
     let factor = if scale % 2 == 0 { 1 } else { 10 };
     let small = u64::try_from(unscaled.unsigned_abs()).ok();
-    match small.and_then(|small| small.checked_mul(factor)) {
-        Some(magnitude) => {
-            let exponent = (-i32::from(scale)).div_euclid(2);
-            push_packed(
-                packed::from_integer(magnitude),
-                exponent,
-                unscaled < 0,
-                descending,
-                out,
-            );
-        }
-        None => {
-            let written = format!("{unscaled}e{}", -i32::from(scale));
-            assert!(number(written.as_bytes(), descending, out));
-        }
+    let Some(magnitude) = small.and_then(|small| small.checked_mul(factor)) else {
+        return large_decimal(unscaled, scale, descending, out);
+    };
+    let (is_negative, exponent) = (unscaled < 0, (-i32::from(scale)).div_euclid(2));
+    let (high, low) = (magnitude / packed::LIMIT, magnitude % packed::LIMIT);
+    if high == 0 {
+        return push_packed(
+            packed::from_integer(low),
+            exponent,
+            is_negative,
+            descending,
+            out,
+        );
     }
+    if low == 0 {
+        return large_decimal(unscaled, scale, descending, out);
+    }
+    let mask = mask(descending != is_negative);
+    push_exponent(exponent + 9 + i32::from(high >= 100), mask, out);
+    if high >= 100 {
+        out.push((2 * (high / 100) as u8 + 1) ^ mask);
+    }
+    out.push((2 * (high % 100) as u8 + 1) ^ mask);
+    push_last_digits(packed::from_integer(low), mask, out);
 }
 
-/// Appends the [`packed`] `digits` × 100^`exponent`. No branch depends on how many there are.
+#[cold]
+fn large_decimal(unscaled: i128, scale: i8, descending: bool, out: &mut Vec<u8>) {
+    let written = format!("{unscaled}e{}", -i32::from(scale));
+    assert!(number(written.as_bytes(), descending, out));
+}
+
+/// Appends the [`packed`] `digits` × 100^`exponent`.
 #[inline(always)]
-fn push_packed(
-    digits: u128,
-    exponent: i32,
-    is_negative: bool,
-    descending: bool,
-    out: &mut Vec<u8>,
-) {
-    const ONES: u128 = u128::MAX / 0xff;
+fn push_packed(digits: u64, exponent: i32, is_negative: bool, descending: bool, out: &mut Vec<u8>) {
     if digits == 0 {
         return out.push(ZERO ^ mask(descending));
     }
-    let mask = mask(descending != is_negative);
-    let (leading, trailing) = (digits.leading_zeros() / 8, digits.trailing_zeros() / 8);
-    push_exponent(exponent + 16 - leading as i32, mask, out);
-    let marked = (digits << 1 | ONES) ^ (1 << (8 * trailing));
-    let end = out.len() + (16 - leading - trailing) as usize;
-    out.extend_from_slice(&((marked << (8 * leading)) ^ (ONES * u128::from(mask))).to_be_bytes());
+    let (mask, leading) = (mask(descending != is_negative), digits.leading_zeros() / 8);
+    push_exponent(exponent + 8 - leading as i32, mask, out);
+    push_last_digits(digits << (8 * leading), mask, out);
+}
+
+/// Appends the [`packed`] `digits`, up to the last that is not 0. No branch depends on which it is.
+#[inline(always)]
+fn push_last_digits(digits: u64, mask: u8, out: &mut Vec<u8>) {
+    let trailing = digits.trailing_zeros() / 8;
+    let marked = (digits << 1 | packed::ONES) ^ (1 << (8 * trailing));
+    let end = out.len() + 8 - trailing as usize;
+    out.extend_from_slice(&(marked ^ (packed::ONES * u64::from(mask))).to_be_bytes());
     out.truncate(end);
 }
 
@@ -92,7 +105,7 @@ pub fn number(written: &[u8], descending: bool, out: &mut Vec<u8>) -> bool {
     let Some(digits) = packed::from_text(unsigned) else {
         return push_any(written, descending, out).is_some();
     };
-    push_packed(digits.into(), 0, is_negative, descending, out);
+    push_packed(digits, 0, is_negative, descending, out);
     true
 }
 

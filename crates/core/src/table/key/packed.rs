@@ -3,20 +3,19 @@
 //! A loop over digits mispredicts its last turn for nearly every value, and so costs several times
 //! as much as working on all of them at once.
 
-const ONES: u64 = u64::MAX / 0xff;
+/// A 1 in each byte.
+pub const ONES: u64 = u64::MAX / 0xff;
+/// The first number that has too many digits.
+pub const LIMIT: u64 = 100u64.pow(8);
 const ASCII_ZEROS: u64 = ONES * b'0' as u64;
 
-/// The digits of `value`.
+/// The digits of `value`, which is below the [`LIMIT`].
 #[inline(always)]
-pub fn from_integer(value: u64) -> u128 {
-    const EIGHT_PLACES: u64 = 100_000_000;
-    let two = |value: u32| (value / 100) << 8 | (value % 100);
-    let four =
-        |value: u64| u128::from(two(value as u32 / 10_000) << 16 | two(value as u32 % 10_000));
-    let (high, low) = (value / EIGHT_PLACES, value % EIGHT_PLACES);
-    u128::from(two((high / EIGHT_PLACES) as u32)) << 64
-        | four(high % EIGHT_PLACES) << 32
-        | four(low)
+pub fn from_integer(value: u64) -> u64 {
+    // Each hundred becomes 256. Below 10,000, the product and shift divide by 100 exactly.
+    let two = |value: u32| value + ((value * 5243) >> 19) * (256 - 100);
+    let four = |value: u32| u64::from(two(value / 10_000) << 16 | two(value % 10_000));
+    four((value / 100_000_000) as u32) << 32 | four((value % 100_000_000) as u32)
 }
 
 /// The digits of a number that is `written` as 1 to 16 decimal digits and nothing else.

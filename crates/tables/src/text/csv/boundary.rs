@@ -51,11 +51,10 @@ pub fn prove(
     };
     let mut may_be_outside = true;
     loop {
-        may_be_outside = may_be_outside && outside.survives(&ahead);
-        let may_be_inside = inside.survives(&ahead);
-        if !may_be_inside {
+        if !inside.survives(&ahead) {
             return Ok(may_be_outside.then_some(if_outside));
         }
+        may_be_outside = may_be_outside && outside.survives(&ahead);
         if if_inside.is_none() && inside.start > 0 {
             let end = syntax
                 .find(b'\n', &ahead.text)

@@ -140,7 +140,19 @@ impl<'a> Detector<'a> {
             .syntaxes
             .iter()
             .flat_map(|&syntax| self.candidates(syntax));
-        let Some(header) = self.likeliest(records.filter(|record| !is_padded_title(record))) else {
+        let rank = |record: &Candidate<'a>| {
+            let width = record.width();
+            (
+                !self.starts_columns(record),
+                width == 1,
+                record.start,
+                Reverse(width),
+            )
+        };
+        let Some(header) = records
+            .filter(|record| !is_padded_title(record))
+            .min_by_key(rank)
+        else {
             return Stop::fault(
                 0,
                 format!("the first {} bytes have no header", self.text.len()),

@@ -8,6 +8,7 @@ mod scanner;
 use std::borrow::Cow;
 
 use skysort_core::table::{Format, Table};
+use wide::u8x16;
 
 pub(super) use scanner::Scanner;
 
@@ -30,14 +31,34 @@ impl Syntax {
     }
 
     /// The first place in `text` that has the byte `wanted`, outside quotes.
-    #[inline]
+    #[inline(always)]
     fn find(self, wanted: u8, text: &[u8]) -> Option<usize> {
-        let mut is_inside = false;
-        text.iter().position(|&byte| {
-            is_inside ^= self.quoting && byte == b'"';
-            byte == wanted && !is_inside
-        })
+        let (mut at, mut is_inside) = (0, false);
+        loop {
+            at += find_either(wanted, b'"', &text[at..])?;
+            if text[at] != wanted {
+                is_inside ^= self.quoting;
+            } else if !is_inside {
+                return Some(at);
+            }
+            at += 1;
+        }
     }
+}
+
+/// As `memchr2`, whose call costs more than searching a usual field does.
+#[inline(always)]
+fn find_either(a: u8, b: u8, text: &[u8]) -> Option<usize> {
+    let (blocks, rest) = text.as_chunks();
+    for (index, &block) in blocks.iter().enumerate() {
+        let is = |byte| u8x16::from_array(block).simd_eq(u8x16::splat(byte));
+        let found = (is(a) | is(b)).to_bitmask();
+        if found != 0 {
+            return Some(index * block.len() + found.trailing_zeros() as usize);
+        }
+    }
+    let found = rest.iter().position(|&byte| byte == a || byte == b)?;
+    Some(text.len() - rest.len() + found)
 }
 
 /// One field of a record.
