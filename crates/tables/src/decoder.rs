@@ -10,7 +10,10 @@ use crate::{Error, File, Rows, parquet, text};
 
 /// The first place at or after `offset` where `file` can be divided, or else its end. `offset`
 /// must lie strictly inside the file. The answer depends on nothing but the file's bytes, so the
-/// readers on both sides agree on it, and it never falls as `offset` grows.
+/// readers on both sides agree on it.
+///
+/// It never falls as `offset` grows, unless the file is malformed. A range whose ends have crossed
+/// must be decoded to the end of the file, so that the fault is found.
 pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Error> {
     match table.format {
         Format::Parquet => parquet::align(file, offset),

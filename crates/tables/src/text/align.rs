@@ -1,7 +1,8 @@
 //! Finding where a file of text can be divided, without reading all that comes before.
 //!
 //! In a well-formed file the answer is proved. In a malformed one it may be wrong, which does no
-//! harm: the range that has the file's first fault starts at a true boundary, and fails.
+//! harm: the first range starts at a true boundary, and so does each that follows a range that was
+//! decoded to its end. So one of them meets the fault, or ends inside a record, and fails.
 
 use std::io;
 use std::sync::Arc;

@@ -99,7 +99,8 @@ pub fn decode(table: &Table, bytes: &[u8], offsets: &[usize]) -> Result<Vec<Owne
     let mut ends = aligned.collect::<Result<Vec<u64>, _>>().map_err(message)?;
     ends.push(file.bytes());
     let (mut rows, mut messages, mut start) = (Vec::new(), Vec::new(), 0);
-    for &end in &ends {
+    for &next in &ends {
+        let end = if next < start { file.bytes() } else { next };
         if start < end {
             let body = &bytes[start as usize..end as usize];
             let take = |row: Row<'_>| rows.push((row.key.to_vec(), row.payload.to_vec()));
@@ -109,7 +110,7 @@ pub fn decode(table: &Table, bytes: &[u8], offsets: &[usize]) -> Result<Vec<Owne
                     .err(),
             );
         }
-        start = end;
+        start = next;
     }
     messages.dedup();
     assert!(messages.len() <= 1, "the parts disagree: {messages:?}");

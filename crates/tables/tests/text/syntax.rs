@@ -4,8 +4,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use skysort_core::table::Format;
+use skysort_tables::align;
 
-use crate::reading::{decode, payloads, table};
+use crate::reading::{decode, file, payloads, table};
 use crate::{oracles, seeded};
 
 /// Up to `most` of the `pieces`, in any order.
@@ -165,4 +166,13 @@ fn a_record_may_straddle_the_end_of_a_buffer() {
             assert_eq!(rows[1].0, rows[2].0);
         }
     }
+}
+
+/// From inside the string, the rest is one well-formed object, so the ends of a range cross.
+#[test]
+fn a_fault_is_found_even_if_a_false_boundary_hides_it() {
+    let (table, text) = (table(Format::Jsonl, ""), br#"{"b":["11} {"]}{": {}} "#);
+    let ends = [1, 9].map(|offset| align(&table, &file(text), offset).unwrap());
+    assert_eq!(ends, [15, 10]);
+    assert!(decode(&table, text, &[1, 9]).is_err());
 }
