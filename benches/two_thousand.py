@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Sorts 10 GB on 2,000 live worker processes on this machine, from a driver with a laptop's limits.
+"""Sorts 10 GB on 2,000 live worker processes on this machine, from a driver with a laptop's limits, all on TLS.
 
-It runs the planner's own choice and then one forced merge stage, each on a fresh cloud, verifies both, and prints their
-figures. It exits 1 if a run misses the request budget or never had nearly all its workers running at once.
+It verifies the result, and prints the job's figures beside the simulator's. It exits 1 if the job sent more requests
+than its budget, or never had nearly all its workers running at once.
 Needs Linux, curl, about 40 GB of memory, and 40 GB in --dir.
 """
 
@@ -10,6 +10,7 @@ import argparse
 import json
 import secrets
 import shutil
+import statistics
 import sys
 import tempfile
 from contextlib import ExitStack
@@ -18,14 +19,14 @@ from pathlib import Path
 from fleet.figures import combine, digest
 from fleet.job import Laptop
 from fleet.member import member
-from rig.product import Json
+from rig.product import Json, Skysort
 
-WORKERS = 2000
-MAX_REQUESTS = 1_500_000
+MAX_REQUESTS = 1_000_000
+SEEDS = 3
+FILE_SIZE = "5MB"
 LINK = "128KiB"
 CLOUD = ["--memory", "64MiB", "--link", LINK, "--kill", "1%", "--slow", "1%"]
-# TLS brings HTTP/2, and with it the Invoke endpoint's limit of 128 streams a connection.
-LAPTOP = ["--client-link", "20Mbit", "--client-round-trip", "80ms", "--tls", "--plain-workers"]
+LAPTOP = ["--client-link", "20Mbit", "--client-round-trip", "80ms"]
 # Below the ports that outgoing connections take.
 FIRST_PORT = 12_000
 
@@ -41,20 +42,31 @@ def places(members: int, scratch: Path) -> list[list[str]]:
     return [["--listen", address, "--fleet", str(fleet), "--secret-file", str(secret)] for address in addresses]
 
 
-def run(args: argparse.Namespace, passes: str) -> Json:
-    out = args.out / f"passes-{passes}"
-    shutil.rmtree(out, ignore_errors=True)
-    logs = [out / f"member-{index}" for index in range(args.members)]
-    workers = ["--workers", str(WORKERS), "--worker-link", LINK]
+def measure(args: argparse.Namespace, workers: list[str]) -> Json:
+    shutil.rmtree(args.out, ignore_errors=True)
+    logs = [args.out / f"member-{index}" for index in range(args.members)]
     with tempfile.TemporaryDirectory(dir=args.dir) as scratch, ExitStack() as fleet:
         for log, place in zip(logs, places(args.members, Path(scratch)), strict=True):
-            fleet.enter_context(member(args.binary, Path(scratch, log.name), log, [*CLOUD, *LAPTOP, *place]))
+            fleet.enter_context(member(args.binary, Path(scratch, log.name), log, [*CLOUD, *LAPTOP, "--tls", *place]))
         laptop = Laptop(args.binary, logs[-1])
-        laptop.generate(["--size", args.size, "--keys", args.keys, *workers])
-        job = laptop.sort("sorted", ["--passes", passes, *workers])
-        laptop.report("sorted", out / "report.html")
+        laptop.generate(["--size", args.size, "--file-size", FILE_SIZE, "--keys", args.keys, *workers])
+        job = laptop.sort("sorted", ["--passes", args.passes, "--log", str(args.out / "driver.log"), *workers])
+        laptop.report("sorted", args.out / "report.html")
         laptop.verify("sorted", workers)
     return combine(job, [digest(log, job["start"], job["end"]) for log in logs])
+
+
+def simulate(args: argparse.Namespace, workers: list[str]) -> Json:
+    """The medians of several seeds."""
+    job = ["--size", args.size, "--input-file-size", FILE_SIZE, "--keys", args.keys, "--passes", args.passes]
+    command = " ".join(["simulate", "--whole-cores", *job, *workers, *CLOUD, *LAPTOP])
+    runs = [Skysort(args.binary, args.out).run(f"{command} --seed {seed}") for seed in range(SEEDS)]
+    return {
+        "seconds": round(statistics.median(run["seconds"] for run in runs), 1),
+        "reads": statistics.median(run["requests"]["get"] for run in runs),
+        "writes": statistics.median(run["requests"]["put"] for run in runs),
+        "503s": statistics.median(run["throttled"] for run in runs),
+    }
 
 
 def main() -> int:
@@ -63,16 +75,16 @@ def main() -> int:
     parser.add_argument("--dir", type=Path, help="where to keep the objects [default: the temporary folder]")
     parser.add_argument("--out", type=Path, default=Path("target/two-thousand"), help="for logs and reports")
     parser.add_argument("--size", default="10GB")
+    parser.add_argument("--workers", type=int, default=2000)
     parser.add_argument("--keys", default="uniform")
-    parser.add_argument("--passes", nargs="+", default=["auto", "3"])
+    parser.add_argument("--passes", default="auto")
     parser.add_argument("--members", type=int, default=1, help="run the cloud as a fleet of this many processes")
     args = parser.parse_args()
-    held = True
-    for passes in args.passes:
-        figures = run(args, passes)
-        print(json.dumps(figures), flush=True)
-        held &= figures["requests"] <= MAX_REQUESTS and figures["peak_workers"] >= 0.99 * WORKERS
-    return 0 if held else 1
+
+    workers = ["--workers", str(args.workers), "--worker-link", LINK]
+    measured = measure(args, workers)
+    print(json.dumps({"measured": measured, "simulated": simulate(args, workers)}))
+    return 0 if measured["requests"] <= MAX_REQUESTS and measured["peak_workers"] >= 0.99 * args.workers else 1
 
 
 if __name__ == "__main__":

@@ -9,13 +9,19 @@ from pathlib import Path
 
 from rig.product import Json
 
+# The totals that a request counts towards if it is not refused, as in the product's bill.
+SERVED = {"get": "reads", "head": "reads", "put": "writes"}
+
 
 def digest(logs: Path, start: float, end: float) -> Json:
     """What one machine saw between two Unix times."""
     totals: Counter[str] = Counter()
     for request in _between(logs / "requests.jsonl", "began", start, end):
         totals["requests"] += 1
-        totals["503s"] += request["status"] == 503
+        if request["status"] == 503:
+            totals["503s"] += 1
+        elif request["op"] in SERVED:
+            totals[SERVED[request["op"]]] += 1
         if request["worker"] is None:
             totals["driver_requests"] += 1
             totals["driver_bytes"] += request["bytes"]
