@@ -171,7 +171,10 @@ impl Endpoint {
                 authority: None,
             });
         }
-        let (acceptor, pem) = tls::self_signed(address.ip())?;
+        let (acceptor, pem) = tls::self_signed(
+            address.ip(),
+            clients::quantum_bytes(options.conditions.link),
+        )?;
         let mut authority = tempfile::Builder::new()
             .prefix("ca-")
             .suffix(".pem")
