@@ -175,6 +175,10 @@ async fn align(table: &Table, origin: &Origin, splits: &mut [Vec<Piece>]) -> Res
                     .map_or(offset, |to| *to)
             };
             piece.range = moved(piece.range.start)..moved(piece.range.end);
+            // Only a malformed file can have its ends cross. Reading on is sure to find the fault.
+            if piece.range.end < piece.range.start {
+                piece.range.end = piece.file_bytes;
+            }
         }
         // An empty piece inside a file stays, since the check of that file goes through it.
         pieces.retain(|piece| piece.range.start < piece.file_bytes);
