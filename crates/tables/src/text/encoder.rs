@@ -10,7 +10,7 @@ use crate::Error;
 
 /// How much text is gathered before the compressor is called: one block of zstd.
 const BUFFER_BYTES: usize = 128 << 10;
-/// The levels of compression. `journal/text-compression.md` has the measurements behind them.
+/// The levels of compression. `journal/text-scanners.md` has the measurements behind them.
 const GZIP_LEVEL: u32 = 2;
 const ZSTD_LEVEL: i32 = 1;
 
