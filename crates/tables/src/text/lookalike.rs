@@ -16,7 +16,7 @@ pub fn is_number(text: &[u8]) -> bool {
     let text = String::from_utf8_lossy(text);
     let digits = text.trim_matches(|c: char| c.is_whitespace() || "$€£¥₹%+-−()".contains(c));
     let groups: Vec<&str> = digits
-        .split([',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}'])
+        .split([',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}', '，', '．'])
         .collect();
     // The last group may be a fraction. India groups by two.
     let inner = groups.get(1..groups.len() - 1).unwrap_or_default();

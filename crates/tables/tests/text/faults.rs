@@ -214,7 +214,7 @@ fn ambiguous_values_are_never_guessed() {
         "$3",
         "(12)",
         "15%",
-        "１２",
+        "１２．５",
     ];
     let dates = [
         "03/04/2026",
