@@ -83,7 +83,7 @@ impl<'a> Head<'a> {
         format.filter(|format| matches!(format, Format::Csv | Format::Tsv | Format::Jsonl))
     }
 
-    /// JSON Lines if the text or the name suggests that, and otherwise CSV. Blank text could be any.
+    /// JSON Lines if the text or the name suggests that, or else CSV. Blank text has none.
     pub fn apparent_format(&self) -> Option<Format> {
         let mut marks = self
             .text()

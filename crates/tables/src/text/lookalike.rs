@@ -1,4 +1,4 @@
-//! Text that people would read as a number, a date or no value. Sorting it as text would surprise them.
+//! Text that people would read as a number, a date or a null, and not expect to be sorted as text.
 
 /// Whether `text` is what databases, R or spreadsheets write for a null, or the label of a total.
 pub fn is_placeholder(text: &[u8]) -> bool {

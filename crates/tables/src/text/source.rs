@@ -129,7 +129,7 @@ impl<'a> Source<'a> {
     }
 }
 
-/// An error of the stored bytes' reader, marked so as to be known after a decompressor passes it on.
+/// An error of the stored bytes' reader, marked to tell it from a decompressor's own.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 struct StoreFailed(io::Error);

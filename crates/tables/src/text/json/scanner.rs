@@ -131,7 +131,7 @@ impl Scanner {
         }
     }
 
-    /// Skips to the value of the given `member` and returns its role, or else skips the closing brace.
+    /// Skips to the value of `member` and returns its role, or else skips the closing brace.
     fn skip_lead(
         &mut self,
         text: &[u8],
