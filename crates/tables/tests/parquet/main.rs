@@ -4,6 +4,7 @@
 mod bad_input;
 mod from_text;
 mod keys;
+mod memory;
 mod random;
 mod round_trip;
 mod support;

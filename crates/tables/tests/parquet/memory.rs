@@ -1,0 +1,130 @@
+//! The decoder and the encoder keep within the memory that they are given. What zstd's C code
+//! allocates is not counted: under 1 MiB for the encoder, and a little for each column of the decoder.
+
+use std::io;
+use std::sync::Arc;
+
+use arrow_array::types::Int64Type;
+use arrow_array::{ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, StringArray};
+use bytes::Bytes;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use rand::prelude::*;
+use skysort_tables::{Decoder, Encoder, Error, File, Rows};
+
+use crate::support::*;
+
+const MEMORY_BYTES: u64 = 16 << 20;
+
+fn stored(columns: Vec<ArrayRef>, page_bytes: usize, has_dictionary: bool) -> Bytes {
+    let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(0..columns[0].len() as i64));
+    let named = [keys].into_iter().chain(columns).enumerate();
+    let input =
+        RecordBatch::try_from_iter(named.map(|(index, column)| (format!("c{index}"), column)));
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_dictionary_enabled(has_dictionary)
+        .set_write_batch_size(1)
+        .set_data_page_size_limit(page_bytes);
+    write_with(&input.unwrap(), properties.build())
+}
+
+/// The outcome of decoding `bytes`, and the most memory that it took.
+fn decoding_peak(bytes: &Bytes) -> (Result<(), Error>, u64) {
+    let example = stored(vec![Arc::new(Int64Array::from(vec![1]))], 100, false);
+    let table = table_of(&request("c0"), &[example]).unwrap();
+    let file: Arc<dyn File> = Arc::new(named(0, bytes));
+    let mut outcome = Ok(());
+    let counts = allocation_counter::measure(|| {
+        let mut discard = |chunk: &mut Vec<u8>| {
+            chunk.clear();
+            Ok(())
+        };
+        let mut rows = Rows::new(1 << 10, &mut discard);
+        outcome = Decoder::new(&table, MEMORY_BYTES).decode(
+            &file,
+            0..file.bytes(),
+            &mut &bytes[..],
+            &mut rows,
+        );
+    });
+    (outcome, counts.bytes_max)
+}
+
+fn assert_fits(bytes: &Bytes) {
+    let table = table_of(&request("c0"), std::slice::from_ref(bytes)).unwrap();
+    let (rows, profiles) = JOB
+        .decode(&table, &(Arc::new(named(0, bytes)) as _), bytes)
+        .unwrap();
+    let encoding = allocation_counter::measure(|| {
+        let mut encoder = Encoder::new(&table, profiles.first(), MEMORY_BYTES, io::sink()).unwrap();
+        rows.iter()
+            .for_each(|(_, payload)| encoder.push(payload).unwrap());
+        encoder.finish().unwrap();
+    });
+    let (outcome, decoding) = decoding_peak(bytes);
+    println!(
+        "decoding took {decoding} bytes, and encoding {}",
+        encoding.bytes_max
+    );
+    outcome.unwrap();
+    assert!(decoding.max(encoding.bytes_max) <= MEMORY_BYTES);
+}
+
+fn labels(rng: &mut StdRng, rows: usize, distinct: u64) -> ArrayRef {
+    let label = |_| {
+        format!(
+            "{:016x}",
+            rng.random_range(0..distinct)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        )
+    };
+    Arc::new(StringArray::from_iter_values((0..rows).map(label)))
+}
+
+#[test]
+fn with_two_hundred_columns() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let columns = (0..200).map(|column| labels(rng, 12_000, 10 << (column % 20)));
+    assert_fits(&stored(columns.collect(), 8 << 10, false));
+}
+
+#[test]
+fn with_large_dictionaries() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let columns = (0..10).map(|_| labels(rng, 120_000, 25_000));
+    assert_fits(&stored(columns.collect(), 1 << 20, true));
+}
+
+#[test]
+fn with_small_rows_and_then_rows_of_a_mebibyte() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let sizes = [1; 5_000].into_iter().chain([1 << 20; 30]);
+    let values = sizes.map(|size| rng.random_iter().take(size).collect::<Vec<u8>>());
+    assert_fits(&stored(
+        vec![Arc::new(BinaryArray::from_iter_values(values))],
+        1 << 20,
+        false,
+    ));
+}
+
+#[test]
+fn with_long_lists_that_take_almost_nothing_to_store() {
+    let lists = (0..60).map(|_| Some(vec![Some(7); 50_000]));
+    assert_fits(&stored(
+        vec![Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(
+            lists,
+        ))],
+        1 << 20,
+        true,
+    ));
+}
+
+#[test]
+fn even_in_refusing_an_endless_list() {
+    let list = ListArray::from_iter_primitive::<Int64Type, _, _>([Some(vec![Some(7); 4_000_000])]);
+    let (outcome, peak) = decoding_peak(&stored(vec![Arc::new(list)], 1 << 20, true));
+    println!("refusing took {peak} bytes");
+    assert!(matches!(outcome, Err(Error::Input(message)) if message.contains("5 MiB")));
+    assert!(peak <= MEMORY_BYTES);
+}
