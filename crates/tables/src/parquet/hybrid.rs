@@ -1,6 +1,9 @@
 //! Parquet's hybrid of run-length encoding and bit packing, for levels and dictionary indices.
 
-use super::cell::put_varint;
+use bytes::Bytes;
+
+use super::cell::{number, put_varint, take_varint};
+use super::fault::{Fault, Result};
 
 /// Values are packed in groups of this many.
 const GROUP: usize = 8;
@@ -8,6 +11,77 @@ const GROUP: usize = 8;
 /// The bits needed for values up to `max`.
 pub(super) fn bit_width(max: u32) -> u32 {
     u32::BITS - max.leading_zeros()
+}
+
+/// Gives the values one at a time, so that a long run takes no memory.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reader {
+    bytes: Bytes,
+    width: usize,
+    /// Where the next run starts.
+    next_run: usize,
+    /// How many values this run has left.
+    left: usize,
+    /// The value that it repeats, unless it is packed.
+    repeated: Option<u32>,
+    /// Where its next packed value starts.
+    bit: usize,
+}
+
+impl Reader {
+    /// For values of `width` bits, which is at most 32.
+    pub fn new(bytes: Bytes, width: u32) -> Self {
+        Self {
+            bytes,
+            width: width as usize,
+            ..Self::default()
+        }
+    }
+
+    /// Zeros without end: the levels of a leaf that stores none.
+    pub fn zeros() -> Self {
+        Self {
+            left: usize::MAX,
+            repeated: Some(0),
+            ..Self::default()
+        }
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<u32> {
+        while self.left == 0 {
+            (self.start_run())
+                .ok_or_else(|| Fault::damaged("a page ends before its last value"))?;
+        }
+        self.left -= 1;
+        if let Some(value) = self.repeated {
+            return Ok(value);
+        }
+        let rest = &self.bytes[self.bit / 8..];
+        let word = (rest.first_chunk()).map_or_else(|| number(rest), |b| u64::from_le_bytes(*b));
+        let value = word >> (self.bit % 8) & ((1 << self.width) - 1);
+        self.bit += self.width;
+        Ok(value as u32)
+    }
+
+    fn start_run(&mut self) -> Option<()> {
+        let mut rest = self.bytes.get(self.next_run..)?;
+        let header = take_varint(&mut rest)? as usize;
+        let (count, is_packed) = (header >> 1, header & 1 == 1);
+        let start = self.bytes.len() - rest.len();
+        if is_packed {
+            // Some writers leave out the padding of the last group.
+            let present = (rest.len() * 8).checked_div(self.width);
+            self.left = (count * GROUP).min(present.unwrap_or(usize::MAX));
+            (self.repeated, self.bit) = (None, start * 8);
+            self.next_run = start + count * self.width;
+        } else {
+            let value = rest.get(..self.width.div_ceil(8))?;
+            (self.left, self.repeated) = (count, Some(number(value) as u32));
+            self.next_run = start + value.len();
+        }
+        Some(())
+    }
 }
 
 /// Appends `values`, which have `width` bits each, and at most 16.

@@ -2,15 +2,19 @@
 
 use skysort_core::records::Row;
 
-use super::page::Pages;
-use super::values::{Pieces, Slot, Values, values};
+use super::page::{DataPage, Pages};
+use super::values::Pieces;
+use crate::parquet::cell::Leaf;
 use crate::parquet::fault::{Fault, Result};
-use parquet::schema::types::ColumnDescPtr;
+
+/// A batch ends at either of these, so that the batches of all columns stay in the cache.
+const BATCH_CELLS: usize = 256;
+const BATCH_BYTES: usize = 8 << 10;
 
 pub(super) struct Column<'a> {
-    slot: Slot,
+    leaf: Leaf,
     pages: Pages<'a>,
-    values: Box<dyn Values>,
+    page: Option<DataPage>,
     /// A batch. In a list, the start of the next cell may follow it.
     cells: Pieces,
     /// How many of the batch have been used.
@@ -27,12 +31,11 @@ pub(super) fn too_large() -> Fault {
 }
 
 impl<'a> Column<'a> {
-    pub fn new(column: ColumnDescPtr, pages: Pages<'a>) -> Self {
-        let slot = Slot::default();
+    pub fn new(leaf: Leaf, pages: Pages<'a>) -> Self {
         Self {
-            values: values(column, slot.clone()),
-            slot,
+            leaf,
             pages,
+            page: None,
             cells: Pieces::default(),
             used: 0,
         }
@@ -42,7 +45,7 @@ impl<'a> Column<'a> {
     pub fn ready(&mut self) -> Result<usize> {
         if self.used == self.cells.count() {
             self.cells.drop_pieces();
-            self.cells.bytes.shrink_to(32 << 10);
+            self.cells.bytes.shrink_to(4 * BATCH_BYTES);
             self.used = 0;
             self.refill()?;
         }
@@ -60,18 +63,88 @@ impl<'a> Column<'a> {
 
     fn refill(&mut self) -> Result<()> {
         while self.cells.count() == 0 {
-            if self.values.fill(&mut self.cells)? {
-                continue;
-            }
-            let Some(page) = self.pages.next()? else {
-                if !self.cells.bytes.is_empty() {
-                    self.cells.bytes.push(0);
-                    self.cells.end_piece();
+            match &mut self.page {
+                Some(page) if page.left > 0 && self.leaf.depth == 0 => {
+                    fill_flat(page, self.leaf, &self.pages.dictionary, &mut self.cells)?;
                 }
-                break;
-            };
-            *self.slot.0.lock().expect("no reader panics") = Some(page);
+                Some(page) if page.left > 0 => {
+                    fill_lists(page, self.leaf, &self.pages.dictionary, &mut self.cells)?;
+                }
+                _ => {
+                    self.page = None;
+                    self.page = self.pages.next()?;
+                    if self.page.is_none() {
+                        if !self.cells.bytes.is_empty() {
+                            end_list(&mut self.cells);
+                        }
+                        break;
+                    }
+                }
+            }
         }
         Ok(())
     }
+}
+
+fn fill_flat(
+    page: &mut DataPage,
+    leaf: Leaf,
+    dictionary: &Pieces,
+    cells: &mut Pieces,
+) -> Result<()> {
+    for _ in 0..BATCH_CELLS.min(page.left as usize) {
+        copy_entry(page, leaf, dictionary, &mut cells.bytes)?;
+        cells.end_piece();
+        if cells.bytes.len() >= BATCH_BYTES {
+            break;
+        }
+    }
+    if cells.bytes.len() > BATCH_BYTES + Row::MAX_BYTES {
+        return Err(too_large());
+    }
+    Ok(())
+}
+
+/// A cell ends only when the next begins, which may be in a later page.
+fn fill_lists(
+    page: &mut DataPage,
+    leaf: Leaf,
+    dictionary: &Pieces,
+    cells: &mut Pieces,
+) -> Result<()> {
+    while page.left > 0 && (cells.count() == 0 || cells.bytes.len() < BATCH_BYTES) {
+        match (page.repetitions.next()?, cells.bytes.len()) {
+            (0, 0) => {}
+            (0, _) => end_list(cells),
+            (_, bytes) if bytes > Row::MAX_BYTES => return Err(too_large()),
+            (level, 1..) if level <= leaf.depth.into() => cells.bytes.push(level as u8),
+            _ => return Err(Fault::damaged("a repetition level is out of range")),
+        }
+        copy_entry(page, leaf, dictionary, &mut cells.bytes)?;
+    }
+    Ok(())
+}
+
+fn end_list(cells: &mut Pieces) {
+    cells.bytes.push(0);
+    cells.end_piece();
+}
+
+#[inline(always)]
+fn copy_entry(
+    page: &mut DataPage,
+    leaf: Leaf,
+    dictionary: &Pieces,
+    out: &mut Vec<u8>,
+) -> Result<()> {
+    page.left -= 1;
+    let level = page.definitions.next()?;
+    match level.cmp(&leaf.defined.into()) {
+        std::cmp::Ordering::Equal => return page.values.copy_next(leaf, dictionary, out),
+        std::cmp::Ordering::Less => out.push(level as u8),
+        std::cmp::Ordering::Greater => {
+            return Err(Fault::damaged("a definition level is out of range"));
+        }
+    }
+    Ok(())
 }

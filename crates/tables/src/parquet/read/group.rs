@@ -63,10 +63,10 @@ impl GroupReader<'_> {
         );
         let source = Arc::new(source);
         let mut columns = Vec::new();
-        for (chunk, column) in group.chunks.iter().zip(leaves) {
+        for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(self.schema.leaves()) {
             let window = Window::new(source.clone(), chunk.range.clone(), request_bytes);
             columns.push(Column::new(
-                column.clone(),
+                leaf,
                 Pages::new(column.clone(), chunk, window, &allowance)?,
             ));
         }

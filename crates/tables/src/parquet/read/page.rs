@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageReader};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -10,8 +12,10 @@ use parquet::schema::types::ColumnDescPtr;
 
 use super::footer::Chunk;
 use super::source::Window;
-use crate::parquet::cell::{number_bytes, take_varint};
+use super::values::{Pieces, Values};
+use crate::parquet::cell::{Leaf, take_varint};
 use crate::parquet::fault::{Fault, Result, guarded};
+use crate::parquet::hybrid;
 
 /// The memory that the pages of a row group's columns share.
 pub(super) struct Allowance {
@@ -40,15 +44,24 @@ impl Allowance {
     }
 }
 
+/// What is left of a page of data.
+pub(super) struct DataPage {
+    /// How many entries.
+    pub left: u32,
+    pub repetitions: hybrid::Reader,
+    pub definitions: hybrid::Reader,
+    pub values: Values,
+}
+
 /// The pages of one column chunk.
 pub(super) struct Pages<'a> {
-    /// The size of a decoded value.
-    value_bytes: u64,
+    column: ColumnDescPtr,
     window: Window,
     reader: SerializedPageReader<Window>,
     allowance: &'a Allowance,
     /// What the last page of data took of the allowance.
     page_bytes: u64,
+    pub dictionary: Pieces,
 }
 
 impl<'a> Pages<'a> {
@@ -65,30 +78,33 @@ impl<'a> Pages<'a> {
             .build()?;
         Ok(Self {
             reader: SerializedPageReader::new(Arc::new(window.clone()), &metadata, 0, None)?,
-            value_bytes: number_bytes(column.physical_type()).unwrap_or(32) as u64,
+            column,
             window,
             allowance,
             page_bytes: 0,
+            dictionary: Pieces::default(),
         })
     }
 
-    /// The next page. The library keeps the one before until it has this one.
-    pub fn next(&mut self) -> Result<Option<Page>> {
-        let Some([plain_bytes, stored_bytes]) = self.next_sizes()? else {
-            return Ok(None);
-        };
-        self.allowance.take(plain_bytes + stored_bytes)?;
-        let page = guarded(|| self.reader.get_next_page())?;
-        self.allowance.give_back(stored_bytes);
-        match &page {
-            Some(Page::DictionaryPage { num_values, .. }) => self
-                .allowance
-                .take(self.value_bytes * u64::from(*num_values))?,
-            _ => self
-                .allowance
-                .give_back(std::mem::replace(&mut self.page_bytes, plain_bytes)),
+    /// The next page of data. The caller must have dropped the one before.
+    pub fn next(&mut self) -> Result<Option<DataPage>> {
+        loop {
+            self.allowance
+                .give_back(std::mem::take(&mut self.page_bytes));
+            let Some([plain_bytes, stored_bytes]) = self.next_sizes()? else {
+                return Ok(None);
+            };
+            self.hold(plain_bytes)?;
+            self.allowance.take(stored_bytes)?;
+            let page = guarded(|| self.reader.get_next_page())?;
+            self.allowance.give_back(stored_bytes);
+            match page {
+                Some(Page::DictionaryPage {
+                    buf, num_values, ..
+                }) => self.load_dictionary(buf, num_values)?,
+                page => return page.map(|page| self.open(&page)).transpose(),
+            }
         }
-        Ok(page)
     }
 
     /// The next page's size when decompressed, and as stored. The library would allocate both
@@ -110,4 +126,93 @@ impl<'a> Pages<'a> {
             _ => Err(Fault::damaged("a page has no header")),
         }
     }
+
+    /// Takes `bytes` of the allowance until the next page.
+    fn hold(&mut self, bytes: u64) -> Result<()> {
+        self.page_bytes += bytes;
+        self.allowance.take(bytes)
+    }
+
+    fn load_dictionary(&mut self, bytes: Bytes, count: u32) -> Result<()> {
+        if self.dictionary.count() > 0 {
+            return Err(Fault::damaged("it has two dictionaries"));
+        }
+        // An entry is at most a byte longer than a plain value, and has a bound of four.
+        let room = bytes.len() + count as usize;
+        self.allowance.take(room as u64 + 4 * u64::from(count))?;
+        self.dictionary.bytes.reserve_exact(room + 64);
+        self.dictionary.bounds.reserve_exact(count as usize);
+        let (leaf, none) = (Leaf::of(&self.column), Pieces::default());
+        let mut values = Values::new(&self.column, Encoding::PLAIN, bytes, || Ok(count))?;
+        for _ in 0..count {
+            values.copy_next(leaf, &none, &mut self.dictionary.bytes)?;
+            self.dictionary.end_piece();
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, page: &Page) -> Result<DataPage> {
+        let (leaf, mut bytes) = (Leaf::of(&self.column), page.buffer().clone());
+        let [repetitions, definitions] = match *page {
+            Page::DataPage {
+                rep_level_encoding,
+                def_level_encoding,
+                ..
+            } => [
+                take_sized_levels(&mut bytes, rep_level_encoding, leaf.depth)?,
+                take_sized_levels(&mut bytes, def_level_encoding, leaf.defined)?,
+            ],
+            Page::DataPageV2 {
+                rep_levels_byte_len,
+                def_levels_byte_len,
+                ..
+            } => [
+                take_levels(&mut bytes, rep_levels_byte_len, leaf.depth)?,
+                take_levels(&mut bytes, def_levels_byte_len, leaf.defined)?,
+            ],
+            Page::DictionaryPage { .. } => unreachable!("the caller loads dictionaries"),
+        };
+        let (left, encoding) = (page.num_values(), page.encoding());
+        if let Encoding::DELTA_BYTE_ARRAY | Encoding::DELTA_LENGTH_BYTE_ARRAY = encoding {
+            // The library decodes the sizes of all the prefixes and suffixes at once.
+            self.hold(8 * u64::from(left))?;
+        }
+        let count_values = || {
+            let mut levels = definitions.clone();
+            (0..left)
+                .map(|_| Ok(u32::from(levels.next()? == u32::from(leaf.defined))))
+                .sum()
+        };
+        Ok(DataPage {
+            left,
+            values: Values::new(&self.column, encoding, bytes, count_values)?,
+            repetitions,
+            definitions,
+        })
+    }
+}
+
+/// Takes levels up to `max` that follow their size, as in the first version of pages.
+fn take_sized_levels(bytes: &mut Bytes, encoding: Encoding, max: u8) -> Result<hybrid::Reader> {
+    if max == 0 {
+        return Ok(hybrid::Reader::zeros());
+    }
+    if encoding != Encoding::RLE {
+        return Err(Fault::Refused(format!(
+            "its levels have the obsolete encoding {encoding}. Rewrite the file with a newer tool"
+        )));
+    }
+    let size = bytes::Buf::try_get_u32_le(bytes).unwrap_or(u32::MAX);
+    take_levels(bytes, size, max)
+}
+
+fn take_levels(bytes: &mut Bytes, size: u32, max: u8) -> Result<hybrid::Reader> {
+    if size as usize > bytes.len() {
+        return Err(Fault::damaged("a page ends within its levels"));
+    }
+    let levels = bytes.split_to(size as usize);
+    Ok(match max {
+        0 => hybrid::Reader::zeros(),
+        _ => hybrid::Reader::new(levels, hybrid::bit_width(max.into())),
+    })
 }

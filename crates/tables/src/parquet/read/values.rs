@@ -1,19 +1,23 @@
-//! The levels and values of a column chunk, which the library decodes from one page at a time.
+//! The values of one page, as the entries of cells.
+//!
+//! Nearly all pages are plain or refer to a dictionary, and those are copied straight from the page.
+//! The library decodes the rest.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
+use bytes::Bytes;
+use parquet::basic::{Encoding, Repetition, Type as Physical};
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::{AsBytes, DataType};
 use parquet::errors::Result as LibraryResult;
-use parquet::schema::types::ColumnDescPtr;
-use skysort_core::records::Row;
+use parquet::schema::types::{ColumnDescriptor, Type};
 
-use super::column::too_large;
-use crate::parquet::cell::{Leaf, number, number_bytes};
-use crate::parquet::fault::{Result, guarded};
+use crate::parquet::cell::{Leaf, append, number, number_bytes};
+use crate::parquet::fault::{Fault, Result, guarded};
+use crate::parquet::hybrid;
 
-/// Cells, keys or payloads, one after another.
+/// Entries, cells, keys or payloads, one after another.
 #[derive(Debug)]
 pub(super) struct Pieces {
     pub bytes: Vec<u8>,
@@ -41,6 +45,14 @@ impl Pieces {
         self.bounds.push(self.bytes.len() as u32);
     }
 
+    /// Appends piece `index` to `out`, if there is one.
+    #[inline(always)]
+    pub fn copy(&self, index: usize, out: &mut Vec<u8>) -> Option<()> {
+        let &[start, end] = self.bounds.get(index..)?.first_chunk()?;
+        append(out, &self.bytes[start as usize..], (end - start) as usize);
+        Some(())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         (self.bounds.array_windows()).map(|&[start, end]| &self.bytes[start as usize..end as usize])
     }
@@ -52,125 +64,181 @@ impl Pieces {
     }
 }
 
-const BATCH_RECORDS: usize = 256;
-const BATCH_BYTES: usize = 8 << 10;
-
-pub(super) trait Values {
-    /// Adds a batch to `cells`. Says no if it needs another page.
-    fn fill(&mut self, cells: &mut Pieces) -> Result<bool>;
+pub(super) enum Values {
+    /// Plain values of four bytes, and where the next is.
+    Four(Bytes, usize),
+    Eight(Bytes, usize),
+    /// Plain values that each follow their size.
+    Sized(Bytes, usize),
+    Indices(hybrid::Reader),
+    Other(Box<Decoded>),
 }
 
-pub(super) fn values(column: ColumnDescPtr, slot: Slot) -> Box<dyn Values> {
-    let leaf = Leaf::of(&column);
-    match get_column_reader(column, Box::new(slot)) {
-        ColumnReader::BoolColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::Int32ColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::Int64ColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::Int96ColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::FloatColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::DoubleColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::ByteArrayColumnReader(reader) => Typed::boxed(leaf, reader),
-        ColumnReader::FixedLenByteArrayColumnReader(reader) => Typed::boxed(leaf, reader),
+/// Values that the library decodes, a few at a time.
+pub(super) struct Decoded {
+    reader: ColumnReader,
+    batch: usize,
+    entries: Pieces,
+    next: usize,
+}
+
+impl Values {
+    /// The values in `bytes`. It may ask how many there are.
+    pub fn new(
+        column: &ColumnDescriptor,
+        encoding: Encoding,
+        bytes: Bytes,
+        count: impl FnOnce() -> Result<u32>,
+    ) -> Result<Self> {
+        Ok(match (encoding, column.physical_type()) {
+            (Encoding::PLAIN, Physical::INT32 | Physical::FLOAT) => Self::Four(bytes, 0),
+            (Encoding::PLAIN, Physical::INT64 | Physical::DOUBLE) => Self::Eight(bytes, 0),
+            (Encoding::PLAIN, Physical::BYTE_ARRAY) => Self::Sized(bytes, 0),
+            (Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY, _) => match bytes.first() {
+                Some(&width @ 0..=32) => {
+                    Self::Indices(hybrid::Reader::new(bytes.slice(1..), width.into()))
+                }
+                // A page of nulls needs no indices. Any other will run out of them.
+                _ => Self::Indices(hybrid::Reader::default()),
+            },
+            _ => Self::Other(Box::new(Decoded::new(column, encoding, bytes, count()?)?)),
+        })
+    }
+
+    /// Appends the next value's entry.
+    #[inline(always)]
+    pub fn copy_next(&mut self, leaf: Leaf, dictionary: &Pieces, out: &mut Vec<u8>) -> Result<()> {
+        let short = || Fault::damaged("a page ends before its last value");
+        match self {
+            Self::Four(bytes, at) => {
+                let value = bytes[*at..].first_chunk().ok_or_else(short)?;
+                leaf.put_number(u32::from_le_bytes(*value).into(), out);
+                *at += 4;
+            }
+            Self::Eight(bytes, at) => {
+                let value = bytes[*at..].first_chunk().ok_or_else(short)?;
+                leaf.put_number(u64::from_le_bytes(*value), out);
+                *at += 8;
+            }
+            Self::Sized(bytes, at) => {
+                let (size, rest) = bytes[*at..].split_first_chunk().ok_or_else(short)?;
+                let size = u32::from_le_bytes(*size) as usize;
+                if size > rest.len() {
+                    return Err(short());
+                }
+                leaf.put_size(size, out);
+                append(out, rest, size);
+                *at += 4 + size;
+            }
+            Self::Indices(indices) => (dictionary.copy(indices.next()? as usize, out))
+                .ok_or_else(|| Fault::damaged("a value is not in its dictionary"))?,
+            Self::Other(decoded) => {
+                if decoded.next == decoded.entries.count() {
+                    decoded.refill(leaf)?;
+                }
+                decoded.entries.copy(decoded.next, out).ok_or_else(short)?;
+                decoded.next += 1;
+            }
+        }
+        Ok(())
     }
 }
 
-struct Typed<T: DataType> {
-    leaf: Leaf,
-    reader: ColumnReaderImpl<T>,
-    definitions: Vec<i16>,
-    repetitions: Vec<i16>,
-    values: Vec<T::T>,
-    entries: std::ops::Range<usize>,
-    next_value: usize,
-}
+impl Decoded {
+    /// Shows the library the values as the only page of a column with no levels.
+    fn new(
+        column: &ColumnDescriptor,
+        encoding: Encoding,
+        bytes: Bytes,
+        count: u32,
+    ) -> Result<Self> {
+        let field = Type::primitive_type_builder(column.name(), column.physical_type())
+            .with_repetition(Repetition::REQUIRED)
+            .with_length(column.type_length());
+        let flat = ColumnDescriptor::new(Arc::new(field.build()?), 0, 0, column.path().clone());
+        let page = OnePage(Some(Page::DataPage {
+            buf: bytes,
+            num_values: count,
+            encoding,
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        }));
+        Ok(Self {
+            reader: get_column_reader(Arc::new(flat), Box::new(page)),
+            // Values that share prefixes can each be nearly as large as their page.
+            batch: if encoding == Encoding::DELTA_BYTE_ARRAY {
+                4
+            } else {
+                256
+            },
+            entries: Pieces::default(),
+            next: 0,
+        })
+    }
 
-impl<T: DataType> Typed<T> {
-    fn boxed(leaf: Leaf, reader: ColumnReaderImpl<T>) -> Box<dyn Values> {
-        let (definitions, repetitions, values) = Default::default();
-        Box::new(Self {
-            leaf,
-            reader,
-            definitions,
-            repetitions,
-            values,
-            entries: 0..0,
-            next_value: 0,
+    fn refill(&mut self, leaf: Leaf) -> Result<()> {
+        self.entries.drop_pieces();
+        self.next = 0;
+        let (batch, entries) = (self.batch, &mut self.entries);
+        guarded(|| match &mut self.reader {
+            ColumnReader::BoolColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::Int32ColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::Int64ColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::Int96ColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::FloatColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::DoubleColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::ByteArrayColumnReader(reader) => decode(reader, batch, leaf, entries),
+            ColumnReader::FixedLenByteArrayColumnReader(reader) => {
+                decode(reader, batch, leaf, entries)
+            }
         })
     }
 }
 
-impl<T: DataType> Values for Typed<T> {
-    fn fill(&mut self, cells: &mut Pieces) -> Result<bool> {
-        if self.entries.is_empty() {
-            self.definitions.clear();
-            self.repetitions.clear();
-            self.values.clear();
-            let (definitions, repetitions) =
-                (Some(&mut self.definitions), Some(&mut self.repetitions));
-            let (_, _, levels) = guarded(|| {
-                self.reader
-                    .read_records(BATCH_RECORDS, definitions, repetitions, &mut self.values)
-            })?;
-            (self.entries, self.next_value) = (0..levels, 0);
-            if levels == 0 {
-                return Ok(false);
-            }
+fn decode<T: DataType>(
+    reader: &mut ColumnReaderImpl<T>,
+    batch: usize,
+    leaf: Leaf,
+    entries: &mut Pieces,
+) -> LibraryResult<()> {
+    let mut values = Vec::with_capacity(batch);
+    reader.read_records(batch, None, None, &mut values)?;
+    for value in &values {
+        match number_bytes(T::get_physical_type()) {
+            Some(_) => leaf.put_number(number(value.as_bytes()), &mut entries.bytes),
+            None => leaf.put_bytes(value.as_bytes(), &mut entries.bytes),
         }
-        let leaf = self.leaf;
-        for entry in self.entries.by_ref() {
-            match (self.repetitions.get(entry), cells.bytes.len()) {
-                (None, _) | (Some(0), 0) => {}
-                (Some(0), _) => {
-                    cells.bytes.push(0);
-                    cells.end_piece();
-                }
-                (_, bytes) if bytes > Row::MAX_BYTES => return Err(too_large()),
-                (Some(&level), _) => cells.bytes.push(level as u8),
-            }
-            match self.definitions.get(entry) {
-                Some(&level) if level != i16::from(leaf.defined) => cells.bytes.push(level as u8),
-                _ => {
-                    let value = self.values[self.next_value].as_bytes();
-                    self.next_value += 1;
-                    match number_bytes(T::get_physical_type()) {
-                        Some(_) => leaf.put_number(number(value), &mut cells.bytes),
-                        None => leaf.put_bytes(value, &mut cells.bytes),
-                    }
-                }
-            }
-            if leaf.depth == 0 {
-                cells.end_piece();
-            }
-            if cells.bytes.len() >= BATCH_BYTES && cells.count() > 0 {
-                break;
-            }
-        }
-        Ok(true)
+        entries.end_piece();
     }
+    Ok(())
 }
 
-/// Where the next page is put. The library would otherwise hold as many as a batch spans.
-#[derive(Clone, Default)]
-pub(super) struct Slot(pub Arc<Mutex<Option<Page>>>);
+struct OnePage(Option<Page>);
 
-impl Iterator for Slot {
+impl Iterator for OnePage {
     type Item = LibraryResult<Page>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.0.lock().expect("no reader panics").take().map(Ok)
+        self.0.take().map(Ok)
     }
 }
 
-impl PageReader for Slot {
+impl PageReader for OnePage {
     fn get_next_page(&mut self) -> LibraryResult<Option<Page>> {
-        self.next().transpose()
+        Ok(self.0.take())
     }
 
     fn peek_next_page(&mut self) -> LibraryResult<Option<PageMetadata>> {
-        Ok(None)
+        Ok(self.0.as_ref().map(|page| PageMetadata {
+            num_rows: None,
+            num_levels: Some(page.num_values() as usize),
+            is_dict: false,
+        }))
     }
 
     fn skip_next_page(&mut self) -> LibraryResult<()> {
-        self.get_next_page().map(drop)
+        self.0 = None;
+        Ok(())
     }
 }
