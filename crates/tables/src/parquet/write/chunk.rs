@@ -1,134 +1,252 @@
-//! Giving one column's cells to the library's writer, and holding its pages.
+//! Encoding the pages of one column chunk, and holding them until the row group is written.
 
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
 
-use bytes::Bytes;
-use parquet::column::page::{CompressedPage, PageWriteSpec, PageWriter};
-use parquet::column::writer::{ColumnWriter, ColumnWriterImpl, get_column_writer};
-use parquet::data_type::{ByteArray, DataType, Int96};
+use bytes::{Buf, Bytes};
+use parquet::basic::{Encoding, EncodingMask, PageType, Type as Physical};
+use parquet::column::page::{CompressedPage, Page as StoredPage, PageWriter};
+use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::Result;
-use parquet::file::properties::WriterPropertiesPtr;
+use parquet::file::metadata::{ColumnChunkMetaData, OffsetIndexBuilder, PageEncodingStats};
+use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
-use crate::parquet::cell::{Entry, Leaf, leading_number, number};
+use super::codec::Codec;
+use super::dictionary::Dictionary;
+use super::page::{Page, with_values};
+use super::statistics::Bounds;
+use crate::parquet::hybrid;
 
-#[derive(Clone)]
-struct Sink(Arc<Mutex<TrackedWrite<Vec<u8>>>>);
+/// What the columns of a file use in turn.
+pub(super) struct Tools {
+    pub codec: Codec,
+    /// What each column's dictionary may take.
+    pub dictionary_bytes: usize,
+    /// What is left for those that need more.
+    pub spare_dictionary_bytes: usize,
+    /// The page in hand, before compression.
+    pub encoded: Vec<u8>,
+    pub indices: Vec<u16>,
+}
 
-impl PageWriter for Sink {
-    fn write_page(&mut self, page: CompressedPage) -> Result<PageWriteSpec> {
-        SerializedPageWriter::new(&mut *self.0.lock().expect("no writer panics")).write_page(page)
-    }
-
-    fn close(&mut self) -> Result<()> {
-        Ok(())
-    }
+/// A page as it will be in the file.
+struct Finished {
+    /// With its header.
+    bytes: Bytes,
+    plain_bytes: usize,
+    kind: (PageType, Encoding),
+    rows: usize,
 }
 
 pub(super) struct Chunk {
-    leaf: Leaf,
-    writer: ColumnWriter<'static>,
-    sink: Sink,
+    column: ColumnDescPtr,
+    /// Once a page has done without it, so do the rest.
+    dictionary: Option<Dictionary>,
+    /// What the dictionary has of the spare bytes.
+    borrowed_bytes: usize,
+    pages: VecDeque<Finished>,
+    bounds: Bounds,
+    entry_count: usize,
+    /// The size of the finished pages.
+    pub bytes: usize,
 }
 
 impl Chunk {
-    pub fn new(column: &ColumnDescPtr, properties: &WriterPropertiesPtr) -> Self {
-        let sink = Sink(Arc::new(Mutex::new(TrackedWrite::new(Vec::new()))));
-        let writer = get_column_writer(column.clone(), properties.clone(), Box::new(sink.clone()));
+    pub fn new(column: ColumnDescPtr) -> Self {
         Self {
-            leaf: Leaf::of(column),
-            writer,
-            sink,
+            dictionary: (column.physical_type() != Physical::BOOLEAN).then(Dictionary::default),
+            borrowed_bytes: 0,
+            pages: VecDeque::new(),
+            bounds: Bounds::new(&column),
+            entry_count: 0,
+            bytes: 0,
+            column,
         }
     }
 
-    /// The pages so far, apart from those that wait for the dictionary.
-    pub fn bytes(&self) -> usize {
-        self.sink
-            .0
-            .lock()
-            .expect("no writer panics")
-            .bytes_written()
+    pub fn add(&mut self, page: &Page, tools: &mut Tools) -> Result<()> {
+        self.bounds.add(page);
+        self.entry_count += page.entry_count();
+        let encoding = self.encode(page, tools)?;
+        let stored = StoredPage::DataPage {
+            buf: tools.codec.compress(&tools.encoded)?,
+            num_values: page.entry_count() as u32,
+            encoding,
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        };
+        let finished = self.finish_page(stored, tools.encoded.len(), page.rows)?;
+        self.pages.push_back(finished);
+        Ok(())
     }
 
-    /// Takes the next cell of each of the `rows`, which lie in `batch`.
-    pub fn take_cells(&mut self, batch: &Bytes, rows: &mut [&[u8]]) -> Result<()> {
-        let leaf = self.leaf;
-        let bytes = |from: &[u8], size| ByteArray::from(batch.slice_ref(&from[..size]));
-        match &mut self.writer {
-            ColumnWriter::BoolColumnWriter(writer) => put(writer, leaf, rows, |_, size| size > 0),
-            ColumnWriter::Int32ColumnWriter(writer) => put(writer, leaf, rows, |from, size| {
-                leading_number(from, size) as i32
-            }),
-            ColumnWriter::Int64ColumnWriter(writer) => put(writer, leaf, rows, |from, size| {
-                leading_number(from, size) as i64
-            }),
-            ColumnWriter::FloatColumnWriter(writer) => put(writer, leaf, rows, |from, size| {
-                f32::from_bits(leading_number(from, size) as u32)
-            }),
-            ColumnWriter::DoubleColumnWriter(writer) => put(writer, leaf, rows, |from, size| {
-                f64::from_bits(leading_number(from, size))
-            }),
-            ColumnWriter::Int96ColumnWriter(writer) => put(writer, leaf, rows, |from, size| {
-                Int96::from(
-                    from[..size]
-                        .chunks(4)
-                        .map(|word| number(word) as u32)
-                        .collect::<Vec<_>>(),
-                )
-            }),
-            ColumnWriter::ByteArrayColumnWriter(writer) => put(writer, leaf, rows, bytes),
-            ColumnWriter::FixedLenByteArrayColumnWriter(writer) => {
-                put(writer, leaf, rows, |from, size| bytes(from, size).into())
+    /// Puts the levels and values of `page` in `tools`, and says how the values are encoded.
+    fn encode(&mut self, page: &Page, tools: &mut Tools) -> Result<Encoding> {
+        tools.encoded.clear();
+        page.write_levels(&mut tools.encoded);
+        if let Some(dictionary) = self.dictionary.as_mut().filter(|_| page.value_count > 0) {
+            let (own_bytes, indices) = (tools.dictionary_bytes, &mut tools.indices);
+            let spare_bytes = tools.spare_dictionary_bytes + self.borrowed_bytes;
+            if with_values!(page, values => dictionary.encode(values, own_bytes + spare_bytes, indices))
+            {
+                self.borrowed_bytes = dictionary.bytes().saturating_sub(own_bytes);
+                tools.spare_dictionary_bytes = spare_bytes - self.borrowed_bytes;
+                let width = hybrid::bit_width(dictionary.len() as u32 - 1).max(1);
+                tools.encoded.push(width as u8);
+                hybrid::write(indices, width, &mut tools.encoded);
+                return Ok(Encoding::RLE_DICTIONARY);
             }
+            self.end_dictionary(tools)?;
         }
+        match self.column.physical_type() {
+            Physical::BOOLEAN => hybrid::pack(&page.plain, 1, &mut tools.encoded),
+            _ => tools.encoded.extend_from_slice(&page.plain),
+        }
+        Ok(Encoding::PLAIN)
     }
 
-    pub fn write<W: std::io::Write + Send>(
-        self,
+    /// Makes the dictionary the first page, if any page uses it.
+    fn end_dictionary(&mut self, tools: &mut Tools) -> Result<()> {
+        tools.spare_dictionary_bytes += std::mem::take(&mut self.borrowed_bytes);
+        let Some(dictionary) = self.dictionary.take().filter(|d| d.len() > 0) else {
+            return Ok(());
+        };
+        let stored = StoredPage::DictionaryPage {
+            buf: tools.codec.compress(dictionary.plain())?,
+            num_values: dictionary.len() as u32,
+            encoding: Encoding::PLAIN,
+            is_sorted: false,
+        };
+        let finished = self.finish_page(stored, dictionary.plain().len(), 0)?;
+        self.pages.push_front(finished);
+        Ok(())
+    }
+
+    fn finish_page(
+        &mut self,
+        page: StoredPage,
+        plain_bytes: usize,
+        rows: usize,
+    ) -> Result<Finished> {
+        const MAX_HEADER_BYTES: usize = 40;
+        let kind = (page.page_type(), page.encoding());
+        let mut sink =
+            TrackedWrite::new(Vec::with_capacity(MAX_HEADER_BYTES + page.buffer().len()));
+        let written = SerializedPageWriter::new(&mut sink)
+            .write_page(CompressedPage::new(page, plain_bytes))?;
+        self.bytes += written.compressed_size;
+        Ok(Finished {
+            bytes: sink.into_inner()?.into(),
+            plain_bytes: written.uncompressed_size,
+            kind,
+            rows,
+        })
+    }
+
+    /// Writes the chunk, which has `rows`, as the next of `group`.
+    pub fn write<W: Write + Send>(
+        mut self,
+        rows: usize,
+        tools: &mut Tools,
         group: &mut SerializedRowGroupWriter<'_, W>,
     ) -> Result<()> {
-        let summary = self.writer.close()?;
-        let mut sink = self.sink.0.lock().expect("no writer panics");
-        let pages = std::mem::replace(&mut *sink, TrackedWrite::new(Vec::new()));
-        group.append_column(&Bytes::from(pages.into_inner()?), summary)
+        self.end_dictionary(tools)?;
+        let (mut offsets, mut offset) = (OffsetIndexBuilder::new(), 0);
+        for page in &self.pages {
+            if page.kind.0 == PageType::DATA_PAGE {
+                offsets.append_offset_and_size(offset, page.bytes.len() as i32);
+                offsets.append_row_count(page.rows as i64);
+            }
+            offset += page.bytes.len() as i64;
+        }
+        let summary = ColumnCloseResult {
+            bytes_written: self.bytes as u64,
+            rows_written: rows as u64,
+            metadata: self.metadata(&tools.codec)?,
+            bloom_filter: None,
+            column_index: self.bounds.column_index()?,
+            offset_index: Some(offsets.build()),
+        };
+        group.append_column(
+            &Joined(self.pages.into_iter().map(|page| page.bytes).collect()),
+            summary,
+        )
+    }
+
+    /// Its offsets are from the start of the chunk.
+    fn metadata(&self, codec: &Codec) -> Result<ColumnChunkMetaData> {
+        let mut counts: Vec<PageEncodingStats> = Vec::new();
+        for &Finished { kind, .. } in &self.pages {
+            match counts
+                .iter_mut()
+                .find(|c| (c.page_type, c.encoding) == kind)
+            {
+                Some(counted) => counted.count += 1,
+                None => counts.push(PageEncodingStats {
+                    page_type: kind.0,
+                    encoding: kind.1,
+                    count: 1,
+                }),
+            }
+        }
+        let encodings = counts
+            .iter()
+            .map(|counted| &counted.encoding)
+            .chain([&Encoding::RLE]);
+        let dictionary = self
+            .pages
+            .front()
+            .filter(|page| page.kind.0 == PageType::DICTIONARY_PAGE);
+        ColumnChunkMetaData::builder(self.column.clone())
+            .set_compression_codec(codec.name())
+            .set_encodings_mask(EncodingMask::new_from_encodings(encodings))
+            .set_page_encoding_stats(counts)
+            .set_num_values(self.entry_count as i64)
+            .set_total_compressed_size(self.bytes as i64)
+            .set_total_uncompressed_size(
+                self.pages.iter().map(|page| page.plain_bytes as i64).sum(),
+            )
+            .set_dictionary_page_offset(dictionary.map(|_| 0))
+            .set_data_page_offset(dictionary.map_or(0, |page| page.bytes.len() as i64))
+            .set_statistics(self.bounds.statistics())
+            .build()
     }
 }
 
-fn put<T: DataType>(
-    writer: &mut ColumnWriterImpl<'_, T>,
-    leaf: Leaf,
-    rows: &mut [&[u8]],
-    make: impl Fn(&[u8], usize) -> T::T,
-) -> Result<()> {
-    let (mut values, mut definitions) = (
-        Vec::with_capacity(rows.len()),
-        Vec::with_capacity(rows.len()),
-    );
-    let mut repetitions = Vec::new();
-    for row in rows {
-        let (mut rest, mut repetition) = (*row, Some(0));
-        while let Some(level) = repetition {
-            if leaf.depth > 0 {
-                repetitions.push(level.into());
-            }
-            match leaf.take_entry(&mut rest) {
-                Entry::Null(level) => definitions.push(level.into()),
-                Entry::Value(value) => {
-                    definitions.push(leaf.defined.into());
-                    values.push(make(
-                        &row[row.len() - rest.len() - value.len()..],
-                        value.len(),
-                    ));
-                }
-            }
-            repetition = leaf.take_repetition(&mut rest);
-        }
-        *row = rest;
+/// A chunk's pages, which the library reads once from the start. Joining them would hold them twice.
+#[derive(Clone)]
+struct Joined(VecDeque<Bytes>);
+
+impl Read for Joined {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.pop_front_if(|page| page.is_empty());
+        self.0
+            .front_mut()
+            .map_or(Ok(0), |page| page.reader().read(buffer))
     }
-    let repetitions = (leaf.depth > 0).then_some(&repetitions[..]);
-    writer
-        .write_batch(&values, Some(&definitions), repetitions)
-        .map(drop)
+}
+
+impl Length for Joined {
+    fn len(&self) -> u64 {
+        self.0.iter().map(|page| page.len() as u64).sum()
+    }
+}
+
+impl ChunkReader for Joined {
+    type T = Self;
+
+    fn get_read(&self, start: u64) -> Result<Self> {
+        let mut reader = self.clone();
+        io::copy(&mut reader.by_ref().take(start), &mut io::sink())?;
+        Ok(reader)
+    }
+
+    fn get_bytes(&self, start: u64, size: usize) -> Result<Bytes> {
+        let mut bytes = vec![0; size];
+        self.get_read(start)?.read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
 }

@@ -5,6 +5,10 @@
 //! headers, the indexes and the footer.
 
 mod chunk;
+mod codec;
+mod dictionary;
+mod page;
+mod statistics;
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -14,14 +18,14 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use skysort_core::table::{Profile, Table};
 
-use self::chunk::Chunk;
+use self::chunk::{Chunk, Tools};
+use self::codec::Codec;
+use self::page::Page;
 use super::cell::ID_BYTES;
 use super::keys::sorting_columns;
 use super::profile::Seen;
 use super::schema::{CREATED_BY, Schema};
 use crate::Error;
-use parquet::basic::Compression as Codec;
-use skysort_core::table::Compression;
 
 /// About what DuckDB writes: readers work on row groups in parallel, and skip them by statistics.
 const GROUP_ROWS: usize = 120_000;
@@ -45,9 +49,11 @@ pub(crate) struct Encoder<W: Write + Send> {
     batch: Vec<u8>,
     /// Where each row of the batch has its first cell.
     starts: Vec<usize>,
-    columns: Vec<Chunk>,
+    columns: Vec<(Page, Chunk)>,
+    tools: Tools,
     /// How many rows the row group has, with the batch.
     group_rows: usize,
+    page_bytes: usize,
     group_bytes: usize,
 }
 
@@ -59,34 +65,36 @@ impl<W: Write + Send> Encoder<W> {
         out: W,
     ) -> std::result::Result<Self, Error> {
         let schema = Seen::of(table, profile)?.schema()?;
-        let eighth = usize::try_from(memory_bytes / 8).unwrap_or(usize::MAX);
-        let leaves = schema.descriptor.columns();
-        let column_bytes = (eighth / leaves.len()).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES);
         let properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
-            .set_compression(match table.compression {
-                Compression::None => Codec::UNCOMPRESSED,
-                Compression::Gzip => Codec::GZIP(Default::default()),
-                Compression::Zstd => Codec::ZSTD(Default::default()),
-            })
-            .set_data_page_row_count_limit(PAGE_ROWS)
-            .set_data_page_size_limit(column_bytes)
-            .set_dictionary_page_size_limit(column_bytes)
             .set_key_value_metadata(Some(schema.notes.clone()).filter(|notes| !notes.is_empty()))
             .set_sorting_columns(sorting_columns(&table.keys, &schema));
-        let (root, properties) = (
-            schema.descriptor.root_schema_ptr(),
-            Arc::new(properties.build()),
-        );
+        let root = schema.descriptor.root_schema_ptr();
+        let file =
+            SerializedFileWriter::new(out, root, Arc::new(properties.build())).map_err(failure)?;
+
+        // Three eighths of the memory are for finished pages, and an eighth each for the open ones
+        // and for dictionaries. The rest covers spare capacity, the largest row and the footer.
+        let eighth = usize::try_from(memory_bytes / 8).unwrap_or(usize::MAX);
+        let leaves = schema.descriptor.columns();
+        let column_bytes = (eighth / leaves.len()).max(MIN_PAGE_BYTES);
         Ok(Self {
-            columns: leaves
-                .iter()
-                .map(|leaf| Chunk::new(leaf, &properties))
-                .collect(),
-            file: SerializedFileWriter::new(out, root, properties).map_err(failure)?,
+            file,
             batch: Vec::new(),
             starts: Vec::new(),
+            columns: leaves
+                .iter()
+                .map(|leaf| (Page::new(leaf), Chunk::new(leaf.clone())))
+                .collect(),
+            tools: Tools {
+                codec: Codec::new(table.compression)?,
+                dictionary_bytes: column_bytes / 2,
+                spare_dictionary_bytes: eighth / 2,
+                encoded: Vec::new(),
+                indices: Vec::new(),
+            },
             group_rows: 0,
+            page_bytes: column_bytes.min(MAX_PAGE_BYTES),
             group_bytes: eighth.saturating_mul(3).min(MAX_GROUP_BYTES),
             schema,
         })
@@ -113,16 +121,21 @@ impl<W: Write + Send> Encoder<W> {
     }
 
     fn end_batch(&mut self, is_last: bool) -> Result<()> {
-        let batch = bytes::Bytes::from(std::mem::replace(
-            &mut self.batch,
-            Vec::with_capacity(BATCH_BYTES + 4096),
-        ));
-        let mut rows: Vec<&[u8]> = self.starts.drain(..).map(|start| &batch[start..]).collect();
+        let mut rows: Vec<&[u8]> = self
+            .starts
+            .drain(..)
+            .map(|start| &self.batch[start..])
+            .collect();
         let mut stored_bytes = 0;
-        for chunk in self.columns.iter_mut().filter(|_| !batch.is_empty()) {
-            chunk.take_cells(&batch, &mut rows)?;
-            stored_bytes += chunk.bytes();
+        for (page, chunk) in &mut self.columns {
+            page.take_cells(&mut rows);
+            if page.rows >= PAGE_ROWS || page.bytes() >= self.page_bytes {
+                chunk.add(page, &mut self.tools)?;
+                page.clear(self.page_bytes);
+            }
+            stored_bytes += chunk.bytes;
         }
+        self.batch.clear();
         let is_full = self.group_rows == GROUP_ROWS || stored_bytes >= self.group_bytes;
         if is_full || (is_last && self.group_rows > 0) {
             self.end_group()?;
@@ -131,14 +144,18 @@ impl<W: Write + Send> Encoder<W> {
     }
 
     fn end_group(&mut self) -> Result<()> {
-        let properties = self.file.properties().clone();
         let mut group = self.file.next_row_group()?;
-        for (chunk, leaf) in self
+        for ((page, chunk), leaf) in self
             .columns
             .iter_mut()
             .zip(self.schema.descriptor.columns())
         {
-            std::mem::replace(chunk, Chunk::new(leaf, &properties)).write(&mut group)?;
+            if page.rows > 0 {
+                chunk.add(page, &mut self.tools)?;
+                page.clear(self.page_bytes);
+            }
+            let chunk = std::mem::replace(chunk, Chunk::new(leaf.clone()));
+            chunk.write(self.group_rows, &mut self.tools, &mut group)?;
         }
         self.group_rows = 0;
         group.close().map(drop)

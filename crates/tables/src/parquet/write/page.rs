@@ -1,0 +1,186 @@
+//! The levels and values of the page that a column is gathering.
+
+use parquet::basic::Type as Physical;
+use parquet::schema::types::ColumnDescriptor;
+
+use crate::parquet::cell::{Entry, Leaf, append, leading_number, number_bytes};
+use crate::parquet::hybrid;
+
+/// How the values of a leaf lie in a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Width {
+    /// In this many bytes, of which a cell leaves out the high zeros. Booleans take one each.
+    Number(usize),
+    /// In this many bytes.
+    Fixed(usize),
+    /// Each after its size, in four bytes.
+    Sized,
+}
+
+pub(super) struct Page {
+    leaf: Leaf,
+    pub width: Width,
+    pub rows: usize,
+    pub value_count: usize,
+    repetitions: Vec<u8>,
+    definitions: Vec<u8>,
+    /// The values in their plain encoding.
+    pub plain: Vec<u8>,
+}
+
+/// Evaluates `$body` with the plain values of `$page`. It is compiled once for each usual width, so
+/// that hashing and comparing a number come down to single instructions.
+macro_rules! with_values {
+    ($page:expr, $values:ident => $body:expr) => {{
+        use $crate::parquet::write::page::Width;
+        match $page.width {
+            Width::Number(4) => {
+                let $values = $page
+                    .plain
+                    .as_chunks::<4>()
+                    .0
+                    .iter()
+                    .map(|value| &value[..]);
+                $body
+            }
+            Width::Number(8) => {
+                let $values = $page
+                    .plain
+                    .as_chunks::<8>()
+                    .0
+                    .iter()
+                    .map(|value| &value[..]);
+                $body
+            }
+            Width::Number(size) | Width::Fixed(size) => {
+                let $values =
+                    (0..$page.value_count).map(|index| &$page.plain[index * size..][..size]);
+                $body
+            }
+            Width::Sized => {
+                let $values = $page.sized_values();
+                $body
+            }
+        }
+    }};
+}
+pub(super) use with_values;
+
+impl Page {
+    pub fn new(column: &ColumnDescriptor) -> Self {
+        let width = match (number_bytes(column.physical_type()), column.physical_type()) {
+            (Some(size), _) => Width::Number(size),
+            (None, Physical::BYTE_ARRAY) => Width::Sized,
+            (None, Physical::INT96) => Width::Fixed(12),
+            (None, _) => Width::Fixed(column.type_length() as usize),
+        };
+        Self {
+            leaf: Leaf::of(column),
+            width,
+            rows: 0,
+            value_count: 0,
+            repetitions: Vec::new(),
+            definitions: Vec::new(),
+            plain: Vec::new(),
+        }
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.definitions.len()
+    }
+
+    pub fn null_count(&self) -> usize {
+        self.entry_count() - self.value_count
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.repetitions.len() + self.definitions.len() + self.plain.len()
+    }
+
+    /// Takes the next cell of each of the `rows`.
+    pub fn take_cells(&mut self, rows: &mut [&[u8]]) {
+        match self.width {
+            Width::Number(width) => self.take_with(rows, |plain, from, size| {
+                let bits = leading_number(from, size);
+                let end = plain.len() + width;
+                plain.extend_from_slice(&bits.to_le_bytes());
+                plain.truncate(end);
+            }),
+            Width::Fixed(_) => self.take_with(rows, append),
+            Width::Sized => self.take_with(rows, |plain, from, size| {
+                plain.extend_from_slice(&(size as u32).to_le_bytes());
+                append(plain, from, size);
+            }),
+        }
+    }
+
+    /// `put` is given the page's values, the bytes from a new one onwards, and its size.
+    #[inline(always)]
+    fn take_with(&mut self, rows: &mut [&[u8]], put: impl Fn(&mut Vec<u8>, &[u8], usize)) {
+        let leaf = self.leaf;
+        self.rows += rows.len();
+        for row in rows {
+            let (mut rest, mut repetition) = (*row, Some(0));
+            while let Some(level) = repetition {
+                if leaf.depth > 0 {
+                    self.repetitions.push(level);
+                }
+                match leaf.take_entry(&mut rest) {
+                    Entry::Null(level) => self.definitions.push(level),
+                    Entry::Value(value) => {
+                        self.definitions.push(leaf.defined);
+                        self.value_count += 1;
+                        put(
+                            &mut self.plain,
+                            &row[row.len() - rest.len() - value.len()..],
+                            value.len(),
+                        );
+                    }
+                }
+                repetition = leaf.take_repetition(&mut rest);
+            }
+            *row = rest;
+        }
+    }
+
+    /// The values, each with its size in front, if they are [`Width::Sized`].
+    #[inline(always)]
+    pub fn sized_values(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.plain[..];
+        std::iter::from_fn(move || {
+            let size = u32::from_le_bytes(*rest.first_chunk()?);
+            rest.split_off(..4 + size as usize)
+        })
+    }
+
+    /// Appends the levels that the leaf has, each kind after its size.
+    pub fn write_levels(&self, out: &mut Vec<u8>) {
+        let kinds = [
+            (&self.repetitions, self.leaf.depth),
+            (&self.definitions, self.leaf.defined),
+        ];
+        for (levels, max) in kinds.into_iter().filter(|&(_, max)| max > 0) {
+            let start = out.len();
+            out.extend_from_slice(&[0; 4]);
+            hybrid::write(levels, hybrid::bit_width(max.into()), out);
+            let size = (out.len() - start - 4) as u32;
+            out[start..start + 4].copy_from_slice(&size.to_le_bytes());
+        }
+    }
+
+    /// Empties the page. What one huge row made it grow beyond `usual_bytes` is freed.
+    pub fn clear(&mut self, usual_bytes: usize) {
+        (self.rows, self.value_count) = (0, 0);
+        for buffer in [
+            &mut self.repetitions,
+            &mut self.definitions,
+            &mut self.plain,
+        ] {
+            let was_huge = buffer.len() > 2 * usual_bytes;
+            buffer.clear();
+            if was_huge {
+                buffer.shrink_to(usual_bytes);
+            }
+        }
+    }
+}
