@@ -11,7 +11,8 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::congestion::{Congestion, Load, OVERLOADED, Outcomes};
+use super::congestion::{Congestion, Load, OVERLOADED};
+use super::refusals::{Outcomes, requests_between};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::Step;
@@ -29,6 +30,8 @@ const WINDOW_ROUND_TRIPS: f64 = 2.0;
 /// The window starts at about what a rested partition serves at once, in reads. As in TCP's slow
 /// start it grows by each read that is served, less one for each that is refused.
 const FIRST_WINDOW: f64 = 1000.0;
+/// A laptop reads 36 acknowledgements at once, in about 125 ms each. More would only queue.
+const MOST_ACKS_PER_S: f64 = 200.0;
 /// The share of the rate that running attempts may take. The rest is for openings and checks.
 const MOST_STEADY_SHARE: f64 = 0.9;
 /// Two records must be this far apart to show a rate.
@@ -62,8 +65,8 @@ pub(super) struct Admission {
     backlog: Option<Backlog>,
     /// The latest reads of workers that are under way.
     recent: Outcomes,
-    /// Whether the last worker that could be stopped was.
-    has_shed: bool,
+    /// Opening reads that no attempt has been chosen to acknowledge.
+    unassigned: f64,
     /// How long workers take to open their sources, and how long they take without congestion.
     opening_time: Duration,
     base_opening_time: Duration,
@@ -88,7 +91,7 @@ impl Admission {
             served_by: Duration::ZERO,
             backlog: None,
             recent: Outcomes::default(),
-            has_shed: false,
+            unassigned: 0.0,
             opening_time,
             base_opening_time: opening_time,
             overhead: Duration::from_secs_f64(platform.invoke_s + platform.latency_s),
@@ -103,7 +106,7 @@ impl Admission {
         } else {
             0.0
         };
-        let can_open = step.opens < LEAST_PACED || self.can_open(now, burst);
+        let can_open = step.opens < LEAST_PACED || self.can_open(now, burst, step.opens);
         let admits = can_open
             && (step.cell_reads == 0.0 || self.steady_share() < MOST_STEADY_SHARE + urgent_share);
         if !admits {
@@ -113,19 +116,9 @@ impl Admission {
         admits
     }
 
-    /// Whether to stop a worker that has no openings to lose, and has just sent a `report`. In an
-    /// overload every second one that is held up is stopped, until the rest can work.
-    pub fn sheds(&mut self, report: &Report, running: u32) -> bool {
-        if !self.is_overloaded() || report.held_up < report.elapsed / 2 || running <= 2 {
-            return false;
-        }
-        self.has_shed = !self.has_shed;
-        self.has_shed
-    }
-
     /// Whether the store has reads to spare, for work that may turn out to be needless.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.can_open(now, BURST / 2) && self.steady_share() < 0.5 && !self.is_refusing(now)
+        self.can_open(now, BURST / 2, 0) && self.steady_share() < 0.5 && !self.is_refusing(now)
     }
 
     /// Whether the store is refusing many requests just now, for whatever cause.
@@ -144,6 +137,11 @@ impl Admission {
     /// The share of requests that the store refuses whatever the load.
     pub fn background(&self) -> f64 {
         self.congestion.background()
+    }
+
+    /// The largest share of writes that it has refused in the last few minutes.
+    pub fn worst_for_writes(&self) -> f64 {
+        self.congestion.worst_for_writes()
     }
 
     /// The age at which an attempt's acknowledgement can usually be read.
@@ -171,6 +169,16 @@ impl Admission {
         self.demand.per_s.max(0.0) / self.reads_per_s()
     }
 
+    /// How many opening reads the record of an attempt with `opens` of them is to acknowledge. As
+    /// with TCP's delayed acknowledgements, one in a few stands for those before it.
+    pub fn acknowledged_by(&mut self, opens: u32) -> f64 {
+        self.unassigned += f64::from(opens);
+        match self.unassigned >= self.reads_per_s() / MOST_ACKS_PER_S {
+            true => std::mem::take(&mut self.unassigned),
+            false => 0.0,
+        }
+    }
+
     /// Takes in that an attempt starts, with `reads` at once and then its `demand`.
     pub fn on_start(&mut self, now: Duration, reads: f64, demand: Demand) {
         let rate = self.reads_per_s();
@@ -181,7 +189,7 @@ impl Admission {
     }
 
     /// Takes in what `report` adds to the latest record of `attempt`, and corrects its demand.
-    pub fn on_report(&mut self, now: Duration, attempt: &mut Attempt, report: &Report) {
+    pub fn on_report(&mut self, now: Duration, attempt: &mut Attempt, opens: u32, report: &Report) {
         let (mut reads, writes) = requests_between(&attempt.report, report);
         let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
         let was_opening = attempt.demand.opening > 0.0;
@@ -189,7 +197,8 @@ impl Admission {
             self.acknowledge(&mut attempt.demand, reads, report);
         }
         if !was_opening && attempt.owns() && interval >= LEAST_INTERVAL {
-            let per_s = reads.served / interval.as_secs_f64();
+            let openings = if attempt.is_heard() { 0 } else { opens };
+            let per_s = (reads.served - f64::from(openings)).max(0.0) / interval.as_secs_f64();
             self.demand.per_s += per_s - attempt.demand.per_s;
             attempt.demand.per_s = per_s;
         }
@@ -248,32 +257,18 @@ impl Admission {
         }
     }
 
-    fn can_open(&self, now: Duration, burst: Duration) -> bool {
-        let rate = self.reads_per_s();
+    /// The window has room for two attempts with `opens` reads, however large they are. One alone
+    /// leaves the store idle whenever it backs off.
+    fn can_open(&self, now: Duration, burst: Duration, opens: u32) -> bool {
         let round_trip = (self.base_opening_time + self.overhead).as_secs_f64();
-        self.served_by <= now + burst
-            && self.demand.opening
-                < (WINDOW_ROUND_TRIPS * rate * round_trip).min(self.proven_window)
+        let window = (WINDOW_ROUND_TRIPS * self.reads_per_s() * round_trip).min(self.proven_window);
+        self.served_by <= now + burst && self.demand.opening <= window.max(opens.into())
     }
 
     fn backlog(&self, now: Duration) -> Option<Backlog> {
         self.backlog
             .filter(|backlog| now <= backlog.until + self.overhead)
     }
-}
-
-/// The reads and the writes that a worker made between two of its reports.
-fn requests_between(earlier: &Report, later: &Report) -> (Outcomes, Outcomes) {
-    let added = |count: fn(&Report) -> u64| count(later).saturating_sub(count(earlier)) as f64;
-    let reads = Outcomes {
-        served: added(|report| report.usage.requests.get + report.usage.requests.list),
-        refused: added(|report| report.usage.throttled.saturating_sub(report.refused_writes)),
-    };
-    let writes = Outcomes {
-        served: added(|report| report.usage.requests.put),
-        refused: added(|report| report.refused_writes),
-    };
-    (reads, writes)
 }
 
 fn smooth(average: &mut Duration, sample: Duration) {

@@ -97,8 +97,9 @@ impl Attempt {
             read_bytes(step, &self.report) as f64 / work_bytes(step, self.span.count()) as f64
         } else {
             // The guess may be far too fast, so this slows down as the worker outlasts it.
-            let age = now.saturating_sub(self.started);
-            age.div_duration_f64(age + whole)
+            now.saturating_sub(self.started)
+                .div_duration_f64(whole)
+                .tanh()
         };
         share.clamp(0.0, 0.95)
     }

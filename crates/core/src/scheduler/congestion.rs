@@ -14,10 +14,10 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::refusals::{LEAST_SAMPLE, Outcomes, Writes};
+
 /// The least rate, in reads a second.
 const LEAST_RATE: f64 = 10.0;
-/// Fewer reads than this say too little about the share that is refused.
-const LEAST_SAMPLE: f64 = 48.0;
 /// The least length of a round. Workers that met no refusal report first, so a short one flatters.
 const ROUND: Duration = Duration::from_millis(1500);
 /// The share of reads that may be refused. Some must be, if the store is never to be idle.
@@ -42,16 +42,6 @@ const AVERAGED_ROUNDS: f64 = 40.0;
 pub(super) const OVERLOADED: f64 = 0.75;
 /// Refusals that stay while the rate falls to this share are not caused by the load.
 const LIGHT_LOAD: f64 = 0.3;
-/// How many of the latest writes their refused share is taken from. Older ones lose half their
-/// weight in each round, since a job that is ending makes few.
-const RECENT_WRITES: f64 = 200.0;
-
-/// Requests of one kind.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Outcomes {
-    pub served: f64,
-    pub refused: f64,
-}
 
 /// What the job is asking of the store.
 #[derive(Clone, Copy, Debug)]
@@ -73,8 +63,7 @@ pub(super) struct Congestion {
     previous: Round,
     /// The reads a second that the latest rounds delivered.
     deliveries: [f64; REMEMBERED_ROUNDS],
-    writes: Outcomes,
-    writes_at: Duration,
+    writes: Writes,
     /// The share of reads that were refused even at a light load.
     stubborn: f64,
     /// The rate and the refused share when the store began to refuse reads although it kept up.
@@ -90,23 +79,6 @@ struct Round {
     opened: f64,
 }
 
-impl Outcomes {
-    pub fn total(self) -> f64 {
-        self.served + self.refused
-    }
-
-    pub fn refused_share(self) -> f64 {
-        self.refused / self.total().max(1.0)
-    }
-
-    /// Adds `more`, after scaling down what there was to a total of `most`.
-    pub fn add_keeping(&mut self, most: f64, more: Self) {
-        let keep = (most / self.total().max(1e-9)).min(1.0);
-        self.served = self.served * keep + more.served;
-        self.refused = self.refused * keep + more.refused;
-    }
-}
-
 impl Congestion {
     /// Starts at the `rate` that the store is believed to have.
     pub fn new(rate: f64) -> Self {
@@ -117,8 +89,7 @@ impl Congestion {
             round: Round::default(),
             previous: Round::default(),
             deliveries: [0.0; REMEMBERED_ROUNDS],
-            writes: Outcomes::default(),
-            writes_at: Duration::ZERO,
+            writes: Writes::default(),
             stubborn: 0.0,
             onset: None,
             last_cut: None,
@@ -153,6 +124,11 @@ impl Congestion {
         self.stubborn.max(self.writes.refused_share())
     }
 
+    /// The largest share of writes that has been refused in the last few minutes.
+    pub fn worst_for_writes(&self) -> f64 {
+        self.writes.worst_share()
+    }
+
     /// Of the reads that the background lets through, the share that were `refused`.
     pub fn beyond_background(&self, refused: f64) -> f64 {
         let background = self.background();
@@ -166,10 +142,7 @@ impl Congestion {
 
     /// Takes in the requests that a worker has made since its last report.
     pub fn on_requests(&mut self, now: Duration, reads: Outcomes, writes: Outcomes, load: Load) {
-        let age = now.saturating_sub(std::mem::replace(&mut self.writes_at, now));
-        let kept =
-            self.writes.total().min(RECENT_WRITES) * 0.5_f64.powf(age.div_duration_f64(ROUND));
-        self.writes.add_keeping(kept, writes);
+        self.writes.add(now, writes);
         self.round.reads.add_keeping(f64::INFINITY, reads);
         if self.round.reads.total() >= LEAST_SAMPLE && now >= self.round.started + ROUND {
             self.end_round(now, load);

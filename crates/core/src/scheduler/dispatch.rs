@@ -67,9 +67,18 @@ impl Scheduler {
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);
-        let demand = self.demand(step);
+        let is_acknowledged = self.config.has_records && step.opens >= LEAST_PACED;
+        let demand = Demand {
+            opening: match is_acknowledged {
+                true => self.admission.acknowledged_by(step.opens),
+                false => 0.0,
+            },
+            per_s: self.steady_reads_per_s(step),
+        };
         let rate = self.admission.reads_per_s();
-        let reads_per_s = (step.opens >= LEAST_PACED && rate < MOST_READS_PER_S).then_some(rate);
+        // The window lets two attempts open at once, however slow the store is.
+        let reads_per_s =
+            (step.opens >= LEAST_PACED && rate < MOST_READS_PER_S).then_some(rate / 2.0);
         debug!(
             ticket = ticket.0,
             kind = ?step.kind,
@@ -113,23 +122,21 @@ impl Scheduler {
     fn lease_period(&self, usual: Duration) -> Duration {
         let fleet = f64::from(self.concurrency.usable()) / FLEET_RENEWALS_PER_S;
         let period = (usual / RENEWALS).max(Duration::from_secs_f64(fleet));
+        // Records must not crowd out cells. The square did better than the share itself in the sweep.
+        let served_share = (1.0 - self.admission.worst_for_writes()).max(0.1);
         period
             .min(usual.mul_f64(LATE))
+            .div_f64(served_share.powi(2))
             .clamp(LEASE_PERIOD.0, LEASE_PERIOD.1)
     }
 
-    fn demand(&self, step: &Step) -> Demand {
-        let is_acknowledged = self.config.has_records && step.opens >= LEAST_PACED;
-        let opening = if is_acknowledged { step.opens } else { 0 };
+    fn steady_reads_per_s(&self, step: &Step) -> f64 {
         let mut cell_time = self.speeds.cell_time(step);
         if self.admission.is_refusing(self.now) {
             // Peers that wait for the store are slow, which must not pass for a small demand.
             cell_time = cell_time.min(self.speeds.guessed_cell_time(step));
         }
         let per_s = step.cell_reads / cell_time.as_secs_f64().max(1e-6);
-        Demand {
-            opening: opening.into(),
-            per_s: per_s.min(MOST_READS_PER_S),
-        }
+        per_s.min(MOST_READS_PER_S)
     }
 }

@@ -16,10 +16,8 @@ use crate::step::Span;
 
 /// The longest span that is worth a backup.
 const MOST_BACKUP_CELLS: u32 = 4;
-/// The least that is worth taking from a running worker, which learns of it only about two cells
-/// later, when its write is refused.
-const LEAST_STOLEN_CELLS: u32 = 2;
-const LEAST_STOLEN_TIME: Duration = Duration::from_secs(2);
+/// The least time that is worth another invocation.
+const LEAST_GAIN: Duration = Duration::from_secs(2);
 /// How often all the running attempts are searched.
 const SEARCH_PERIOD: Duration = Duration::from_millis(100);
 
@@ -91,9 +89,12 @@ impl Scheduler {
             return None;
         }
         let step_of = |attempt: &Attempt| &self.board.steps()[attempt.span.step];
+        let unstarted = |attempt: &Attempt| {
+            (attempt.span.count()).saturating_sub(attempt.report.done.len() as u32 + 1)
+        };
         let (end, ticket) = self
             .comparable()
-            .filter(|(_, attempt)| attempt.report.phase == Phase::Working)
+            .filter(|(_, attempt)| attempt.report.phase == Phase::Working && unstarted(attempt) > 0)
             .map(|(ticket, attempt)| {
                 (
                     attempt.estimated_end(step_of(attempt), &self.speeds),
@@ -107,8 +108,9 @@ impl Scheduler {
         let overhead = self.speeds.span_time(step, 0) + self.admission.round_trip();
         let shared = end.saturating_sub(self.now + overhead);
         let cell = self.speeds.cell_time(step);
-        let cells = ((shared / 2).div_duration_f64(cell) as u32).min(victim.span.count() - 1);
-        if cells < LEAST_STOLEN_CELLS || cell * cells < LEAST_STOLEN_TIME {
+        let cells = ((shared / 2).div_duration_f64(cell).round() as u32).min(unstarted(victim));
+        let stolen_time = cell * cells;
+        if stolen_time.min(shared.saturating_sub(stolen_time)) < LEAST_GAIN {
             return None;
         }
         let span = &mut self.attempts.get_mut(&ticket)?.span;

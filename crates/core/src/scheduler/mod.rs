@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | Which cells are stored, and which can run? | `board` |
 //! | May another worker run? | `concurrency` |
-//! | Can the store take its reads? | `admission`, `congestion` |
+//! | Can the store take its reads? | `admission`, `congestion`, `refusals` |
 //! | How many cells should it get? | `sizing`, `speeds` |
 //! | Should a running one be replaced? | `speculation` |
 //! | Is it time to give up? | `patience` |
@@ -29,6 +29,7 @@ mod monitor;
 mod patience;
 mod protocol;
 mod recovery;
+mod refusals;
 mod sizing;
 mod speculation;
 mod speeds;

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use tracing::{debug, info};
 
-use super::admission::LEAST_PACED;
 use super::attempt::{Attempt, Role};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
 use crate::conduct::VANISHED;
@@ -166,7 +165,7 @@ impl Scheduler {
             let silent = self.silent_at(attempt);
             match (self.now < renewed, self.now < silent) {
                 (true, _) => renewed,
-                (false, true) => silent,
+                (false, true) => silent.min(self.now + attempt.renewal_pause()),
                 (false, false) => self.now + attempt.renewal_pause().max((self.now - silent) / 4),
             }
         };
@@ -194,7 +193,8 @@ impl Scheduler {
         if attempt.has_ended() {
             return;
         }
-        self.admission.on_report(self.now, attempt, &report);
+        let opens = self.board.steps()[attempt.span.step].opens;
+        self.admission.on_report(self.now, attempt, opens, &report);
         if let (Some(error), _) | (_, Some(Stop::Wait(error))) = (&report.trouble, &report.stop) {
             self.patience.on_trouble(error, report.held_up);
         }
@@ -217,7 +217,6 @@ impl Scheduler {
 
     /// Decides whether an attempt that has just been heard of should go on.
     fn judge(&mut self, ticket: Ticket) {
-        let running = self.running();
         let attempt = &self.attempts[&ticket];
         if attempt.has_ended() {
             return;
@@ -230,12 +229,6 @@ impl Scheduler {
         }
         if attempt.role == Role::Dismissed || left == 0 {
             self.revoke(ticket, Reason::Speculation);
-        } else if step.opens < LEAST_PACED && self.admission.sheds(&attempt.report, running) {
-            info!(
-                ticket = ticket.0,
-                "stopping a worker, so that others get the store's reads"
-            );
-            self.revoke(ticket, Reason::Continuation);
         } else if self
             .speculation
             .is_slow(attempt, step, &self.speeds, is_refusing)

@@ -80,9 +80,11 @@ impl Scheduler {
         if self.board.first_undone(&span).is_none() {
             return;
         }
-        let reason = (owned && !self.promote_backup(&span)).then_some(reason);
+        // What made it yield will make its backup yield too.
+        let has_yielded = stop == Some(Stop::Yield);
+        let reason = (owned && (has_yielded || !self.promote_backup(&span))).then_some(reason);
         // The error of a worker that was replaced may be all that the job ever hears.
-        if reason.is_some() || stop.as_ref().is_some_and(|stop| *stop != Stop::Yield) {
+        if reason.is_some() || stop.is_some() && !has_yielded {
             let leftover = Leftover {
                 span: span.clone(),
                 started,

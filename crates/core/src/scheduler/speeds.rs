@@ -156,11 +156,16 @@ pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
 fn settled_bytes(step: &Step, cells: u32, report: &Report) -> Option<u64> {
     let read = read_bytes(step, report);
     let has_begun = read >= step.overread_bytes + (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
-    // If uploads are the limit, reads run ahead until memory is full. Otherwise one cell is on its
-    // way up and one on its way down.
+    // Usually one cell is on its way up and one on its way down. But if uploads are the limit, reads
+    // run ahead until memory is full, and the next upload is on average half done.
     let stored = work_bytes(step, report.done.len() as u32 + 1);
+    let settled = if read > stored {
+        stored - step.cell_bytes / 2
+    } else {
+        read
+    };
     match report.phase {
-        Phase::Working if has_begun && is_reading(step, cells, report) => Some(read.min(stored)),
+        Phase::Working if has_begun && is_reading(step, cells, report) => Some(settled),
         Phase::Ended if report.done.len() as u32 == cells => Some(work_bytes(step, cells)),
         _ => None,
     }

@@ -30,6 +30,9 @@ use crate::records::Flaws;
 /// Well below the period of sips, so that a stream that is drawn on in each slice needs none.
 const LONGEST_SLICE: Duration = Duration::from_millis(1500);
 
+/// The store's side of a connection holds one of the kernel's largest segments. Assumed.
+const QUEUED_BYTES: u64 = 64 << 10;
+
 /// One invocation's merge.
 struct Merge<'a> {
     worker: &'a Worker<'a>,
@@ -106,6 +109,7 @@ impl<'a> Merge<'a> {
         let terms = Terms {
             idle_timeout: scenario.conditions.idle_timeout,
             sip_bytes: memory.sip_bytes,
+            queued_bytes: QUEUED_BYTES,
             block_bytes: cost.downloaded(group.block_bytes),
         };
         let fan_in = group.fan_in() as usize;

@@ -17,6 +17,8 @@ pub struct Terms {
     pub idle_timeout: Duration,
     /// What the buffers hold.
     pub sip_bytes: u64,
+    /// What the store's own side of the connection holds, which still arrives after it has closed.
+    pub queued_bytes: u64,
     /// The merge reads this much at a time.
     pub block_bytes: u64,
 }
@@ -122,7 +124,10 @@ impl Streams {
         self.lent_bytes -= from_backlog;
         self.traffic.from_backlog_bytes += from_backlog;
         stream.unseen_bytes += read_bytes - from_backlog;
-        if stream.unseen_bytes < self.terms.sip_bytes {
+        // The worker finds that it is closed only when it has used up what the store had sent.
+        let sent_bytes =
+            self.terms.sip_bytes + u64::from(stream.is_closed) * self.terms.queued_bytes;
+        if stream.unseen_bytes < sent_bytes {
             return true;
         }
         stream.unseen_bytes = 0;
@@ -139,6 +144,7 @@ mod tests {
     const TERMS: Terms = Terms {
         idle_timeout: Duration::from_secs(5),
         sip_bytes: 100,
+        queued_bytes: 0,
         block_bytes: 10,
     };
 
