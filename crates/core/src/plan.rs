@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::formats::frame::Codec;
 use crate::records::Ties;
 
+/// Among fewer workers than this, most passes meet no fault.
+const LEAST_BACKED_UP_RUNS: u32 = 50;
+
 /// How a job's first pass is done, and what its merges are expected to be. It is stored with the job.
 /// Each merge is decided later, as a [`Stage`](crate::stage::Stage).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +71,12 @@ impl Plan {
         (0..self.passes())
             .map(|pass| self.memory_of(pass))
             .fold(0, u64::max)
+    }
+
+    /// Whether each split is given to two workers at once. In a short pass that is sooner done than
+    /// noticing a slow worker and starting again.
+    pub fn backs_up_first_pass(&self) -> bool {
+        (LEAST_BACKED_UP_RUNS..=self.workers / 2).contains(&self.runs)
     }
 
     /// The most workers worth running at once. Beyond the planned number, they serve to take over from stragglers.

@@ -2,8 +2,8 @@
 
 use crate::cost::Architecture;
 
-/// One worker in this many is kept spare.
-const WORKERS_PER_SPARE: u32 = 50;
+/// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
+const WORKERS_PER_SPARE: u32 = 100;
 
 /// The memory that comes with one processor on Lambda.
 const PROCESSOR_BYTES: u64 = 1769 << 20;

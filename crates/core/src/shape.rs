@@ -53,7 +53,12 @@ impl Shape {
     pub fn new(layout: Layout, input: Input, plan: &Plan) -> Self {
         let splits = input.splits(&layout, plan.runs);
         let count = splits.count();
-        let batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
+        let mut batch_size = plan.merges.first().map_or(1, |merge| merge.fan_in);
+        if matches!(layout, Layout::Rows { rows } if rows.whole_files) {
+            // A split can be many runs, and a batch should have as many as one merge takes.
+            let splits = (u64::from(batch_size) * u64::from(count)).div_ceil(plan.runs.into());
+            batch_size = splits.max(1) as u32;
+        }
         let batch = |start: u32| start..count.min(start.saturating_add(batch_size));
         let mut shape = Self {
             layout,
@@ -291,6 +296,7 @@ impl Shape {
             // A split reads each file that starts in it, and the one that it starts in.
             cell_reads: self.input.files() as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
+            is_backed_up: self.plan.backs_up_first_pass(),
             ..Step::new(Kind::Sort, self.batches[batch].len() as u32, split_weight)
         };
         step.naming_input()

@@ -66,6 +66,8 @@ pub struct Step {
     pub memory_bytes: Option<u64>,
     /// The most cells that one invocation can be given.
     pub max_span: u32,
+    /// Whether its spans are worth a backup even before any worker has failed.
+    pub is_backed_up: bool,
     /// The steps whose objects it reads.
     pub needs: Vec<StepId>,
     /// The steps whose objects can be deleted once this one is complete.
@@ -87,6 +89,7 @@ impl Step {
             overread_bytes: 0,
             memory_bytes: None,
             max_span,
+            is_backed_up: false,
             needs: Vec::new(),
             frees: Vec::new(),
         }

@@ -2,28 +2,39 @@
 //!
 //! - [`search`] walks over the choices: passes, workers, memory sizes, codec, runs and fan-ins.
 //! - [`sizing`] turns one set of choices into a plan whose every part fits its worker.
-//! - [`forecast`] says what a plan would take, from the [`speed`] of a worker in each pass.
+//! - [`pass`] says how much work each pass of a plan is, from the [`speed`] of a worker and the
+//!   [`encoding`] of what it reads and writes.
+//! - [`forecast`] lays those passes out in time, with the function's [`scale_up`], and adds up their bill.
 
+mod encoding;
 mod forecast;
+mod pass;
+mod scale_up;
 mod search;
 mod sizing;
 mod speed;
 
+pub use encoding::{Encoding, Ratios};
 pub use forecast::Forecast;
 use serde::{Deserialize, Serialize};
 use skysort_units as units;
-pub use speed::Ratios;
 
 use crate::budget::Budget;
 use crate::input::Input;
 use crate::plan::Plan;
 use crate::platform::Platform;
 use crate::records::{Layout, Ties};
+use crate::table::{Format, Table};
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
 /// With this many, 2,000 workers wait for their links and no longer for the store.
 pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 8;
+/// Query engines read smaller files of Parquet slowly.
+const LEAST_PARQUET_BYTES: f64 = 100e6;
+/// A file is refused if it is estimated to take this many times a worker's life. Files differ much
+/// in how well they are compressed, so one that is nearer the limit is tried.
+const HOPELESS_TIMEOUTS: f64 = 3.0;
 
 /// A sort to plan, and what the user has fixed.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +47,12 @@ pub struct Problem {
     pub weight: u64,
     /// How many files it has.
     pub files: u64,
+    /// How its files hold the records.
+    pub input: Encoding,
+    /// How the result's files do.
+    pub result: Encoding,
+    /// The records that each of those should have, if that leaves one for each worker.
+    pub least_part_bytes: u64,
     /// How well a sample of it compresses.
     pub ratios: Ratios,
     /// What to make least of.
@@ -90,6 +107,19 @@ pub enum PlanError {
     },
 }
 
+/// A compressed file that one worker cannot read in its life.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a compressed file cannot be divided among workers, and this one of {} would take about \
+     {seconds} s where a worker has {timeout_s} s; store it as several files, or uncompressed",
+    units::bytes(*file_bytes)
+)]
+pub struct FileTooLarge {
+    file_bytes: u64,
+    seconds: u64,
+    timeout_s: u64,
+}
+
 impl Problem {
     /// The sort of `input`, with nothing fixed and nothing known to compress.
     pub fn new(layout: Layout, input: &Input) -> Self {
@@ -98,6 +128,9 @@ impl Problem {
             bytes: layout.decoded_bytes(input.bytes()),
             weight: layout.decoded_bytes(input.weight()),
             files: input.files(),
+            input: Encoding::PLAIN,
+            result: Encoding::PLAIN,
+            least_part_bytes: 0,
             ratios: Ratios::NONE,
             prefer: Prefer::default(),
             workers: None,
@@ -106,11 +139,61 @@ impl Problem {
             ties: Ties::default(),
         }
     }
+
+    /// The same sort, of the rows of `table` if there is one.
+    #[must_use]
+    pub fn of_table(self, table: Option<&Table>) -> Self {
+        let (Some(table), Layout::Rows { rows }) = (table, self.layout) else {
+            return self;
+        };
+        let result = Encoding::of_result(table);
+        let least_file_bytes = match table.output {
+            Format::Parquet => LEAST_PARQUET_BYTES,
+            _ => 0.0,
+        };
+        Self {
+            input: Encoding::of_input(table, rows),
+            result,
+            least_part_bytes: (least_file_bytes * result.ratio) as u64,
+            ..self
+        }
+    }
+
+    /// The most splits that the input can be divided into.
+    fn most_splits(&self) -> u64 {
+        match self.layout {
+            Layout::Rows { rows } if rows.whole_files => self.files.max(1),
+            _ => u64::MAX,
+        }
+    }
 }
 
 /// The best plan for `problem`.
 pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
     search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))
+}
+
+/// Fails if a file of `file_bytes` cannot be divided, and would take a worker far too long.
+pub fn check_file(
+    problem: &Problem,
+    platform: &Platform,
+    file_bytes: u64,
+) -> Result<(), FileTooLarge> {
+    let flow = speed::Flow {
+        sorts: true,
+        from: problem.input,
+        to: Encoding::PLAIN,
+        memory_bytes: platform.memory_bytes,
+    };
+    let seconds = problem.layout.decoded_bytes(file_bytes) as f64 / flow.speed(platform).making;
+    if problem.most_splits() == u64::MAX || seconds < HOPELESS_TIMEOUTS * platform.timeout_s {
+        return Ok(());
+    }
+    Err(FileTooLarge {
+        file_bytes,
+        seconds: seconds as u64,
+        timeout_s: platform.timeout_s as u64,
+    })
 }
 
 /// What `problem` would take with [`SUGGESTED_SCRATCH_BUCKETS`], if the function has none, and that
@@ -206,7 +289,7 @@ fn round_sizes_below(bytes: u64) -> impl Iterator<Item = u64> {
 /// How many cells of at most `most_cell_bytes` to divide one sweep over `bytes` into: how test data
 /// is made, and input is read for `verify`.
 pub fn sweep(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
-    let cell_bytes = sizing::part_bytes(platform, bytes, platform.concurrency)
+    let cell_bytes = sizing::part_bytes(platform, bytes, platform.concurrency, 0)
         .max(sizing::smallest_cell_bytes(platform));
     bytes.div_ceil(cell_bytes.min(most_cell_bytes).max(1)) as u32
 }

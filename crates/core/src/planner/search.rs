@@ -16,8 +16,14 @@ use crate::platform::Platform;
 /// much may be 5% slower, and when cost is preferred, one that is twice as fast may cost 15% more.
 const COST_WEIGHT: f64 = 0.07;
 const TIME_WEIGHT: f64 = 0.2;
+/// The link's speed is a guess. So a plan's time on a link that is several times slower counts a
+/// little too, against plans that leave most workers unused because the store is the limit.
+const SLOW_LINK_FACTOR: f64 = 4.0;
+const SLOW_LINK_WEIGHT: f64 = 0.1;
 const RUN_RUNGS: usize = 14;
 const MOST_NARROWING: u8 = 10;
+/// A job whose files are this many times the smallest useful cell hardly notices its commit.
+const MOST_PART_FACTOR: u64 = 16;
 
 /// All that is free to choose in a plan of two or more passes.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +35,10 @@ pub(super) struct Choice {
     pub run_rung: usize,
     /// From 0 for a last fan-in that is like the others, up for smaller ones.
     pub narrowing: u8,
+    /// Whether there are as many workers again, to back up the first pass.
+    pub has_backups: bool,
+    /// Files that are larger than the merge would like make the commit quicker.
+    pub least_part_bytes: u64,
     pub sort_memory: u64,
     pub middle_memory: u64,
     pub last_memory: u64,
@@ -47,7 +57,8 @@ pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
     let allows = |passes: &u8| problem.passes.is_none_or(|forced| forced == *passes);
     let mut plans = Vec::new();
     if problem.bytes > 0 {
-        let pays = |&codec: &Codec| problem.ratios.encoding(codec).codec == codec;
+        let pays =
+            |&codec: &Codec| codec == Codec::None || problem.ratios.encoding(codec).ratio > 1.0;
         for codec in [Codec::None, Codec::Lz4, Codec::Zstd]
             .into_iter()
             .filter(pays)
@@ -97,6 +108,8 @@ impl Search<'_> {
             workers: *self.worker_counts.last()?,
             run_rung: 1,
             narrowing: 0,
+            has_backups: false,
+            least_part_bytes: 0,
             sort_memory: largest,
             middle_memory: largest,
             last_memory: largest,
@@ -109,6 +122,7 @@ impl Search<'_> {
                 Self::vary_fan_ins,
                 Self::vary_merge_memory,
                 Self::vary_sort_memory,
+                Self::vary_parts,
             ] {
                 for choice in moves(self, best) {
                     let rank = self.rank_choice(&choice);
@@ -126,8 +140,16 @@ impl Search<'_> {
 
     fn vary_workers(&self, choice: Choice) -> Vec<Choice> {
         let counts = self.worker_counts.iter();
+        let with_and_without_backups = |&workers| {
+            [false, true].map(|has_backups| Choice {
+                workers,
+                has_backups,
+                ..choice
+            })
+        };
         counts
-            .flat_map(|&workers| with_each_run_size(Choice { workers, ..choice }))
+            .flat_map(with_and_without_backups)
+            .flat_map(with_each_run_size)
             .collect()
     }
 
@@ -181,6 +203,17 @@ impl Search<'_> {
             .collect()
     }
 
+    fn vary_parts(&self, choice: Choice) -> Vec<Choice> {
+        let smallest = sizing::smallest_cell_bytes(self.platform);
+        let sizes = ladder(smallest, MOST_PART_FACTOR * smallest);
+        sizes
+            .map(|least_part_bytes| Choice {
+                least_part_bytes,
+                ..choice
+            })
+            .collect()
+    }
+
     fn rank_choice(&self, choice: &Choice) -> f64 {
         let plan = sizing::plan(self.problem, self.platform, choice);
         plan.map_or(f64::INFINITY, |plan| self.rank(&plan))
@@ -189,6 +222,12 @@ impl Search<'_> {
     /// Lower is better.
     fn rank(&self, plan: &Plan) -> f64 {
         let Forecast { seconds, usage } = Forecast::new(self.problem, self.platform, plan);
+        let slow_platform = Platform {
+            link_bytes_per_s: self.platform.link_bytes_per_s / SLOW_LINK_FACTOR,
+            ..*self.platform
+        };
+        let slow_s = Forecast::new(self.problem, &slow_platform, plan).seconds;
+        let seconds = seconds * (slow_s / seconds).powf(SLOW_LINK_WEIGHT);
         let dollars = Prices::lambda(self.platform.architecture).dollars(&usage);
         match self.problem.prefer {
             Prefer::Time => seconds * dollars.powf(COST_WEIGHT),

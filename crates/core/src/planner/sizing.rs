@@ -25,6 +25,12 @@ const PART_S: f64 = 60e-6;
 const READS_PER_MERGED_CELL: f64 = 1.2;
 /// The time that the price of its PUT is worth.
 const MERGED_CELL_S: f64 = 15e-6;
+/// Digests are read by several workers, which also make several times the reads. At 10 TB that
+/// gains about as much as this many would that made none.
+const DIGEST_READERS: u64 = 4;
+/// With room for fewer, a store that closes idle streams after 5 s made 10 TB with few distinct
+/// keys take a third longer. Simulated.
+const SIPS_PER_STREAM: u64 = 3;
 
 /// The plan in which one worker sorts everything, if there is one.
 pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64) -> Option<Plan> {
@@ -48,18 +54,29 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
 
 /// The plan of two or more passes that follows from `choice`, if it fits.
 pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<Plan> {
-    let runs_each = runs_each(problem, platform, choice)?;
-    let runs = u32::try_from(runs_each * u64::from(Platform::busy_workers(choice.workers))).ok()?;
-    let fan_ins = fan_ins(runs, runs_each as u32, choice, platform.streams)?;
     let largest_run = Budget::new(problem.layout, choice.sort_memory).run_bytes(1);
-    Some(Plan {
-        workers: choice.workers,
+    let mut sorters = u64::from(Platform::busy_workers(choice.workers));
+    let mut runs_each = runs_each(problem, platform, choice)?;
+    if sorters * runs_each > problem.most_splits() {
+        // Each file is a split, which spills whenever its worker's memory is full.
+        sorters = problem.most_splits();
+        runs_each = problem.weight.div_ceil(sorters).div_ceil(largest_run);
+    }
+    let runs = u32::try_from(sorters * runs_each).ok()?;
+    let fan_ins = fan_ins(runs, runs_each as u32, choice, platform.streams)?;
+    let plan = Plan {
+        workers: choice.workers * if choice.has_backups { 2 } else { 1 },
         memory_bytes: choice.sort_memory,
         runs,
         run_bytes: Some(problem.layout.floor(largest_run)),
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
         ties: problem.ties,
-    })
+    };
+    let may_back_up = plan.backs_up_first_pass()
+        && plan.workers <= platform.concurrency
+        && problem.workers.is_none()
+        && platform.billed_memory_bytes > 0;
+    (may_back_up || !choice.has_backups).then_some(plan)
 }
 
 /// Below this, a cell's requests take longer than its bytes.
@@ -68,26 +85,35 @@ pub(super) fn smallest_cell_bytes(platform: &Platform) -> u64 {
 }
 
 /// The size of the result's files, or of other plain cells, in a pass over `bytes` on `workers`.
-pub(super) fn part_bytes(platform: &Platform, bytes: u64, workers: u32) -> u64 {
-    even_cell_bytes(platform, bytes, workers, PART_S * platform.link_bytes_per_s)
+/// It is under `least_bytes` only if each worker's share is.
+pub(super) fn part_bytes(platform: &Platform, bytes: u64, workers: u32, least_bytes: u64) -> u64 {
+    let fee_bytes = PART_S * platform.link_bytes_per_s;
+    even_cell_bytes(platform, bytes, workers, fee_bytes, least_bytes)
 }
 
 /// The size of merged cells, if each of `workers` makes them at `bytes_per_s`.
 fn merged_cell_bytes(platform: &Platform, bytes: u64, workers: u32, bytes_per_s: f64) -> u64 {
     let fee_s = MERGED_CELL_S + READS_PER_MERGED_CELL / platform.intermediate_reads_per_s();
-    even_cell_bytes(platform, bytes, workers, fee_s * bytes_per_s)
+    even_cell_bytes(platform, bytes, workers, fee_s * bytes_per_s, 0)
 }
 
 /// A size of cell that divides a pass over `bytes` evenly among `workers`.
 ///
 /// Each worker loses time in proportion to a cell's size. And for each cell that there is, all of
 /// them wait as long as `fee_bytes` would take. The best size makes the two losses equal.
-fn even_cell_bytes(platform: &Platform, bytes: u64, workers: u32, fee_bytes: f64) -> u64 {
+fn even_cell_bytes(
+    platform: &Platform,
+    bytes: u64,
+    workers: u32,
+    fee_bytes: f64,
+    least_bytes: u64,
+) -> u64 {
     let share = bytes.div_ceil(Platform::busy_workers(workers.max(1)).into());
     let best = (bytes as f64 * fee_bytes / LOST_CELLS).sqrt() as u64;
     let best = best.max(5 * smallest_cell_bytes(platform) / 2);
     let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
-    share.div_ceil(cells.min(share / platform.least_cell_bytes).max(1))
+    let most_cells = share / least_bytes.max(platform.least_cell_bytes);
+    share.div_ceil(cells.min(most_cells).max(1))
 }
 
 /// The largest split of which a worker holds `at_once`. A split can be a record over its share.
@@ -97,7 +123,7 @@ fn split_bytes(problem: &Problem, memory_bytes: u64, at_once: u64) -> u64 {
 }
 
 /// The largest split that can arrive while the run before it, `ratio` times smaller, leaves.
-pub(super) fn overlapping_split_bytes(problem: &Problem, memory_bytes: u64, ratio: f64) -> u64 {
+fn overlapping_split_bytes(problem: &Problem, memory_bytes: u64, ratio: f64) -> u64 {
     let both = 2.0 * split_bytes(problem, memory_bytes, 2) as f64;
     ((both / (1.0 + 1.0 / ratio)) as u64).min(split_bytes(problem, memory_bytes, 1))
 }
@@ -180,7 +206,8 @@ fn merges(
         choice.workers,
         middle.speed(platform).steady(),
     );
-    let part_bytes = part_bytes(platform, problem.bytes, choice.workers);
+    let least_bytes = problem.least_part_bytes.max(choice.least_part_bytes);
+    let part_bytes = part_bytes(platform, problem.bytes, choice.workers, least_bytes);
     let mut source_bytes = (problem.weight / u64::from(runs)).min(problem.bytes);
     let mut writer_memory = choice.sort_memory;
     let mut merges = Vec::new();
@@ -211,11 +238,21 @@ fn merges(
             } else {
                 source_bytes
             },
+            index_readers: if number == 0 { 1 } else { DIGEST_READERS },
             cell_bytes,
         };
         let block_bytes = blocks.size()?;
-        let room = Budget::new(layout, memory_bytes).merge_cell_bytes(fan_in, block_bytes);
+        let budget = Budget::new(layout, memory_bytes);
+        let room = budget.merge_cell_bytes(fan_in, block_bytes);
         if room < (2 * block_bytes).max(file_bytes.unwrap_or(0).min(problem.bytes)) {
+            return None;
+        }
+        let room = match file_bytes {
+            Some(_) => room,
+            None => room_beside_sips(budget, fan_in, block_bytes).clamp(room / 2, room),
+        };
+        let cramps_parts = is_last && room < cell_bytes.min(problem.least_part_bytes);
+        if cramps_parts && memory_bytes < platform.memory_bytes {
             return None;
         }
         merges.push(MergePass {
@@ -233,6 +270,14 @@ fn merges(
     Some(merges)
 }
 
+/// The size of cell of which two leave a merge the memory to keep its waiting streams open.
+fn room_beside_sips(budget: Budget, fan_in: u32, block_bytes: u64) -> u64 {
+    let sips = u64::from(fan_in) * SIPS_PER_STREAM;
+    let sip_bytes = sips * budget.merge_buffers(fan_in).held_bytes();
+    let pool_bytes = budget.merge_pool_bytes(fan_in, block_bytes);
+    pool_bytes.saturating_sub(sip_bytes) / 2 / 16 * 15
+}
+
 /// What the size of one merge's source blocks depends on.
 struct BlockNeeds<'a> {
     problem: &'a Problem,
@@ -241,6 +286,8 @@ struct BlockNeeds<'a> {
     source_bytes: u64,
     /// The size of the records whose index one worker must hold.
     indexed_bytes: u64,
+    /// How many times less a byte of index delays the merge than if one worker read it all.
+    index_readers: u64,
     cell_bytes: u64,
 }
 
@@ -257,14 +304,14 @@ impl BlockNeeds<'_> {
         let most_entries = budget.index_bytes() / entry_bytes / 10 * 9 + 1;
         let least = indexed_bytes
             .div_ceil(most_entries)
-            .max(16 * entry_bytes)
+            .max((16 * entry_bytes).min(budget.largest_block_bytes()))
             .max(1024);
         let least = least.next_multiple_of(layout.unit());
         // Larger blocks make a merge read more beyond its range, and smaller ones make more index.
-        let best = (entry_bytes * self.source_bytes).isqrt();
+        let best = (entry_bytes * self.source_bytes / self.index_readers).isqrt();
         let most = budget
             .largest_block_bytes()
-            .min(budget.usable_bytes() / 6 / fan_in);
+            .min(budget.usable_bytes() / 10 / fan_in);
         let bytes = layout
             .fit(best.min(most).min(self.cell_bytes / fan_in))
             .max(least);

@@ -11,9 +11,10 @@ use skysort_core::input::{Files, Input, InputFile};
 use skysort_core::names::Series;
 use skysort_core::planner::{self, Problem};
 use skysort_core::platform::{MemorySizes, Platform};
-use skysort_core::records::Layout;
+use skysort_core::records::{Layout, RowEstimate};
 use skysort_core::shape::Shape;
 use skysort_core::step::Span;
+use skysort_core::table::{Compression, Format, Table};
 use skysort_core::task::Work;
 
 use crate::data::seeded;
@@ -99,4 +100,88 @@ proptest! {
         let job = Job { files: Files::Inline(files), layout, plan, ..samples::job() };
         prop_assert!(unseal(&seal(&job)) == Ok(job));
     }
+}
+
+fn gzip_json(files: u64, file_bytes: u64) -> (Problem, Input) {
+    let rows = RowEstimate {
+        expansion_percent: 600,
+        whole_files: true,
+        ..RowEstimate::default()
+    };
+    let table = Table {
+        format: Format::Jsonl,
+        dialect: None,
+        keys: Vec::new(),
+        output: Format::Parquet,
+        compression: Compression::Zstd,
+    };
+    let file = |number| InputFile::new(format!("{number}"), file_bytes, "e");
+    let input = Input::new(&Vec::from_iter((0..files).map(file)));
+    let problem = Problem::new(rows.into(), &input).of_table(Some(&table));
+    (problem, input)
+}
+
+fn lambda() -> Platform {
+    Platform {
+        smaller_sizes: MemorySizes::below(2 << 30),
+        ..Platform::lambda(2000, 2 << 30, 900.0)
+    }
+}
+
+#[test]
+fn a_batch_of_files_that_cannot_be_divided_spills_about_as_many_runs_as_one_merge_takes() {
+    let (problem, input) = gzip_json(900, 2_000_000_000);
+    let plan = planner::plan(&problem, &lambda()).unwrap();
+    let runs_each = (problem.bytes / 900).div_ceil(plan.run_bytes.unwrap()) as u32;
+    assert!(runs_each > 10);
+    assert_eq!(plan.runs, 900 * runs_each);
+    let shape = Shape::new(problem.layout, input, &plan);
+    let splits = shape.batch(0).unwrap().len() as u32;
+    assert_eq!(splits, plan.merges[0].fan_in.div_ceil(runs_each));
+}
+
+#[test]
+fn parquet_files_are_large_unless_that_would_leave_workers_idle() {
+    let parts = |files, platform: Platform| {
+        let (problem, _) = gzip_json(files, 100_000_000);
+        let plan = planner::plan(&problem, &platform).unwrap();
+        let cell_bytes = plan.merges.last().unwrap().cell_bytes;
+        let file_bytes = cell_bytes as f64 / problem.result.ratio;
+        (problem.bytes.div_ceil(cell_bytes), file_bytes)
+    };
+    for files in [2000, 20_000] {
+        assert!(parts(files, lambda()).1 >= 100e6, "{files} files");
+    }
+    assert_eq!(parts(4, Platform::files(16, 2 << 30)).0, 16);
+}
+
+#[test]
+fn a_compressed_file_is_refused_only_if_it_would_far_outlast_a_worker() {
+    let (problem, _) = gzip_json(1, 1);
+    assert!(planner::check_file(&problem, &lambda(), 40_000_000_000).is_ok());
+    assert!(planner::check_file(&problem, &lambda(), 400_000_000_000).is_err());
+    let fixed = Problem::new(Layout::default(), &Input::new(&[]));
+    assert!(planner::check_file(&fixed, &lambda(), 400_000_000_000).is_ok());
+}
+
+#[test]
+fn only_a_short_first_pass_on_a_function_with_workers_to_spare_is_backed_up() {
+    let is_backed_up = |bytes, workers, platform: Platform| {
+        let input = Input::new(&[InputFile::new("a".to_owned(), bytes, "e")]);
+        let problem = Problem {
+            workers,
+            ..Problem::new(Layout::default(), &input)
+        };
+        planner::plan(&problem, &platform)
+            .unwrap()
+            .backs_up_first_pass()
+    };
+    assert!(is_backed_up(10_000_000_000, None, lambda()));
+    assert!(!is_backed_up(10_000_000_000, Some(300), lambda()));
+    assert!(!is_backed_up(
+        10_000_000_000,
+        None,
+        Platform::processes(2000, 2 << 30)
+    ));
+    assert!(!is_backed_up(1_000_000_000_000, None, lambda()));
 }

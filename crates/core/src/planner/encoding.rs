@@ -1,0 +1,118 @@
+//! The forms in which records are stored, and what it takes to change between them.
+//!
+//! Times are processor seconds for a GB of records, measured on one AMD EPYC core with clicks
+//! (docs/performance.md).
+
+use crate::formats::frame::Codec;
+use crate::records::RowEstimate;
+use crate::table::{Compression, Format, Table};
+
+/// To compress blocks, and to expand them.
+const LZ4_S: (f64, f64) = (1.9, 0.3);
+const ZSTD_S: (f64, f64) = (3.5, 0.8);
+/// To parse text, apart from its rows.
+const PARSE_S: f64 = 0.2;
+/// The seconds to find one row's end and make its key.
+const ROW_S: f64 = 60e-9;
+/// To inflate gzip, which is the slower of the two ways to compress a file of text.
+const INFLATE_S: f64 = 1.1;
+/// To decode Parquet, apart from its rows.
+const READ_PARQUET_S: f64 = 0.5;
+/// To find the types of text's columns, and to convert its fields to them.
+const PROFILE_S: f64 = 0.9;
+const CONVERT_S: f64 = 0.8;
+
+/// The forms of a table's result.
+const TEXT: Encoding = Encoding::written(1.25, 0.1);
+const GZIP_TEXT: Encoding = Encoding::written(5.0, 3.5);
+const ZSTD_TEXT: Encoding = Encoding::written(5.5, 1.2);
+const PARQUET: Encoding = Encoding::written(5.0, 1.4);
+
+/// How many times smaller each codec makes blocks of records.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ratios {
+    /// Under LZ4.
+    pub lz4: f64,
+    /// Under zstd.
+    pub zstd: f64,
+}
+
+impl Ratios {
+    /// Of records that do not compress.
+    pub const NONE: Self = Self {
+        lz4: 1.0,
+        zstd: 1.0,
+    };
+    /// A block that shrinks by less than this is stored as it is.
+    pub(crate) const WORTHWHILE: f64 = 8.0 / 7.0;
+
+    /// Blocks as they cross a link under `codec`.
+    pub(super) fn encoding(self, codec: Codec) -> Encoding {
+        let (ratio, (encode_s, decode_s)) = match codec {
+            Codec::Lz4 if self.lz4 >= Self::WORTHWHILE => (self.lz4, LZ4_S),
+            Codec::Zstd if self.zstd >= Self::WORTHWHILE => (self.zstd, ZSTD_S),
+            _ => return Encoding::PLAIN,
+        };
+        Encoding {
+            ratio,
+            encode_s,
+            decode_s,
+        }
+    }
+}
+
+/// A form in which records cross a link.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Encoding {
+    /// How many times smaller than the records it is.
+    pub ratio: f64,
+    /// The processor seconds to put a GB of records into it.
+    pub encode_s: f64,
+    /// Those to get them out of it.
+    pub decode_s: f64,
+}
+
+impl Encoding {
+    /// The records themselves.
+    pub const PLAIN: Self = Self::written(1.0, 0.0);
+
+    /// The input of `table`, whose sample showed these `rows`.
+    pub fn of_input(table: &Table, rows: RowEstimate) -> Self {
+        let mut decode_s = 1e9 / f64::from(rows.row_bytes.max(1)) * ROW_S;
+        if table.format == Format::Parquet {
+            decode_s += READ_PARQUET_S;
+        } else {
+            decode_s += PARSE_S;
+            if rows.whole_files {
+                decode_s += INFLATE_S;
+            }
+            if table.output == Format::Parquet {
+                decode_s += PROFILE_S;
+            }
+        }
+        Self {
+            ratio: f64::from(rows.expansion_percent.max(1)) / 100.0,
+            encode_s: 0.0,
+            decode_s,
+        }
+    }
+
+    /// The result of `table`.
+    pub fn of_result(table: &Table) -> Self {
+        match (table.output, table.compression) {
+            (Format::Parquet, _) if table.format == Format::Parquet => PARQUET,
+            (Format::Parquet, _) => Self::written(PARQUET.ratio, CONVERT_S + PARQUET.encode_s),
+            (_, Compression::None) => TEXT,
+            (_, Compression::Gzip) => GZIP_TEXT,
+            (_, Compression::Zstd) => ZSTD_TEXT,
+        }
+    }
+
+    const fn written(ratio: f64, encode_s: f64) -> Self {
+        Self {
+            ratio,
+            encode_s,
+            decode_s: 0.0,
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! One pass of a plan, in the terms that its time depends on.
+
+use super::Problem;
+use super::encoding::Encoding;
+use super::speed::Flow;
+use crate::budget::Budget;
+use crate::conduct::READS_AT_ONCE;
+use crate::formats::index::Index;
+use crate::plan::Plan;
+use crate::platform::Platform;
+
+/// The requests that any invocation makes one after another.
+const REQUESTS_IN_A_ROW: f64 = 3.0;
+/// How many times the median latency each batch of its reads adds.
+const SLOWEST_FACTOR: f64 = 1.5;
+/// The processor seconds to place cuts from a GB of indexes: about five times a merge's.
+const PLACING_S: f64 = 15.0;
+
+/// The work of a pass, whoever does it and whenever.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pass {
+    pub sorts: bool,
+    /// The size of worker that is billed.
+    pub billed_bytes: u64,
+    /// How many groups it merges, or for a sort, how many runs it makes.
+    pub sources_made: u32,
+    /// How many objects it stores.
+    pub objects: f64,
+    pub cells: f64,
+    /// The time for one more cell of a span.
+    pub cell_s: f64,
+    /// What a span takes beyond that: its openings, and the time that only one of its links is busy.
+    pub overhead_s: f64,
+    /// The reads before a span can start.
+    pub opens: f64,
+    /// The reads that do not depend on the number of spans.
+    pub reads: f64,
+    /// The rates of the buckets that it reads from, and writes to.
+    pub reads_per_s: f64,
+    pub writes_per_s: f64,
+    /// From the end of a group's sources to the start of its merge.
+    pub preparing_s: f64,
+}
+
+/// The passes of `plan`, in order.
+pub(super) fn passes(problem: &Problem, platform: &Platform, plan: &Plan) -> Vec<Pass> {
+    let terms = Terms {
+        problem,
+        platform,
+        plan,
+    };
+    let mut passes = vec![terms.sort()];
+    for number in 1..plan.passes() {
+        passes.push(terms.merge(number, &passes[number - 1]));
+    }
+    passes
+}
+
+/// From the driver's decision to make a request, or to invoke a worker, to its answer.
+pub(super) fn round_trip_s(platform: &Platform) -> f64 {
+    platform.invoke_s + platform.latency_s
+}
+
+/// The time for an invocation that makes `reads` reads of `bytes` in all, and a write.
+pub(super) fn invocation_s(platform: &Platform, reads: f64, bytes: f64) -> f64 {
+    let in_a_row = REQUESTS_IN_A_ROW + SLOWEST_FACTOR * reads / READS_AT_ONCE as f64;
+    round_trip_s(platform) + in_a_row * platform.latency_s + bytes / platform.link_bytes_per_s
+}
+
+struct Terms<'a> {
+    problem: &'a Problem,
+    platform: &'a Platform,
+    plan: &'a Plan,
+}
+
+impl Terms<'_> {
+    fn sort(&self) -> Pass {
+        let Self {
+            problem,
+            platform,
+            plan,
+        } = *self;
+        let flow = self.flow(0);
+        let speed = flow.speed(platform);
+        let runs = f64::from(plan.runs);
+        let splits = runs.min(problem.most_splits() as f64);
+        let reads = splits + problem.files as f64;
+        let run_bytes = problem.bytes as f64 / runs;
+        // Files are taken in order, so a batch of small ones is as slow as its slowest, at about
+        // three times the median.
+        let opening_s = reads / runs * 3.0 * platform.latency_s / READS_AT_ONCE as f64;
+        let making_s = (run_bytes / speed.making).max(opening_s);
+        let finishing_s = flow.finishing_s(platform, run_bytes);
+        let uploading_s = run_bytes / speed.uploading;
+
+        // A run holds its plain size until it is finished, and its stored size until it has been
+        // uploaded. Meanwhile the next one arrives only as far as the rest of the memory allows.
+        let pool_bytes = Budget::new(problem.layout, plan.memory_bytes).sort_pool_bytes() as f64;
+        let filling_s = |held_bytes: f64| (pool_bytes - held_bytes) / speed.making;
+        let wait_s = (finishing_s - filling_s(run_bytes))
+            .max(finishing_s + uploading_s - filling_s(run_bytes / flow.to.ratio));
+        let run_s = (making_s + wait_s.max(0.0)).max(uploading_s);
+        let alone_s = making_s + finishing_s + uploading_s;
+        Pass {
+            sorts: true,
+            billed_bytes: platform.billed_bytes(plan.memory_bytes),
+            sources_made: plan.runs,
+            objects: runs,
+            cells: splits,
+            cell_s: run_s * runs / splits,
+            overhead_s: invocation_s(platform, 1.0, 0.0) + (alone_s - run_s).max(0.0),
+            opens: 1.0,
+            reads,
+            reads_per_s: platform.reads_per_s,
+            writes_per_s: self.writes_per_s(0),
+            preparing_s: 0.0,
+        }
+    }
+
+    fn merge(&self, number: usize, before: &Pass) -> Pass {
+        let platform = self.platform;
+        let merge = &self.plan.merges[number - 1];
+        let flow = self.flow(number);
+        let speed = flow.speed(platform);
+        let groups = before.sources_made.div_ceil(merge.fan_in);
+        let bytes = self.problem.bytes as f64;
+        let cells = (bytes / merge.cell_bytes as f64).ceil().max(groups.into());
+        let cell_bytes = bytes / cells;
+        let opens = f64::from(merge.fan_in);
+        let overread_bytes = opens * merge.blocks.bytes as f64 / flow.from.ratio;
+        // A span's first cell is made before anything is uploaded, and its last is uploaded alone.
+        let alone_s = cell_bytes / speed.making.max(speed.uploading);
+        Pass {
+            sorts: false,
+            billed_bytes: platform.billed_bytes(flow.memory_bytes),
+            sources_made: groups,
+            objects: cells,
+            cells,
+            cell_s: cell_bytes / speed.steady(),
+            overhead_s: invocation_s(platform, opens, overread_bytes) + alone_s,
+            opens,
+            // A merged source is many objects, and each is opened as a stream runs into it.
+            reads: if before.sorts { 0.0 } else { before.objects },
+            reads_per_s: platform.intermediate_reads_per_s(),
+            writes_per_s: self.writes_per_s(number),
+            preparing_s: self.preparing_s(number, groups, before),
+        }
+    }
+
+    /// The time for a stage's record or for a digest, and then for the cuts.
+    fn preparing_s(&self, number: usize, groups: u32, before: &Pass) -> f64 {
+        let platform = self.platform;
+        let merge = &self.plan.merges[number - 1];
+        let group_bytes = self.problem.bytes / u64::from(groups);
+        let index_bytes =
+            Index::size_hint(&self.problem.layout, group_bytes, merge.blocks.bytes) as f64;
+        let processors = platform.processors(self.plan.most_memory_bytes());
+        let placing_s =
+            index_bytes * (1.0 / platform.link_bytes_per_s + PLACING_S / 1e9 / processors);
+        let fan_in = f64::from(merge.fan_in);
+        if before.sorts {
+            return round_trip_s(platform) + invocation_s(platform, fan_in, 0.0) + placing_s;
+        }
+        let source_objects = before.objects / f64::from(before.sources_made);
+        // There are as many shards as make the time for their reads equal to one's share of the work.
+        let reading_s = 2.0 * fan_in / platform.intermediate_reads_per_s();
+        invocation_s(platform, source_objects, index_bytes / fan_in)
+            + invocation_s(platform, 2.0 * fan_in, 0.0)
+            + 2.0 * (placing_s * reading_s).sqrt()
+    }
+
+    fn flow(&self, pass: usize) -> Flow {
+        Flow {
+            sorts: pass == 0,
+            from: self.encoding_before(pass),
+            to: self.encoding_before(pass + 1),
+            memory_bytes: self.plan.memory_of(pass),
+        }
+    }
+
+    /// How the records are stored that `pass` reads, or that it would read if there were one more.
+    fn encoding_before(&self, pass: usize) -> Encoding {
+        let Some(number) = pass.checked_sub(1) else {
+            return self.problem.input;
+        };
+        let merge = self.plan.merges.get(number);
+        merge.map_or(self.problem.result, |merge| {
+            self.problem.ratios.encoding(merge.blocks.codec)
+        })
+    }
+
+    fn writes_per_s(&self, pass: usize) -> f64 {
+        let is_last = pass + 1 == self.plan.passes();
+        let buckets = if is_last {
+            1
+        } else {
+            self.platform.scratch_buckets.max(1)
+        };
+        self.platform.writes_per_s * f64::from(buckets)
+    }
+}
