@@ -56,5 +56,16 @@ the least to the most of all the commands in a scenario's trials. The build was 
 
 No trial ran more than 8 workers at once. The requests err low, for two reasons. A merger that was killed after 0.15 s had made
 all its 26 openings and written no record, and an even pace credited it with one. Since 6b08353 it is billed for half. And a
-killed driver's own requests since its last save are lost: about 100 for a resume that dies in its first second, which is a lot
-only beside a job of 2,000.
+killed driver's own requests since its last save are lost.
+
+I first took the second for too small to matter. The next 18 trials had one that missed: a driver was killed just before its second
+save, and `status` gave 176 of 193 requests. So a driver now also saves whenever its unsaved requests reach 2% of the job's. Saving
+more often on a timer would have spent the laptop's link on large jobs, where 2 s are nothing.
+
+| scenario, with early saves | trials | GB-seconds | requests |
+| --- | --- | --- | --- |
+| a killed and an interrupted driver | 24 | 0.970 to 0.994 | 0.983 to 0.999 |
+| three such drivers, with kills and lost replies | 24 | 0.974 to 0.998 | 0.960 to 1.009 |
+
+Simulated, as the mean of 20 seeds, 10 GB on 32 workers went from 14.45 to 14.54 s and cost 1.8% more, and 100 GB on 250 from 25.40 to
+25.24 s at the same cost. One seed of 10 TB did not change at all.

@@ -41,6 +41,11 @@ use crate::store::{Store, Stores};
 /// A look at the other sessions waits this many times as long as the last one took, so that it
 /// takes a twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
+/// A killed driver's own requests since its last save are in no record. It saves early once they are
+/// this share of the job's, which leaves room for the other estimates within 5%.
+const UNSAVED_SHARE: f64 = 0.02;
+/// Fewer requests than this are not worth the one that saves them.
+const FEWEST_UNSAVED: usize = 4;
 /// How far a forecast may be under the true cost, with some to spare.
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 
@@ -73,6 +78,8 @@ pub(super) struct Ledger {
 
 struct JobBooks {
     writer: SessionWriter,
+    /// How many requests the driver itself may have made before it saves again.
+    next_save_requests: u64,
     history: History,
     looking: Option<AbortOnDropHandle<Option<Look>>>,
     next_look: Instant,
@@ -133,6 +140,7 @@ impl Ledger {
         self.session.request = Some(request);
         self.job = Some(JobBooks {
             writer: SessionWriter::new(output, generation, self.id),
+            next_save_requests: u64::MAX,
             history,
             looking: None,
             next_look: Instant::now() + Duration::from_secs_f64(SESSION_PERIOD_S),
@@ -225,6 +233,7 @@ impl Ledger {
     /// Takes in a worker's record.
     pub fn record(&mut self, ticket: Ticket, report: &Report) {
         self.advance().record(ticket.0, report);
+        self.save_if_behind();
     }
 
     /// Takes in the answer to an invocation.
@@ -262,6 +271,7 @@ impl Ledger {
             }),
         }
         self.advance();
+        self.save_if_behind();
         let bill = self.bill();
         Progress {
             passes,
@@ -293,13 +303,10 @@ impl Ledger {
     /// Saves the session and looks at the others, both in the background.
     pub fn checkpoint(&mut self) {
         self.advance();
+        self.save();
         let Some(mut job) = self.job.take() else {
             return;
         };
-        if job.writer.is_idle() {
-            job.writer.extend(self.attempts.take_unsaved());
-            job.writer.start(self.snapshot(false, ATTEMPTS_PER_PAGE));
-        }
         let look = take_finished(&mut job.looking).flatten();
         if job.looking.is_none() && look.is_none() && Instant::now() >= job.next_look {
             let mut history = job.history.clone();
@@ -355,6 +362,29 @@ impl Ledger {
         let own = [self.account(usize::MAX)];
         let accounts = own.iter().chain(&self.others);
         accounts.flat_map(|it| it.record_names(&wanted)).collect()
+    }
+
+    fn save_if_behind(&mut self) {
+        let requests = self.stores.usage().requests.total();
+        if (self.job.as_ref()).is_some_and(|job| requests >= job.next_save_requests) {
+            self.save();
+        }
+    }
+
+    /// Starts to save the session, unless that is under way.
+    fn save(&mut self) {
+        let Some(mut job) = self.job.take() else {
+            return;
+        };
+        if job.writer.is_idle() {
+            job.writer.extend(self.attempts.take_unsaved());
+            job.writer.start(self.snapshot(false, ATTEMPTS_PER_PAGE));
+            // A save grows with the running workers, so many of them make early ones rarer.
+            let fewest = FEWEST_UNSAVED.max(self.attempts.running_count() / 2) as u64;
+            let share = (self.bill().usage.requests.total() as f64 * UNSAVED_SHARE) as u64;
+            job.next_save_requests = self.stores.usage().requests.total() + share.max(fewest);
+        }
+        self.job = Some(job);
     }
 
     fn take_look(&mut self, look: Option<Look>) {
