@@ -178,7 +178,10 @@ impl StoredList {
 
     /// The most splits of even weight that are sure to hold a record each.
     pub(super) fn most_splits(&self, layout: &Layout) -> u64 {
-        self.extent().weight / self.padding.saturating_add(layout.unit())
+        match layout {
+            Layout::Rows { rows } if rows.whole_files => self.extent().files,
+            _ => self.extent().weight / self.padding.saturating_add(layout.unit()),
+        }
     }
 
     /// The frames that hold the files at `weights`, and the weight before them.

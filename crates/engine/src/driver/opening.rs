@@ -115,6 +115,7 @@ impl Client {
             file_bytes: request.file_bytes,
             ties: request.ties,
             ..Problem::new(survey.sample.layout, &Input::from(&survey.files))
+                .of_table(survey.sample.table.as_ref())
         };
         let input = FoundInput {
             survey,
@@ -200,6 +201,7 @@ impl Client {
         let platform = &fleet.platform;
         let workers = self.settings.workers;
         let plan = planner::plan(&input.problem, platform)?;
+        input.check_largest_file(platform)?;
         let quota = platform.concurrency;
         if platform.billed_memory_bytes > 0
             && plan.workers == quota
@@ -232,6 +234,20 @@ impl Client {
                 .with_remedy(Remedy::CostLimit(dollars * FORECAST_MARGIN))),
             _ => Ok(job),
         }
+    }
+}
+
+impl FoundInput {
+    /// Fails if one file cannot be divided, and no worker could read it in time.
+    fn check_largest_file(&self, platform: &Platform) -> Result<()> {
+        let Survey { folder, files, .. } = &self.survey;
+        let (name, bytes) = match files.inline().iter().max_by_key(|file| file.bytes) {
+            Some(file) => (format!("{folder}{}", file.path), file.bytes),
+            // Only workers see a long list.
+            None => (folder.clone(), files.bytes() / files.count().max(1)),
+        };
+        planner::check_file(&self.problem, platform, bytes)
+            .map_err(|error| ErrorKind::Limit.error(format!("{name}: {error}")))
     }
 }
 
