@@ -29,7 +29,7 @@ import pyarrow.parquet
 from rig.product import Json, Skysort
 
 CLOUD = "--memory 128MiB --concurrency 32 --kill 5%"
-THREADS = 6
+THREADS = 12
 BATCH_BYTES = 2**23
 # The rows of each file are numbered from a multiple of this.
 FILE_ROWS = 10**10
@@ -129,23 +129,28 @@ def read_file(name: str, content: bytes) -> Any:
     return pyarrow.json.read_json(source)
 
 
+def check_order(keys: Any, what: str) -> None:
+    if not keys.equals(keys.sort_by([("user_id", "ascending"), ("minute", "descending"), ("arrival", "ascending")])):
+        raise SystemExit(f"{what} is out of order")
+
+
 def check(s3: Any, expected: Counter[str]) -> None:
     """Fails unless the result has the `expected` rows, in order of their keys and then of their arrival."""
 
     def get(name: str) -> bytes:
         return bytes(s3.get_object(Bucket="bench", Key=f"out/{name}")["Body"].read())
 
-    found: Counter[str] = Counter()
-    last: list[Any] = []
-    for file in json.loads(get("_manifest.json"))["files"]:
-        table = read_file(file["path"], get(file["path"]))
-        found += totals(table)
-        keys = pa.concat_tables([*last, table.drop_columns("note")])
-        if not keys.equals(
-            keys.sort_by([("user_id", "ascending"), ("minute", "descending"), ("arrival", "ascending")])
-        ):
-            raise SystemExit(f"{file['path']} is out of order")
-        last = [keys[-1:]]
+    def examine(name: str) -> tuple[Counter[str], Any]:
+        table = read_file(name, get(name))
+        keys = table.drop_columns("note")
+        check_order(keys, name)
+        return totals(table), keys.take([0, len(keys) - 1])
+
+    names = [file["path"] for file in json.loads(get("_manifest.json"))["files"]]
+    with ThreadPoolExecutor(THREADS) as pool:
+        sums, ends = zip(*pool.map(examine, names), strict=True)
+    check_order(pa.concat_tables(ends), "the list of files")
+    found: Counter[str] = sum(sums, Counter())
     if found != expected:
         raise SystemExit(f"the result has {found}, and the input {expected}")
 
