@@ -1,0 +1,7 @@
+//! Sorting CSV, TSV, JSON Lines, plain lines and Parquet.
+
+mod bad_input;
+mod commands;
+mod files;
+mod rows;
+mod sorting;
