@@ -14,6 +14,8 @@ use super::estimate::{Course, Peers, pause_s, reported, shorten, silence_s};
 
 /// The most that an invocation and its reply spend on the way, queued on the driver's link.
 const LONGEST_TRANSIT_S: f32 = 10.0;
+/// A worker writes its record at least twice: when its sources are open, and at its end.
+const RECORD_PUTS: f64 = 2.0;
 
 /// The attempts of one session. Times are seconds from its start.
 #[derive(Debug, Default)]
@@ -130,6 +132,27 @@ impl Attempts {
         if let Some(running) = self.running.remove(&ticket).filter(|it| !it.is_doubtful) {
             self.silences.count += 1;
             self.settle(self.lost(&running));
+        }
+    }
+
+    /// Takes in that the `missing` cells of `step` are not in the store. A worker that died with
+    /// those to do did not write them, however long it ran.
+    pub fn miss(&mut self, step: u32, missing: &[u32]) {
+        let corrected = |attempt: &AttemptEntry| {
+            let cells = attempt.first_cell..attempt.first_cell + attempt.cells;
+            let unwritten = missing.iter().filter(|cell| cells.contains(cell)).count() as f64;
+            let all_puts = (self.peers.course(attempt))
+                .map_or(f64::from(attempt.cells) + RECORD_PUTS, |course| course.puts);
+            // Nor did it write its last record.
+            let most_puts = (all_puts - unwritten - 1.0).max(0.0).round() as u64;
+            let mut attempt = attempt.clone();
+            let is_too_many = unwritten > 0.0 && attempt.requests.put > most_puts;
+            attempt.requests.put = most_puts;
+            is_too_many.then_some(attempt)
+        };
+        let dead = (self.settled.values()).filter(|it| it.estimated && it.step == step);
+        for attempt in dead.filter_map(corrected).collect::<Vec<_>>() {
+            self.settle(attempt);
         }
     }
 
@@ -359,6 +382,24 @@ mod tests {
         stay_awake_until(&mut attempts, 5);
         (0..count).for_each(|ticket| attempts.record(ticket, &report(Phase::Working, 4, 1, 9)));
         attempts
+    }
+
+    #[test]
+    fn a_dead_worker_is_not_billed_for_cells_that_the_store_lacks() {
+        let mut attempts = Attempts::new(Prices::default(), 900.0);
+        let planned = Course {
+            seconds: 2.0,
+            puts: 42.0,
+            ..Course::default()
+        };
+        attempts.start(Running::new(launch(0, 40), true, planned));
+        stay_awake_until(&mut attempts, 5);
+        attempts.reply(0, &Reply::Died("killed".to_owned()));
+        assert_eq!(attempts.bill().usage.requests.put, 42);
+        attempts.miss(7, &[1, 2, 3]);
+        assert_eq!(attempts.bill().usage.requests.put, 42);
+        attempts.miss(2, &Vec::from_iter(5..60));
+        assert_eq!(attempts.bill().usage.requests.put, 6);
     }
 
     fn stay_awake_until(attempts: &mut Attempts, end_s: u32) {

@@ -246,6 +246,15 @@ impl Ledger {
         self.advance().expire(ticket.0);
     }
 
+    /// Takes in that of the cells in `span`, only those are in the store that are `stored`, in order.
+    pub fn survey(&mut self, span: Span, stored: &[u32]) {
+        let missing = span
+            .cells
+            .filter(|cell| stored.binary_search(cell).is_err());
+        self.advance()
+            .miss(span.step as u32, &missing.collect::<Vec<_>>());
+    }
+
     /// Notes how far the work has come and what holds it back, and gives that with the bill.
     pub fn progress(&mut self, mut passes: Vec<PassProgress>, limit: Option<Limit>) -> Progress {
         // Running workers' progress is an estimate, and a correction must not take back what was shown.

@@ -54,7 +54,7 @@ struct Invocation {
 enum Answer {
     Reply(Ticket, Result<Reply, Stop>),
     Record(Ticket, Result<Box<Report>, StoreError>),
-    Survey(Ticket, Result<Vec<u32>, StoreError>),
+    Survey(Ticket, Span, Result<Vec<u32>, StoreError>),
 }
 
 impl<'a> EventLoop<'a> {
@@ -256,10 +256,10 @@ impl<'a> EventLoop<'a> {
         let job = self.context.job;
         self.answers.spawn(async move {
             let stored = match series {
-                Some(series) => output.stored(job, series, span.cells).await,
+                Some(series) => output.stored(job, series, span.cells.clone()).await,
                 None => Ok(Vec::new()),
             };
-            Answer::Survey(ticket, stored)
+            Answer::Survey(ticket, span, stored)
         });
     }
 
@@ -298,9 +298,10 @@ impl<'a> EventLoop<'a> {
                 }
                 self.scheduler.handle_record(now, ticket, record);
             }
-            Ok(Answer::Survey(ticket, stored)) => {
-                self.scheduler
-                    .handle_survey(now, ticket, &stored.map_err(stop)?);
+            Ok(Answer::Survey(ticket, span, stored)) => {
+                let stored = stored.map_err(stop)?;
+                self.ledger.survey(span, &stored);
+                self.scheduler.handle_survey(now, ticket, &stored);
             }
             Err(error) if error.is_cancelled() => {}
             Err(panic) => return Err(Stop::Halt(panic.to_string())),
