@@ -4,12 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use skysort_local_cloud::{Conditions, Partitions};
 
 use crate::tenant::BUCKET;
 
 /// A rested partition serves this much of its rate at once. As on the stand-in.
 const BURST: Duration = Duration::from_millis(250);
+
+/// Requests of one millisecond arrive in a fixed order, so at a sharp limit the same clients would
+/// always lose. The limit is therefore blurred over this much of its rate.
+const BLUR: Duration = Duration::from_millis(10);
 
 /// Which of a partition's limits a request counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +28,7 @@ pub enum Access {
 pub struct RateLimits {
     conditions: Conditions,
     buckets: Mutex<BTreeMap<(Partition, Access), TokenBucket>>,
+    dice: Mutex<SmallRng>,
 }
 
 /// The hash of a bucket's name, and a number within that bucket.
@@ -37,6 +44,7 @@ impl RateLimits {
         Self {
             conditions: conditions.clone(),
             buckets: Mutex::default(),
+            dice: Mutex::new(SmallRng::seed_from_u64(conditions.seed)),
         }
     }
 
@@ -70,7 +78,8 @@ impl RateLimits {
             });
         let rest = now - std::mem::replace(&mut bucket.counted_at, now);
         bucket.tokens = burst.min(bucket.tokens + rest.as_secs_f64() * per_s);
-        let admitted = bucket.tokens >= 1.0;
+        let blur = (self.dice.lock().random::<f64>() - 0.5) * per_s * BLUR.as_secs_f64();
+        let admitted = bucket.tokens >= 1.0 + blur;
         if admitted {
             bucket.tokens -= requests as f64;
         }
@@ -98,6 +107,21 @@ impl RateLimits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_that_is_last_in_every_millisecond_gets_nearly_its_share() {
+        let limits = RateLimits::new(&Conditions {
+            reads_per_second: 1000,
+            ..Conditions::default()
+        });
+        let is_last_served = |&millis: &u64| {
+            let admit =
+                |_| limits.admit(Duration::from_millis(millis), "b/x", Access::Read, 1, 1.0);
+            [0; 8].map(admit)[7]
+        };
+        let served = (0..8000).filter(is_last_served).count();
+        assert!((600..1100).contains(&served), "{served}");
+    }
 
     #[test]
     fn each_bucket_serves_its_own_rate_and_one_burst() {
