@@ -27,9 +27,9 @@ pub(super) const LEAST_PACED: u32 = 8;
 const HIGH_BACKGROUND: f64 = 0.1;
 /// The window, in round trips at the pace. Acknowledgements are read a little late.
 const WINDOW_ROUND_TRIPS: f64 = 2.0;
-/// The window starts at about what a rested partition serves at once, in reads. As in TCP's slow
-/// start it grows by each read that is served, less one for each that is refused.
-const FIRST_WINDOW: f64 = 1000.0;
+/// The first window, in reads: what a partition serves while the first of them are acknowledged. As
+/// in TCP's slow start it grows by each read that is served, less one for each that is refused.
+const FIRST_WINDOW: f64 = 3000.0;
 /// A laptop reads 36 acknowledgements at once, in about 125 ms each. More would only queue.
 const MOST_ACKS_PER_S: f64 = 200.0;
 /// The share of the rate that running attempts may take. The rest is for openings and checks.
@@ -50,6 +50,8 @@ pub(super) struct Demand {
     pub opening: f64,
     /// Reads for as long as it runs.
     pub per_s: f64,
+    /// The part of those that is only expected, since no record has shown it yet.
+    pub expected_per_s: f64,
 }
 
 #[derive(Debug)]
@@ -186,6 +188,7 @@ impl Admission {
         self.served_by = self.served_by.max(now) + Duration::from_secs_f64(reads / pace);
         self.demand.opening += demand.opening;
         self.demand.per_s += demand.per_s;
+        self.demand.expected_per_s += demand.expected_per_s;
     }
 
     /// Takes in what `report` adds to the latest record of `attempt`, and corrects its demand.
@@ -201,6 +204,7 @@ impl Admission {
             let per_s = (reads.served - f64::from(openings)).max(0.0) / interval.as_secs_f64();
             self.demand.per_s += per_s - attempt.demand.per_s;
             attempt.demand.per_s = per_s;
+            self.demand.expected_per_s -= std::mem::take(&mut attempt.demand.expected_per_s);
         }
         // A fleet that starts together is refused for a moment, which is no overload.
         if attempt.is_heard() {
@@ -214,6 +218,7 @@ impl Admission {
         }
         let load = Load {
             steady: self.demand.per_s,
+            expected: self.demand.expected_per_s,
             backlog_since: self.backlog(now).map(|backlog| backlog.since),
         };
         let rate = self.reads_per_s();
@@ -227,6 +232,7 @@ impl Admission {
     pub fn on_end(&mut self, demand: Demand) {
         self.demand.opening -= demand.opening;
         self.demand.per_s -= demand.per_s;
+        self.demand.expected_per_s -= demand.expected_per_s;
     }
 
     fn is_overloaded(&self) -> bool {

@@ -40,7 +40,7 @@ const REMEMBERED_ROUNDS: usize = 3;
 const AVERAGED_ROUNDS: f64 = 40.0;
 /// With more than this share of reads refused, the store is serving all that it can.
 pub(super) const OVERLOADED: f64 = 0.75;
-/// Refusals that stay while the rate falls to this share are not caused by the load.
+/// Refusals that stay while the load falls to this share are not caused by the load.
 const LIGHT_LOAD: f64 = 0.3;
 
 /// What the job is asking of the store.
@@ -48,6 +48,8 @@ const LIGHT_LOAD: f64 = 0.3;
 pub(super) struct Load {
     /// The reads a second of the attempts that are under way.
     pub steady: f64,
+    /// The part of those that nobody has reported yet, and that may be being refused.
+    pub expected: f64,
     /// Since when work has been held back, if it is now.
     pub backlog_since: Option<Duration>,
 }
@@ -66,7 +68,7 @@ pub(super) struct Congestion {
     writes: Writes,
     /// The share of reads that were refused even at a light load.
     stubborn: f64,
-    /// The rate and the refused share when the store began to refuse reads although it kept up.
+    /// The delivery and the refused share when the store began to refuse reads although it kept up.
     onset: Option<(f64, f64)>,
     last_cut: Option<Duration>,
 }
@@ -151,11 +153,11 @@ impl Congestion {
 
     fn end_round(&mut self, now: Duration, load: Load) {
         let refused = self.round.reads.refused_share();
-        let delivered = self.delivery_rate(now) + load.steady;
+        let delivered = self.delivery_rate(now) + load.steady - refused * load.expected;
         self.deliveries.rotate_left(1);
         self.deliveries[0] = delivered;
         let has_kept_up = delivered >= KEPT_UP * self.rate;
-        let excess = self.excess(refused, has_kept_up);
+        let excess = self.excess(refused, delivered, has_kept_up);
         // What was delivered shows the store's rate only if there was more to ask of it.
         let was_saturated = load
             .backlog_since
@@ -200,7 +202,10 @@ impl Congestion {
         // Deliveries are heard of late, so few refusals never mean a much lower rate.
         let least = self.rate * (1.0 - excess) / 2.0;
         let rate = ceiling * (1.0 - DEEPEST_CUT * excess);
-        self.rate = rate.max(least).max(LEAST_RATE);
+        // Attempts under way cannot be slowed. Cutting far below what they take would only leave
+        // the store idle once they end.
+        let taken = (KEPT_UP * self.deliveries[0]).min(self.rate);
+        self.rate = rate.max(least).max(taken).max(LEAST_RATE);
         self.rise = FIRST_RISE;
     }
 
@@ -217,13 +222,13 @@ impl Congestion {
     }
 
     /// Learns from a round's `refused` share, and returns the part that the load has caused.
-    fn excess(&mut self, refused: f64, has_kept_up: bool) -> f64 {
+    fn excess(&mut self, refused: f64, delivered: f64, has_kept_up: bool) -> f64 {
         self.onset = self
             .onset
-            .or(Some((self.rate, refused)))
+            .or(Some((delivered, refused)))
             .filter(|_| has_kept_up);
-        let is_unmoved = self.onset.is_some_and(|(first_rate, first_refused)| {
-            self.rate <= LIGHT_LOAD * first_rate && refused > 0.9 * first_refused
+        let is_unmoved = self.onset.is_some_and(|(first_delivered, first_refused)| {
+            delivered <= LIGHT_LOAD * first_delivered && refused > 0.9 * first_refused
         });
         if is_unmoved || refused < self.stubborn {
             self.stubborn = refused;
@@ -262,6 +267,7 @@ mod tests {
                 };
                 let load = Load {
                     steady: 0.0,
+                    expected: 0.0,
                     backlog_since: Some(Duration::ZERO),
                 };
                 self.now += ROUND;
@@ -296,6 +302,7 @@ mod tests {
         };
         let load = Load {
             steady: 0.0,
+            expected: 0.0,
             backlog_since: Some(Duration::ZERO),
         };
         (path.congestion).on_requests(ROUND, reads, Outcomes::default(), load);
@@ -320,12 +327,33 @@ mod tests {
     }
 
     #[test]
+    fn refusals_that_stay_because_the_load_does_are_not_taken_for_background() {
+        let mut congestion = Congestion::new(5000.0);
+        let reads = Outcomes {
+            served: 200.0,
+            refused: 800.0,
+        };
+        for round in 1..100 {
+            // Workers that were started for 5,000 reads a second report that they get 1,000.
+            let expected = if round < 5 { 5000.0 } else { 0.0 };
+            let load = Load {
+                steady: f64::max(expected, 1000.0),
+                expected,
+                backlog_since: Some(Duration::ZERO),
+            };
+            congestion.on_requests(ROUND * round, reads, Outcomes::default(), load);
+        }
+        assert_eq!((congestion.rate(), congestion.background()), (800.0, 0.0));
+    }
+
+    #[test]
     fn it_does_not_rise_while_it_holds_nothing_back() {
         let mut congestion = Congestion::new(5000.0);
         congestion.end_round(
             ROUND,
             Load {
                 steady: 5000.0,
+                expected: 0.0,
                 backlog_since: None,
             },
         );

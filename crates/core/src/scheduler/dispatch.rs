@@ -68,12 +68,14 @@ impl Scheduler {
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);
         let is_acknowledged = self.config.has_records && step.opens >= LEAST_PACED;
+        let per_s = self.steady_reads_per_s(step);
         let demand = Demand {
             opening: match is_acknowledged {
                 true => self.admission.acknowledged_by(step.opens),
                 false => 0.0,
             },
-            per_s: self.steady_reads_per_s(step),
+            per_s,
+            expected_per_s: per_s,
         };
         let rate = self.admission.reads_per_s();
         // The window lets two attempts open at once, however slow the store is.

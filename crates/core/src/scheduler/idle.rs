@@ -41,18 +41,16 @@ impl Scheduler {
     }
 
     /// Once workers have been seen to fail, a short span that has just started is given to a second
-    /// worker too. That saves the time to notice a failure.
+    /// worker too. That saves the time to notice a failure. A step can ask for it from the start.
     fn start_backup(&mut self) -> Option<Action> {
-        if !self.has_faults {
-            return None;
-        }
         let is_young = |attempt: &&mut Attempt| {
             let step = &self.board.steps()[attempt.span.step];
             self.now < attempt.started + self.speeds.span_time(step, 0)
         };
         let mut young = self.attempts.values_mut().rev().take_while(is_young);
         let owner = young.find(|attempt| {
-            attempt.role == Role::Owner { has_backup: false }
+            (self.has_faults || self.board.steps()[attempt.span.step].is_backed_up)
+                && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= MOST_BACKUP_CELLS
                 && !attempt.replace
         })?;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::speeds::{Basis, Speeds, is_reading, read_bytes, work_bytes};
+use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
 use crate::conduct::VANISHED;
 use crate::platform::Platform;
 use crate::report::Phase;
@@ -68,12 +68,7 @@ impl Speculation {
         let report = &attempt.report;
         let cells = attempt.span.count();
         let all_bytes = work_bytes(step, cells);
-        let is_reading = is_reading(step, cells, report);
-        // It has come no further than this. Uploads are not measured, so they count as finished.
-        let done_bytes = match is_reading {
-            true => read_bytes(step, report),
-            false => all_bytes.max(report.read_bytes),
-        };
+        let done_bytes = most_bytes_done(step, cells, report);
         // Its link has also filled the sockets of sources that it is not reading yet.
         let unseen_bytes = (u64::from(step.opens) * SOCKET_BYTES).min(step.cell_bytes);
         let mut usual = speeds.time_for(step, done_bytes + unseen_bytes);
@@ -90,7 +85,7 @@ impl Speculation {
         if is_refusing && report.trouble.is_some() || taken <= self.extended(allowed, attempt) {
             return false;
         }
-        let left = match is_reading {
+        let left = match done_bytes < all_bytes {
             true => taken.mul_f64((all_bytes - done_bytes) as f64 / done_bytes.max(1) as f64),
             // What has taken too long is likely to take as long again.
             false => taken,
@@ -199,6 +194,18 @@ mod tests {
     fn a_worker_is_slow_beside_its_peers() {
         assert!(is_slow(working(2.0, 10.0), 0));
         assert!(!is_slow(working(2.0, 3.0), 0));
+    }
+
+    #[test]
+    fn one_that_has_made_all_its_cells_but_stored_none_is_slow() {
+        let done = Vec::new();
+        assert!(is_slow(
+            Report {
+                done,
+                ..working(10.0, 12.0)
+            },
+            0
+        ));
     }
 
     #[test]

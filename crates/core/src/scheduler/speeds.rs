@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Ticket;
+use crate::conduct::UPLOADS_AT_ONCE;
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Span, Step};
@@ -122,7 +123,9 @@ impl Speeds {
         let Some(bytes) = settled_bytes(step, span.count(), report) else {
             return;
         };
-        let bytes_per_s = bytes as f64 / report.working_time().as_secs_f64().max(1e-6);
+        // The first streams download while the last are opened, so that time counts too.
+        let time = report.elapsed.saturating_sub(report.held_up_opening);
+        let bytes_per_s = bytes as f64 / time.as_secs_f64().max(1e-6);
         let peers = self.peers.entry((step.pass, step.kind)).or_default();
         peers.add(Sample {
             ticket,
@@ -171,6 +174,21 @@ fn settled_bytes(step: &Step, cells: u32, report: &Report) -> Option<u64> {
     }
 }
 
+/// How far a worker with `cells` has come at most, in the units of [`work_bytes`]. The uploads that
+/// can be under way are not measured, so they count as finished.
+pub(super) fn most_bytes_done(step: &Step, cells: u32, report: &Report) -> u64 {
+    let read = match is_reading(step, cells, report) {
+        true => read_bytes(step, report),
+        false => work_bytes(step, cells).max(report.read_bytes),
+    };
+    let sent_cells = (report.done.len() + UPLOADS_AT_ONCE) as u32;
+    if step.series.is_some() && sent_cells < cells {
+        read.min(work_bytes(step, sent_cells))
+    } else {
+        read
+    }
+}
+
 /// How far a worker has come, in the units of [`work_bytes`]. What it has downloaded counts too,
 /// since it may read far ahead of its processor.
 pub(super) fn read_bytes(step: &Step, report: &Report) -> u64 {
@@ -178,7 +196,7 @@ pub(super) fn read_bytes(step: &Step, report: &Report) -> u64 {
 }
 
 /// Whether a worker with `cells` has more to read. Cells vary a little in size.
-pub(super) fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
+fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
     let all = step.overread_bytes + u64::from(cells) * step.cell_bytes;
     step.kind.is_bulk() && read_bytes(step, report) + step.cell_bytes / 8 < all
 }
@@ -229,6 +247,21 @@ mod tests {
         };
         speeds.on_report(Ticket(0), &merge(10), &span, &report);
         assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 1);
+    }
+
+    #[test]
+    fn what_was_read_while_opening_took_time() {
+        let mut speeds = Speeds::new(&platform());
+        let span = Span {
+            step: 0,
+            cells: 0..10,
+        };
+        let report = Report {
+            opened_after: Some(Duration::from_secs(2)),
+            ..working(1.0, 2.0)
+        };
+        speeds.on_report(Ticket(0), &merge(10), &span, &report);
+        assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 2);
     }
 
     #[test]

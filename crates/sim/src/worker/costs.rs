@@ -14,20 +14,20 @@ use crate::data::{ClickFile, Data};
 /// Sorting records, apart from moving them. Measured.
 const SORT: f64 = 0.9;
 /// Merging records, apart from moving them. Measured.
-const MERGE: f64 = 0.55;
+const MERGE: f64 = 0.6;
 /// Moving stored bytes one way, with TLS and checksums. Measured.
-const TRANSFER: f64 = 1.4;
+const TRANSFER: f64 = 1.3;
 /// Measured on sorted blocks of `gen`'s clickstream.
 const LZ4: Form = Form {
     ratio: 1.9,
-    write: 1.2,
+    write: 1.9,
     read: 0.3,
 };
 /// Likewise, in runs of 10 MB.
 const ZSTD: Form = Form {
     ratio: 3.4,
-    write: 1.8,
-    read: 0.6,
+    write: 3.5,
+    read: 0.8,
 };
 /// Other keys have random payloads, of which only the first few blocks of an object are tried.
 const PLAIN: Form = Form {
