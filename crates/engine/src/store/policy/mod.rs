@@ -169,9 +169,7 @@ impl Policy {
         }
         let started = Instant::now();
         turn.wait().await;
-        if backoff.failures == 0 {
-            self.pacer.wait().await;
-        }
+        self.pacer.wait().await;
         match backoff.failures {
             // It may have been behind many reads that were served.
             0 => Duration::ZERO,
