@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use aws_smithy_runtime_api::box_error::BoxError;
+use rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
 use rustls::client::{
     ClientSessionMemoryCache, ClientSessionStore, Resumption, Tls12ClientSessionValue,
     Tls13ClientSessionValue,
@@ -35,11 +36,11 @@ pub(super) fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
     // The default offers P-384 first, which took a third of the CPU time of a merge that opens hundreds of streams.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    rustls::crypto::CryptoProvider {
-        kx_groups,
-        ..default_provider()
-    }
-    .into()
+    let mut provider = default_provider();
+    provider.kx_groups = kx_groups;
+    // The default prefers AES-256, which takes 14 rounds for each block where AES-128 takes 10.
+    (provider.cipher_suites).sort_by_key(|suite| suite.suite() != TLS13_AES_128_GCM_SHA256);
+    provider.into()
 }
 
 impl Tls {
