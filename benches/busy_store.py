@@ -2,32 +2,34 @@
 """Sorts on real processes while the store serves only part of the reads that the job would like.
 
 It runs the job on a calm store, and then with each share of the reads a second that the calm job used. The floor of a
-busy job is the calm job's reads divided by the rate.
+busy job is the calm job's reads divided by the rate. Under each job it prints the simulator's median for the same one.
 """
 
 import argparse
 import json
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig.product import Json, Skysort
+from rig.product import AS_ON_THE_STAND_IN, QUICKLY, Json, Skysort
+from simulation.runs import Simulator, seconds
 
-QUICKLY = "--local --workers 4 --memory 512MiB"
+FILE_SIZE = "6MB"
+SIMULATED_SEEDS = 5
 
 
-def sort(binary: Path, folder: Path, args: argparse.Namespace, options: str) -> Json:
+def measure(args: argparse.Namespace, cloud: str) -> Json:
     """One job on fresh data, with its figures from the cloud's own logs."""
-    with tempfile.TemporaryDirectory(dir=folder) as scratch:
-        skysort, log = Skysort(binary, Path(scratch)), Path(scratch) / "requests.jsonl"
-        cloud = f"--memory 64MiB --link 512KiB --idle-timeout 5s --concurrency {args.workers} --seed {args.seed}"
-        with skysort.cloud(cloud) as client:
-            client.run(f"gen s3://bench/in/ --size {args.size} --seed {args.seed} {QUICKLY}")
-        with skysort.cloud(f"{cloud} --request-log {log} {options}") as client:
+    with tempfile.TemporaryDirectory(dir=args.dir) as scratch:
+        skysort, log = Skysort(args.binary, Path(scratch)), Path(scratch) / "requests.jsonl"
+        with skysort.cloud("") as client:
+            client.run(f"gen s3://bench/in/ --size {args.size} --file-size {FILE_SIZE} --seed {args.seed} {QUICKLY}")
+        with skysort.cloud(f"{cloud} --seed {args.seed} --request-log {log}") as client:
             start = time.time()
             job = client.run(f"sort s3://bench/in/ s3://bench/out/ {args.sort}")
             invocations = client.invocations(start)
-        with skysort.cloud(cloud) as client:
+        with skysort.cloud("") as client:
             client.run(f"verify s3://bench/out/ --input s3://bench/in/ {QUICKLY}")
         requests = [json.loads(line) for line in log.read_text().splitlines()]
     reads = [request for request in requests if request["op"] in ("get", "head", "list")]
@@ -40,8 +42,19 @@ def sort(binary: Path, folder: Path, args: argparse.Namespace, options: str) -> 
     }
 
 
-def show(name: str, figures: Json) -> None:
-    print(name, *(f"{key}={round(value, 2)}" for key, value in figures.items()), flush=True)
+def simulate(args: argparse.Namespace, cloud: str) -> Json:
+    with ThreadPoolExecutor(1) as pool:
+        simulator = Simulator(args.binary, pool, SIMULATED_SEEDS, AS_ON_THE_STAND_IN)
+        runs = simulator.start(f"--size {args.size} --input-file-size {FILE_SIZE} {cloud} {args.sort}")
+        return {
+            "seconds": runs.median(seconds),
+            "reads": runs.median(lambda run: run["requests"]["get"] + run["requests"]["list"]),
+            "refusals": runs.median(lambda run: run["throttled"]),
+        }
+
+
+def line(name: str, figures: Json) -> str:
+    return " ".join([name, *(f"{key}={round(value, 2)}" for key, value in figures.items())])
 
 
 def main() -> None:
@@ -54,16 +67,26 @@ def main() -> None:
     parser.add_argument("--sort", default="", help="more options for `skysort sort`")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
+    args.binary = args.binary.resolve()
 
-    binary = args.binary.resolve()
-    calm = sort(binary, args.dir, args, "")
-    show("calm", calm)
-    for part in args.parts:
+    def show(name: str, measured: Json, cloud: str) -> None:
+        print(line(name, measured), line("  simulated", simulate(args, cloud)), sep="\n", flush=True)
+
+    calm_cloud = f"--memory 64MiB --link 512KiB --idle-timeout 5s --concurrency {args.workers}"
+    calm = measure(args, calm_cloud)
+    show("calm", calm, calm_cloud)
+
+    def run_busy(part: int) -> None:
         rate = round(calm["reads"] / calm["seconds"] / part)
-        busy = sort(binary, args.dir, args, f"--reads-per-second {rate}")
+        cloud = f"{calm_cloud} --reads-per-second {rate}"
+        busy = measure(args, cloud)
         busy["of_floor"] = busy["seconds"] / (calm["reads"] / rate)
         busy["of_calm_worker_seconds"] = busy["worker_seconds"] / calm["worker_seconds"]
-        show(f"{rate}-reads-a-second", busy)
+        show(f"{rate}-reads-a-second", busy, cloud)
+
+    # These jobs mostly wait, so they can share the machine.
+    with ThreadPoolExecutor(len(args.parts)) as pool:
+        list(pool.map(run_busy, args.parts))
 
 
 if __name__ == "__main__":

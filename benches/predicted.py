@@ -11,13 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig.product import Json, Skysort
+from rig.product import AS_ON_THE_STAND_IN, Json, Skysort
 from simulation.runs import Figure, Runs, Simulator, seconds
 
 SEEDS = 5
 FILE_SIZE = "50MB"
-# The simulator's client is otherwise a laptop, and its workers have Lambda's share of a processor.
-AS_ON_THE_STAND_IN = "--whole-cores --client-link unlimited --client-round-trip 0ms"
 FIGURES: dict[str, Figure] = {
     "seconds": seconds,
     "GB-seconds": lambda run: run["gb_seconds"],

@@ -13,6 +13,8 @@ Json = dict[str, Any]
 
 # Processes beside the driver have no link limit, so they make and check the data in a few seconds.
 QUICKLY = "--local --workers 4 --memory 512MiB"
+# The simulator's client is otherwise a laptop, and its workers have Lambda's share of a processor.
+AS_ON_THE_STAND_IN = "--whole-cores --client-link unlimited --client-round-trip 0ms"
 
 
 @dataclass
