@@ -4,7 +4,7 @@
 //! (docs/performance.md).
 
 use crate::formats::frame::Codec;
-use crate::records::RowEstimate;
+use crate::records::{Row, RowEstimate};
 use crate::table::{Compression, Format, Table};
 
 /// To compress blocks, and to expand them.
@@ -22,11 +22,13 @@ const READ_PARQUET_S: f64 = 0.5;
 const PROFILE_S: f64 = 0.9;
 const CONVERT_S: f64 = 0.8;
 
-/// The forms of a table's result.
-const TEXT: Encoding = Encoding::written(1.25, 0.1);
-const GZIP_TEXT: Encoding = Encoding::written(5.0, 3.5);
-const ZSTD_TEXT: Encoding = Encoding::written(5.5, 1.2);
-const PARQUET: Encoding = Encoding::written(5.0, 1.4);
+/// To write a table's result.
+const WRITE_TEXT_S: f64 = 0.1;
+const WRITE_GZIP_S: f64 = 3.5;
+const WRITE_ZSTD_S: f64 = 1.2;
+const WRITE_PARQUET_S: f64 = 1.4;
+/// How many times smaller clicks are as compressed text, or as Parquet, than as plain text.
+const TEXT_RATIO: f64 = 4.2;
 
 /// How many times smaller each codec makes blocks of records.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,7 +76,11 @@ pub struct Encoding {
 
 impl Encoding {
     /// The records themselves.
-    pub const PLAIN: Self = Self::written(1.0, 0.0);
+    pub const PLAIN: Self = Self {
+        ratio: 1.0,
+        encode_s: 0.0,
+        decode_s: 0.0,
+    };
 
     /// The input of `table`, whose sample showed these `rows`.
     pub fn of_input(table: &Table, rows: RowEstimate) -> Self {
@@ -97,18 +103,25 @@ impl Encoding {
         }
     }
 
-    /// The result of `table`.
-    pub fn of_result(table: &Table) -> Self {
-        match (table.output, table.compression) {
-            (Format::Parquet, _) if table.format == Format::Parquet => PARQUET,
-            (Format::Parquet, _) => Self::written(PARQUET.ratio, CONVERT_S + PARQUET.encode_s),
-            (_, Compression::None) => TEXT,
-            (_, Compression::Gzip) => GZIP_TEXT,
-            (_, Compression::Zstd) => ZSTD_TEXT,
-        }
-    }
-
-    const fn written(ratio: f64, encode_s: f64) -> Self {
+    /// The result of `table`, whose sample showed these `rows`.
+    pub fn of_result(table: &Table, rows: RowEstimate) -> Self {
+        let encode_s = match (table.output, table.compression) {
+            (Format::Parquet, _) if table.format == Format::Parquet => WRITE_PARQUET_S,
+            (Format::Parquet, _) => CONVERT_S + WRITE_PARQUET_S,
+            (_, Compression::None) => WRITE_TEXT_S,
+            (_, Compression::Gzip) => WRITE_GZIP_S,
+            (_, Compression::Zstd) => WRITE_ZSTD_S,
+        };
+        // A line is its row without the header and the key, and with a line ending.
+        let beside_bytes = rows.key_bytes.saturating_add(Row::HEADER_BYTES as u32);
+        let line_bytes = rows.row_bytes.saturating_sub(beside_bytes) + 1;
+        let plain_ratio = f64::from(rows.row_bytes.max(1)) / f64::from(line_bytes);
+        let was_compressed = rows.whole_files || table.format == Format::Parquet;
+        let ratio = match table.compression {
+            Compression::None => plain_ratio,
+            _ if was_compressed => Self::of_input(table, rows).ratio,
+            _ => plain_ratio * TEXT_RATIO,
+        };
         Self {
             ratio,
             encode_s,

@@ -146,7 +146,7 @@ impl Problem {
         let (Some(table), Layout::Rows { rows }) = (table, self.layout) else {
             return self;
         };
-        let result = Encoding::of_result(table);
+        let result = Encoding::of_result(table, rows);
         let least_file_bytes = match table.output {
             Format::Parquet => LEAST_PARQUET_BYTES,
             _ => 0.0,

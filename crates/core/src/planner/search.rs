@@ -13,8 +13,8 @@ use crate::plan::Plan;
 use crate::platform::Platform;
 
 /// Plans are ranked by what is preferred, times the other to a power. So a plan that costs half as
-/// much may be 5% slower, and when cost is preferred, one that is twice as fast may cost 15% more.
-const COST_WEIGHT: f64 = 0.07;
+/// much may be 9% slower, and when cost is preferred, one that is twice as fast may cost 15% more.
+const COST_WEIGHT: f64 = 0.12;
 const TIME_WEIGHT: f64 = 0.2;
 /// The link's speed is a guess. So a plan's time on a link that is several times slower counts a
 /// little too, against plans that leave most workers unused because the store is the limit.

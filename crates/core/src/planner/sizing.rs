@@ -221,7 +221,7 @@ fn merges(
         let file_bytes = problem
             .file_bytes
             .filter(|_| is_last)
-            .map(|bytes| layout.fit(bytes));
+            .map(|bytes| layout.fit((bytes as f64 * problem.result.ratio) as u64));
         let cell_bytes = file_bytes.unwrap_or(if is_last { part_bytes } else { merged_bytes });
         let group_bytes = source_bytes
             .saturating_mul(fan_in.into())

@@ -9,7 +9,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Files, Input, InputFile};
 use skysort_core::names::Series;
-use skysort_core::planner::{self, Problem};
+use skysort_core::planner::{self, PlanError, Problem};
 use skysort_core::platform::{MemorySizes, Platform};
 use skysort_core::records::{Layout, RowEstimate};
 use skysort_core::shape::Shape;
@@ -104,7 +104,7 @@ proptest! {
 
 fn gzip_json(files: u64, file_bytes: u64) -> (Problem, Input) {
     let rows = RowEstimate {
-        expansion_percent: 600,
+        expansion_percent: 500,
         whole_files: true,
         ..RowEstimate::default()
     };
@@ -153,6 +153,24 @@ fn parquet_files_are_large_unless_that_would_leave_workers_idle() {
         assert!(parts(files, lambda()).1 >= 100e6, "{files} files");
     }
     assert_eq!(parts(4, Platform::files(16, 2 << 30)).0, 16);
+}
+
+#[test]
+fn a_table_s_file_size_is_that_of_the_files_and_not_of_their_rows() {
+    let plan = |file_bytes| {
+        let problem = Problem {
+            file_bytes: Some(file_bytes),
+            ..gzip_json(100, 100_000_000).0
+        };
+        planner::plan(&problem, &lambda())
+    };
+    let last = *plan(10_000_000).unwrap().merges.last().unwrap();
+    assert_eq!(last.cell_bytes, 50_000_000);
+    let Err(PlanError::FileSize { forced, largest }) = plan(500_000_000) else {
+        panic!("2.5 GB of rows were planned for a worker of 2 GiB");
+    };
+    assert_eq!(forced, 500_000_000);
+    assert!(plan(largest).is_ok());
 }
 
 #[test]
