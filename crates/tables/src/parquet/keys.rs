@@ -52,9 +52,9 @@ pub(super) fn missing(name: &str, schema: &Schema) -> Fault {
 pub(super) fn sorting_columns(keys: &[Key], schema: &Schema) -> Option<Vec<SortingColumn>> {
     let columns = keys.iter().map_while(|key| {
         let KeyColumn { index, meaning, .. } = KeyColumn::new(key, schema).ok()?;
-        // Parquet puts -0.0 before 0.0, and some NaNs before all numbers.
-        let is_float = matches!(meaning, Meaning::Float { .. });
-        (natural_type(meaning) == Some(key.key_type) && !is_float).then_some(SortingColumn {
+        // The format leaves the order of NaN and of INT96 undefined.
+        let is_defined = !matches!(meaning, Meaning::Float { .. } | Meaning::Int96);
+        (natural_type(meaning) == Some(key.key_type) && is_defined).then_some(SortingColumn {
             column_idx: index as i32,
             descending: key.descending,
             nulls_first: false,

@@ -3,6 +3,7 @@
 
 mod bad_input;
 mod from_text;
+mod job;
 mod keys;
 mod memory;
 mod random;

@@ -57,6 +57,19 @@ fn statistics_are_those_that_the_library_finds() {
                 assert_eq!(bounds, [None; 2], "seed {seed}");
                 continue;
             }
+            if truth.nan_count_opt().is_some() && bounds[0].is_some() {
+                let expected = [truth.min_bytes_opt(), truth.max_bytes_opt()];
+                for (side, sign) in [(0, 0x80), (1, 0)] {
+                    let mut expected = expected[side].unwrap().to_vec();
+                    if let [rest @ .., last @ (0 | 0x80)] = &mut expected[..]
+                        && rest.iter().all(|&byte| byte == 0)
+                    {
+                        *last = sign;
+                    }
+                    assert_eq!(bounds[side].unwrap(), expected, "seed {seed}");
+                }
+                continue;
+            }
             let is_right = |found, is_exact, truth, holds: bool| {
                 if is_exact || Option::is_none(&truth) {
                     found == truth
@@ -215,7 +228,7 @@ fn the_same_rows_give_the_same_bytes() {
     assert_eq!(read(&result).num_rows(), 250_000);
     assert_eq!(
         (result.len(), crc32fast::hash(&result)),
-        (4_379_348, 435_315_592)
+        (4_379_348, 4_288_609_359)
     );
 }
 

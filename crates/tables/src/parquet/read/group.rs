@@ -52,10 +52,11 @@ impl GroupReader<'_> {
     ) -> Result<()> {
         let leaves = self.schema.descriptor.columns();
         let width = leaves.len() as u64;
-        let request_bytes = (self.memory_bytes / 4 / width).min(MAX_REQUEST_BYTES);
+        let request_bytes = (self.memory_bytes / 8 / width).min(MAX_REQUEST_BYTES);
         let source_bytes = match source {
             Source::Held { .. } => group.range.end - group.range.start,
-            Source::Reread { .. } => request_bytes * width,
+            // What is left of one request is joined to the next.
+            Source::Reread { .. } => 2 * request_bytes * width,
         };
         let allowance = Allowance::new(
             self.memory_bytes

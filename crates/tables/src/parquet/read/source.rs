@@ -134,6 +134,10 @@ impl Window {
         let bytes = ahead.peek(size)?;
         ahead.bytes.advance(bytes.len());
         ahead.rest.start += bytes.len() as u64;
+        if size as u64 > ahead.request_bytes && matches!(*ahead.source, Source::Reread { .. }) {
+            // The few bytes after a large page must not keep all of it in memory.
+            ahead.bytes = Bytes::copy_from_slice(&ahead.bytes);
+        }
         Ok(bytes)
     }
 }

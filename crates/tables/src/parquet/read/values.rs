@@ -13,7 +13,7 @@ use parquet::data_type::{AsBytes, DataType};
 use parquet::errors::Result as LibraryResult;
 use parquet::schema::types::{ColumnDescriptor, Type};
 
-use crate::parquet::cell::{Leaf, append, number, number_bytes};
+use crate::parquet::cell::{Leaf, append, leading_number, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
 
@@ -77,9 +77,16 @@ pub(super) enum Values {
 /// Values that the library decodes, a few at a time.
 pub(super) struct Decoded {
     reader: ColumnReader,
-    batch: usize,
+    batch: Batch,
     entries: Pieces,
     next: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Batch {
+    count: usize,
+    /// The size of each value, if they are numbers.
+    number_bytes: Option<usize>,
 }
 
 impl Values {
@@ -152,7 +159,13 @@ impl Decoded {
         bytes: Bytes,
         count: u32,
     ) -> Result<Self> {
-        let field = Type::primitive_type_builder(column.name(), column.physical_type())
+        // DuckDB stores the differences between 32-bit integers in up to 33 bits. The low half of
+        // a 64-bit sum is right for it and for every other writer.
+        let physical = match (encoding, column.physical_type()) {
+            (Encoding::DELTA_BINARY_PACKED, Physical::INT32) => Physical::INT64,
+            (_, physical) => physical,
+        };
+        let field = Type::primitive_type_builder(column.name(), physical)
             .with_repetition(Repetition::REQUIRED)
             .with_length(column.type_length());
         let flat = ColumnDescriptor::new(Arc::new(field.build()?), 0, 0, column.path().clone());
@@ -166,11 +179,14 @@ impl Decoded {
         }));
         Ok(Self {
             reader: get_column_reader(Arc::new(flat), Box::new(page)),
-            // Values that share prefixes can each be nearly as large as their page.
-            batch: if encoding == Encoding::DELTA_BYTE_ARRAY {
-                4
-            } else {
-                256
+            batch: Batch {
+                // Values that share prefixes can each be nearly as large as their page.
+                count: if encoding == Encoding::DELTA_BYTE_ARRAY {
+                    4
+                } else {
+                    256
+                },
+                number_bytes: number_bytes(column.physical_type()),
             },
             entries: Pieces::default(),
             next: 0,
@@ -198,15 +214,17 @@ impl Decoded {
 
 fn decode<T: DataType>(
     reader: &mut ColumnReaderImpl<T>,
-    batch: usize,
+    batch: Batch,
     leaf: Leaf,
     entries: &mut Pieces,
 ) -> LibraryResult<()> {
-    let mut values = Vec::with_capacity(batch);
-    reader.read_records(batch, None, None, &mut values)?;
+    let mut values = Vec::with_capacity(batch.count);
+    reader.read_records(batch.count, None, None, &mut values)?;
     for value in &values {
-        match number_bytes(T::get_physical_type()) {
-            Some(_) => leaf.put_number(number(value.as_bytes()), &mut entries.bytes),
+        match batch.number_bytes {
+            Some(size) => {
+                leaf.put_number(leading_number(value.as_bytes(), size), &mut entries.bytes)
+            }
             None => leaf.put_bytes(value.as_bytes(), &mut entries.bytes),
         }
         entries.end_piece();

@@ -8,6 +8,7 @@ mod chunk;
 mod codec;
 mod dictionary;
 mod page;
+mod sink;
 mod statistics;
 
 use std::io::{self, Write};
@@ -21,6 +22,7 @@ use skysort_core::table::{Profile, Table};
 use self::chunk::{Chunk, Tools};
 use self::codec::Codec;
 use self::page::Page;
+use self::sink::Sink;
 use super::cell::ID_BYTES;
 use super::keys::sorting_columns;
 use super::profile::Seen;
@@ -44,7 +46,7 @@ const BATCH_BYTES: usize = 128 << 10;
 
 /// Writes one Parquet file.
 pub(crate) struct Encoder<W: Write + Send> {
-    file: SerializedFileWriter<W>,
+    file: SerializedFileWriter<Sink<W>>,
     schema: Schema,
     batch: Vec<u8>,
     /// Where each row of the batch has its first cell.
@@ -70,8 +72,8 @@ impl<W: Write + Send> Encoder<W> {
             .set_key_value_metadata(Some(schema.notes.clone()).filter(|notes| !notes.is_empty()))
             .set_sorting_columns(sorting_columns(&table.keys, &schema));
         let root = schema.descriptor.root_schema_ptr();
-        let file =
-            SerializedFileWriter::new(out, root, Arc::new(properties.build())).map_err(failure)?;
+        let file = SerializedFileWriter::new(Sink::new(out), root, Arc::new(properties.build()))
+            .map_err(failure)?;
 
         // Three eighths of the memory are for finished pages, and an eighth each for the open ones
         // and for dictionaries. The rest covers spare capacity, the largest row and the footer.
@@ -117,7 +119,9 @@ impl<W: Write + Send> Encoder<W> {
 
     pub fn finish(mut self) -> std::result::Result<W, Error> {
         self.end_batch(true).map_err(failure)?;
-        self.file.into_inner().map_err(failure)
+        self.file.inner_mut().hold();
+        let sink = self.file.into_inner().map_err(failure)?;
+        Ok(sink.finish(self.columns.len())?)
     }
 
     fn end_batch(&mut self, is_last: bool) -> Result<()> {

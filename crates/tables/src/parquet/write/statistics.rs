@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use parquet::basic::{BoundaryOrder, Type as Physical};
-use parquet::data_type::{ByteArray, Int96};
+use parquet::data_type::ByteArray;
 use parquet::errors::Result;
 use parquet::file::metadata::ColumnIndexBuilder;
 use parquet::file::page_index::column_index::ColumnIndexMetaData;
@@ -12,7 +12,7 @@ use parquet::schema::types::ColumnDescriptor;
 
 use super::page::{Page, with_values};
 use crate::parquet::cell::number;
-use crate::parquet::meaning::{Meaning, int96_nanos, sign_extended};
+use crate::parquet::meaning::{Meaning, sign_extended};
 
 /// A longer bound is cut. This leaves room for keys with long common prefixes, such as URLs.
 const MAX_BOUND_BYTES: usize = 256;
@@ -43,7 +43,7 @@ impl Bounds {
             physical: column.physical_type(),
             meaning,
             pages: Vec::new(),
-            are_known: !matches!(meaning, Meaning::Unordered | Meaning::Null),
+            are_known: !matches!(meaning, Meaning::Unordered | Meaning::Null | Meaning::Int96),
         }
     }
 
@@ -68,13 +68,12 @@ impl Bounds {
             (Meaning::Decimal { .. }, _) => {
                 with_values!(page, values => extremes(values, decimal_rank))
             }
-            (Meaning::Int96, _) => with_values!(page, values => extremes(values, int96_nanos)),
             (meaning, _) => {
                 with_values!(page, values => extremes(values, |v| number_rank(meaning, v)))
             }
         }?;
-        if matches!(self.meaning, Meaning::Float { .. }) && (is_nan(least) || is_nan(greatest)) {
-            return None;
+        if let Meaning::Float { .. } = self.meaning {
+            return Some([float_bound(least, true)?, float_bound(greatest, false)?]);
         }
         let can_cut = self.meaning == Meaning::Bytes && self.physical == Physical::BYTE_ARRAY;
         let bound = |value: &[u8], cut: fn(&[u8]) -> Option<Vec<u8>>| match value.len() {
@@ -99,7 +98,6 @@ impl Bounds {
         match self.meaning {
             Meaning::Bytes => a.cmp(b),
             Meaning::Decimal { .. } => decimal_rank(a).cmp(&decimal_rank(b)),
-            Meaning::Int96 => int96_nanos(a).cmp(&int96_nanos(b)),
             meaning => number_rank(meaning, a).cmp(&number_rank(meaning, b)),
         }
     }
@@ -125,14 +123,9 @@ impl Bounds {
                 .typed(|value| f32::from_bits(number(value) as u32))
                 .into(),
             Physical::DOUBLE => self.typed(|value| f64::from_bits(number(value))).into(),
-            Physical::INT96 => Statistics::Int96(self.typed(|value| {
-                Int96::from(
-                    value
-                        .chunks(4)
-                        .map(|word| number(word) as u32)
-                        .collect::<Vec<_>>(),
-                )
-            })),
+            Physical::INT96 => {
+                Statistics::Int96(self.typed(|_| unreachable!("INT96 has no order")))
+            }
             Physical::BYTE_ARRAY => self.typed(bytes).into(),
             Physical::FIXED_LEN_BYTE_ARRAY => {
                 Statistics::FixedLenByteArray(self.typed(|value| bytes(value).into()))
@@ -234,6 +227,20 @@ fn decimal_rank(value: &[u8]) -> (isize, &[u8]) {
     let digits = &value[value.iter().take_while(|&&byte| byte == padding).count()..];
     let size = digits.len() as isize;
     (if is_negative { !size } else { size }, digits)
+}
+
+/// The bound for the float `value`, unless it is NaN. The format asks that a zero be written as
+/// -0.0 if it `is_least`, and as 0.0 if not.
+fn float_bound(value: &[u8], is_least: bool) -> Option<Bound> {
+    let mut bound = value.to_vec();
+    let (sign, rest) = bound.split_last_mut()?;
+    if *sign & 0x7f == 0 && number(rest) == 0 {
+        *sign = u8::from(is_least) << 7;
+    }
+    (!is_nan(value)).then_some(Bound {
+        value: bound,
+        is_exact: true,
+    })
 }
 
 fn is_nan(value: &[u8]) -> bool {

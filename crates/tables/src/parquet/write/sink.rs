@@ -1,0 +1,61 @@
+//! Where the library writes the file, which lets one thing in its footer be changed.
+//!
+//! The library gives floats and INT96 column orders that were added to the format lately, and has no
+//! setting for it. Readers that do not know an order ignore the column's statistics, as pyarrow does,
+//! so every column is given the original order instead.
+
+use std::io::{self, Write};
+
+use parquet::file::FOOTER_SIZE;
+
+/// A column order in Thrift's compact form: a union whose first field, an empty struct, is set.
+const TYPE_DEFINED_ORDER: [u8; 3] = [0x1c, 0, 0];
+
+pub(super) struct Sink<W> {
+    out: W,
+    /// What has been written since the last row group, once that is known to be the last.
+    end: Option<Vec<u8>>,
+}
+
+impl<W: Write> Sink<W> {
+    pub fn new(out: W) -> Self {
+        Self { out, end: None }
+    }
+
+    /// Holds back all that is written from now on.
+    pub fn hold(&mut self) {
+        self.end = Some(Vec::new());
+    }
+
+    /// Writes what was held back, which ends with the footer of a file with so many `leaves`.
+    pub fn finish(mut self, leaves: usize) -> io::Result<W> {
+        let mut end = self.end.unwrap_or_default();
+        // The orders are the footer's last field. Only its stop byte follows them.
+        let after_orders = end.len() - FOOTER_SIZE - 1;
+        for order in end[..after_orders]
+            .as_rchunks_mut()
+            .1
+            .iter_mut()
+            .rev()
+            .take(leaves)
+        {
+            assert!(matches!(order, [0x1c | 0x2c | 0x3c, 0, 0]), "{order:?}");
+            *order = TYPE_DEFINED_ORDER;
+        }
+        self.out.write_all(&end)?;
+        Ok(self.out)
+    }
+}
+
+impl<W: Write> Write for Sink<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.end {
+            Some(end) => end.write(bytes),
+            None => self.out.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
