@@ -39,7 +39,7 @@ ENCODINGS = {
 
 @pytest.fixture(scope="module")
 def table():
-    """Stretches of one value, of a few, of nulls and of all different ones, so that pages have runs and packed groups."""
+    """Stretches of one value, of a few, of nulls and of many, so that pages have runs and packed groups."""
     draw = random.Random(0)
     columns = {"key": pa.array(draw.randrange(50) * 100 + row // 300 for row in range(ROWS))}
     for name, (column_type, value) in COLUMNS.items():
