@@ -1,14 +1,13 @@
 //! Turning one row group into rows.
 
-use std::sync::Arc;
-
 use skysort_core::records::Row;
 
 use super::column::{Column, too_large};
-use super::footer::RowGroup;
+use super::footer::{Chunk, RowGroup};
 use super::page::{Allowance, Pages};
-use super::source::{Source, Window};
+use super::source::Source;
 use super::values::Pieces;
+use super::window::Window;
 use crate::Rows;
 use crate::parquet::cell::append;
 use crate::parquet::fault::{Fault, Result};
@@ -42,6 +41,14 @@ impl GroupReader<'_> {
         stored <= self.memory_bytes / 4 || at_worst <= self.memory_bytes
     }
 
+    /// How much of `chunk` a second reading asks for at once. Each column has its share of an eighth
+    /// of the memory, so all use theirs up at the same pace.
+    fn request_bytes(&self, group: &RowGroup, chunk: &Chunk) -> u64 {
+        let share = (chunk.range.end - chunk.range.start) as f64
+            / (group.range.end - group.range.start) as f64;
+        ((share * self.memory_bytes as f64 / 8.0) as u64).clamp(1, MAX_REQUEST_BYTES)
+    }
+
     /// Gives `rows` the first `count` rows of `group`, whose bytes are in `source`.
     pub(super) fn read(
         &self,
@@ -52,20 +59,23 @@ impl GroupReader<'_> {
     ) -> Result<()> {
         let leaves = self.schema.descriptor.columns();
         let width = leaves.len() as u64;
-        let request_bytes = (self.memory_bytes / 8 / width).min(MAX_REQUEST_BYTES);
         let source_bytes = match source {
             Source::Held { .. } => group.range.end - group.range.start,
-            // What is left of one request is joined to the next.
-            Source::Reread { .. } => 2 * request_bytes * width,
+            Source::Reread(_) => (group.chunks.iter())
+                .map(|chunk| Source::window_bytes(self.request_bytes(group, chunk)))
+                .sum(),
         };
         let allowance = Allowance::new(
             self.memory_bytes
                 .saturating_sub(source_bytes + COLUMN_BYTES * width),
         );
-        let source = Arc::new(source);
         let mut columns = Vec::new();
         for ((chunk, column), leaf) in group.chunks.iter().zip(leaves).zip(self.schema.leaves()) {
-            let window = Window::new(source.clone(), chunk.range.clone(), request_bytes);
+            let window = Window::new(
+                source.clone(),
+                chunk.range.clone(),
+                self.request_bytes(group, chunk),
+            );
             columns.push(Column::new(
                 leaf,
                 Pages::new(column.clone(), chunk, window, &allowance)?,

@@ -7,6 +7,7 @@ mod infer;
 mod page;
 mod source;
 mod values;
+mod window;
 
 use std::io::{self, BufRead};
 use std::ops::Range;

@@ -11,8 +11,8 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
 use super::footer::Chunk;
-use super::source::Window;
 use super::values::{Pieces, Values};
+use super::window::Window;
 use crate::parquet::cell::{Leaf, take_varint};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;

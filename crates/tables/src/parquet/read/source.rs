@@ -4,30 +4,43 @@
 //! held whole if it fits. A larger one is read twice: once in order, as part of the download that
 //! the store's checksum covers, and then column by column, against CRCs from the first reading.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::{self, JoinHandle};
 
-use bytes::{Buf, Bytes};
-use parquet::file::reader::{ChunkReader, Length};
+use bytes::Bytes;
 
 use crate::File;
-use crate::parquet::fault::{Fault, Result};
 
 /// How much one CRC covers, and so the least that a second reading takes.
 const BLOCK_BYTES: u64 = 16 << 10;
 
+/// How many requests may be under way before their bytes are needed. Each takes a thread and a
+/// connection. Without them, every column would wait for the store in turn.
+const MAX_REQUESTS_AHEAD: usize = 16;
+
 /// A row group's bytes.
+#[derive(Clone)]
 pub(super) enum Source {
-    Held {
-        start: u64,
-        bytes: Bytes,
-    },
-    Reread {
-        file: Arc<dyn File>,
-        range: Range<u64>,
-        crcs: Vec<u32>,
-    },
+    Held { start: u64, bytes: Bytes },
+    Reread(Arc<Reread>),
+}
+
+pub(super) struct Reread {
+    file: Arc<dyn File>,
+    range: Range<u64>,
+    crcs: Vec<u32>,
+    requests_ahead: AtomicUsize,
+}
+
+/// Some bytes of a row group that will be needed.
+pub(super) struct Request {
+    pub range: Range<u64>,
+    source: Source,
+    /// What is reading them already.
+    reader: Option<JoinHandle<io::Result<Bytes>>>,
 }
 
 /// Takes the next `bytes` of `body`.
@@ -70,121 +83,89 @@ impl Source {
             })?;
             Ok(crc.finalize())
         });
-        Ok(Self::Reread {
+        Ok(Self::Reread(Arc::new(Reread {
             file: file.clone(),
             crcs: crcs.collect::<io::Result<_>>()?,
             range,
-        })
+            requests_ahead: AtomicUsize::new(0),
+        })))
     }
 
-    /// The bytes from the start of `wanted` to its end or further.
-    fn read(&self, wanted: Range<u64>) -> Result<Bytes> {
-        match self {
-            Self::Held { start, bytes } => Ok(bytes.slice((wanted.start - start) as usize..)),
-            Self::Reread { file, range, crcs } => {
-                let first = (wanted.start - range.start) / BLOCK_BYTES;
-                let start = range.start + first * BLOCK_BYTES;
-                let end = range
-                    .end
-                    .min(start + (wanted.end - start).next_multiple_of(BLOCK_BYTES));
-                let bytes = file.read_unchecked(start..end)?;
-                let found = bytes.chunks(BLOCK_BYTES as usize).map(crc32fast::hash);
-                let agree = found.zip(&crcs[first as usize..]).all(|(a, b)| a == *b);
-                if !agree || bytes.len() as u64 != end - start {
-                    let message = format!("two readings of {} differ", file.name());
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
-                }
-                Ok(bytes.slice((wanted.start - start) as usize..))
+    /// The most that a column holds, if its requests are for `request_bytes`. One that has no room
+    /// for two blocks does not read ahead.
+    pub fn window_bytes(request_bytes: u64) -> u64 {
+        match request_bytes {
+            ..BLOCK_BYTES => BLOCK_BYTES,
+            _ => 2 * request_bytes.next_multiple_of(BLOCK_BYTES),
+        }
+    }
+
+    /// A request for the start of `wanted`, unless that is empty. If the bytes are not held, it is
+    /// for about `request_bytes`.
+    pub fn request(&self, wanted: Range<u64>, request_bytes: u64) -> Option<Request> {
+        if wanted.is_empty() {
+            return None;
+        }
+        let (mut range, mut reader) = (wanted, None);
+        if let Self::Reread(reread) = self {
+            let start = reread.blocks(range.clone()).start;
+            range.end = (start + request_bytes.next_multiple_of(BLOCK_BYTES)).min(range.end);
+            if request_bytes >= BLOCK_BYTES {
+                reader = reread.read_ahead(range.clone());
+            }
+        }
+        Some(Request {
+            range,
+            source: self.clone(),
+            reader,
+        })
+    }
+}
+
+impl Request {
+    pub fn wait(self) -> io::Result<Bytes> {
+        match (self.reader, self.source) {
+            (Some(reader), _) => reader.join().expect("no reader panics"),
+            (None, Source::Reread(reread)) => reread.read(self.range),
+            (None, Source::Held { start, bytes }) => {
+                Ok(bytes
+                    .slice((self.range.start - start) as usize..(self.range.end - start) as usize))
             }
         }
     }
 }
 
-/// Reads one column chunk from front to back.
-#[derive(Clone)]
-pub(super) struct Window(Arc<Mutex<Ahead>>);
-
-struct Ahead {
-    source: Arc<Source>,
-    /// What is left of the chunk.
-    rest: Range<u64>,
-    /// As much of that as has been read.
-    bytes: Bytes,
-    /// The least that is worth a request.
-    request_bytes: u64,
-}
-
-impl Window {
-    pub fn new(source: Arc<Source>, chunk: Range<u64>, request_bytes: u64) -> Self {
-        Self(Arc::new(Mutex::new(Ahead {
-            source,
-            rest: chunk,
-            bytes: Bytes::new(),
-            request_bytes,
-        })))
+impl Reread {
+    /// The whole blocks that `wanted` lies in.
+    fn blocks(&self, wanted: Range<u64>) -> Range<u64> {
+        let Range { start, end } = self.range;
+        let first = wanted.start - (wanted.start - start) % BLOCK_BYTES;
+        first..end.min(start + (wanted.end - start).next_multiple_of(BLOCK_BYTES))
     }
 
-    /// The next `size` bytes, or as many as are left.
-    pub fn peek(&self, size: usize) -> Result<Bytes> {
-        self.0.lock().expect("no reader panics").peek(size)
-    }
-
-    fn take(&self, size: usize) -> Result<Bytes> {
-        let mut ahead = self.0.lock().expect("no reader panics");
-        let bytes = ahead.peek(size)?;
-        ahead.bytes.advance(bytes.len());
-        ahead.rest.start += bytes.len() as u64;
-        if size as u64 > ahead.request_bytes && matches!(*ahead.source, Source::Reread { .. }) {
-            // The few bytes after a large page must not keep all of it in memory.
-            ahead.bytes = Bytes::copy_from_slice(&ahead.bytes);
+    fn read(&self, wanted: Range<u64>) -> io::Result<Bytes> {
+        let Range { start, end } = self.blocks(wanted.clone());
+        let bytes = self.file.read_unchecked(start..end)?;
+        let expected = &self.crcs[((start - self.range.start) / BLOCK_BYTES) as usize..];
+        let found = bytes.chunks(BLOCK_BYTES as usize).map(crc32fast::hash);
+        if bytes.len() as u64 != end - start || found.zip(expected).any(|(a, b)| a != *b) {
+            let message = format!("two readings of {} differ", self.file.name());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        Ok(bytes)
+        Ok(bytes.slice((wanted.start - start) as usize..(wanted.end - start) as usize))
     }
-}
 
-impl Ahead {
-    fn peek(&mut self, size: usize) -> Result<Bytes> {
-        let size = (size as u64).min(self.rest.end - self.rest.start) as usize;
-        if self.bytes.len() < size {
-            let start = self.rest.start + self.bytes.len() as u64;
-            let end = (self.rest.start + size as u64).max(start + self.request_bytes);
-            let more = self.source.read(start..end.min(self.rest.end))?;
-            self.bytes = match &self.bytes[..] {
-                [] => more,
-                bytes => [bytes, &more].concat().into(),
-            };
+    /// Starts reading `wanted`, unless too many requests are under way.
+    fn read_ahead(self: &Arc<Self>, wanted: Range<u64>) -> Option<JoinHandle<io::Result<Bytes>>> {
+        if self.requests_ahead.load(Ordering::Relaxed) >= MAX_REQUESTS_AHEAD {
+            return None;
         }
-        Ok(self.bytes.slice(..size))
-    }
-}
-
-impl Read for Window {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let bytes = Window::take(self, buffer.len()).map_err(io::Error::other::<Fault>)?;
-        buffer[..bytes.len()].copy_from_slice(&bytes);
-        Ok(bytes.len())
-    }
-}
-
-impl Length for Window {
-    fn len(&self) -> u64 {
-        self.0.lock().expect("no reader panics").rest.end
-    }
-}
-
-/// The library asks for each page's header and then its body, so `start` is where the window is.
-impl ChunkReader for Window {
-    type T = Self;
-
-    fn get_read(&self, start: u64) -> parquet::errors::Result<Self> {
-        let position = self.0.lock().expect("no reader panics").rest.start;
-        if start != position {
-            return Err(Fault::damaged("it has a kind of page that no writer uses").into());
-        }
-        Ok(self.clone())
-    }
-
-    fn get_bytes(&self, start: u64, size: usize) -> parquet::errors::Result<Bytes> {
-        Ok(Window::take(&self.get_read(start)?, size)?)
+        self.requests_ahead.fetch_add(1, Ordering::Relaxed);
+        let reread = self.clone();
+        Some(thread::spawn(move || {
+            let outcome = reread.read(wanted);
+            reread.requests_ahead.fetch_sub(1, Ordering::Relaxed);
+            outcome
+        }))
     }
 }
