@@ -123,11 +123,11 @@ pub(super) fn int96_nanos(value: &[u8]) -> i128 {
     (i128::from(day) - EPOCH_DAY) * DAY_NANOS + i128::from(i64::from_le_bytes(*nanos))
 }
 
-/// The INT96 for `nanos` since 1970, if there is one.
-pub(super) fn int96(nanos: i128) -> Option<[u8; 12]> {
-    let day = i32::try_from(nanos.div_euclid(DAY_NANOS) + EPOCH_DAY).ok()?;
-    let bits = i128::from(day) << 64 | nanos.rem_euclid(DAY_NANOS);
-    bits.to_le_bytes().first_chunk().copied()
+/// The INT96 for `nanos` since 1970.
+pub(super) fn int96(nanos: i64) -> [u8; 12] {
+    let nanos = i128::from(nanos);
+    let bits = (nanos.div_euclid(DAY_NANOS) + EPOCH_DAY) << 64 | nanos.rem_euclid(DAY_NANOS);
+    std::array::from_fn(|index| bits.to_le_bytes()[index])
 }
 
 /// The type of `field`, for a message.

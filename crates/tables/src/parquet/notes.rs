@@ -26,8 +26,34 @@ pub(super) fn worth_keeping(pairs: Option<&Vec<KeyValue>>, columns: &[TypePtr]) 
         names.eq(columns.iter().map(|column| column.name()))
     });
     // Encoding the fields again drops the Arrow schema's own pairs, such as pandas's row count.
-    kept.extend(arrow.map(arrow_note));
+    kept.extend(arrow.map(|fields| arrow_note(fields.iter().map(for_any_rows).collect())));
     kept
+}
+
+/// `field` without what holds only of the rows as its file has them. Readers take a category's
+/// values, and their order, from each dictionary page. The result's has other values, perhaps many
+/// more, in the order in which they appear.
+fn for_any_rows(field: &FieldRef) -> FieldRef {
+    use DataType::{
+        Dictionary, FixedSizeList, Int32, LargeList, LargeListView, List, ListView, Map, Struct,
+    };
+    let data_type = match field.data_type() {
+        Dictionary(index, values) if index.primitive_width() < Int32.primitive_width() => {
+            Dictionary(Box::new(Int32), values.clone())
+        }
+        List(element) => List(for_any_rows(element)),
+        LargeList(element) => LargeList(for_any_rows(element)),
+        ListView(element) => ListView(for_any_rows(element)),
+        LargeListView(element) => LargeListView(for_any_rows(element)),
+        FixedSizeList(element, size) => FixedSizeList(for_any_rows(element), *size),
+        Map(entry, is_sorted) => Map(for_any_rows(entry), *is_sorted),
+        Struct(fields) => Struct(fields.iter().map(for_any_rows).collect()),
+        other => other.clone(),
+    };
+    Field::clone(field)
+        .with_data_type(data_type)
+        .with_dict_is_ordered(false)
+        .into()
 }
 
 /// The notes that are true of `union`, which has the rows of all the `schemas`.
@@ -63,7 +89,11 @@ fn common_field(
         .filter(|(c, _)| differ_only_in_nulls(c, column));
     let mut alike = alike.map(|(_, field)| field.as_ref());
     let first = alike.next();
-    let agreed = first.filter(|first| alike.all(|other| other.data_type() == first.data_type()));
+    let agreed = first.filter(|first| {
+        alike.all(|other| {
+            (other.data_type(), other.metadata()) == (first.data_type(), first.metadata())
+        })
+    });
     let field = agreed.unwrap_or(plain);
     // A duration is stored as a bare integer, so losing its note would change its value.
     let units = duration_units(field.data_type());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parquet::basic::{LogicalType, Repetition};
 use parquet::schema::types::{Type, TypePtr};
+use skysort_core::table::is_same_name;
 
 use super::fault::{Fault, Result};
 use super::meaning::{Meaning, describe, logical};
@@ -158,9 +159,22 @@ fn unite_fields(a: &Type, b: &Type, pairing: Pairing, path: &str) -> Result<Vec<
         });
     }
     for (index, field) in theirs.iter().enumerate() {
-        if pairing.partner(index, field, ours).is_none() {
-            fields.push(nullable(field)?);
+        if pairing.partner(index, field, ours).is_some() {
+            continue;
         }
+        let is_respelt = |other: &&TypePtr| {
+            is_same_name(other.name(), field.name())
+                && theirs.iter().all(|own| own.name() != other.name())
+        };
+        if let Some(other) = ours.iter().find(is_respelt) {
+            return Err(Fault::Refused(format!(
+                "column `{}` of one file is `{}` in another, and most engines cannot tell such \
+                 names apart. Rename it in one, or sort the two kinds of file separately",
+                path_of(other),
+                path_of(field)
+            )));
+        }
+        fields.push(nullable(field)?);
     }
     Ok(fields)
 }

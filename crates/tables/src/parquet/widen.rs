@@ -160,13 +160,18 @@ impl Target {
             (Entry::Value(value), Value::Kept) => self.leaf.put_bytes(value, out),
             (Entry::Value(value), Value::Refined { nanos, to, column }) => {
                 let instant = i128::from(number(value) as i64) * i128::from(*nanos);
-                let put = match to {
-                    Meaning::Timestamp { nanos } => i64::try_from(instant / i128::from(*nanos))
-                        .ok()
-                        .map(|units| self.leaf.put_number(units as u64, out)),
-                    _ => int96(instant).map(|value| self.leaf.put_bytes(&value, out)),
+                // Arrow's readers take INT96 as 64 bits of nanoseconds, and wrap around silently.
+                let unit = if let Meaning::Timestamp { nanos } = to {
+                    *nanos
+                } else {
+                    1
                 };
-                put.ok_or_else(|| out_of_range(column, instant))?;
+                let units = i64::try_from(instant / i128::from(unit))
+                    .map_err(|_| out_of_range(column, instant))?;
+                match to {
+                    Meaning::Int96 => self.leaf.put_bytes(&int96(units), out),
+                    _ => self.leaf.put_number(units as u64, out),
+                }
             }
         }
         Ok(())

@@ -107,10 +107,16 @@ fn int96_keeps_the_year_9999_and_takes_in_other_units() {
         .unwrap();
     column.close().unwrap();
     group.close().unwrap();
-    let files = [
+    let files: [Bytes; 2] = [
         writer.into_inner().unwrap().into(),
         file(TimestampMillisecondArray::from(vec![-1, 1])),
     ];
+
+    let distant = file(TimestampMillisecondArray::from(vec![253_402_214_400_000]));
+    assert!(
+        JOB.refusal("at", &[files[0].clone(), distant])
+            .contains("cannot hold")
+    );
 
     let result = JOB.sort("at:desc", &files).unwrap();
     let reader = parquet::file::reader::SerializedFileReader::new(result).unwrap();
@@ -196,5 +202,40 @@ fn an_earlier_result_combines_with_new_data() {
     assert_eq!(
         JOB.sort("key", &[earlier, new.clone()]).unwrap(),
         JOB.sort("key", &[old, new]).unwrap()
+    );
+}
+
+#[test]
+fn names_that_differ_only_in_case_are_refused() {
+    let column = || Arc::new(Int64Array::from(vec![1])) as ArrayRef;
+    let files = ["Name", "name"].map(|name| write(&batch([("key", column()), (name, column())])));
+    assert!(
+        JOB.refusal("key", &files)
+            .contains("`Name` of one file is `name` in another")
+    );
+}
+
+#[test]
+fn categories_get_room_for_all_their_values_and_claim_no_order() {
+    let files = [0..100, 100..200].map(|numbers| {
+        let values: Vec<String> = numbers.map(|number| number.to_string()).collect();
+        let categories: DictionaryArray<types::Int8Type> =
+            values.iter().map(String::as_str).collect();
+        let field =
+            Field::new("inner", categories.data_type().clone(), true).with_dict_is_ordered(true);
+        file(StructArray::new(
+            vec![field].into(),
+            vec![Arc::new(categories)],
+            None,
+        ))
+    });
+    let result = JOB.sort("key", &files).unwrap();
+    assert_eq!(read(&result).num_rows(), 200);
+    let schema = read(&result).schema();
+    let inner = schema.flattened_fields().pop().unwrap();
+    let expected = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
+    assert_eq!(
+        (inner.data_type(), inner.dict_is_ordered()),
+        (&expected, Some(false))
     );
 }
