@@ -20,7 +20,7 @@ use super::attempt::{Attempt, Role};
 use super::board::Board;
 use super::concurrency::Concurrency;
 use super::speeds::Speeds;
-use crate::step::{PassOutlook, Step, StepId};
+use crate::step::{Kind, PassOutlook, Step, StepId};
 
 /// How long a horizon is used before it is worked out again.
 const FRESH: Duration = Duration::from_millis(250);
@@ -34,6 +34,12 @@ const CROWDED_SHARES: f64 = 0.4;
 const MOST_READING_SHARE: f64 = 0.6;
 /// The share of groups that are cut short. See `journal/overlapping-passes.md`.
 const SHORT_SHARE: f64 = 0.6;
+/// About the share of a pass's work that faults make it do again. These three are from the
+/// simulator: see `journal/planner.md`.
+const FAULT_MARGIN: f64 = 0.005;
+/// The shortest span that a paced pass means to start, in spans of one cell.
+const LEAST_PACED_SPAN: f64 = 2.0;
+const MOST_MARGIN: f64 = 0.15;
 
 /// What a horizon is worked out from.
 pub(super) struct Inputs<'a> {
@@ -192,14 +198,14 @@ fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) 
             reads += other.cell_reads * f64::from(open);
         }
     }
+    let mut free_at: Vec<_> = attempts
+        .values()
+        .map(|attempt| slot_free_at(now, attempt, inputs))
+        .collect();
+    let work_under_way: Duration = free_at.iter().map(|&free| free - now).sum();
     let unused = attempts.len() as u32 + 2..=concurrency.usable();
-    let mut free_at = vec![now];
+    free_at.push(now);
     free_at.extend(unused.map(|count| concurrency.scaled_up_at(count).max(now)));
-    free_at.extend(
-        attempts
-            .values()
-            .map(|attempt| slot_free_at(now, attempt, inputs)),
-    );
     free_at.sort_unstable();
     let least = speeds.cell_time(step) / 2;
     let opening = inputs.admission.time_for(step.opens.into());
@@ -208,7 +214,28 @@ fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) 
     let reading = inputs.admission.time_for(reads);
     let taken = reading.div_duration_f64(level - now) + inputs.admission.steady_share();
     let opening = opening.div_f64(1.0 - taken.min(MOST_READING_SHARE));
+    if step.kind == Kind::Merge {
+        let free_slots = free_at.partition_point(|&free| free + least < level) as u32;
+        let is_paced = opening * free_slots > level - now;
+        let shortest = speeds.span_time(step, 1).div_duration_f64(level - now);
+        work += (work + work_under_way).mul_f64(margin(is_paced, shortest));
+    }
     water_fill(&free_at, work, opening, least).max(now + reading)
+}
+
+/// The share of a merge's remaining work that is allowed for on top. Spans that are cut too short
+/// leave scraps for the very end, and a fault in one of those holds up the whole pass.
+///
+/// If the store paces the starts, spans get ever shorter as the horizon nears. Leaving out those
+/// under some share of the time to it loses only the square of that share. A span of one cell
+/// takes the `shortest` share.
+fn margin(is_paced: bool, shortest: f64) -> f64 {
+    match is_paced {
+        true => (LEAST_PACED_SPAN * shortest)
+            .powi(2)
+            .clamp(FAULT_MARGIN, MOST_MARGIN),
+        false => FAULT_MARGIN,
+    }
 }
 
 fn slot_free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {
@@ -263,6 +290,13 @@ mod tests {
     fn slots_that_are_free_later_get_less_or_nothing() {
         assert_eq!(level(&[0, 0, 10], 50, 0), 20.0);
         assert_eq!(level(&[0, 0, 30], 50, 0), 25.0);
+    }
+
+    #[test]
+    fn only_a_paced_pass_has_a_wide_margin_and_less_so_the_longer_it_is() {
+        assert_eq!(margin(false, 0.5), FAULT_MARGIN);
+        assert_eq!(margin(true, 0.5), MOST_MARGIN);
+        assert!((margin(true, 0.1) - 0.04).abs() < 1e-9);
     }
 
     #[test]
