@@ -40,6 +40,10 @@ const LEAST_INTERVAL: Duration = Duration::from_millis(400);
 const RECENT_READS: f64 = 300.0;
 /// The weight of a new opening time in the moving averages, as in TCP's smoothed round trip.
 const SMOOTHING: f64 = 1.0 / 8.0;
+/// A first guess of an opening, in first bytes: the cuts, then a few rounds of sources.
+const OPENING_LATENCIES: f64 = 8.0;
+/// After a cut, the reads that were refused take about this long to get through.
+const ROUND_TRIPS_TO_DRAIN: u32 = 4;
 /// The store counts as the limit for this long after it last refused too much.
 const RECENTLY: Duration = Duration::from_secs(10);
 
@@ -85,7 +89,7 @@ struct Backlog {
 impl Admission {
     pub fn new(platform: &Platform) -> Self {
         let buckets = f64::from(platform.scratch_buckets.max(1));
-        let opening_time = Duration::from_secs_f64(8.0 * platform.latency_s);
+        let opening_time = Duration::from_secs_f64(OPENING_LATENCIES * platform.latency_s);
         Self {
             congestion: Congestion::new(platform.reads_per_s * buckets),
             demand: Demand::default(),
@@ -109,8 +113,10 @@ impl Admission {
             0.0
         };
         let can_open = step.opens < LEAST_PACED || self.can_open(now, burst, step.opens);
-        let admits = can_open
-            && (step.cell_reads == 0.0 || self.steady_share() < MOST_STEADY_SHARE + urgent_share);
+        // A merge that should need no more reads may still have to reopen streams.
+        let reads_on = step.cell_reads > 0.0 || step.kind.is_bulk() && self.is_overloaded();
+        let admits =
+            can_open && (!reads_on || self.steady_share() < MOST_STEADY_SHARE + urgent_share);
         if !admits {
             let since = self.backlog(now).map_or(now, |backlog| backlog.since);
             self.backlog = Some(Backlog { since, until: now });
@@ -126,7 +132,7 @@ impl Admission {
     /// Whether the store is refusing many requests just now, for whatever cause.
     pub fn is_refusing(&self, now: Duration) -> bool {
         let cut = self.congestion.last_cut();
-        cut.is_some_and(|cut| now <= cut + 4 * self.round_trip())
+        cut.is_some_and(|cut| now <= cut + ROUND_TRIPS_TO_DRAIN * self.round_trip())
             || self.background() > HIGH_BACKGROUND
     }
 
@@ -210,10 +216,7 @@ impl Admission {
         if attempt.is_heard() {
             self.recent.add_keeping(RECENT_READS, reads);
         }
-        // Openings are reported promptly. Other reads are heard of much later, so short of an
-        // overload they count only if they are most of the load, and were made at this rate.
-        let is_current = attempt.reported_at() >= self.congestion.round_started();
-        if !(was_opening || self.is_overloaded() || self.steady_share() > 0.5 && is_current) {
+        if !was_opening && !self.shows_present_load(attempt) {
             reads = Outcomes::default();
         }
         let load = Load {
@@ -233,6 +236,14 @@ impl Admission {
         self.demand.opening -= demand.opening;
         self.demand.per_s -= demand.per_s;
         self.demand.expected_per_s -= demand.expected_per_s;
+    }
+
+    /// Whether the latest reads of `attempt`, which is under way, say anything about the rate.
+    /// Unlike openings they are heard of late. So short of an overload, they count only if such
+    /// reads are most of the load, and were made since the rate was set.
+    fn shows_present_load(&self, attempt: &Attempt) -> bool {
+        let is_current = attempt.reported_at() >= self.congestion.round_started();
+        self.is_overloaded() || self.steady_share() > 0.5 && is_current
     }
 
     fn is_overloaded(&self) -> bool {

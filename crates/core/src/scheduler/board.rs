@@ -200,7 +200,7 @@ impl Board {
             .iter()
             .position(|&state| state == State::Open);
         let start = start.expect("a ready step has open cells") as u32;
-        let sound = self.count_sound(step, start);
+        let sound = self.count_undamaged(step, start);
         // Dividing the stretch evenly leaves no scrap at its end, which is worth it if spans change only a little.
         let spans = (f64::from(sound) / wanted.max(1.0)).round().max(1.0);
         let even = f64::from(sound) / spans;
@@ -226,7 +226,7 @@ impl Board {
         }
     }
 
-    fn count_sound(&self, step: StepId, start: u32) -> u32 {
+    fn count_undamaged(&self, step: StepId, start: u32) -> u32 {
         let cells = self.cells[step].states[start as usize..]
             .iter()
             .zip(start..);

@@ -44,7 +44,8 @@ impl Concurrency {
         }
     }
 
-    /// How many workers new work can be spread over.
+    /// How many workers new work can be spread over. Beside other jobs, that is a quarter more than
+    /// this one has, since it keeps probing for more.
     pub fn usable(&self) -> u32 {
         let busy = Platform::busy_workers(self.most);
         match self.crowded {
@@ -90,7 +91,8 @@ impl Concurrency {
 
     /// Takes in that an invocation was refused, with others `running`.
     pub fn on_refusal(&mut self, now: Duration, running: u32) {
-        // An early refusal may only mean that the function scales up a little late.
+        // An early refusal may only mean that the function scales up a little late: by an
+        // eighth of its workers at most.
         if now > self.scaled_up_at(running + self.most / 8) {
             self.crowded = Some((now, running));
         }

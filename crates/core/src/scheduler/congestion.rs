@@ -67,9 +67,9 @@ pub(super) struct Congestion {
     deliveries: [f64; REMEMBERED_ROUNDS],
     writes: Writes,
     /// The share of reads that were refused even at a light load.
-    stubborn: f64,
+    at_light_load: f64,
     /// The delivery and the refused share when the store began to refuse reads although it kept up.
-    onset: Option<(f64, f64)>,
+    first_refusals: Option<(f64, f64)>,
     last_cut: Option<Duration>,
 }
 
@@ -92,8 +92,8 @@ impl Congestion {
             previous: Round::default(),
             deliveries: [0.0; REMEMBERED_ROUNDS],
             writes: Writes::default(),
-            stubborn: 0.0,
-            onset: None,
+            at_light_load: 0.0,
+            first_refusals: None,
             last_cut: None,
         }
     }
@@ -123,7 +123,7 @@ impl Congestion {
 
     /// The share of requests that are refused whatever the load.
     pub fn background(&self) -> f64 {
-        self.stubborn.max(self.writes.refused_share())
+        self.at_light_load.max(self.writes.refused_share())
     }
 
     /// The largest share of writes that has been refused in the last few minutes.
@@ -167,7 +167,7 @@ impl Congestion {
             self.cut(excess, was_saturated);
             self.last_cut = Some(now);
         } else {
-            self.onset = None;
+            self.first_refusals = None;
             if has_kept_up && load.backlog_since.is_some() {
                 self.raise(excess, load.steady);
             }
@@ -223,15 +223,17 @@ impl Congestion {
 
     /// Learns from a round's `refused` share, and returns the part that the load has caused.
     fn excess(&mut self, refused: f64, delivered: f64, has_kept_up: bool) -> f64 {
-        self.onset = self
-            .onset
+        self.first_refusals = self
+            .first_refusals
             .or(Some((delivered, refused)))
             .filter(|_| has_kept_up);
-        let is_unmoved = self.onset.is_some_and(|(first_delivered, first_refused)| {
-            delivered <= LIGHT_LOAD * first_delivered && refused > 0.9 * first_refused
-        });
-        if is_unmoved || refused < self.stubborn {
-            self.stubborn = refused;
+        let has_persisted = self
+            .first_refusals
+            .is_some_and(|(first_delivered, first_refused)| {
+                delivered <= LIGHT_LOAD * first_delivered && refused > 0.9 * first_refused
+            });
+        if has_persisted || refused < self.at_light_load {
+            self.at_light_load = refused;
         }
         self.beyond_background(refused)
     }

@@ -82,6 +82,9 @@ impl Scheduler {
 
     /// Takes half of what is left from the attempt that will end last. Spans are cut to estimates,
     /// and this corrects them when the store or a worker turns out otherwise.
+    ///
+    /// The victim cannot be told. It is revoked once the cells that it keeps are stored, or yields
+    /// when it finds the thief's.
     fn steal(&mut self) -> Option<Action> {
         if self.concurrency.only_spares_left(self.running()) {
             return None;

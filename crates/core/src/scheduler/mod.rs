@@ -3,6 +3,16 @@
 //! The caller polls until nothing is left, carries out each [`Action`], and feeds back what happens
 //! through `handle_*`. It polls again after every event, and at least every [`TICK`].
 //!
+//! | word | meaning |
+//! | --- | --- |
+//! | cell | the unit of work: one object, written once |
+//! | step | cells of one kind that can all run at once, such as the merge of one *group* of sources |
+//! | pass | the steps that together move every byte once |
+//! | span | consecutive cells of one step, given to one worker |
+//! | attempt | one invocation, with its span |
+//! | openings | the reads that a merger makes, one for each source, before it can store anything |
+//! | record | the report that a worker keeps rewriting in the store; deleting it stops the worker |
+//!
 //! Each question is answered by one small type:
 //!
 //! | question | module |
@@ -14,13 +24,21 @@
 //! | Should a running one be replaced? | `speculation` |
 //! | Is it time to give up? | `patience` |
 //!
-//! Three modules put them together, in the order of an attempt's life: `dispatch` starts it,
-//! `monitor` follows the record that its worker keeps in the store, and `recovery` deals with what
-//! it leaves undone.
+//! Four modules put them together, in the order of an attempt's life: `dispatch` starts it,
+//! `monitor` follows its record, `idle` gives it help when slots are free, and `recovery` deals
+//! with what it leaves undone. An attempt has cells, a worker and a slot, and loses them thus:
+//!
+//! | verb | cells | worker | slot |
+//! | --- | --- | --- | --- |
+//! | dismiss | handed out again | may run on, and race its copy | held |
+//! | revoke | handed out again | stopped | held until it has ended |
+//! | withdraw | handed out again | never started | freed |
+//! | forget | | ended or vanished, with no reply | freed |
 
 mod admission;
 mod attempt;
 mod board;
+mod checks;
 mod concurrency;
 mod congestion;
 mod dispatch;
@@ -38,18 +56,18 @@ mod testing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use admission::Admission;
 use attempt::Attempt;
 use board::Board;
 pub use board::PassProgress;
+use checks::Checks;
 use concurrency::Concurrency;
-use monitor::Checks;
 use patience::Patience;
 pub use protocol::{Action, Assignment, Reply, Ticket};
-use recovery::Survey;
+use recovery::Listing;
 use sizing::Sizing;
 use speculation::Speculation;
 use speeds::Speeds;
@@ -88,12 +106,14 @@ pub struct Scheduler {
     speeds: Speeds,
     speculation: Speculation,
     patience: Patience,
-    /// Every invocation whose worker may be running. Each holds a slot.
+    /// Every invocation whose worker may be running.
     attempts: BTreeMap<Ticket, Attempt>,
     /// The workers of other drivers of the job, which hold slots too.
     orphans: u32,
+    /// Attempts without records that have long been due. They hold no slot, but may yet reply.
+    unanswered: BTreeSet<Ticket>,
     checks: Checks,
-    surveys: BTreeMap<Ticket, Survey>,
+    listings: BTreeMap<Ticket, Listing>,
     actions: VecDeque<Action>,
     tickets: u64,
     now: Duration,
@@ -127,8 +147,9 @@ impl Scheduler {
             patience: Patience::new(config.patience, Duration::from_secs_f64(platform.timeout_s)),
             attempts: BTreeMap::new(),
             orphans: 0,
+            unanswered: BTreeSet::new(),
             checks: Checks::default(),
-            surveys: BTreeMap::new(),
+            listings: BTreeMap::new(),
             actions: VecDeque::new(),
             tickets: config.first_ticket.0,
             now: Duration::ZERO,
@@ -226,7 +247,7 @@ impl Scheduler {
     }
 
     fn running(&self) -> u32 {
-        self.attempts.len() as u32 + self.orphans
+        (self.attempts.len() - self.unanswered.len()) as u32 + self.orphans
     }
 
     fn stop_on(&mut self, verdict: Result<(), Stop>) {

@@ -3,7 +3,6 @@
 //! A reply is only the fast path: a final record says the same. An attempt holds its slot until one
 //! of them comes, or until it has been silent for so long that it must have vanished.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tracing::{debug, info};
@@ -14,10 +13,6 @@ use crate::conduct::VANISHED;
 use crate::report::{Phase, Report};
 use crate::task::Stop;
 
-/// The most acknowledgements that are read at once, and the most other records. Together they
-/// leave room in the driver's 64 reads for its surveys.
-const MOST_ACK_CHECKS: usize = 36;
-const MOST_ROUTINE_CHECKS: usize = 24;
 /// The share of the store's reads that routine checks may take.
 const CHECK_SHARE: f64 = 0.05;
 /// The least time between two looks at a record.
@@ -28,49 +23,6 @@ const SLOW_CHECK: Duration = Duration::from_secs(1);
 const RACED_CELLS: u32 = 2;
 /// How long a worker may run on after its last record.
 const EXIT: Duration = Duration::from_secs(1);
-
-/// When each attempt's record is next read. Acknowledgements never wait behind routine checks.
-#[derive(Debug, Default)]
-pub(super) struct Checks {
-    acks: Queue,
-    routine: Queue,
-}
-
-#[derive(Debug, Default)]
-struct Queue {
-    due: BTreeSet<(Duration, Ticket)>,
-    /// The checks under way, and when each began.
-    under_way: BTreeMap<Ticket, Duration>,
-}
-
-impl Checks {
-    /// Begins a check that is due, if there is room for it.
-    fn begin(&mut self, now: Duration) -> Option<Ticket> {
-        self.acks
-            .begin(now, MOST_ACK_CHECKS)
-            .or_else(|| self.routine.begin(now, MOST_ROUTINE_CHECKS))
-    }
-
-    /// Ends a check, and returns when it began.
-    fn end(&mut self, ticket: Ticket) -> Option<Duration> {
-        self.acks
-            .under_way
-            .remove(&ticket)
-            .or_else(|| self.routine.under_way.remove(&ticket))
-    }
-}
-
-impl Queue {
-    fn begin(&mut self, now: Duration, most: usize) -> Option<Ticket> {
-        let &(due, ticket) = self.due.first()?;
-        if due > now || self.under_way.len() >= most {
-            return None;
-        }
-        self.due.pop_first();
-        self.under_way.insert(ticket, now);
-        Some(ticket)
-    }
-}
 
 impl Scheduler {
     /// Takes in the end of an invocation.
@@ -169,12 +121,8 @@ impl Scheduler {
                 (false, false) => self.now + attempt.renewal_pause().max((self.now - silent) / 4),
             }
         };
-        let queue = if attempt.demand.opening > 0.0 {
-            &mut self.checks.acks
-        } else {
-            &mut self.checks.routine
-        };
-        queue.due.insert((due.max(self.now + LEAST_GAP), ticket));
+        let is_ack = attempt.demand.opening > 0.0;
+        (self.checks).add(ticket, due.max(self.now + LEAST_GAP), is_ack);
     }
 
     /// Checks take the store's reads too, so on a busy store some records are skipped.
@@ -250,16 +198,28 @@ impl Scheduler {
         let Some(silence) = asked.checked_sub(self.silent_at(attempt)) else {
             return;
         };
-        let is_gone = silence >= VANISHED;
+        let has_vanished = silence >= VANISHED;
+        // Without records, a worker whose cell is far larger than the others is silent too.
+        let is_gone = match self.config.has_records {
+            true => has_vanished,
+            false => asked >= attempt.started + self.patience.function_timeout(),
+        };
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
-        if has_cells && (is_gone || self.speculation.take_budget(self.now)) {
+        if has_cells && (has_vanished || is_gone || self.speculation.take_budget(self.now)) {
             info!(ticket = ticket.0, span = ?attempt.span, "replacing a silent worker");
-            self.patience.on_outage(attempt.lost.clone());
+            if self.config.has_records {
+                self.patience.on_outage(attempt.lost.clone());
+            }
             self.has_faults = true;
             self.revoke(ticket, Reason::Retry);
         }
         if is_gone {
+            if !self.config.has_records {
+                self.patience.on_outage(None);
+            }
             self.forget(ticket);
+        } else if has_vanished {
+            self.unanswered.insert(ticket);
         }
     }
 
@@ -269,7 +229,7 @@ impl Scheduler {
                 .silent_at(attempt, self.admission.background())
         } else {
             let step = &self.board.steps()[attempt.span.step];
-            self.speculation.overdue_at(attempt, step, &self.speeds)
+            self.speculation.reply_due_at(attempt, step, &self.speeds)
         }
     }
 
@@ -308,6 +268,7 @@ impl Scheduler {
 
     fn remove(&mut self, ticket: Ticket) -> Option<Attempt> {
         let attempt = self.attempts.remove(&ticket)?;
+        self.unanswered.remove(&ticket);
         self.admission.on_end(attempt.demand);
         Some(attempt)
     }

@@ -32,7 +32,7 @@ struct Outage {
     /// The latest error of a service.
     error: Option<String>,
     /// Whether it has cost an attempt.
-    has_struck: bool,
+    has_cost_an_attempt: bool,
 }
 
 impl Patience {
@@ -45,6 +45,11 @@ impl Patience {
             failures: BTreeMap::new(),
             repairs: BTreeMap::new(),
         }
+    }
+
+    /// The longest that any worker can run.
+    pub fn function_timeout(&self) -> Duration {
+        self.function_timeout
     }
 
     pub fn on_tick(&mut self, passed: Duration) {
@@ -71,7 +76,7 @@ impl Patience {
     pub fn on_outage(&mut self, error: Option<String>) {
         let outage = self.outage.get_or_insert_default();
         outage.error = error.or(outage.error.take());
-        outage.has_struck = true;
+        outage.has_cost_an_attempt = true;
     }
 
     /// Why the job should stop, if the services have failed it for too long. A cell can take longer
@@ -79,7 +84,7 @@ impl Patience {
     /// before. `fewest_tries` gives the least such count, if there is a healthy attempt.
     pub fn exhausted(&self, fewest_tries: impl FnOnce() -> Option<u32>) -> Option<Stop> {
         let outage = self.outage.as_ref()?;
-        if !outage.has_struck || outage.lasted < self.patience {
+        if !outage.has_cost_an_attempt || outage.lasted < self.patience {
             return None;
         }
         // One worker's silence says little about the next.

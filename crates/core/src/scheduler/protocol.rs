@@ -7,7 +7,7 @@ use crate::report::Report;
 use crate::step::{Span, StepId};
 use crate::task::Stop;
 
-/// Names an attempt or a survey.
+/// Names an attempt or a listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
@@ -24,8 +24,8 @@ pub enum Action {
     /// Stop waiting for an attempt's reply. Its worker has ended, or has long been silent.
     Forget(Ticket),
     /// List which cells of `span` are stored, and answer with
-    /// [`handle_survey`](super::Scheduler::handle_survey). A step that stores nothing has none.
-    Survey {
+    /// [`handle_listing`](super::Scheduler::handle_listing). A step that stores nothing has none.
+    List {
         /// What to answer with.
         ticket: Ticket,
         /// The cells.

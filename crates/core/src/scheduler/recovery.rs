@@ -1,6 +1,6 @@
 //! What an attempt leaves undone goes back on the board, and what it found damaged is made again.
 //!
-//! A record can be a few cells out of date, so a *survey* first lists which cells are stored.
+//! A record can be a few cells out of date, so a *listing* first lists which cells are stored.
 
 use std::time::Duration;
 
@@ -11,9 +11,9 @@ use super::{Action, Reason, Scheduler, Ticket};
 use crate::step::{Span, StepId};
 use crate::task::Stop;
 
-/// Why a survey was asked for.
+/// Why a listing was asked for.
 #[derive(Debug)]
-pub(super) enum Survey {
+pub(super) enum Listing {
     Leftover(Leftover),
     /// To see what else is missing, in a step where something was.
     Recount(StepId),
@@ -31,16 +31,16 @@ pub(super) struct Leftover {
 }
 
 impl Scheduler {
-    /// Takes in the answer to a survey: the cells that are `stored`.
-    pub fn handle_survey(&mut self, now: Duration, ticket: Ticket, stored: &[u32]) {
+    /// Takes in the answer to a listing: the cells that are `stored`.
+    pub fn handle_listing(&mut self, now: Duration, ticket: Ticket, stored: &[u32]) {
         self.advance(now);
-        match self.surveys.remove(&ticket) {
-            Some(Survey::Leftover(leftover)) => {
+        match self.listings.remove(&ticket) {
+            Some(Listing::Leftover(leftover)) => {
                 self.mark_done(leftover.span.step, stored, false);
                 let verdict = self.recover(leftover);
                 self.stop_on(verdict);
             }
-            Some(Survey::Recount(step)) => self.board.recount(step, stored),
+            Some(Listing::Recount(step)) => self.board.recount(step, stored),
             None => {}
         }
     }
@@ -82,7 +82,8 @@ impl Scheduler {
         }
         // What made it yield will make its backup yield too.
         let has_yielded = stop == Some(Stop::Yield);
-        let reason = (owned && (has_yielded || !self.promote_backup(&span))).then_some(reason);
+        let is_orphaned = owned && (has_yielded || !self.promote_backup(&span));
+        let reason = is_orphaned.then_some(reason);
         // The error of a worker that was replaced may be all that the job ever hears.
         if reason.is_some() || stop.is_some() && !has_yielded {
             let leftover = Leftover {
@@ -91,7 +92,7 @@ impl Scheduler {
                 reason,
                 stop,
             };
-            self.survey(span, Survey::Leftover(leftover));
+            self.list(span, Listing::Leftover(leftover));
         }
     }
 
@@ -158,17 +159,17 @@ impl Scheduler {
         warn!(step, cell, error, "making a damaged intermediate again");
         self.patience.on_damage(step, cell, error)?;
         let is_recount =
-            |survey: &Survey| matches!(survey, Survey::Recount(other) if *other == step);
-        if !self.surveys.values().any(is_recount) {
+            |listing: &Listing| matches!(listing, Listing::Recount(other) if *other == step);
+        if !self.listings.values().any(is_recount) {
             let cells = 0..self.board.steps()[step].cells;
-            self.survey(Span { step, cells }, Survey::Recount(step));
+            self.list(Span { step, cells }, Listing::Recount(step));
         }
         Ok(())
     }
 
-    fn survey(&mut self, span: Span, survey: Survey) {
+    fn list(&mut self, span: Span, listing: Listing) {
         let ticket = self.ticket();
-        self.surveys.insert(ticket, survey);
-        self.actions.push_back(Action::Survey { ticket, span });
+        self.listings.insert(ticket, listing);
+        self.actions.push_back(Action::List { ticket, span });
     }
 }

@@ -132,35 +132,63 @@ impl Sizing {
             return 1.0;
         }
         let horizon = self.horizon(now, step, inputs).saturating_sub(now);
-        let pass = &self.passes[usize::from(step.pass)];
         let cell = inputs.speeds.cell_time(step);
-        let work = cell.mul_f64(pass.bytes / step.cell_bytes.max(1) as f64);
-        let share = work.div_f64(self.workers);
-        // If a share takes several spans, those after the first start at different times anyway.
-        let waves = share.div_duration_f64(self.longest_span).max(1.0);
-
-        let spread = inputs
-            .admission
-            .time_for(pass.reads_after)
-            .min(share)
-            .div_f64(waves);
-        let place = (waves * self.places[id] / pass.bytes).min(1.0);
-        let length = (horizon.min(self.longest_span) + spread.mul_f64(place))
-            .saturating_sub(spread.mul_f64(SHORT_SHARE));
-
-        let crowding = 1.0 - inputs.concurrency.share(now);
-        let least = share.mul_f64(crowding * CROWDED_SHARES / waves);
-        let opening = inputs.admission.time_for(step.opens.into());
-        let paced =
-            Duration::from_secs_f64((2.0 * work.as_secs_f64() * opening.as_secs_f64()).sqrt());
-        let reading = inputs
-            .admission
-            .time_for(step.cell_reads * pass.bytes / step.cell_bytes.max(1) as f64);
-        let most = share.max(paced).max(reading).mul_f64(MOST_SHARES);
+        let pass = &self.passes[usize::from(step.pass)];
+        let pass_cells = pass.bytes / step.cell_bytes.max(1) as f64;
+        let share = cell.mul_f64(pass_cells / self.workers);
+        let length = self.staggered(horizon, id, pass, share, inputs.admission);
+        let shortest = self.shortest(share, inputs.concurrency.share(now));
+        let longest = self.longest(step, pass_cells, share, inputs.admission);
         let cells = |time: Duration| time.as_secs_f64() / cell.as_secs_f64().max(1e-9);
-        cells(length.min(self.longest_span).max(least)).min(cells(most).ceil())
+        cells(length.max(shortest)).min(cells(longest).ceil())
     }
 
+    /// How many spans in a row a worker's even `share` of a pass takes.
+    fn waves(&self, share: Duration) -> f64 {
+        share.div_duration_f64(self.longest_span).max(1.0)
+    }
+
+    /// The time to the `horizon`: less for a step that is early in its pass, and more for a late one.
+    fn staggered(
+        &self,
+        horizon: Duration,
+        id: StepId,
+        pass: &Pass,
+        share: Duration,
+        admission: &Admission,
+    ) -> Duration {
+        // Spans after the first wave start at different times anyway.
+        let waves = self.waves(share);
+        let spread = (admission.time_for(pass.reads_after).min(share)).div_f64(waves);
+        let place = (waves * self.places[id] / pass.bytes).min(1.0);
+        (horizon.min(self.longest_span) + spread.mul_f64(place))
+            .saturating_sub(spread.mul_f64(SHORT_SHARE))
+            .min(self.longest_span)
+    }
+
+    /// The shortest span of a job that has `quota_share` of the quota.
+    fn shortest(&self, share: Duration, quota_share: f64) -> Duration {
+        share.mul_f64((1.0 - quota_share) * CROWDED_SHARES / self.waves(share))
+    }
+
+    /// The longest span of `step`: a little more than its pass takes, whether the links, the
+    /// openings or the cells' own reads are the limit.
+    fn longest(
+        &self,
+        step: &Step,
+        pass_cells: f64,
+        share: Duration,
+        admission: &Admission,
+    ) -> Duration {
+        let work_s = share.as_secs_f64() * self.workers;
+        let opening_s = admission.time_for(step.opens.into()).as_secs_f64();
+        let paced = Duration::from_secs_f64((2.0 * work_s * opening_s).sqrt());
+        let reading = admission.time_for(step.cell_reads * pass_cells);
+        share.max(paced).max(reading).mul_f64(MOST_SHARES)
+    }
+
+    /// The horizon of `step`'s pass. Working it out sorts all the slots, so it is kept for a while:
+    /// until a sixteenth of the free ones have been filled.
     fn horizon(&mut self, now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
         let number = usize::from(step.pass);
         let unplanned = self.passes[..=number]

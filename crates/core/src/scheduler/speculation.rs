@@ -25,6 +25,8 @@ const JITTER: Duration = Duration::from_millis(500);
 const SOCKET_BYTES: u64 = 256 << 10;
 /// A record is waited for until all but this share would have got past the store's refusals.
 const UNLUCKY: f64 = 1e-3;
+/// This bounds that wait, at 40 s.
+const MOST_REFUSED: f64 = 0.85;
 /// A worker's first tries follow each other closely, and later ones this far apart at most.
 const QUICK_TRIES: f64 = 4.0;
 const BACKOFF: Duration = Duration::from_secs(1);
@@ -116,13 +118,13 @@ impl Speculation {
             Some(_) => refused_share.max(0.5),
             None => refused_share,
         };
-        let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, 0.85).ln();
+        let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, MOST_REFUSED).ln();
         let grace = JITTER.max(pause / 4) + BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
         attempt.heard + pause + self.extended(grace, attempt)
     }
 
-    /// When `attempt` counts as silent, in a run whose workers keep no records.
-    pub fn overdue_at(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> Duration {
+    /// When `attempt` should have replied, in a run whose workers keep no records.
+    pub fn reply_due_at(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> Duration {
         let usual = speeds.span_time(step, attempt.span.count());
         let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
         // How long a listing takes cannot be known beforehand.

@@ -108,6 +108,7 @@ impl Speeds {
 
     /// The time that an invocation spends on anything but bytes, on a store that keeps up.
     pub fn lead_time(&self, step: &Step) -> Duration {
+        // The outcome, the cuts, the last upload and the last record, and 32 openings at a time.
         let round_trips = 4.0 + f64::from(step.opens) / 32.0;
         Duration::from_secs_f64(self.platform.invoke_s + self.platform.latency_s * round_trips)
     }

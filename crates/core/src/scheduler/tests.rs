@@ -47,8 +47,8 @@ impl Rig {
                     self.scheduler.handle_record(self.now, ticket, record);
                 }
                 Some(Action::Revoke(ticket)) => self.revoked.push(ticket),
-                Some(Action::Survey { ticket, .. }) => {
-                    self.scheduler.handle_survey(self.now, ticket, &[])
+                Some(Action::List { ticket, .. }) => {
+                    self.scheduler.handle_listing(self.now, ticket, &[])
                 }
                 Some(Action::Finish(verdict)) => self.verdict = Some(verdict),
                 Some(Action::Forget(_) | Action::Complete(_) | Action::Release(_)) => {}
@@ -101,6 +101,26 @@ fn a_silent_worker_loses_its_cells_soon_but_its_slot_only_after_a_minute() {
     assert_eq!(rig.invoked.len(), 1);
     rig.run(20.0);
     assert_eq!(rig.invoked[1].reason, Reason::Retry);
+}
+
+#[test]
+fn without_records_a_cell_may_take_until_the_functions_timeout() {
+    let mut rig = Rig::new(1, 1);
+    rig.scheduler.config.has_records = false;
+    rig.run(800.0);
+    assert_eq!(rig.verdict, None);
+    assert!((2..8).contains(&rig.invoked.len()), "{}", rig.invoked.len());
+    rig.reply(0, Reply::Reported(ended(0..1, None).into()));
+    rig.run(1.0);
+    assert_eq!(rig.verdict, Some(Ok(())));
+}
+
+#[test]
+fn without_records_workers_that_never_reply_end_the_run() {
+    let mut rig = Rig::new(1, 1);
+    rig.scheduler.config.has_records = false;
+    rig.run(1500.0);
+    assert!(matches!(rig.verdict, Some(Err(Stop::Wait(_)))));
 }
 
 #[test]

@@ -54,7 +54,7 @@ struct Invocation {
 enum Answer {
     Reply(Ticket, Result<Reply, Stop>),
     Record(Ticket, Result<Box<Report>, StoreError>),
-    Survey(Ticket, Span, Result<Vec<u32>, StoreError>),
+    Listing(Ticket, Span, Result<Vec<u32>, StoreError>),
 }
 
 impl<'a> EventLoop<'a> {
@@ -149,7 +149,7 @@ impl<'a> EventLoop<'a> {
                 Action::Check(ticket) => self.check(ticket),
                 Action::Revoke(ticket) => self.delete(Vec::from_iter(self.record_name(ticket))),
                 Action::Forget(ticket) => self.forget(ticket),
-                Action::Survey { ticket, span } => self.survey(ticket, span),
+                Action::List { ticket, span } => self.list(ticket, span),
                 Action::Complete(step) => self.workflow.handle_complete(step),
                 Action::Release(step) => self.delete(self.workflow.objects(step)),
                 Action::Finish(verdict) => return Ok(Some(verdict)),
@@ -250,7 +250,7 @@ impl<'a> EventLoop<'a> {
         self.ledger.expire(ticket);
     }
 
-    fn survey(&mut self, ticket: Ticket, span: Span) {
+    fn list(&mut self, ticket: Ticket, span: Span) {
         let series = self.scheduler.steps()[span.step].series;
         let output = self.output.clone();
         let job = self.context.job;
@@ -259,7 +259,7 @@ impl<'a> EventLoop<'a> {
                 Some(series) => output.stored(job, series, span.cells.clone()).await,
                 None => Ok(Vec::new()),
             };
-            Answer::Survey(ticket, span, stored)
+            Answer::Listing(ticket, span, stored)
         });
     }
 
@@ -298,10 +298,10 @@ impl<'a> EventLoop<'a> {
                 }
                 self.scheduler.handle_record(now, ticket, record);
             }
-            Ok(Answer::Survey(ticket, span, stored)) => {
+            Ok(Answer::Listing(ticket, span, stored)) => {
                 let stored = stored.map_err(stop)?;
                 self.ledger.survey(span, &stored);
-                self.scheduler.handle_survey(now, ticket, &stored);
+                self.scheduler.handle_listing(now, ticket, &stored);
             }
             Err(error) if error.is_cancelled() => {}
             Err(panic) => return Err(Stop::Halt(panic.to_string())),

@@ -1,0 +1,64 @@
+//! The queue of attempts whose records are to be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Ticket;
+
+/// The most acknowledgements that are read at once, and the most other records. Together they
+/// leave room in the driver's 64 reads for its listings.
+const MOST_ACK_CHECKS: usize = 36;
+const MOST_ROUTINE_CHECKS: usize = 24;
+
+/// When each attempt's record is next read. Acknowledgements never wait behind routine checks.
+#[derive(Debug, Default)]
+pub(super) struct Checks {
+    acks: Queue,
+    routine: Queue,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    due: BTreeSet<(Duration, Ticket)>,
+    /// The checks under way, and when each began.
+    under_way: BTreeMap<Ticket, Duration>,
+}
+
+impl Checks {
+    /// Has the record of `ticket` read when it is `due`.
+    pub fn add(&mut self, ticket: Ticket, due: Duration, is_ack: bool) {
+        let queue = if is_ack {
+            &mut self.acks
+        } else {
+            &mut self.routine
+        };
+        queue.due.insert((due, ticket));
+    }
+
+    /// Begins a check that is due, if there is room for it.
+    pub fn begin(&mut self, now: Duration) -> Option<Ticket> {
+        self.acks
+            .begin(now, MOST_ACK_CHECKS)
+            .or_else(|| self.routine.begin(now, MOST_ROUTINE_CHECKS))
+    }
+
+    /// Ends a check, and returns when it began.
+    pub fn end(&mut self, ticket: Ticket) -> Option<Duration> {
+        self.acks
+            .under_way
+            .remove(&ticket)
+            .or_else(|| self.routine.under_way.remove(&ticket))
+    }
+}
+
+impl Queue {
+    fn begin(&mut self, now: Duration, most: usize) -> Option<Ticket> {
+        let &(due, ticket) = self.due.first()?;
+        if due > now || self.under_way.len() >= most {
+            return None;
+        }
+        self.due.pop_first();
+        self.under_way.insert(ticket, now);
+        Some(ticket)
+    }
+}
