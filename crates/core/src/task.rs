@@ -159,6 +159,12 @@ pub enum Stop {
     /// Another worker is ahead of it, or its time is nearly up. Hand out what is left.
     #[error("the worker ran out of time, or another was ahead of it")]
     Yield,
+    /// Its time ran out inside one stretch of a file that cannot be divided. Try again, in case the
+    /// worker was a slow one, and then end the job.
+    #[error(
+        "{0} cannot be divided, and takes a worker longer than its time limit; split it into smaller files or row groups, or store it uncompressed"
+    )]
+    Outlasted(String),
     /// The store is not answering. Try again, for as long as patience lasts.
     #[error("{0}")]
     Wait(String),

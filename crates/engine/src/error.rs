@@ -162,7 +162,7 @@ impl From<Stop> for Error {
             Stop::Abort(_) => ErrorKind::Input,
             Stop::Repair { .. } => ErrorKind::Damaged,
             Stop::Ended => ErrorKind::Cancelled,
-            Stop::Retry(_) | Stop::Yield => ErrorKind::Worker,
+            Stop::Retry(_) | Stop::Yield | Stop::Outlasted(_) => ErrorKind::Worker,
         };
         kind.error(stop)
     }

@@ -14,7 +14,7 @@ pub use streams::{OPEN_AHEAD, OPENED_AHEAD, SIP_PERIOD, should_open_next};
 pub use striping::{LANES, Striping};
 
 use crate::group::Group;
-use crate::records::Layout;
+use crate::records::{Layout, Row};
 
 /// The division of one worker's memory.
 #[derive(Clone, Copy, Debug)]
@@ -148,8 +148,13 @@ impl Budget {
     pub fn sort_pool_bytes(&self) -> u64 {
         let tag_bytes = 2 * 16 * self.layout.count(self.chunk_bytes());
         let chunks = (self.chunks_ahead() + 1) * self.chunk_bytes();
+        let table_bytes = match self.layout {
+            Layout::Fixed(_) => 0,
+            // A chunk of rows and a block can each be one row of the largest size.
+            Layout::Rows { .. } => self.codec_bytes() + self.chunk_bytes() + Row::MAX_BYTES as u64,
+        };
         self.usable_bytes()
-            .saturating_sub(chunks + tag_bytes + self.writer_bytes() + self.codec_bytes())
+            .saturating_sub(chunks + tag_bytes + self.writer_bytes() + table_bytes)
     }
 
     /// The largest run if a worker holds `at_once` of them: two, for one to upload while the next downloads.

@@ -9,6 +9,8 @@ use crate::task::Stop;
 /// How many attempts may fail at one cell. With half of all invocations killed, fewer than one
 /// cell in 60,000 would meet this many.
 const MAX_FAILURES: u32 = 16;
+/// How many may run out of time in one file. Each of them costs a worker's whole life.
+const MAX_TIMEOUTS: u32 = 3;
 /// How many times one object is made again.
 const MAX_REPAIRS: u32 = 5;
 /// A quota that other jobs are using up is worth this many times the wait for a service.
@@ -23,6 +25,7 @@ pub(super) struct Patience {
     outage: Option<Outage>,
     since_progress: Duration,
     failures: BTreeMap<(StepId, u32), u32>,
+    timeouts: BTreeMap<(StepId, u32), u32>,
     repairs: BTreeMap<(StepId, u32), u32>,
 }
 
@@ -43,6 +46,7 @@ impl Patience {
             outage: None,
             since_progress: Duration::ZERO,
             failures: BTreeMap::new(),
+            timeouts: BTreeMap::new(),
             repairs: BTreeMap::new(),
         }
     }
@@ -117,6 +121,14 @@ impl Patience {
         Err(Stop::Retry(format!(
             "{MAX_FAILURES} workers failed at the same piece of work; the last error: {error}"
         )))
+    }
+
+    /// Takes in that a cell has outlasted an attempt that had all its time for it.
+    pub fn on_timeout(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
+        match count(&mut self.timeouts, step, cell) {
+            ..MAX_TIMEOUTS => Ok(()),
+            _ => Err(Stop::Abort(error.to_owned())),
+        }
     }
 
     /// Takes in that a stored cell must be made again.

@@ -137,7 +137,8 @@ impl Scheduler {
                 self.patience.on_outage(Some(error));
                 Ok(())
             }
-            Stop::Yield | Stop::Retry(_) if cell > span.cells.start => Ok(()),
+            Stop::Yield | Stop::Retry(_) | Stop::Outlasted(_) if cell > span.cells.start => Ok(()),
+            Stop::Outlasted(_) => self.patience.on_timeout(span.step, cell, &stop.to_string()),
             Stop::Yield | Stop::Retry(_) => {
                 self.patience.on_failure(span.step, cell, &stop.to_string())
             }

@@ -74,10 +74,26 @@ impl Intermediate {
             Ok(value) => Ok(value),
             // The length has not been checked yet, so it is not trusted with much memory.
             Err(length) => {
-                let range = 0..length.min(invocation.budget.index_bytes());
-                self.fetch(invocation, range, parse).await
+                let most_bytes = invocation.budget.index_bytes();
+                if length > most_bytes && self.could_have_long_keys(invocation, length).await? {
+                    let error = "the keys are too long for a worker's memory to hold their index; give workers more memory";
+                    return Err(Stop::Abort(error.to_owned()));
+                }
+                self.fetch(invocation, 0..length.min(most_bytes), parse)
+                    .await
             }
         }
+    }
+
+    /// Whether a first frame of `length` is explained by long keys, and not by damage.
+    async fn could_have_long_keys(
+        &self,
+        invocation: &Invocation,
+        length: u64,
+    ) -> Result<bool, Stop> {
+        let head = invocation.output.head(&self.name).await;
+        let head = head.map_err(|error| self.stop(error))?;
+        Ok(!invocation.layout.is_fixed() && head.is_some_and(|head| head.bytes >= length))
     }
 }
 

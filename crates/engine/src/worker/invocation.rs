@@ -183,8 +183,12 @@ impl Invocation {
             }
         };
         let late = async {
-            sleep(time_left.mul_f64(TIME_USED)).await;
-            self.halt(Stop::Yield);
+            let half = time_left.mul_f64(TIME_USED) / 2;
+            sleep(half).await;
+            let halfway = self.meter.undivided();
+            sleep(half).await;
+            let file = halfway.filter(|file| self.meter.undivided().as_ref() == Some(file));
+            self.halt(file.map_or(Stop::Yield, Stop::Outlasted));
         };
         futures::future::join(ended, late).await;
         std::future::pending().await

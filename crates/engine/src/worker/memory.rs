@@ -34,10 +34,22 @@ pub(super) fn keep(pieces: Vec<BytesMut>) {
     kept().add(pieces);
 }
 
-/// Gives back to the system whatever is kept beyond `bytes`.
+/// Gives back to the system whatever is kept beyond `bytes`, and whatever the allocator keeps.
 pub(super) fn keep_at_most(bytes: u64) {
     kept().trim(bytes as usize);
+    trim_allocator();
 }
+
+/// glibc keeps what a thread has freed for that thread, and the next invocation has other threads.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code, reason = "malloc_trim has no safe form")]
+fn trim_allocator() {
+    // SAFETY: it takes the allocator's own locks, and touches only memory that is free.
+    unsafe { libc::malloc_trim(0) };
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn trim_allocator() {}
 
 /// Gives `memory` back to the system, even if other parts of its allocation are still in use.
 pub(super) fn release(mut memory: BytesMut) {

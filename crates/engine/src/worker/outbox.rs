@@ -1,7 +1,7 @@
 //! How the computing part of an invocation hands over its cells, and says how far it has come.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use skysort_core::facts::SplitFacts;
 use skysort_core::records::Summary;
@@ -48,6 +48,8 @@ pub(super) struct Meter {
     record_bytes: AtomicU64,
     has_opened: OnceLock<()>,
     opened: Notify,
+    /// The file that is being decoded, if no other worker could take a part of what is left.
+    undivided: Mutex<Option<String>>,
 }
 
 impl Outbox {
@@ -79,6 +81,12 @@ impl Outbox {
             .get_or_init(|| self.meter.opened.notify_one());
     }
 
+    /// Says which `file` is being decoded that cannot be divided, if any is.
+    pub fn decode_undivided(&self, file: Option<&str>) {
+        let undivided = self.meter.undivided.lock();
+        *undivided.unwrap_or_else(PoisonError::into_inner) = file.map(str::to_owned);
+    }
+
     fn queue(&self, upload: Upload) -> Result<(), Stop> {
         if self.halted.is_cancelled() {
             return Err(Stop::Yield);
@@ -90,6 +98,11 @@ impl Outbox {
 impl Meter {
     pub fn record_bytes(&self) -> u64 {
         self.record_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn undivided(&self) -> Option<String> {
+        let undivided = self.undivided.lock();
+        undivided.unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Returns once, when the sources are open.

@@ -132,3 +132,21 @@ fn a_table_without_keys_is_told_of_the_flag() {
         assert_refused(&[("a", &file)], "", &["--by"]);
     }
 }
+
+#[test]
+fn a_compressed_file_that_outlasts_a_worker() {
+    let world = World::cloud("--link 64KiB --timeout 2s");
+    let text = files::text(Format::Csv, &Shape::plain(ROWS).draw(), "\n");
+    world.put("in/all.gz", &compress(Compression::Gzip, text.as_bytes()));
+    let ran = world.run("sort @in/ @out/ --by amount --json");
+    let ran = ran.fails(1, &["in/all.gz", "time limit", "smaller files"]);
+    assert_eq!(ran.json()["error"]["resumable"], false);
+}
+
+#[test]
+fn keys_that_are_far_longer_than_the_sample_s() {
+    let short = (0..300_000).map(|number| format!("{number}\n"));
+    let long = (0..150).map(|number| format!("{number}{}\n", "k".repeat(900_000)));
+    let text: String = short.chain(long).collect();
+    assert_refused(&[("a.txt", text.as_bytes())], "--format lines", &["more memory"]);
+}

@@ -17,7 +17,7 @@ const REREAD_BYTES: u64 = 2 << 20;
 /// The pieces of each split, end to end, as they are downloaded.
 pub(super) struct Download {
     chunks: Chunks,
-    outbox: Outbox,
+    pub outbox: Outbox,
     buffer: Option<BytesMut>,
     /// What is left to read in `buffer`.
     unread: Range<usize>,

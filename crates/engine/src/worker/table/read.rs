@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::{Evidence, Piece, Selection};
-use skysort_core::table::{Table, Witness};
+use skysort_core::table::{Format, Table, Witness};
 use skysort_core::task::Stop;
 use skysort_tables::{Decoder, Error, File, Rows};
 use tokio_util::task::AbortOnDropHandle;
@@ -91,6 +91,8 @@ impl TableReader {
         let mut witnesses: Vec<Witness> = Vec::new();
         let stretches = self.splits.pop_front().unwrap_or_default();
         for (file, range) in stretches.into_iter().filter(|(_, range)| !range.is_empty()) {
+            let is_undivided = range == (0..file.bytes()) || self.table.format == Format::Parquet;
+            (self.download.outbox).decode_undivided(is_undivided.then(|| file.name()));
             let mut body = (&mut self.download).take(range.end - range.start);
             match self
                 .decoder
