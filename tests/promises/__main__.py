@@ -45,8 +45,10 @@ def report(result: Result, options: argparse.Namespace) -> None:
 
 def missed_its_fault(scenario: Scenario, results: list[Result]) -> bool:
     """A scenario proves nothing if its fault never struck. A few trials may miss by chance; a full set must not."""
-    played = [result for result in results if result.name == scenario.name and not result.skipped]
-    if scenario.needs is None or len(played) < scenario.repeats:
+    stem, at, _ = scenario.name.partition("@")
+    family = {name: it.repeats for name, it in SCENARIOS.items() if name.partition("@")[:2] == (stem, at)}
+    played = [result for result in results if result.name in family and not result.skipped]
+    if scenario.needs is None or len(played) < sum(family.values()):
         return False
     return not any(result.struck[scenario.needs] for result in played)
 
@@ -69,7 +71,7 @@ def main() -> int:
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="skysort-checks-"))).resolve()
     # Round by round, so that the slow scenarios are spread out and the last round holds only quick ones.
     trials = sorted(
-        (options.seed + turn, scenario.name)
+        (turn, options.seed + turn + (0 if options.repeats else scenario.seed_offset), scenario.name)
         for scenario in chosen
         for turn in range(options.repeats or (1 if options.quick else scenario.repeats))
     )
@@ -77,7 +79,7 @@ def main() -> int:
     with ProcessPoolExecutor(options.jobs) as pool:
         programs = Programs(options.binary.resolve(), (options.stand_in or options.binary).resolve())
         for done in as_completed(
-            pool.submit(run_trial, programs, folder, name, seed, options.keep) for seed, name in trials
+            pool.submit(run_trial, programs, folder, name, seed, options.keep) for _, seed, name in trials
         ):
             results.append(done.result())
             report(results[-1], options)

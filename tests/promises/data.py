@@ -1,14 +1,14 @@
-"""Seeded input data, and what a plain stable sort makes of it."""
+"""Seeded fixed-width records, and what a plain stable sort makes of them."""
 
 import hashlib
 import random
 import zlib
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .record import Contents, Layout
+from .record import Json, Layout
 
 Rows = NDArray[np.uint8]
 
@@ -20,25 +20,77 @@ AWKWARD_NAMES = ("a/b", "a.b", "a-b", "a b", "a+b", "a%2Fb", "A", "Z", "Ã©", "æ—
 MOST_RECORDS = 500_000
 
 
+@dataclass(frozen=True)
+class Ties:
+    """What the command asks for records with equal keys."""
+
+    unique: bool = False
+    keep_together: bool = False
+
+    @property
+    def flags(self) -> list[str]:
+        return [f"--{name.replace('_', '-')}" for name, is_set in asdict(self).items() if is_set]
+
+
 @dataclass
 class Dataset:
-    """Input files by relative path, and the only result that the promises allow for them."""
+    """Files of fixed-width records by relative path, and the only result that the promises allow for them."""
 
     layout: Layout
     files: dict[str, bytes]
     description: str
+    ties: Ties = field(default_factory=Ties)
+
+    @property
+    def options(self) -> dict[str, str]:
+        return {f"--{name.replace('_', '-')}": str(value) for name, value in self.claims.items()}
+
+    @property
+    def claims(self) -> Json:
+        """What the manifest must say of the layout."""
+        return asdict(self.layout)
 
     def recut(self, file_bytes: int) -> "Dataset":
         """The same records, in files of that size."""
         whole = b"".join(self.files.values())
         files = {f"{at}.dat": whole[at : at + file_bytes] for at in range(0, len(whole), file_bytes)}
-        return Dataset(self.layout, files, f"{self.description}, recut into {len(files)} files")
+        return replace(self, files=files, description=f"{self.description}, recut into {len(files)} files")
 
-    def expected(self) -> Contents:
+    def expected(self) -> Json:
+        rows = self._rows()
+        rows = rows[stable_order(self._keys(rows))]
+        repeats = np.zeros(len(rows), bool)
+        if self.ties.unique:
+            repeats[1:] = (self._keys(rows)[1:] == self._keys(rows)[:-1]).all(axis=1)
+        kept = rows[~repeats].tobytes()
+        digest, counted = hashlib.sha256(kept).hexdigest(), self._totals(kept)
+        expected = counted | {"bytes": len(kept), "sum": counted["checksum"], "sha256": digest, "cat": digest}
+        expected["last_key"] = self._keys(rows)[-1:].tobytes().hex()
+        return expected | ({"dropped": self._totals(rows[repeats].tobytes())} if self.ties.unique else {})
+
+    def read(self, file: bytes) -> tuple[bytes, Json]:
+        """The records of a file of the result, as `expected` hashes them, and a summary of it."""
+        summary = self._totals(file) | {"bytes": len(file)}
+        summary["sum"] = summary["checksum"]
+        if count := summary["records"]:
+            keys = self._keys(np.frombuffer(file, np.uint8, count * self.layout.record_size).reshape(count, -1))
+            first, last = keys[0].tobytes().hex(), keys[-1].tobytes().hex()
+            summary |= {"first_key": first, "last_key": last}
+            if self.ties.keep_together:
+                equals = int((self._keys(self._rows()) == keys[-1]).all(axis=1).sum())
+                summary |= {"starts": first, "ends": last, "ending_bytes": equals * self.layout.record_size}
+        return file, summary | ({"crc32": zlib.crc32(file)} if self.ties.flags else {})
+
+    def _rows(self) -> Rows:
         joined = b"".join(self.files[name] for name in sorted(self.files, key=str.encode))
-        rows = np.frombuffer(joined, np.uint8).reshape(-1, self.layout.record_size)
-        keys = rows[:, self.layout.key_offset : self.layout.key_offset + self.layout.key_size]
-        return summarise(rows[stable_order(keys)].tobytes(), self.layout)
+        return np.frombuffer(joined, np.uint8).reshape(-1, self.layout.record_size)
+
+    def _keys(self, rows: Rows) -> Rows:
+        return rows[:, self.layout.key_offset : self.layout.key_offset + self.layout.key_size]
+
+    def _totals(self, data: bytes) -> Json:
+        size = self.layout.record_size
+        return totals([data[at : at + size] for at in range(0, len(data) - size + 1, size)])
 
 
 def stable_order(keys: Rows) -> NDArray[np.intp]:
@@ -49,19 +101,9 @@ def stable_order(keys: Rows) -> NDArray[np.intp]:
     return order
 
 
-def summarise(data: bytes, layout: Layout) -> Contents:
-    """Describes records as a manifest does, with valsort's checksum: the sum of their CRC-32s."""
-    size = layout.record_size
-    count = len(data) // size
-    first, last = layout.key_offset, (count - 1) * size + layout.key_offset
-    return Contents(
-        bytes=len(data),
-        records=count,
-        checksum=f"{sum(zlib.crc32(data[at : at + size]) for at in range(0, count * size, size)):x}",
-        first_key=data[first : first + layout.key_size].hex(),
-        last_key=data[last : last + layout.key_size].hex(),
-        sha256=hashlib.sha256(data).hexdigest(),
-    )
+def totals(records: list[bytes]) -> Json:
+    """Counts records as a manifest does, with valsort's checksum: the sum of their CRC-32s."""
+    return {"records": len(records), "checksum": f"{sum(map(zlib.crc32, records)):x}"}
 
 
 def draw(rng: random.Random, size_bytes: int, layout: Layout | None = None, keys: str | None = None) -> Dataset:

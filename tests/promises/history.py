@@ -8,8 +8,10 @@ from dataclasses import dataclass
 from .record import Json, Record
 
 READS = ("get", "head", "get-attributes", "list", "list-versions", "GET", "HEAD")
-CELL = re.compile(r"_work/[^/]+/[^/]+/\d+$|part-[^/]*\.dat$")
-PART = re.compile(r"/part-[^/]*\.dat$")
+PART = re.compile(r"/part-[^/]*\.(dat|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
+CELL = re.compile(rf"_work/[^/]+/(?!witnesses/)[^/]+/\d+$|{PART.pattern}")
+#: The intermediates that only some jobs have.
+OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "witness": "/witnesses/", "blank": "/blanks/"}
 SESSION = re.compile(r"/_job/\d+\.session-")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 INPUT_LIST = re.compile(r"/_job/input-[0-9a-f]+\.list$")
@@ -107,8 +109,17 @@ class History:
     def known_end(self, invocation: Json) -> float:
         """When it ended, or stored the record that says so.
 
-        A worker that is frozen after that cannot be told from one whose reply was swallowed.
+        A worker that is frozen after that cannot be told from one whose reply was swallowed. Nor can one whose
+        duplicate has taken its record be told from that duplicate.
         """
+        return min(self._own_end(it) for it in (invocation, *self._record_owners(invocation)))
+
+    def _record_owners(self, invocation: Json) -> list[Json]:
+        name = self.record.output + (invocation["request"].get("lease") or {}).get("name", "")
+        writers = (self.invocation_of(change.request) for change in self._attempt_writes if change.key == name)
+        return [writer for writer in writers if writer and writer["request_id"] == invocation["request_id"]][:1]
+
+    def _own_end(self, invocation: Json) -> float:
         lease = invocation["request"].get("lease")
         read_as_ended = lease and self.record.output + lease["name"] in self._last_records
         if invocation["fate"] != "ok" and not read_as_ended:

@@ -10,15 +10,17 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import asdict
 from pathlib import Path
 
 from .cloud import Cloud
-from .data import Dataset, summarise
+from .data import Dataset
 from .gate import Gate, Rewrite, Trap
 from .processes import PATIENCE_SECONDS, signal_session, wait_until
 from .record import Command, Json, Record, Snapshot
 from .stores import Store
+from .table import Table
+
+Input = Dataset | Table
 
 
 class Run:
@@ -114,7 +116,7 @@ class Job:
         folder: Path,
         store: Store,
         root: str,
-        data: Dataset,
+        data: Input,
         options: str,
         env: Mapping[str, str],
         cloud: Cloud | None = None,
@@ -124,17 +126,17 @@ class Job:
         self.gated = cloud is not None and env["AWS_ENDPOINT_URL"].startswith("http://")
         self.wrapper: Sequence[str] = ()
         self.patience_seconds = PATIENCE_SECONDS
-        self.record = Record(store.bucket, root, asdict(data.layout), data.description)
+        self.record = Record(store.bucket, root, data.claims, data.description)
         self.input, self.output = self.record.input, self.record.output
         self.source = self.input
         self.runs: list[Run] = []
         self.protected: dict[str, str] = {}
-        self._summaries: dict[tuple[str, bytes], Json] = {}
+        self._summaries: dict[bytes, tuple[bytes, Json]] = {}
         self.set_input(data)
         self.protect({f"{root}out-notes.txt": b"a neighbour of OUTPUT, whose name starts the same"})
 
-    def set_input(self, data: Dataset) -> None:
-        self.data, self.expected = data, asdict(data.expected())
+    def set_input(self, data: Input) -> None:
+        self.data, self.expected = data, data.expected()
         self.protect({self.input + name: contents for name, contents in data.files.items()})
 
     def protect(self, files: Mapping[str, bytes]) -> None:
@@ -156,10 +158,9 @@ class Job:
         arguments = [verb, self.store.address(self.output)]
         if verb == "sort":
             arguments.insert(1, self.store.address(self.source))
-            options = {f"--{name.replace('_', '-')}": str(value) for name, value in self.record.layout.items()}
-            options |= dict(zip(self.options[::2], self.options[1::2], strict=True))
+            options = self.data.options | dict(zip(self.options[::2], self.options[1::2], strict=True))
             arguments += [word for pair in options.items() if pair[0] not in extra.split() for word in pair]
-            arguments.append("--json")
+            arguments += [*self.data.ties.flags, "--json"]
         self.runs.append(Run(self, arguments + extra.split(), trap, rewrite))
         return self.runs[-1]
 
@@ -179,6 +180,10 @@ class Job:
         self.expect(
             command.exit == 1 and said, f"{command.arguments[0]} should fail with {patterns}: {ending(command)}"
         )
+
+    def cat_is_right(self, cat: Command) -> bool:
+        """Parquet is written as JSON in a spelling of the product's own, so there only success is asked for."""
+        return cat.exit == 0 and cat.stdout == self.expected.get("cat", cat.stdout)
 
     def keys(self, pattern: str) -> list[str]:
         """The keys now under OUTPUT that match."""
@@ -211,11 +216,11 @@ class Job:
         for path in paths:
             contents = self.store.get(self.output + path)
             if contents is not None:
-                whole.update(contents)
-                version = (path, whole.digest())
+                version = hashlib.sha256(contents).digest()
                 if version not in self._summaries:
-                    self._summaries[version] = asdict(summarise(contents, self.data.layout))
-                snapshot.files[path] = self._summaries[version]
+                    self._summaries[version] = self.data.read(contents)
+                records, snapshot.files[path] = self._summaries[version]
+                whole.update(records)
         snapshot.sha256 = whole.hexdigest()
 
     def settle(self) -> Snapshot:

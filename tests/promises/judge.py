@@ -17,10 +17,17 @@ RULES: list[Rule] = []
 
 #: A driver may look at the first bytes of input files, to refuse those that are plainly something else.
 DRIVER_PEEK_BYTES = 128 * 1024
+#: Of a table it may read more, to learn the format and the keys' types.
+TABLE_PEEK_BYTES = 256 * 1024
+#: And before it refuses a table, enough to find a record of the largest size.
+LONG_PEEK_BYTES = TABLE_PEEK_BYTES + 2 * 2**20
 #: How far a reported bill may be from the true one.
 BILL_TOLERANCE = 0.05
 #: How long after its patience a command may end, for its last request and its tidying up.
 GRACE_SECONDS = 10.0
+
+TOTALS = ("records", "bytes", "checksum", "dropped")
+FILE_FIELDS = ("records", "bytes", "checksum", "crc32", "first_key", "last_key", "first_values", "last_values")
 
 
 def rule(function: Rule) -> Rule:
@@ -37,8 +44,18 @@ def verdict(record: Record, history: History) -> list[str]:
     return findings
 
 
-def _differences(claimed: Json, actual: Json, names: tuple[str, ...]) -> list[str]:
-    return [f"{name} is {claimed.get(name)}, not {actual[name]}" for name in names if claimed.get(name) != actual[name]]
+def _differences(claimed: Json, actual: Json, names: tuple[str, ...]) -> Iterator[str]:
+    """Compares those of `names` that the checker can work out."""
+    for name in filter(actual.__contains__, names):
+        if isinstance(actual[name], dict):
+            inner = _differences(claimed.get(name) or {}, actual[name], tuple(actual[name]))
+            yield from (f"{name}.{difference}" for difference in inner)
+        elif claimed.get(name) != actual[name]:
+            yield f"{name} is {claimed.get(name)}, not {actual[name]}"
+
+
+def _peek_bytes(record: Record) -> int:
+    return TABLE_PEEK_BYTES if record.is_table else DRIVER_PEEK_BYTES
 
 
 @rule
@@ -59,10 +76,12 @@ def result_is_the_stable_sort(record: Record, history: History) -> Iterator[str]
             continue
         if missing := [file["path"] for file in snapshot.manifest["files"] if file["path"] not in snapshot.files]:
             yield f"the manifest lists {len(missing)} files that do not exist, such as {missing[0]}"
+        elif unreadable := [(path, file) for path, file in snapshot.files.items() if "unreadable" in file]:
+            yield from (f"{path} cannot be read: {file['unreadable']}" for path, file in unreadable)
         elif snapshot.sha256 != snapshot.expected["sha256"]:
             records = sum(file["records"] for file in snapshot.files.values())
-            checksum = sum(int(file["checksum"], 16) for file in snapshot.files.values())
-            if f"{checksum:x}" == snapshot.expected["checksum"]:
+            checksum = sum(int(file["sum"], 16) for file in snapshot.files.values())
+            if f"{checksum:x}" == snapshot.expected["sum"]:
                 yield "the result holds the input's records in the wrong order"
             else:
                 yield f"the result's {records} records are not the input's {snapshot.expected['records']}"
@@ -75,15 +94,30 @@ def manifest_is_true(record: Record, history: History) -> Iterator[str]:
             continue
         if "format" not in manifest:
             yield "it has no format version"
-        yield from _differences(manifest, snapshot.expected, ("records", "bytes", "checksum"))
-        yield from _differences(manifest.get("layout", manifest), record.layout, tuple(record.layout))
+        yield from _differences(manifest, snapshot.expected, TOTALS)
+        yield from _differences(manifest.get("table", manifest), record.layout, tuple(record.layout))
+        if manifest["bytes"] != sum(file["bytes"] for file in manifest["files"]):
+            yield "its bytes are not the total of its files'"
         paths = [file["path"] for file in manifest["files"]]
         if paths != sorted(set(paths)) or len({posixpath.dirname(path) for path in paths}) > 1:
             yield "its files do not share a folder, or their names do not sort in their order"
         for file in manifest["files"]:
             if actual := snapshot.files.get(file["path"]):
-                names = ("bytes", "records", "checksum", *(("first_key", "last_key") if actual["records"] else ()))
-                yield from (f"{file['path']}: {difference}" for difference in _differences(file, actual, names))
+                yield from (f"{file['path']}: {difference}" for difference in _differences(file, actual, FILE_FIELDS))
+                if manifest["format"] > 1 and not file["records"]:
+                    yield f"{file['path']} is empty"
+
+
+@rule
+def keys_are_kept_together(record: Record, history: History) -> Iterator[str]:
+    """Files are only roughly of `--file-size`, so a value may span files once it would fill half of one."""
+    asked = (command for command in record.sorts if command.exit == 0 and "--keep-together" in command.arguments)
+    sizes = (command.option("--file-size") for command in asked)
+    limit = min((int(size.replace("MB", "000KB").replace("KB", "000")) / 2 for size in sizes if size), default=0)
+    for snapshot in record.snapshots if limit else ():
+        for (path, file), (_, following) in itertools.pairwise(snapshot.files.items()):
+            if "ends" in file and file["ends"] == following.get("starts") and file["ending_bytes"] < limit:
+                yield f"{path} ends inside the {file['ending_bytes']} bytes of {file['ends']}"
 
 
 @rule
@@ -93,7 +127,8 @@ def report_is_true(record: Record, history: History) -> Iterator[str]:
     for command, snapshot in zip((c for c in record.sorts if c.exit == 0), successes, strict=False):
         report = json.loads(command.stdout.splitlines()[-1])
         yield from (f"--json lacks {name}" for name in fields if name not in report)
-        yield from _differences(report, snapshot.expected, ("records", "bytes", "checksum"))
+        yield from _differences(report, snapshot.expected, TOTALS)
+        yield from _differences(report, snapshot.manifest or {}, TOTALS)
 
 
 @rule
@@ -148,7 +183,9 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
     for key, requests in writes.items():
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
-        if len({request["etag"] for request in requests}) > 1 and not (misread and "/_work/" in key):
+        # Splits with the same columns share a witness, which names the file of whichever stored it.
+        may_differ = (misread and "/_work/" in key) or (record.damaged and "/witnesses/" in key)
+        if len({request["etag"] for request in requests}) > 1 and not may_differ:
             yield f"{key} was written with different contents"
         # The list is named by its contents, and each resume stores it again in case it was damaged.
         if INPUT_LIST.search(key):
@@ -221,7 +258,7 @@ def resume_redoes_nothing(record: Record, history: History) -> Iterator[str]:
         verified = min((c.start for c in record.commands if c.arguments[0] == "verify"), default=float("inf"))
         if runs and runs <= finished and record.snapshots and record.snapshots[-1].manifest:
             for request in history.input_reads():
-                peeks = history.is_survey(request) and request["bytes"] <= DRIVER_PEEK_BYTES
+                peeks = history.is_survey(request) and request["bytes"] <= _peek_bytes(record)
                 if not peeks and request["began"] < verified and history.asked_for_after(request, took_over):
                     yield f"sort {number + 1} read {request['key']} again, though every run was stored"
 
@@ -293,6 +330,14 @@ def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[
 
 
 @rule
+def workers_stay_within_their_memory(record: Record, history: History) -> Iterator[str]:
+    for invocation in history.invocations:
+        if invocation["fate"] == "out-of-memory" and "out-of-memory" not in str(invocation.get("faults")):
+            work = next(iter(invocation["request"]["work"]))
+            yield f"{invocation['worker']} passed its {invocation['memory_bytes']} bytes in a {work}"
+
+
+@rule
 def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
     """A zombie that is killed cannot remove its own late write, so that may stay until `clean`."""
     decided = history.earliest_write(r"\.outcome\.json$") or 0.0
@@ -314,8 +359,10 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
 def records_bypass_the_driver(record: Record, history: History) -> Iterator[str]:
     # With --local the workers share their driver's gate.
     drivers = (command for command in record.sorts if "--local" not in command.arguments)
-    for entry in (entry for driver in drivers for entry in driver.traffic):
+    for code, entry in ((driver.exit, entry) for driver in drivers for entry in driver.traffic):
         key = entry["key"]
+        refused = record.is_table and code == 1 and key.startswith(record.input)
+        limit = LONG_PEEK_BYTES if refused else _peek_bytes(record)
         holds_records = key.startswith(record.input) or PART.search(key) or re.search(r"/(runs|merged)-", key)
-        if holds_records and max(entry["sent"], entry.get("received", 0)) > DRIVER_PEEK_BYTES:
+        if holds_records and max(entry["sent"], entry.get("received", 0)) > limit:
             yield f"the driver moved the records of {key}"

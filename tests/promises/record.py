@@ -17,18 +17,6 @@ class Layout:
 
 
 @dataclass(frozen=True)
-class Contents:
-    """A summary of some records, worked out by the checker from their bytes."""
-
-    bytes: int
-    records: int
-    checksum: str
-    first_key: str
-    last_key: str
-    sha256: str
-
-
-@dataclass(frozen=True)
 class Tariff:
     """What sets a job's prices: its function's processor, and its input's storage class."""
 
@@ -64,6 +52,9 @@ class Snapshot:
 
     `moment` is `success` just after a sort exits 0, `settled` once the job has ended and its workers have stopped,
     `cleaned` after a `clean` that follows, and otherwise `running`.
+
+    `expected` and each of `files` have those fields of a manifest that the checker can work out for itself, and `sum`,
+    a checksum of the records that ignores their order. `sha256` is of all the records, in order.
     """
 
     moment: str
@@ -111,6 +102,10 @@ class Record:
     @property
     def sorts(self) -> list[Command]:
         return [c for c in self.commands if c.arguments[0] == "sort" and "--dry-run" not in c.arguments]
+
+    @property
+    def is_table(self) -> bool:
+        return "keys" in self.layout
 
     def intervened(self, key: str) -> bool:
         """Whether the checker itself wrote or deleted that key."""

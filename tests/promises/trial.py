@@ -2,25 +2,31 @@
 
 import contextlib
 import random
+import re
 import shutil
 import signal
 import time
 import traceback
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from . import data
+from . import data, table
 from .cloud import Cloud, Programs
-from .history import History
-from .job import Job
+from .history import OCCASIONAL, History
+from .job import Input, Job
 from .judge import verdict
 from .processes import signal_session
 from .record import Layout
 from .stores import BucketWithScratch, Folder
 
 MB = 1_000_000
+#: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys.
+FORMS = (*table.FORMS, "ties")
+TIES = (data.Ties(True, False), data.Ties(False, True), data.Ties(True, True))
+#: The key shapes that leave most records after `--unique`.
+VARIED_KEYS = ("uniform", "zipf", "hot", "sorted", "reversed")
 Script = Callable[["Trial"], None]
 
 
@@ -30,13 +36,18 @@ class Unavailable(Exception):
 
 @dataclass(frozen=True)
 class Scenario:
-    """A full run tries it `repeats` times, and at least one of those must meet the fault named in `needs`."""
+    """A full run tries it `repeats` times, and at least one of those must meet the fault named in `needs`.
+
+    One named `NAME@FORM` has input of that form. The forms of a scenario share the duty to meet its fault.
+    """
 
     name: str
     script: Script
     repeats: int
     quick: bool
     needs: str | None
+    #: Added to its seeds, so that its forms play different variants.
+    seed_offset: int = 0
 
 
 SCENARIOS: dict[str, Scenario] = {}
@@ -51,6 +62,13 @@ def scenario(
         return script
 
     return register
+
+
+def in_forms(name: str, quick: tuple[str, ...]) -> None:
+    """Registers a scenario once more for each form. `quick` names the forms that a quick run tries."""
+    for number, form in enumerate(FORMS):
+        title = f"{name}@{form}"
+        SCENARIOS[title] = replace(SCENARIOS[name], name=title, repeats=1, quick=form in quick, seed_offset=number)
 
 
 @dataclass
@@ -69,6 +87,7 @@ class Trial:
     def __init__(self, programs: Programs, folder: Path, name: str, seed: int) -> None:
         self.programs, self.binary, self.folder, self.seed = programs, programs.product, folder, seed
         self.rng = random.Random(f"{name} {seed}")
+        self.form = name.partition("@")[2]
         self.jobs: list[Job] = []
         self.struck: Counter[str] = Counter()
         self.cleanup = contextlib.ExitStack()
@@ -83,14 +102,23 @@ class Trial:
         self.cleanup.callback(self._cloud.stop)
         return self._cloud
 
-    def dataset(self, megabytes: float = 0, layout: Layout | None = None, keys: str | None = None) -> data.Dataset:
-        return data.draw(self.rng, int((megabytes or self.rng.uniform(15, 45)) * MB), layout, keys)
+    def dataset(self, megabytes: float = 0, layout: Layout | None = None, keys: str | None = None) -> Input:
+        """Input of the trial's form. A scenario that asks for a `layout` gets a result of several files in any form."""
+        size_bytes = int((megabytes or self.rng.uniform(15, 45)) * MB)
+        if not self.form:
+            return data.draw(self.rng, size_bytes, layout, keys)
+        ties = self.rng.choice(TIES if self.form == "ties" else (*TIES, *[data.Ties()] * len(TIES)))
+        if layout and ties.unique:
+            keys = keys or self.rng.choice(VARIED_KEYS)
+        if self.form == "ties":
+            return replace(data.draw(self.rng, size_bytes, layout, keys), ties=ties)
+        return table.draw(self.rng, self.form, size_bytes, keys, ties)
 
     def options(self, passes: str = "") -> str:
         passes = passes or self.rng.choice(("auto", "2", "2", "3", "3", "4"))
         return f"--workers {self.rng.randint(3, 8)} --passes {passes} --file-size {self.rng.choice((2, 3, 5))}MB"
 
-    def job(self, dataset: data.Dataset | None = None, options: str | None = None) -> Job:
+    def job(self, dataset: Input | None = None, options: str | None = None) -> Job:
         """A job in the stand-in. Whatever is not given is drawn from the seed."""
         cloud, root = self.cloud, f"job-{len(self.jobs)}/"
         dataset, options = dataset or self.dataset(), self.options() if options is None else options
@@ -111,7 +139,7 @@ class Trial:
         job.record.scratch = scratch
         return job
 
-    def local_job(self, dataset: data.Dataset | None = None, passes: str = "", disk: Folder | None = None) -> Job:
+    def local_job(self, dataset: Input | None = None, passes: str = "", disk: Folder | None = None) -> Job:
         options, root = f"{self.options(passes)} --memory 64MiB", f"job-{len(self.jobs)}/"
         store = disk or Folder(self.folder / "objects")
         self.jobs.append(Job(self.binary, self.folder, store, root, dataset or self.dataset(), options, {}))
@@ -135,13 +163,18 @@ class Trial:
         self.struck.update(f"status-{request['status']}" for request in requests if request["status"] in (400, 503))
         self.struck.update(fault["fault"] for invocation in invocations for fault in invocation.get("faults", ()))
         self.struck.update(invocation["fate"] for invocation in invocations)
+        stored = {request["key"] for request in requests if request["op"] == "put" and request["status"] == 200}
+        self.struck.update(kind for kind, pattern in OCCASIONAL.items() for key in stored if re.search(pattern, key))
         findings = []
         for number, job in enumerate(self.jobs):
             job.record.neighbours = [other.record.root for other in self.jobs if other is not job]
             job.record.save(self.folder / f"record-{number}.json")
             history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
             if broken := verdict(job.record, history):
-                findings += [*broken, f"(job {number}: {job.record.description}; {' '.join(job.options)})"]
+                findings += [
+                    *broken,
+                    f"(job {number}: {job.record.description}; {' '.join(job.options + job.data.ties.flags)})",
+                ]
         return findings
 
 

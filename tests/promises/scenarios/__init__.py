@@ -1,6 +1,6 @@
 """Importing this package registers every scenario."""
 
-from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, usage, workers
+from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, tables, usage, workers
 
 __all__ = [
     "bill",
@@ -13,6 +13,7 @@ __all__ = [
     "races",
     "sanity",
     "store",
+    "tables",
     "usage",
     "workers",
 ]

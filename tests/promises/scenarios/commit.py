@@ -55,7 +55,7 @@ def outcome_lost_after_the_commit(trial: Trial) -> None:
     alter(trial, job, job.keys(r"\.outcome\.json$")[0], None)
     job.run(*(("cancel", ""), ("sort", "--restart"), ("clean", ""))[trial.seed % 3])
     job.snapshot()
-    job.expect(job.run("cat").stdout == job.expected["sha256"], "cat should still give the sorted records")
+    job.expect(job.cat_is_right(job.run("cat")), "cat should still give the sorted records")
 
 
 @scenario(repeats=4, quick=True, needs="altered")
@@ -122,7 +122,7 @@ def cat_writes_only_what_it_has_checked(trial: Trial) -> None:
 
     cat = job.start("cat", rewrite=flip_once).wait()
     job.succeeds(cat)
-    job.expect(cat.stdout == job.expected["sha256"], "cat should read a misread file again")
+    job.expect(job.cat_is_right(cat), "cat should read a misread file again")
 
     keys = job.keys("part-")
     files = [job.store.get(key) or b"" for key in keys]

@@ -3,6 +3,7 @@
 import re
 from dataclasses import replace
 
+from ..data import Dataset
 from ..gate import Exchange, Trap
 from ..history import PART
 from ..job import Job
@@ -50,7 +51,7 @@ def result_file_lost_before_the_commit(trial: Trial) -> None:
     job.finish()
 
 
-def _right_or_refused(job: Job) -> None:
+def right_or_refused(job: Job) -> None:
     """The judge condemns any wrong manifest, so all that is left to ask is that the job ends."""
     if job.run("sort").exit:
         job.expect(job.snapshot().manifest is None, "a job that failed should have no manifest")
@@ -81,7 +82,7 @@ def input_flipped_on_the_way(trial: Trial) -> None:
     job = trial.job(trial.dataset(30), trial.options(trial.rng.choice(("auto", "2", "3"))))
     job.record.damaged = True
     trial.cloud.set_faults(f"--flip-byte 20% --cut-body {trial.rng.choice((0, 20))}% --fault-keys {job.input}")
-    _right_or_refused(job)
+    right_or_refused(job)
     trial.cloud.set_faults("")
     job.finish(job.start("sort", "" if job.keys("_manifest") else "--restart"))
 
@@ -94,7 +95,7 @@ def input_flipped_during_a_repair(trial: Trial) -> None:
     for key in job.keys(trial.rng.choice(("runs-|merged-", "runs-|merged-|cuts-", "_work/"))):
         alter(trial, job, key, None)
     trial.cloud.set_faults(f"--flip-byte 30% --fault-keys {job.input}")
-    _right_or_refused(job)
+    right_or_refused(job)
 
 
 @scenario(repeats=4, needs="corrupt-object")
@@ -102,7 +103,7 @@ def job_record_corrupted(trial: Trial) -> None:
     job = trial.staged_job()
     trial.cloud.set_faults("--corrupt-object 100% --damage-keys .job.json")
     stop_at(trial, job, "runs-")
-    _right_or_refused(job)
+    right_or_refused(job)
 
 
 @scenario(repeats=4, needs="lose-object")
@@ -110,7 +111,7 @@ def result_file_lost_under_a_live_driver(trial: Trial) -> None:
     job = trial.staged_job()
     job.record.damaged = True
     trial.cloud.set_faults("--lose-object 20% --damage-keys part-")
-    _right_or_refused(job)
+    right_or_refused(job)
 
 
 @scenario(repeats=4)
@@ -119,7 +120,7 @@ def intermediates_never_stay_sound(trial: Trial) -> None:
     job = trial.staged_job()
     job.record.damaged = True
     trial.cloud.set_faults(f"--{('corrupt', 'lose')[trial.seed % 2]}-object 100%")
-    _right_or_refused(job)
+    right_or_refused(job)
 
 
 @scenario(repeats=6, quick=True, needs="altered")
@@ -132,7 +133,7 @@ def result_file_holds_another(trial: Trial) -> None:
     trial.cloud.wait_for_workers()
     victim, source = trial.rng.sample(job.keys("part-"), 2)
     alter(trial, job, victim, job.store.get(source), metadata_of=source)
-    _right_or_refused(job)
+    right_or_refused(job)
 
 
 @scenario(repeats=4, needs="altered")
@@ -144,7 +145,7 @@ def run_holds_another(trial: Trial) -> None:
     if len(runs := job.keys("runs-")) > 1:
         victim, source = trial.rng.sample(runs, 2)
         alter(trial, job, victim, job.store.get(source), metadata_of=source)
-    _right_or_refused(job)
+    right_or_refused(job)
 
 
 @scenario(repeats=6, quick=True, needs="misreport")
@@ -178,6 +179,7 @@ def input_replaced_mid_job(trial: Trial) -> None:
     trial.start_cloud("--link 4MiB")
     job = trial.staged_job()
     name = max(job.data.files, key=lambda name: len(job.data.files[name]))
+    assert isinstance(job.data, Dataset)
     changed = replace(job.data, files=job.data.files | {name: trial.rng.randbytes(len(job.data.files[name]))})
     unread = trial.seed % 2 == 0
     run = job.start("sort", trap=Trap("before", invoking) if unread else None)

@@ -1,7 +1,9 @@
 """Throttling and shared quotas."""
 
+import re
+
 from ..data import STANDARD
-from ..history import CELL
+from ..history import CELL, OCCASIONAL, PART
 from ..job import Job
 from ..record import Json
 from ..steps import reaches
@@ -13,7 +15,11 @@ def invocations(trial: Trial, job: Job) -> list[Json]:
 
 
 def _no_storm(trial: Trial, throttle: str) -> None:
-    """Sorts the same data twice, and compares the throttled job's work with the calm one's."""
+    """Sorts the same data twice, and compares the throttled job's work with the calm one's.
+
+    The two may choose different codecs, by what each measures of the processor. So bytes count as a multiple of those
+    that the job must move: each of its objects and its input, once.
+    """
     dataset, options = trial.dataset(40), f"--workers 12 --passes {trial.rng.choice('23')} --file-size 1MB"
     calm, throttled = trial.job(dataset, options), trial.job(dataset, options)
     calm.finish()
@@ -23,19 +29,22 @@ def _no_storm(trial: Trial, throttle: str) -> None:
     trial.cloud.set_faults(throttle)
     throttled.finish(run)
 
-    def work(job: Job) -> dict[str, int]:
+    def work(job: Job) -> dict[str, float]:
         requests = [r for r in trial.cloud.requests() if r["worker"] and r["key"].startswith(job.record.root)]
-        uploads = [r for r in requests if r["op"] == "put" and r["status"] in (200, 412) and CELL.search(r["key"])]
+        puts = (request for request in requests if request["op"] == "put" and request["status"] in (200, 412))
+        uploads = [put for put in puts if CELL.search(put["key"]) or re.search(OCCASIONAL["spill"], put["key"])]
+        cells = {upload["key"]: upload["bytes"] for upload in uploads if upload["status"] == 200}
+        sources = sum(map(len, job.data.files.values())) + sum(cells[key] for key in cells if not PART.search(key))
         return {
             "invocations": len(invocations(trial, job)),
-            "bytes uploaded": sum(upload["bytes"] for upload in uploads),
-            "bytes read": sum(request["bytes"] for request in requests if request["op"] == "get"),
+            "uploads of a byte": sum(upload["bytes"] for upload in uploads) / sum(cells.values()),
+            "reads of a byte": sum(request["bytes"] for request in requests if request["op"] == "get") / sources,
         }
 
     usual, now = work(calm), work(throttled)
-    for name, limit in (("invocations", 2.0), ("bytes uploaded", 1.5), ("bytes read", 1.5)):
+    for name, limit in (("invocations", 2.0), ("uploads of a byte", 1.5), ("reads of a byte", 1.5)):
         throttled.expect(
-            now[name] <= limit * usual[name], f"a storm: {now[name]} {name}, against {usual[name]} when calm"
+            now[name] <= limit * usual[name], f"a storm: {now[name]:.3g} {name}, against {usual[name]:.3g} when calm"
         )
 
 

@@ -20,7 +20,7 @@ from .store import MILD_MIX
 def local_plain(trial: Trial) -> None:
     job = trial.local_job(trial.dataset(trial.rng.uniform(1, 90)))
     job.finish()
-    job.expect(job.run("cat").stdout == job.expected["sha256"], "cat should give the sorted records")
+    job.expect(job.cat_is_right(job.run("cat")), "cat should give the sorted records")
 
 
 @scenario(repeats=3)

@@ -43,10 +43,19 @@ def _bill_twice(evidence: Evidence) -> None:
     evidence.invocations += evidence.invocations
 
 
+def _part_a_key(evidence: Evidence) -> None:
+    evidence.record.commands[-1].arguments.append("--keep-together")
+    for file in evidence.record.snapshots[-1].files.values():
+        file.update(starts="00", ends="00", ending_bytes=200)
+
+
 FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "success_means_manifest": lambda e: setattr(e.record.snapshots[1], "manifest", None),
     "result_is_the_stable_sort": lambda e: setattr(e.record.snapshots[-1], "sha256", "0"),
-    "manifest_is_true": lambda e: next(iter(e.record.snapshots[-1].files.values())).update(last_key="00"),
+    "manifest_is_true": lambda e: next(iter(e.record.snapshots[-1].files.values())).update(
+        last_key="00", last_values=[]
+    ),
+    "keys_are_kept_together": _part_a_key,
     "report_is_true": lambda e: setattr(e.record.commands[-1], "stdout", "{}"),
     "committed_result_never_changes": lambda e: e.replay(_part(e), op="delete", status=204),
     "only_output_is_touched": lambda e: e.replay(e.request("get", "/in/"), op="put", status=200),
@@ -62,6 +71,7 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "commands_end_within_their_patience": _outstay_patience,
     "bill_is_true": _bill_twice,
     "workers_stay_within_the_limit": lambda e: e.invocations.extend(e.invocations[:1] * 8),
+    "workers_stay_within_their_memory": lambda e: e.invocations[-1].update(fate="out-of-memory"),
     "nothing_is_left_behind": lambda e: e.record.snapshots[-1].objects.update({e.record.output + "_work/x": ""}),
     "records_bypass_the_driver": lambda e: e.record.commands[0].traffic.append(_part(e) | {"sent": 10**6}),
 }

@@ -69,11 +69,11 @@ def result_read_through_faults(trial: Trial) -> None:
     job = trial.staged_job()
     job.finish()
     trial.cloud.set_faults(f"{MILD_MIX} --cut-body 30%".replace("--cut-body 4%", ""))
-    job.expect(job.run("cat").stdout == job.expected["sha256"], "cat should give the sorted records")
+    job.expect(job.cat_is_right(job.run("cat")), "cat should give the sorted records")
     job.succeeds(job.run("verify"))
     trial.cloud.set_faults(f"--flip-byte 30% --fault-keys {job.output}")
     cat = job.run("cat")
-    job.expect(cat.exit == 1 or cat.stdout == job.expected["sha256"], "cat gave wrong bytes and exited 0")
+    job.expect(cat.exit == 1 or job.cat_is_right(cat), "cat gave wrong bytes and exited 0")
     job.finish()
 
 

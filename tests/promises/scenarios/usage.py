@@ -19,7 +19,7 @@ def plain(trial: Trial) -> None:
     job.finish()
     started = invocations(trial, job)
     job.expect({i["fate"] for i in started} == {"ok"}, f"no worker should fail: {[i['fate'] for i in started]}")
-    job.expect(job.run("cat").stdout == job.expected["sha256"], "cat should give the sorted records")
+    job.expect(job.cat_is_right(job.run("cat")), "cat should give the sorted records")
     job.succeeds(job.run("verify", f"--input {job.store.address(job.input)}"))
 
 
@@ -42,6 +42,7 @@ def extreme_layouts(trial: Trial) -> None:
 def input_is_one_object(trial: Trial) -> None:
     """Its name is the start of another's, which is not input."""
     dataset = trial.dataset()
+    assert isinstance(dataset, data.Dataset)
     job = trial.job(replace(dataset, files={"a+b é.dat": b"".join(dataset.files.values())}))
     job.source = job.input + "a+b é.dat"
     job.protect({job.source + ".old": bytes(dataset.layout.record_size)})
@@ -98,6 +99,7 @@ def resume_with_other_input(trial: Trial) -> None:
     run.trapped()
     run.kill()
     job.fails(job.run("sort", "--key-offset 3"), "key")
+    assert isinstance(job.data, data.Dataset)
     job.set_input(replace(job.data, files=job.data.files | {"added.dat": trial.rng.randbytes(5000)}))
     job.fails(job.run("sort"), "added.dat")
     job.finish(job.start("sort", "--restart"))

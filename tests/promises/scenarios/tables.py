@@ -1,0 +1,220 @@
+"""Tables, `--unique` and `--keep-together`: the other scenarios once more, and faults that only these have."""
+
+import fnmatch
+import re
+from dataclasses import replace
+
+from .. import rows, table
+from ..data import Ties
+from ..job import Job
+from ..processes import wait_until
+from ..steps import STEPS, alter, before_commit, reaches, stop_at
+from ..table import Storage, Table
+from ..trial import FORMS, MB, SCENARIOS, Trial, in_forms, scenario
+from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, usage, workers  # noqa: F401
+from .store import MILD_MIX
+
+#: The scenarios that make or forge fixed-width bytes themselves.
+FIXED_WIDTH_ONLY = (
+    "tiny",
+    "extreme-layouts",
+    "input-is-one-object",
+    "result-sorted-again-by-another-key",
+    "finished-job-is-final",
+    "resume-with-other-input",
+    "bad-input-costs-nothing",
+    "verify-finds-damage",
+    "*input-replaced*",
+    "worker-misreports-a-result-file",
+    "cat-writes-only-what-it-has-checked",
+    "bill-of-cold-input",
+    "many-files-and-cells",
+)
+QUICK = {
+    "everything-at-once": FORMS,
+    "every-rule-can-fail": ("parquet",),
+    "input-flipped-on-the-way": ("csv-gzip", "parquet"),
+    "shared-input-misread": ("csv",),
+    "intermediates-damaged-between-drivers": ("csv-gzip", "to-parquet"),
+    "part-spoiled-while-the-driver-waits": ("parquet",),
+    "driver-killed-after-outcome": ("to-parquet",),
+    "two-drivers": ("jsonl",),
+    "local-driver-killed": ("csv",),
+}
+
+for _name in list(SCENARIOS):
+    if not any(fnmatch.fnmatch(_name, pattern) for pattern in FIXED_WIDTH_ONLY):
+        in_forms(_name, QUICK.get(_name, ()))
+
+
+def _table(trial: Trial, form: str, keys: str | None = None, ties: Ties | None = None) -> Table:
+    return table.draw(trial.rng, form, int(trial.rng.uniform(30, 45) * MB), keys, ties or Ties())
+
+
+def _spoil(trial: Trial, job: Job, keys: list[str]) -> None:
+    for key in keys:
+        sound = job.store.get(key) or b""
+        flipped = sound[:-1] + bytes(byte ^ 1 for byte in sound[-1:])
+        alter(trial, job, key, trial.rng.choice((None, flipped, sound[: len(sound) // 2])))
+
+
+def _damaged_for_a_while(folder: str, form: str, keys: str | None, ties: Ties) -> None:
+    @scenario(repeats=6, quick=True, needs="spoilt", name=f"{folder}-lost-or-corrupted")
+    def script(trial: Trial) -> None:
+        """Each is damaged as it is stored, until one has been."""
+        job = trial.job(_table(trial, form, keys, ties), trial.options(trial.rng.choice("23")))
+        job.record.damaged = True
+        fault = ("lose-object", "corrupt-object")[trial.seed % 2]
+        trial.cloud.set_faults(f"--{fault} 100% --damage-keys /{folder}/")
+        run = job.start("sort")
+        wait_until(lambda: run.ended() or any(r.get("fault") == fault for r in trial.cloud.requests()))
+        trial.struck["spoilt"] += any(request.get("fault") == fault for request in trial.cloud.requests())
+        trial.cloud.set_faults("")
+        job.finish(run)
+
+
+_damaged_for_a_while("witnesses", "to-parquet", None, Ties())
+_damaged_for_a_while("blanks", "csv", "few", Ties(unique=True))
+
+
+@scenario(repeats=8, needs="altered")
+def witnesses_damaged_between_drivers(trial: Trial) -> None:
+    """They tell a Parquet result's columns, and one column is in the last rows alone."""
+    trial.start_cloud("--link 4MiB")
+    job = trial.job(_table(trial, ("to-parquet", "parquet")[trial.seed % 2]), trial.options(trial.rng.choice("23")))
+    stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", "cuts-")))
+    _spoil(trial, job, job.keys("/witnesses/"))
+    job.finish()
+
+
+@scenario(repeats=9, needs="altered")
+def blanks_damaged_around_the_commit(trial: Trial) -> None:
+    """A blank stands for a file of the result that was left with no records."""
+    dataset = _table(trial, trial.rng.choice(table.FORMS), "few", Ties(True, trial.rng.random() < 0.5))
+    job = trial.job(dataset, trial.options(trial.rng.choice("23")))
+    run = job.start("sort", trap=STEPS[("before-outcome", "after-outcome", "before-manifest")[trial.seed % 3]]())
+    run.trapped()
+    survives = trial.rng.random() < 0.5
+    if not survives:
+        run.kill()
+    _spoil(trial, job, job.keys("/blanks/"))
+    job.finish(run if survives else None)
+
+
+@scenario(repeats=4, needs="altered")
+def blank_stands_for_a_full_file(trial: Trial) -> None:
+    """A file of the result is lost, and a copy of another cell's blank has that cell's name."""
+    job = trial.job(_table(trial, trial.rng.choice(table.FORMS), "few", Ties(unique=True)), trial.options("2"))
+    run = job.start("sort", trap=before_commit())
+    run.trapped()
+    run.kill()
+    trial.cloud.wait_for_workers()
+    part, blank = trial.rng.choice(job.keys("part-")), job.keys("/blanks/")[0]
+    alter(trial, job, part, None)
+    number = part.rpartition("-")[2].partition(".")[0]
+    alter(trial, job, f"{blank.rpartition('/')[0]}/{number}", job.store.get(blank), metadata_of=blank)
+    damage.right_or_refused(job)
+
+
+@scenario(repeats=8, quick=True, needs="altered")
+def spills_damaged_between_drivers(trial: Trial) -> None:
+    """A split's last run vouches for those that it spilled, and those are damaged while it stays."""
+    trial.start_cloud("--link 4MiB")
+    dataset = _table(trial, "csv-gzip")
+    job = trial.job(dataset.recut(50 * MB), trial.options(trial.rng.choice("23")))
+    stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", r"runs-\d+/\d+-\d+$", "cuts-")))
+    _spoil(trial, job, job.keys(r"/runs-\d+/\d+-\d+$"))
+    job.finish()
+
+
+@scenario(repeats=2, quick=True)
+def gzip_file_outlasts_a_worker(trial: Trial) -> None:
+    """The link is far slower than the planner assumes, so this shows only once a worker has run out of time."""
+    trial.start_cloud(f"--link 1MiB --timeout {(3, 6)[trial.seed % 2]}s")
+    job = trial.job(_table(trial, "csv-gzip").recut(50 * MB), "--workers 4")
+    [name] = job.data.files
+    command = job.run("sort", "--patience 20s")
+    job.fails(command, re.escape(name), "time", "divide|split|smaller")
+    job.expect(job.snapshot().manifest is None, "there should be no manifest")
+
+
+def _malformed(trial: Trial, storage: Storage, files: int) -> tuple[Job, str, int]:
+    """A job whose input has one bad row, far from any file's start. Gives that row's file and line too."""
+    dataset = _table(trial, "csv")
+    cuts = [len(dataset.rows) * number // files for number in range(files + 1)]
+    dataset = replace(dataset, storage=storage, cuts=cuts, by="user", to_parquet=trial.rng.random() < 0.3)
+    number = trial.rng.randrange(files)
+    place = trial.rng.randrange((cuts[number] + cuts[number + 1]) // 2, cuts[number + 1])
+    bad = {
+        "csv": (b"1,2,3", b'1,2,,a"b,4,c', b"1,guest,,a,4,c"),
+        "jsonl": (b'{"user": 1,, "ts": null}', b'{"user": NaN}', b'{"user": "guest"}'),
+    }[storage.format]
+    job, name = trial.job(dataset), list(dataset.files)[number]
+    before = dataset.text(dataset.rows[cuts[number] : place])
+    after = dataset.text(dataset.rows[place : cuts[number + 1]]).removeprefix(dataset.text([]))
+    job.protect({job.input + name: rows.compress(before + trial.rng.choice(bad) + b"\n" + after, storage.codec)})
+    return job, name, before.count(b"\n") + 1
+
+
+@scenario(repeats=12, quick=True)
+def malformed_row_under_faults(trial: Trial) -> None:
+    """No fault may hide the row, or move it. Once it is put right, a restart succeeds."""
+    trial.start_cloud("--kill 10% --invoke-twice 20%")
+    storage = Storage(("csv", "jsonl")[trial.seed % 2], ("none", "gzip", "none", "zstd")[trial.seed // 2 % 4])
+    job, name, line = _malformed(trial, storage, trial.rng.choice((1, 1, 12)))
+    trial.cloud.set_faults(MILD_MIX)
+    job.fails(job.run("sort"), re.escape(name), rf"line {line}\b")
+    job.expect(job.snapshot().manifest is None, "there should be no manifest")
+    job.set_input(job.data)
+    job.finish(job.start("sort", "--restart"))
+
+
+@scenario(repeats=6)
+def compressed_or_parquet_file_is_cut(trial: Trial) -> None:
+    """As after an upload that stopped early. Its checksum in the store is right."""
+    dataset = _table(trial, "csv-gzip")
+    storage = (Storage("csv", "gzip"), Storage("jsonl", "zstd"), Storage("parquet", "snappy", group_rows=1000))
+    job = trial.job(replace(dataset, storage=storage[trial.seed % 3]).recut(3 * MB))
+    name, sound = trial.rng.choice(list(job.data.files.items()))
+    job.protect({job.input + name: sound[: -trial.rng.choice((1, 100))]})
+    job.fails(job.run("sort"), re.escape(name))
+    job.expect(job.snapshot().manifest is None, "there should be no manifest")
+
+
+@scenario(repeats=10, needs="flip-byte")
+def table_misread_by_the_driver(trial: Trial) -> None:
+    """Flips strike from the start, so the samples that fix the format and the keys' types may be wrong too."""
+    job = trial.job(_table(trial, table.FORMS[trial.seed % len(table.FORMS)]))
+    job.record.damaged = True
+    trial.cloud.set_faults(f"--flip-byte 100% --fault-keys {job.input}")
+    run = job.start("sort")
+    wait_until(lambda: run.ended() or any(r.get("fault") == "flip-byte" for r in trial.cloud.requests()))
+    trial.cloud.set_faults("")
+    job.finish(run)
+
+
+@scenario(repeats=5)
+def table_replaced_mid_job(trial: Trial) -> None:
+    """A file gets other rows after the first run. If all of it was read already, the old result is right."""
+    trial.start_cloud("--link 2MiB")
+    dataset = _table(trial, table.FORMS[trial.seed % len(table.FORMS)])
+    job = trial.job(dataset, "--workers 2 --file-size 3MB")
+    changed = replace(dataset, rows=[row | {"url": "changed"} for row in dataset.rows])
+    run = job.start("sort")
+    reaches(job, run, "runs-")
+    job.protect({job.input + name: contents for name, contents in changed.files.items()})
+    if (command := run.wait()).exit == 0:
+        job.settle()
+        return
+    job.fails(command, "changed", "|".join(map(re.escape, dataset.files)))
+    job.set_input(changed)
+    job.finish(job.start("sort", "--restart"))
+
+
+@scenario(repeats=3)
+def resume_with_other_keys_or_ties(trial: Trial) -> None:
+    job = trial.job(replace(_table(trial, "csv"), by="user"), trial.options("3"))
+    stop_at(trial, job, "runs-")
+    for other in ("--by user:desc", "--by user:text", "--unique", "--keep-together", "--to parquet", "--compress gzip"):
+        job.fails(job.run("sort", other), "different job")
+    job.finish()

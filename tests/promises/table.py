@@ -1,0 +1,185 @@
+"""A table as input, and what a plain stable sort of its rows makes of it."""
+
+import hashlib
+import itertools
+import random
+import re
+import zlib
+from collections import Counter
+from dataclasses import dataclass, replace
+from functools import cached_property
+from operator import itemgetter
+
+import pyarrow as pa
+
+from . import rows as encoding
+from .data import AWKWARD_NAMES, KEY_SHAPES, Ties, totals
+from .record import Json
+from .rows import Row
+
+FORMS = ("csv", "csv-gzip", "jsonl", "to-parquet", "parquet")
+KEY_TYPES = {"user": "number", "ts": "timestamp", "url": "text"}
+ORDERS = ("user", "user:desc", "user,ts:desc", "ts", "url:desc", "url,user")
+
+_CSV_RECORD = re.compile(rb'((?:[^"\n]++|"[^"]*+")*+)\n')
+
+
+@dataclass(frozen=True)
+class Storage:
+    """How the input's files are written. `group_rows` is the size of Parquet's row groups."""
+
+    format: str
+    codec: str = "none"
+    line_ending: bytes = b"\n"
+    group_rows: int = 0
+
+
+@dataclass(frozen=True)
+class Table:
+    """Rows in input order, divided among files at `cuts`. `by` is as for `--by`, without types."""
+
+    rows: list[Row]
+    cuts: list[int]
+    storage: Storage
+    by: str
+    to_parquet: bool
+    ties: Ties
+
+    @property
+    def description(self) -> str:
+        return f"{len(self.rows)} rows, {len(self.files)} files, {self.storage}, {self.options}"
+
+    @property
+    def options(self) -> dict[str, str]:
+        return {"--by": self.by} | ({"--to": "parquet"} if self.to_parquet else {})
+
+    @property
+    def output(self) -> str:
+        return "parquet" if self.to_parquet else self.storage.format
+
+    @property
+    def claims(self) -> Json:
+        """What the manifest must say of the table."""
+        keys = [{"name": name, "type": KEY_TYPES[name], "descending": descending} for name, descending in self._keys]
+        compression = "zstd" if self.output == "parquet" else self.storage.codec
+        return {"format": self.storage.format, "keys": keys, "output": self.output, "compression": compression}
+
+    @cached_property
+    def files(self) -> dict[str, bytes]:
+        stems = itertools.cycle(AWKWARD_NAMES)
+        suffix = "" if self.storage.format == "parquet" else {"gzip": ".gz", "zstd": ".zst"}.get(self.storage.codec, "")
+        names = sorted((f"{next(stems)}{n}.{self.storage.format}{suffix}" for n in self.cuts[1:]), key=str.encode)
+        spans = itertools.pairwise(self.cuts)
+        return {name: self._file(self.rows[start:end]) for name, (start, end) in zip(names, spans, strict=True)}
+
+    def recut(self, file_bytes: int) -> "Table":
+        """The same rows, in files that hold about that much text."""
+        return replace(self, cuts=[*range(0, len(self.rows), file_bytes // encoding.ROW_BYTES), len(self.rows)])
+
+    def text(self, rows: list[Row]) -> bytes:
+        """A file of text that holds those rows, before any compression."""
+        ending = self.storage.line_ending
+        return self._header(ending) + b"".join(self._line(row) + ending for row in rows)
+
+    def expected(self) -> Json:
+        kept, dropped = ([self._record(row) for row in rows] for rows in self._sorted)
+        text = b"".join(record + b"\n" for record in kept)
+        expected = self._totals(kept) | {"sha256": hashlib.sha256(text).hexdigest(), "sum": totals(kept)["checksum"]}
+        if self.output != "parquet":
+            expected["cat"] = hashlib.sha256(self._header(b"\n") + text).hexdigest()
+        return expected | ({"dropped": self._totals(dropped)} if self.ties.unique else {})
+
+    def read(self, file: bytes) -> tuple[bytes, Json]:
+        """The rows of a file of the result, as `expected` hashes them, and a summary of it."""
+        try:
+            records = self._records(file)
+        except (ValueError, OSError, pa.ArrowException) as error:
+            return b"", {"bytes": len(file), "records": 0, "sum": "0", "unreadable": str(error)}
+        summary = self._totals(records) | {"bytes": len(file), "crc32": zlib.crc32(file)}
+        summary["sum"] = totals(records)["checksum"]
+        if records and (first := self._rows.get(records[0])) and (last := self._rows.get(records[-1])):
+            summary |= {"first_values": self._values(first), "last_values": self._values(last)}
+            lead = self._keys[0][0]
+            summary |= {"starts": first[lead], "ends": last[lead], "ending_bytes": self._lead_bytes[last[lead]]}
+        return b"".join(record + b"\n" for record in records), summary
+
+    @cached_property
+    def _keys(self) -> list[tuple[str, bool]]:
+        return [(key.removesuffix(":desc"), key.endswith(":desc")) for key in self.by.split(",")]
+
+    @cached_property
+    def _sorted(self) -> tuple[list[Row], list[Row]]:
+        """The rows that are kept, in order, and those that are dropped. Python's sort is stable, even in reverse."""
+        rows = self.rows
+        for name, descending in reversed(self._keys):
+            known = sorted((row for row in rows if row[name] is not None), key=itemgetter(name), reverse=descending)
+            rows = known + [row for row in rows if row[name] is None]
+        if not self.ties.unique:
+            return rows, []
+        groups = [list(group) for _, group in itertools.groupby(rows, itemgetter(*(name for name, _ in self._keys)))]
+        return [group[0] for group in groups], [row for group in groups for row in group[1:]]
+
+    @cached_property
+    def _rows(self) -> dict[bytes, Row]:
+        return {self._record(row): row for row in self.rows}
+
+    @cached_property
+    def _lead_bytes(self) -> Counter[object]:
+        """For each value of the first key, the size of its rows in the input."""
+        sizes = Counter[object]()
+        for record, row in self._rows.items():
+            sizes[row[self._keys[0][0]]] += len(record)
+        return sizes
+
+    def _values(self, row: Row) -> list[str | None]:
+        """A row's key as the manifest writes it."""
+        written = row | {"ts": row["ts"] and encoding.in_utc(row["ts"])}
+        return [None if written[name] is None else str(written[name]) for name, _ in self._keys]
+
+    def _totals(self, records: list[bytes]) -> Json:
+        """Parquet's checksum is of the product's own form of a row, so only the rows themselves can be judged."""
+        return {"records": len(records)} if self.output == "parquet" else totals(records)
+
+    def _header(self, line_ending: bytes) -> bytes:
+        return encoding.CSV_HEADER + line_ending if self.storage.format == "csv" else b""
+
+    def _line(self, row: Row) -> bytes:
+        return encoding.csv_record(row) if self.storage.format == "csv" else encoding.json_record(row)
+
+    def _record(self, row: Row) -> bytes:
+        """What must be kept of a row: its bytes in text, and its values in Parquet."""
+        if self.output != "parquet":
+            return self._line(row)
+        columns = encoding.CSV_COLUMNS if self.storage.format == "csv" else encoding.TYPES
+        return repr([row.get(name) for name in columns]).encode()
+
+    def _file(self, rows: list[Row]) -> bytes:
+        storage = self.storage
+        if storage.format == "parquet":
+            return encoding.parquet_file(rows, storage.codec, storage.group_rows)
+        return encoding.compress(self.text(rows), storage.codec)
+
+    def _records(self, file: bytes) -> list[bytes]:
+        if self.output == "parquet":
+            return [self._record(row) for row in encoding.parquet_rows(file)]
+        text, header = encoding.decompress(file, self.storage.codec), self._header(b"\n")
+        records = _CSV_RECORD.findall(text, len(header)) if header else text.split(b"\n")[:-1]
+        if header + b"".join(record + b"\n" for record in records) != text:
+            raise ValueError("it lacks its header, or ends inside a row")
+        return records
+
+
+def draw(rng: random.Random, form: str, size_bytes: int, keys: str | None, ties: Ties) -> Table:
+    """`csv` is one file that many splits share, and the files of `csv-gzip` are too large for one run each."""
+    ending, codec = rng.choice((b"\n", b"\r\n")), rng.choice(("none", "gzip", "zstd"))
+    group_rows = rng.choice((1_000, 20_000, 1_000_000))
+    storage, files = {
+        "csv": (Storage("csv", "none", ending), 1),
+        "csv-gzip": (Storage("csv", "gzip", ending), 2),
+        "jsonl": (Storage("jsonl", codec, ending), rng.choice((1, 7, 40))),
+        "to-parquet": (Storage(rng.choice(("csv", "jsonl")), codec, ending), rng.choice((3, 15))),
+        "parquet": (Storage("parquet", rng.choice(("snappy", codec)), group_rows=group_rows), rng.choice((1, 3, 15))),
+    }[form]
+    rows = encoding.draw_rows(rng, size_bytes // encoding.ROW_BYTES, keys or rng.choice(KEY_SHAPES))
+    cuts = [0, *sorted(rng.sample(range(1, len(rows)), files - 1)), len(rows)]
+    return Table(rows, cuts, storage, rng.choice(ORDERS), form == "to-parquet", ties)
