@@ -1,6 +1,8 @@
 """One job's share of the request and invocation logs, indexed for the judge's questions."""
 
 import bisect
+import itertools
+import math
 import re
 from collections import defaultdict
 from dataclasses import dataclass
@@ -15,6 +17,8 @@ OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "witness": "/witnesses/", "blank":
 SESSION = re.compile(r"/_job/\d+\.session-")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 INPUT_LIST = re.compile(r"/_job/input-[0-9a-f]+\.list$")
+#: A worker that is silent for this long no longer counts against `--workers`.
+SILENCE_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -112,7 +116,14 @@ class History:
         A worker that is frozen after that cannot be told from one whose reply was swallowed. Nor can one whose
         duplicate has taken its record be told from that duplicate.
         """
-        return min(self._own_end(it) for it in (invocation, *self._record_owners(invocation)))
+        ends = (self._own_end(it) for it in (invocation, *self._record_owners(invocation)))
+        return min(*ends, self._given_up(invocation))
+
+    def _given_up(self, invocation: Json) -> float:
+        """When it had been silent for so long that it counts as gone."""
+        records = (c.request["at"] for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
+        gaps = itertools.pairwise((invocation["start"], *records, invocation["end"]))
+        return next((last + SILENCE_SECONDS for last, then in gaps if then - last > SILENCE_SECONDS), math.inf)
 
     def _record_owners(self, invocation: Json) -> list[Json]:
         name = self.record.output + (invocation["request"].get("lease") or {}).get("name", "")

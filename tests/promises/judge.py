@@ -7,7 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ATTEMPT, CELL, INPUT_LIST, PART, SESSION, Change, History
+from .history import ATTEMPT, CELL, INPUT_LIST, OCCASIONAL, PART, SESSION, Change, History
 from .job import ending, leftovers
 from .meter import metered, reported
 from .record import Json, Record
@@ -339,7 +339,7 @@ def workers_stay_within_their_memory(record: Record, history: History) -> Iterat
 
 @rule
 def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
-    """A zombie that is killed cannot remove its own late write, so that may stay until `clean`."""
+    """A late write may stay until `clean` if its worker was killed, or if another try of it had already succeeded."""
     decided = history.earliest_write(r"\.outcome\.json$") or 0.0
     orphans = {
         change.key
@@ -348,6 +348,11 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
         and invocation["fate"] not in ("ok", "error")
         and change.request["at"] > decided
     }
+    writes = history.stored(CELL) + history.stored(OCCASIONAL["spill"])
+    for late in (write for write in writes if write.request.get("fault") == "stall" and write.request["at"] > decided):
+        tries = (write.request for write in writes if write.key == late.key)
+        if any(it["worker"] == late.request["worker"] and late.request["began"] < it["began"] for it in tries):
+            orphans.add(late.key)
     for snapshot in record.snapshots:
         if snapshot.moment in ("settled", "cleaned"):
             excused = orphans if snapshot.moment == "settled" else set()
