@@ -50,6 +50,17 @@ fn a_malformed_last_row() {
     }
 }
 
+/// A split that starts among the spaces finds the record's end after one that starts among the digits
+/// does, so the ends of the split between them cross.
+#[test]
+fn a_malformed_record_whose_neighbours_disagree_on_its_end() {
+    let [spaces, digits] = [" ", "1"].map(|filler| filler.repeat(1_000_000));
+    let last = format!(r#"{{"b":[{spaces}"{digits}}} {{"]}}{{": {{}}}} "#);
+    let (text, line) = ending_with(Format::Jsonl, &last);
+    let options = "--by amount --workers 16 --worker-link 64KiB";
+    assert_refused(&[("bad", &text)], options, &["in/bad", &line, "JSON"]);
+}
+
 #[test]
 fn a_value_that_does_not_fit_its_key() {
     let (text, line) = ending_with(Format::Csv, "1,n/a,a,03/04/2026,b\n");
