@@ -9,6 +9,7 @@ import argparse
 import gzip
 import io
 import json
+import math
 import random
 import tempfile
 import time
@@ -30,9 +31,12 @@ from rig.product import Json, Skysort
 
 CLOUD = "--memory 128MiB --concurrency 32 --kill 5%"
 THREADS = 12
-BATCH_BYTES = 2**23
+UPLOADS = 4
+BATCH_BYTES = 2**24
 # The rows of each file are numbered from a multiple of this.
 FILE_ROWS = 10**10
+# The size of these rows as Parquet over their size in memory, a little less than was measured.
+PARQUET_RATIO = 0.85
 ROW_LIKE_LINE = b"\n1,2,3,x"
 
 
@@ -46,6 +50,10 @@ class Case:
     """Of --gigabytes."""
     options: str = ""
 
+    @property
+    def batch_rows(self) -> int:
+        return BATCH_BYTES // self.note_bytes
+
 
 CASES = {
     "csv": Case("csv", files=40),
@@ -53,7 +61,7 @@ CASES = {
     "parquet": Case("parquet", files=40),
     "csv-to-parquet": Case("csv", files=40, options="--to parquet"),
     # pyarrow writes no row group of more than 64 Mi rows, so these are longer.
-    "one-row-group": Case("parquet", note_bytes=160),
+    "one-row-group": Case("parquet", note_bytes=200),
     "one-csv": Case("csv", note_bytes=400, line_breaks=True),
     # Of 10 GB, that is 20 times a worker's memory.
     "one-gzip": Case("jsonl.gz", share=0.27),
@@ -64,7 +72,7 @@ CASES = {
 
 def draw(case: Case, first: int, seed: int) -> Any:
     """A batch of rows. Their notes are random letters, so that files are as large as their content."""
-    dice, rows = np.random.default_rng([seed, first]), BATCH_BYTES // case.note_bytes
+    dice, rows = np.random.default_rng([seed, first]), case.batch_rows
     letters = dice.integers(ord("]"), ord("}"), (rows, case.note_bytes), np.uint8)
     if case.line_breaks:
         half = case.note_bytes // 2
@@ -101,22 +109,24 @@ def as_text(case: Case, table: Any, is_first: bool) -> bytes:
 
 
 def write_file(case: Case, path: Path, size: float, first: int, seed: int) -> Counter[str]:
-    """Writes a file of about `size` bytes. Parquet has one row group."""
-    written: Counter[str] = Counter()
-    batches: list[Any] = []
-    with path.open("wb") as file:
-        while file.tell() + sum(batch.nbytes for batch in batches) < size:
-            batch = draw(case, first + written["rows"], seed)
-            if case.extension == "parquet":
-                batches.append(batch)
-            else:
-                file.write(as_text(case, batch, is_first=not written))
-            written += totals(batch)
-        if batches:
-            table = pa.concat_tables(batches)
-            pages = {"write_batch_size": max(1, 2**16 // case.note_bytes)}
-            pyarrow.parquet.write_table(table, file, row_group_size=len(table), **pages)
-    return written
+    """Writes a file of about `size` bytes, or a little more. Parquet has one row group."""
+
+    def make(number: int) -> tuple[Any, Counter[str]]:
+        batch = draw(case, first + number * case.batch_rows, seed)
+        return batch if case.extension == "parquet" else as_text(case, batch, number == 0), totals(batch)
+
+    sample, _ = make(0)
+    count = math.ceil(size / (sample.nbytes * PARQUET_RATIO if case.extension == "parquet" else len(sample)))
+    with ThreadPoolExecutor(THREADS) as pool:
+        pieces, sums = zip(*pool.map(make, range(count)), strict=True)
+    if case.extension == "parquet":
+        table = pa.concat_tables(pieces)
+        pages = {"write_batch_size": max(1, 2**16 // case.note_bytes)}
+        pyarrow.parquet.write_table(table, path, row_group_size=len(table), **pages)
+    else:
+        with path.open("wb") as file:
+            file.writelines(pieces)
+    return sum(sums, Counter())
 
 
 def read_file(name: str, content: bytes) -> Any:
@@ -173,7 +183,7 @@ def run(client: Skysort, case: Case, gigabytes: float, seed: int) -> Json:
         path.unlink()
         return written
 
-    with ThreadPoolExecutor(THREADS) as pool:
+    with ThreadPoolExecutor(UPLOADS) as pool:
         expected: Counter[str] = sum(pool.map(store, range(case.files)), Counter())
     start = time.time()
     job = client.run(f"sort s3://bench/in/ s3://bench/out/ --by user_id,minute:desc --workers 32 {case.options}")

@@ -174,13 +174,14 @@ def many_types(rows):
         ("text", {"use_dictionary": False, "column_encoding": {"text": "DELTA_BYTE_ARRAY"}}),
     ],
 )
-def test_parquet_keeps_every_value_and_logical_type(sort, raw, key, options):
+def test_parquet_keeps_every_value_and_logical_type(skysort, isolated, sort, raw, key, options):
     for number, part in enumerate(thirds(many_types(3000))):
         pq.write_table(part, raw / f"{number}.parquet", **options)
     source = read_parquet(sorted(raw.iterdir()))
     files = sort("--by", f"{key}:desc")
 
     assert read_parquet(files).equals(source.sort_by([(key, "descending")]))
+    assert skysort(isolated, "cat", Path(files[0]).parent).stdout.count("\n") == len(source)
     logical_types = lambda file: [(it.path, str(it.logical_type)) for it in pq.ParquetFile(file).schema]  # noqa: E731
     assert logical_types(files[0]) == logical_types(raw / "0.parquet")
     assert query(f"FROM read_parquet({files})").schema == query(f"FROM '{raw}/0.parquet'").schema
@@ -202,6 +203,44 @@ def test_parquet_files_may_differ_in_order_unit_and_added_columns(sort, raw):
         {"ts": moment(3), "page": None, "ab": None},
         {"ts": moment(4), "page": {"id": 1, "title": None}, "ab": None},
     ]
+
+
+@pytest.mark.parametrize("int96", [False, True])
+def test_cat_changes_no_value_of_parquet(skysort, isolated, raw, tmp_path, int96):
+    ends = [datetime.datetime.min, datetime.datetime.max]
+    instants = pa.timestamp("us", "Europe/Paris")
+    columns = {
+        "at": pa.array(ends, instants),
+        "nested": pa.array([[end] for end in ends], pa.list_(instants)),
+        "ratio": [float("nan"), float("-inf")],
+        "counts": pa.array([[(1, 2), (3, 4)], None], pa.map_(pa.int8(), pa.int8())),
+        "kind": pa.array(["a", "b"], pa.dictionary(pa.int8(), pa.string())),
+        "bytes": [b"\xff", b""],
+    }
+    pq.write_table(pa.table(columns), raw / "a.parquet", use_deprecated_int96_timestamps=int96)
+    skysort(isolated, "sort", raw, tmp_path / "sorted", "--by", "at")
+    lines = skysort(isolated, "cat", tmp_path / "sorted").stdout.splitlines()
+
+    first, last = "0001-01-01T00:00:00Z", "9999-12-31T23:59:59.999999Z"
+    assert [list(json.loads(line).values()) for line in lines] == [
+        [first, [first], "NaN", [{"key": 1, "value": 2}, {"key": 3, "value": 4}], "a", "ff"],
+        [last, [last], "-inf", None, "b", ""],
+    ]
+
+
+@pytest.mark.parametrize(
+    ("values", "key"),
+    [
+        (pa.array([None, "", "a"]), '""'),
+        (pa.array([None, True, False]), "true"),
+        (pa.array([b"ff", b"\xff", b""]), "ff"),
+        (pa.array([uuid.UUID(int=number).bytes for number in range(3)], pa.uuid()), str(uuid.UUID(int=1))),
+    ],
+)
+def test_cat_finds_a_key_of_any_type(skysort, isolated, raw, tmp_path, values, key):
+    pq.write_table(pa.table({"key": values, "row": range(3)}), raw / "a.parquet")
+    skysort(isolated, "sort", raw, tmp_path / "sorted", "--by", "key:desc")
+    assert json.loads(skysort(isolated, "cat", tmp_path / "sorted", "--key", key).stdout)["row"] == 1
 
 
 def test_a_false_claim_of_order_is_not_trusted(sort, raw):

@@ -1,10 +1,11 @@
 //! `skysort cat`.
 
+mod key;
+
 use std::io::BufWriter;
 
 use clap::Args;
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::table::{Key, key};
 use skysort_engine::{Error, ErrorKind, KeyBounds};
 
 use crate::job::Job;
@@ -59,11 +60,7 @@ fn bounds(
     through: Option<&str>,
 ) -> Result<KeyBounds, Error> {
     let encode = |written: Option<&str>| {
-        let encoded = match (written, &manifest.table) {
-            (None, _) => Ok(Vec::new()),
-            (Some(written), Some(table)) => table_key(&table.keys, written),
-            (Some(written), None) => fixed_key(manifest.layout.key_size(), written),
-        };
+        let encoded = written.map_or(Ok(Vec::new()), |written| key::encode(manifest, written));
         encoded.map_err(|why| ErrorKind::Usage.error(why))
     };
     let bounds = KeyBounds {
@@ -75,31 +72,4 @@ fn bounds(
         return Err(ErrorKind::Usage.error(why));
     }
     Ok(bounds)
-}
-
-fn table_key(keys: &[Key], written: &str) -> Result<Vec<u8>, String> {
-    let mut reader = csv::ReaderBuilder::new()
-        .has_headers(false)
-        .from_reader(written.as_bytes());
-    let record = reader.records().next();
-    let record = record.unwrap_or_else(|| Ok(vec![""].into()));
-    let record = record.map_err(|error| error.to_string())?;
-    let values = record
-        .iter()
-        .map(|value| Some(value).filter(|it| !it.is_empty()));
-    key::encode(keys, &Vec::from_iter(values))
-}
-
-fn fixed_key(key_size: usize, written: &str) -> Result<Vec<u8>, String> {
-    let start = match written.strip_prefix("0x") {
-        Some(digits) => hex::decode(digits)
-            .map_err(|_| format!("{written:?} is not 0x and pairs of hexadecimal digits"))?,
-        None => written.into(),
-    };
-    match start.len() <= key_size {
-        true => Ok(start),
-        false => Err(format!(
-            "{written:?} is longer than this result's keys, which have {key_size} bytes"
-        )),
-    }
 }

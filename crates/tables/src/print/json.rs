@@ -3,20 +3,21 @@
 use std::io::{BufReader, Write};
 use std::sync::Arc;
 
-use arrow_array::cast::AsArray;
-use arrow_array::types::{Float32Type, Float64Type};
-use arrow_array::{Array, BooleanArray};
-use arrow_json::writer::{
-    Encoder, EncoderFactory, EncoderOptions, LineDelimited, NullableEncoder, WriterBuilder,
-};
-use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
+use arrow_array::BooleanArray;
+use arrow_json::writer::{LineDelimited, WriterBuilder};
+use arrow_schema::ArrowError;
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReaderBuilder, RowSelection};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
+};
+use parquet::basic::Type as Physical;
 use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
-use skysort_core::table::{Key, KeyType, key};
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 use super::Reader;
+use super::values::{Encoders, INT96_ID};
 use crate::{Error, File};
 
 /// Few enough that the largest rows fit in memory.
@@ -42,7 +43,13 @@ fn write(
     selection: Vec<bool>,
     out: &mut impl Write,
 ) -> Result<(), ArrowError> {
-    let batches = ParquetRecordBatchReaderBuilder::try_new(Chunks(Arc::clone(file)))?
+    let chunks = Chunks(Arc::clone(file));
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&chunks)?;
+    let schema = int96_as_bytes(&footer.file_metadata().schema_descr().root_schema_ptr())?;
+    let options = ArrowReaderOptions::new()
+        .with_parquet_schema(Arc::new(SchemaDescriptor::new(schema)))
+        .with_skip_arrow_metadata(true);
+    let batches = ParquetRecordBatchReaderBuilder::try_new_with_options(chunks, options)?
         .with_row_selection(RowSelection::from_filters(&[BooleanArray::from(selection)]))
         .with_batch_size(BATCH_ROWS)
         .build()?;
@@ -54,6 +61,29 @@ fn write(
         writer.write(&batch?)?;
     }
     writer.finish()
+}
+
+/// `field`, with each INT96 as 12 bytes, which are stored alike. Arrow would read one as 64 bits of
+/// nanoseconds, which overflow outside the years 1677 to 2262.
+fn int96_as_bytes(field: &TypePtr) -> Result<TypePtr, ParquetError> {
+    let changed = match field.as_ref() {
+        Type::GroupType { basic_info, fields } => Type::GroupType {
+            basic_info: basic_info.clone(),
+            fields: fields
+                .iter()
+                .map(int96_as_bytes)
+                .collect::<Result<_, _>>()?,
+        },
+        leaf if leaf.get_physical_type() == Physical::INT96 => {
+            Type::primitive_type_builder(leaf.name(), Physical::FIXED_LEN_BYTE_ARRAY)
+                .with_length(12)
+                .with_repetition(leaf.get_basic_info().repetition())
+                .with_id(Some(INT96_ID))
+                .build()?
+        }
+        leaf => leaf.clone(),
+    };
+    Ok(Arc::new(changed))
 }
 
 /// A file as the Parquet reader takes it.
@@ -75,68 +105,4 @@ impl ChunkReader for Chunks {
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
         Ok(self.0.read(start..start + length as u64)?)
     }
-}
-
-/// Encoders for what Arrow's own would refuse or change: timestamps in a named zone, which are
-/// written in UTC, and floats that are not finite, which are written as strings.
-#[derive(Debug)]
-struct Encoders;
-
-impl EncoderFactory for Encoders {
-    fn make_default_encoder<'a>(
-        &self,
-        _field: &'a FieldRef,
-        array: &'a dyn Array,
-        _options: &'a EncoderOptions,
-    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        let text: Box<dyn Fn(usize) -> String + 'a> = match array.data_type() {
-            DataType::Float32 => {
-                Box::new(|row| float(array.as_primitive::<Float32Type>().value(row)))
-            }
-            DataType::Float64 => {
-                Box::new(|row| float(array.as_primitive::<Float64Type>().value(row)))
-            }
-            &DataType::Timestamp(unit, Some(_)) => {
-                let data = array.to_data();
-                Box::new(move |row| instant(data.buffer::<i64>(0)[row], unit))
-            }
-            _ => return Ok(None),
-        };
-        let encoder = Box::new(Text(text));
-        Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
-    }
-}
-
-/// The JSON of each row of an array.
-struct Text<'a>(Box<dyn Fn(usize) -> String + 'a>);
-
-impl Encoder for Text<'_> {
-    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
-        out.extend_from_slice(self.0(row).as_bytes());
-    }
-}
-
-fn float(value: impl Into<f64> + Copy + std::fmt::Debug) -> String {
-    match value.into().is_finite() {
-        true => format!("{value:?}"),
-        false => format!("\"{value:?}\""),
-    }
-}
-
-/// It is spelt as in the manifest.
-fn instant(value: i64, unit: TimeUnit) -> String {
-    let nanoseconds = match unit {
-        TimeUnit::Second => 1_000_000_000,
-        TimeUnit::Millisecond => 1_000_000,
-        TimeUnit::Microsecond => 1_000,
-        TimeUnit::Nanosecond => 1,
-    };
-    let column = Key {
-        name: String::new(),
-        key_type: KeyType::Timestamp,
-        descending: false,
-    };
-    let mut encoded = Vec::new();
-    key::instant(i128::from(value) * nanoseconds, false, &mut encoded);
-    serde_json::json!(key::decode(&[column], &encoded)[0]).to_string()
 }

@@ -50,12 +50,12 @@ fn a_malformed_last_row() {
     }
 }
 
-/// A split that starts among the spaces finds the record's end after one that starts among the digits
+/// A split that starts among the letters finds the record's end after one that starts among the digits
 /// does, so the ends of the split between them cross.
 #[test]
 fn a_malformed_record_whose_neighbours_disagree_on_its_end() {
-    let [spaces, digits] = [" ", "1"].map(|filler| filler.repeat(1_000_000));
-    let last = format!(r#"{{"b":[{spaces}"{digits}}} {{"]}}{{": {{}}}} "#);
+    let [letters, digits] = ["b", "1"].map(|filler| filler.repeat(1_000_000));
+    let last = format!(r#"{{"{letters}":["{digits}}} {{"]}}{{": {{}}}} "#);
     let (text, line) = ending_with(Format::Jsonl, &last);
     let options = "--by amount --workers 16 --worker-link 64KiB";
     assert_refused(&[("bad", &text)], options, &["in/bad", &line, "JSON"]);

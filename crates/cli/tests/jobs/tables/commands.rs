@@ -1,6 +1,7 @@
 //! What `sort`, `gen`, `verify` and `cat` say and do about tables.
 
 use serde_json::Value;
+use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{Compression, Format};
 
 use super::files::{self, COMPRESSIONS, FORMATS};
@@ -113,6 +114,24 @@ fn verify_finds_a_changed_result_and_a_changed_input() {
         let ran = world.run("verify out --json").fails(1, &[path]);
         assert_eq!(ran.json()["error"]["kind"], "damaged");
     }
+}
+
+#[test]
+fn verify_finds_an_order_or_a_uniqueness_that_the_manifest_only_claims() {
+    let claim = |world: &World, change: &dyn Fn(&mut Manifest)| {
+        let mut manifest = world.manifest("out");
+        change(&mut manifest);
+        world.put("out/_manifest.json", &manifest.encode());
+        world.run("verify out").fails(1, &["out of order"]);
+    };
+    let [records, unique, reversed] = [(); 3].map(|()| World::local());
+    records.input(1000);
+    records.run("sort in out --keep-together").ok();
+    claim(&records, &|manifest| manifest.ties.unique = true);
+    sort(&unique, Format::Parquet, "");
+    claim(&unique, &|manifest| manifest.ties.unique = true);
+    sort(&reversed, Format::Csv, "");
+    claim(&reversed, &|manifest| manifest.table.as_mut().unwrap().keys[1].descending = false);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use skysort_core::table::{Compression, Format};
 use super::files::{self, COMPRESSIONS, FORMATS, assert_rows};
 use super::rows::{self, Column, Key, Row, Shape};
 use crate::data::seeded;
-use crate::world::{Ran, World};
+use crate::world::{self, DATA, Ran, World};
 
 /// The least memory, and a link so slow that a few megabytes are worth dividing.
 pub const SMALL_CELLS: &str = "--memory 64MiB --worker-link 256KiB";
@@ -189,6 +189,22 @@ fn files_end_where_the_first_key_changes() {
             assert_ne!(pair[0].last().unwrap().amount, pair[1][0].amount);
         }
     }
+}
+
+#[test]
+fn fixed_width_records_can_be_made_unique_and_kept_together_too() {
+    let world = World::local();
+    let sorted = world.input(20_000);
+    let mut records: Vec<_> = sorted.chunks(DATA.record_size).collect();
+    let options = format!("--file-size 200KB {}", world::SMALL_CELLS);
+
+    world.run(&format!("sort in whole --keep-together {options}")).ok();
+    world.assert_result("whole", &sorted);
+    world.run(&format!("sort in out --unique {options}")).ok();
+    records.dedup_by_key(|record| &record[..DATA.key_size]);
+    let manifest = world.assert_result("out", &records.concat());
+    assert_eq!(manifest.dropped.unwrap().records, 20_000 - manifest.records);
+    world.run("verify out --input in").ok();
 }
 
 #[test]

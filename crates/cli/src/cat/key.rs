@@ -1,0 +1,90 @@
+//! Reading a key that the user has typed.
+
+use skysort_core::formats::manifest::Manifest;
+use skysort_core::table::{Column, Key, KeyType, key};
+
+/// The bytes that the keys of the result start with, if they are the one that is `written`.
+pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
+    match &manifest.table {
+        Some(table) => of_table(&table.keys, &manifest.schema, written),
+        None => of_records(manifest.layout.key_size(), written),
+    }
+}
+
+fn of_records(key_size: usize, written: &str) -> Result<Vec<u8>, String> {
+    let start = match written.strip_prefix("0x") {
+        Some(digits) => hexadecimal(digits)?,
+        None => written.into(),
+    };
+    if start.len() > key_size {
+        return Err(format!(
+            "{written:?} is longer than this result's keys, which have {key_size} bytes"
+        ));
+    }
+    Ok(start)
+}
+
+fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, String> {
+    let values = split(written)?;
+    if values.len() > keys.len() {
+        let (count, keys) = (values.len(), Key::list(keys));
+        return Err(format!(
+            "{count} values are too many for the key {keys}; put a value that has a comma in double quotes"
+        ));
+    }
+    let mut encoded = Vec::new();
+    for (key, value) in keys.iter().zip(&values) {
+        let column = schema.iter().find(|column| column.name == key.name);
+        let column_type = column.map_or("", |column| &column.column_type);
+        let value = match (column_type, value.as_deref()) {
+            (_, Some(digits)) if column_type.contains("Binary") => {
+                key::text(&hexadecimal(digits)?, key.descending, &mut encoded);
+                continue;
+            }
+            ("Boolean", Some("false")) if key.key_type == KeyType::Number => Some("0"),
+            ("Boolean", Some("true")) if key.key_type == KeyType::Number => Some("1"),
+            (_, value) => value,
+        };
+        encoded.extend(key::encode(std::slice::from_ref(key), &[value])?);
+    }
+    Ok(encoded)
+}
+
+/// The values between commas, quoted as in CSV. One that is empty and has no quotes is null.
+fn split(written: &str) -> Result<Vec<Option<String>>, String> {
+    let mut is_quoted = false;
+    let fields = written.split(|character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    });
+    let value = |field: &str| match field.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        Some(quoted) => Ok(Some(quoted.replace("\"\"", "\""))),
+        None if field.contains('"') => Err(format!(
+            "put {field} in double quotes, and write each of its own twice"
+        )),
+        None => Ok((!field.is_empty()).then(|| field.to_owned())),
+    };
+    fields.map(value).collect()
+}
+
+/// Hyphens, as in a UUID, are ignored.
+fn hexadecimal(digits: &str) -> Result<Vec<u8>, String> {
+    hex::decode(digits.replace('-', ""))
+        .map_err(|_| format!("{digits:?} is not pairs of hexadecimal digits"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotes_keep_commas_and_tell_empty_text_from_null() {
+        let values = [Some("a,\"b"), None, Some(""), Some("c")];
+        assert_eq!(
+            split(r#""a,""b",,"",c"#),
+            Ok(values.map(|it| it.map(str::to_owned)).into())
+        );
+        assert_eq!(split(""), Ok(vec![None]));
+        assert!(split("a\"b,c").is_err());
+    }
+}

@@ -1,0 +1,122 @@
+//! The JSON of values that Arrow's own encoders would refuse or change.
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float32Type, Float64Type};
+use arrow_array::{Array, MapArray};
+use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use skysort_core::table::{Key, KeyType, key};
+
+/// The field id that marks 12 bytes as an INT96. Real ones are not negative.
+pub(super) const INT96_ID: i32 = -96;
+
+/// Writes instants in UTC, floats that are not finite as strings, and a map whose keys are not
+/// text as a list of its entries.
+#[derive(Debug)]
+pub(super) struct Encoders;
+
+impl EncoderFactory for Encoders {
+    fn make_default_encoder<'a>(
+        &self,
+        field: &'a FieldRef,
+        array: &'a dyn Array,
+        options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let encoder = match array.data_type() {
+            DataType::Float32 => text(|row| float(array.as_primitive::<Float32Type>().value(row))),
+            DataType::Float64 => text(|row| float(array.as_primitive::<Float64Type>().value(row))),
+            &DataType::Timestamp(unit, Some(_)) => {
+                let data = array.to_data();
+                text(move |row| instant(i128::from(data.buffer::<i64>(0)[row]) * nanos(unit)))
+            }
+            DataType::FixedSizeBinary(_) if is_int96(field) => {
+                text(|row| instant(int96_nanos(array.as_fixed_size_binary().value(row))))
+            }
+            DataType::Map(entry, _) if *array.as_map().key_type() != DataType::Utf8 => {
+                let map = array.as_map();
+                let entries = make_encoder(entry, map.entries(), options)?;
+                Box::new(Entries { map, entries })
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
+    }
+}
+
+/// An encoder that has the JSON of each row from a function.
+fn text<'a>(json: impl Fn(usize) -> String + 'a) -> Box<dyn Encoder + 'a> {
+    struct Text<F>(F);
+
+    impl<F: Fn(usize) -> String> Encoder for Text<F> {
+        fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+            out.extend_from_slice(self.0(row).as_bytes());
+        }
+    }
+
+    Box::new(Text(json))
+}
+
+struct Entries<'a> {
+    map: &'a MapArray,
+    entries: NullableEncoder<'a>,
+}
+
+impl Encoder for Entries<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let first = self.map.value_offsets()[row];
+        out.push(b'[');
+        for entry in first..self.map.value_offsets()[row + 1] {
+            if entry > first {
+                out.push(b',');
+            }
+            self.entries.encode(entry as usize, out);
+        }
+        out.push(b']');
+    }
+}
+
+fn float(value: impl Into<f64> + Copy + std::fmt::Debug) -> String {
+    match value.into().is_finite() {
+        true => format!("{value:?}"),
+        false => format!("\"{value:?}\""),
+    }
+}
+
+/// For the items of a list and the values of a map, Arrow gives the field of the list or the map.
+fn is_int96(field: &FieldRef) -> bool {
+    match field.data_type() {
+        DataType::List(inner) | DataType::Map(inner, _) => is_int96(inner),
+        DataType::Struct(entry) => entry.last().is_some_and(is_int96),
+        _ => field.metadata().get(PARQUET_FIELD_ID_META_KEY) == Some(&INT96_ID.to_string()),
+    }
+}
+
+/// An INT96 is the nanoseconds into a day, and then the day's Julian number.
+fn int96_nanos(value: &[u8]) -> i128 {
+    const EPOCH_DAY: i128 = 2_440_588;
+    let (time, day) = value.split_first_chunk().expect("it has 12 bytes");
+    let day = i32::from_le_bytes(day.try_into().expect("it has 12 bytes"));
+    (i128::from(day) - EPOCH_DAY) * 86_400_000_000_000 + i128::from(i64::from_le_bytes(*time))
+}
+
+fn nanos(unit: TimeUnit) -> i128 {
+    match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1_000,
+        TimeUnit::Nanosecond => 1,
+    }
+}
+
+/// It is spelt as in the manifest.
+fn instant(nanos: i128) -> String {
+    let column = Key {
+        name: String::new(),
+        key_type: KeyType::Timestamp,
+        descending: false,
+    };
+    let mut encoded = Vec::new();
+    key::instant(nanos, false, &mut encoded);
+    serde_json::json!(key::decode(&[column], &encoded)[0]).to_string()
+}
