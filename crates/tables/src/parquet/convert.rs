@@ -2,16 +2,21 @@
 
 use std::collections::HashMap;
 
+use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
-use super::cell::ID_BYTES;
+use super::cell::{ID_BYTES, Leaf};
 use super::from_text::Shredder;
+use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
 use super::widen::Widener;
 use crate::Error;
 
 pub(crate) struct Converter {
     source: Source,
+    /// The result's.
+    leaves: Vec<Leaf>,
+    keys: Vec<KeyColumn>,
     row: Vec<u8>,
 }
 
@@ -45,6 +50,8 @@ impl Converter {
         };
         Ok(Self {
             source,
+            leaves: result.leaves(),
+            keys: KeyColumn::all(&table.keys, &result).map_err(of_input)?,
             row: Vec::new(),
         })
     }
@@ -65,7 +72,39 @@ impl Converter {
                 .map_err(of_input)?;
             }
         }
+        // No key is much more than twice as large as its cell.
+        if self.row.len() * (1 + 3 * self.keys.len()) > Row::MAX_BYTES {
+            self.check_size()?;
+        }
         Ok(Some(&self.row))
+    }
+
+    /// Refuses a row that has grown too large to be read back from the result.
+    #[cold]
+    fn check_size(&self) -> Result<(), Error> {
+        let mut key = Vec::new();
+        if self.row.len() <= Row::MAX_BYTES {
+            let mut rest = &self.row[ID_BYTES..];
+            let cells: Vec<_> = self
+                .leaves
+                .iter()
+                .map(|leaf| leaf.take_cell(&mut rest))
+                .collect();
+            for column in &self.keys {
+                column
+                    .encode(cells[column.index], &mut key)
+                    .map_err(of_input)?;
+            }
+        }
+        if Row::HEADER_BYTES + key.len() + self.row.len() <= Row::MAX_BYTES {
+            return Ok(());
+        }
+        Err(Error::Input(format!(
+            "a row and its key are larger than the limit of {} MiB once the row has a null for each \
+             field that only other rows have. Sort text without --to parquet, and Parquet files that \
+             differ separately",
+            Row::MAX_BYTES >> 20
+        )))
     }
 }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use parquet::basic::Repetition;
 use parquet::schema::types::Type;
+use skysort_core::records::Row;
 
 use super::cell::{Entry, ID_BYTES, Leaf, number};
 use super::fault::{Fault, Result};
@@ -119,7 +120,7 @@ impl Widener {
         });
     }
 
-    /// Appends the wider form of `row`.
+    /// Appends the wider form of `row`, or if that is too large, enough of it to show so.
     pub fn widen(&mut self, row: &[u8], out: &mut Vec<u8>) -> Result<()> {
         let mut rest = &row[ID_BYTES..];
         self.cells.clear();
@@ -131,6 +132,9 @@ impl Widener {
         for target in &self.targets {
             let cell = &row[self.cells[target.source].clone()];
             target.make(self.leaves[target.source], cell, out)?;
+            if out.len() > Row::MAX_BYTES {
+                break;
+            }
         }
         Ok(())
     }

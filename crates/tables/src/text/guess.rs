@@ -21,6 +21,8 @@ enum Kind {
     LikeNumber,
     /// Like `03/04/2026` or `5 Jan 2026`.
     LikeDate,
+    /// Like `0000-00-00` or `2026-01-05 09:30:00 EST`.
+    LikeTimestamp,
     /// Like `N/A`.
     Placeholder,
     /// Text in the first record of a file that is said to have no header.
@@ -40,6 +42,7 @@ impl Kind {
             _ if value.fits(KeyType::Number, scratch) => Self::Number,
             _ if value.fits(KeyType::Timestamp, scratch) => Self::Timestamp,
             text if lookalike::is_date(text) => Self::LikeDate,
+            text if lookalike::is_timestamp(text) => Self::LikeTimestamp,
             text if may_be_number && lookalike::is_number(text) => Self::LikeNumber,
             text if lookalike::is_placeholder(text) => Self::Placeholder,
             _ if may_be_header => Self::LikeHeader,
@@ -57,6 +60,10 @@ impl Kind {
             Self::LikeDate => {
                 "looks like a date, but the order of day and month differs from place to place. \
                  Write dates like 2026-04-03 or 2026-04-03T09:30:00Z"
+            }
+            Self::LikeTimestamp => {
+                "starts like a timestamp, but its date, time or zone cannot be read. Write it like \
+                 2026-04-03T09:30:00-05:00"
             }
             Self::Placeholder => {
                 "is text among numbers or timestamps. Write a null as an empty field, or in JSON \

@@ -78,13 +78,15 @@ impl RowMaker {
     #[inline(always)]
     pub fn row<'a>(&'a mut self, record: &Record<'a>) -> Result<Row<'a>, Stop> {
         let payload = record.bytes();
+        if repeats_header(&self.table, payload) {
+            let what =
+                "the header is repeated. Remove it, or keep the files that were joined apart";
+            return Err(Stop::fault(record.start(), what.to_owned()));
+        }
         self.key.clear();
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
             if !Value::new(written, self.table.format, key.key_type).encode(key, &mut self.key) {
-                return Err(Stop::fault(
-                    record.start(),
-                    self.misfit(index, written, payload),
-                ));
+                return Err(Stop::fault(record.start(), self.misfit(index, written)));
             }
             if Row::HEADER_BYTES + self.key.len() + payload.len() > Row::MAX_BYTES {
                 let limit = Row::MAX_BYTES >> 20;
@@ -98,9 +100,9 @@ impl RowMaker {
         })
     }
 
-    /// Why the value that is `written` in `record` cannot be the key with this `index`.
+    /// Why the value that is `written` cannot be the key with this `index`.
     #[cold]
-    fn misfit(&self, index: usize, written: &[u8], record: &[u8]) -> String {
+    fn misfit(&self, index: usize, written: &[u8]) -> String {
         let Key { name, key_type, .. } = &self.table.keys[index];
         let value = Value::new(written, self.table.format, *key_type);
         let shown = excerpt(written);
@@ -110,10 +112,6 @@ impl RowMaker {
                     "`{name}` is {shown}, and an object or an array cannot be a key. Sort by \
                      another column"
                 );
-            }
-            _ if repeats_header(&self.table, record) => {
-                return "the header is repeated. Remove it, or keep the files that were joined apart"
-                    .to_owned();
             }
             Value::String(_) if *key_type == KeyType::Number => "a string, not a number".to_owned(),
             _ => format!("not {}", key_type.form()),

@@ -61,3 +61,9 @@ pub fn is_date(text: &[u8]) -> bool {
         _ => false,
     }
 }
+
+/// Whether `text` starts with digits in the form `YYYY-MM-DD`.
+pub fn is_timestamp(text: &[u8]) -> bool {
+    let form = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
+    text.iter().map(form).take(10).eq(*b"0000-00-00")
+}

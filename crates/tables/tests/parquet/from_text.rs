@@ -200,3 +200,20 @@ fn json_that_parquet_cannot_hold_is_refused_with_its_line() {
         );
     }
 }
+
+#[test]
+fn a_row_that_its_nulls_make_too_large_is_refused() {
+    let members: Vec<_> = (0..190).map(|name| format!("\"{name}\":1")).collect();
+    let file = |empties| {
+        format!(
+            "{{\"k\":1,\"v\":[{}{{{}}}]}}",
+            "{},".repeat(empties),
+            members.join(",")
+        )
+        .into()
+    };
+    JOB.sort("k", &[file(13_000)]).unwrap();
+    for empties in [13_800, 500_000] {
+        assert!(JOB.refusal("k", &[file(empties)]).contains("5 MiB"));
+    }
+}

@@ -196,6 +196,16 @@ fn a_sample_shows_what_cannot_be_sorted() {
             &[b"a,b\n9,\na,b\n"],
             "f, line 3: the header is repeated",
         ),
+        (
+            "a",
+            &[b"a,b\n2026-01-05,\n0000-00-00,\n"],
+            "f, line 3: `a` is `0000-00-00`, which starts like a timestamp…--by a:text",
+        ),
+        (
+            "a",
+            &[b"a,b\nx,\na,b\n"],
+            "f, line 3: the header is repeated",
+        ),
         ("a", &[b"a,\""], "f, line 1: a quote is never closed"),
     ];
     for (by, files, expected) in cases {

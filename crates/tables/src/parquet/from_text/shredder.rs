@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use skysort_core::records::Row;
 use skysort_core::table::{Format, Table};
 
 use super::scalar::Scalar;
@@ -20,8 +21,14 @@ pub(in crate::parquet) struct Shredder {
 enum Records {
     Line(Flat),
     Separated(Syntax, Vec<Flat>),
-    /// With a cell in the making for each leaf.
-    Json(Node, Vec<(Leaf, Vec<u8>)>),
+    Json(Node, Cells),
+}
+
+/// A cell in the making for each leaf.
+struct Cells {
+    of_leaves: Vec<(Leaf, Vec<u8>)>,
+    /// How many nulls they have. One `{}` can stand for a thousand.
+    nulls: usize,
 }
 
 /// A column of CSV, TSV or lines.
@@ -70,7 +77,13 @@ impl Shredder {
                     0,
                 );
                 let cells = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
-                Records::Json(root, cells.collect())
+                Records::Json(
+                    root,
+                    Cells {
+                        of_leaves: cells.collect(),
+                        nulls: 0,
+                    },
+                )
             }
             (_, Some(syntax)) => Records::Separated(syntax, flat.collect()),
             _ => Records::Line(flat.next().expect("a schema has a column")),
@@ -81,7 +94,7 @@ impl Shredder {
         }
     }
 
-    /// Appends the row for `record`.
+    /// Appends the row for `record`, or if that is too large, enough of it to show so.
     #[inline]
     pub fn shred(&mut self, record: &[u8], out: &mut Vec<u8>) -> Option<()> {
         out.extend_from_slice(&self.id);
@@ -97,7 +110,8 @@ impl Shredder {
             }
             Records::Json(root, cells) => {
                 let outcome = root.shred(record, 0, cells);
-                for (leaf, cell) in cells {
+                cells.nulls = 0;
+                for (leaf, cell) in &mut cells.of_leaves {
                     out.extend_from_slice(cell);
                     out.extend((leaf.depth > 0).then_some(0));
                     cell.clear();
@@ -174,16 +188,11 @@ impl Node {
 
     /// Adds the `written` value to the `cells` of its leaves. Their first entries for it have this
     /// `repetition` level.
-    fn shred(
-        &mut self,
-        written: &[u8],
-        repetition: u8,
-        cells: &mut [(Leaf, Vec<u8>)],
-    ) -> Option<()> {
+    fn shred(&mut self, written: &[u8], repetition: u8, cells: &mut Cells) -> Option<()> {
         match (&mut self.kind, written.first()?) {
             (_, b'n') => self.put_nulls(self.levels.defined.checked_sub(1)?, repetition, cells),
             (Kind::Scalar(scalar), &first) => {
-                let (leaf, cell) = &mut cells[self.leaves.start];
+                let (leaf, cell) = &mut cells.of_leaves[self.leaves.start];
                 cell.extend((repetition > 0).then_some(repetition));
                 let text = match first {
                     b'"' if *scalar != Scalar::Json => json::unescape(written),
@@ -228,8 +237,13 @@ impl Node {
     }
 
     /// Adds a null of this `definition` level to each of its leaves.
-    fn put_nulls(&self, definition: u8, repetition: u8, cells: &mut [(Leaf, Vec<u8>)]) {
-        for (_, cell) in &mut cells[self.leaves.clone()] {
+    fn put_nulls(&self, definition: u8, repetition: u8, cells: &mut Cells) {
+        if cells.nulls > Row::MAX_BYTES / 2 {
+            // With their repetition levels, those so far make the row too large already.
+            return;
+        }
+        cells.nulls += self.leaves.len() * usize::from(repetition > 0);
+        for (_, cell) in &mut cells.of_leaves[self.leaves.clone()] {
             cell.extend((repetition > 0).then_some(repetition));
             cell.push(definition);
         }

@@ -78,12 +78,15 @@ pub fn resembles_row(
     })
 }
 
-/// Whether `record` is the header of `table` once more, as it is in files that were joined.
+/// Whether `record` is the header of `table` once more, as it is in files that were joined. In a
+/// single column, it may as well be a value.
+#[inline]
 pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
-    let header = table
+    let dialect = table
         .dialect
         .as_ref()
-        .and_then(|dialect| dialect.header.as_ref());
+        .filter(|dialect| dialect.names.len() > 1);
+    let header = dialect.and_then(|dialect| dialect.header.as_ref());
     header.is_some_and(|header| record.strip_prefix(BOM).unwrap_or(record) == header.as_bytes())
 }
 
