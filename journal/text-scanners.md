@@ -46,7 +46,7 @@ For gzip JSON Lines the codec costs more than everything else here. On sorted cl
 | codec | compress | ratio |
 | --- | --- | --- |
 | zlib-rs, level 1 | 2.2 | 3.7 |
-| **zlib-rs, level 2** | **3.4** | **5.2** |
+| zlib-rs, level 2 (the first choice) | 3.4 | 5.2 |
 | zlib-rs, level 3 | 4.3 | 5.5 |
 | zlib-rs, level 6 | 7.5 | 5.7 |
 | libdeflate, level 1, members of 1 MiB, through Python | 3.2 | 5.4 |
@@ -57,3 +57,17 @@ For gzip JSON Lines the codec costs more than everything else here. On sorted cl
 Level 1 of gzip saves 1.2 s a GB, but its files are 39% larger for as long as they are kept. libdeflate gains almost nothing, and
 cannot stream. ISA-L would save 2.3 s a GB, the largest gain left. It was not taken because it needs an assembler to build, and picks
 its code by processor, while two attempts at one file must give the same bytes. Whether its bytes do differ was not tested.
+
+With that choice, gzip was the case in which a whole sort gained least on other engines: inflating, deflating and the CRC were 47% of its
+profile. One cause was a mistake: without flate2's `runtime_detection` feature, zlib-rs uses no SIMD. Then sirocco, which flate2 also
+offers as a backend, was timed against zlib-rs with SIMD, both at once, under a load of about 100:
+
+| clicks | decode, with keys | encode | ratio |
+| --- | --- | --- | --- |
+| JSON Lines, zlib-rs level 2 (721cc19) | 2.28 | 4.76 | 5.17 |
+| **JSON Lines, sirocco level 1** | **1.04** | **2.42** | **5.33** |
+| CSV, zlib-rs level 2 | 2.23 | 5.55 | 3.84 |
+| **CSV, sirocco level 1** | **1.29** | **3.39** | **3.90** |
+
+sirocco won every shape of row, with smaller files. Its encoder is safe Rust and has no code that depends on the processor. It is called
+directly rather than through flate2, which prefers zlib-rs whenever any crate asks for that. So the tests check it against zlib-rs.

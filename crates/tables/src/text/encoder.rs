@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use flate2::write::GzEncoder;
+use sirocco::deflate::{self, Level};
 use skysort_core::table::{Compression, Table};
 
 use super::source::{self, BOM};
@@ -11,7 +11,7 @@ use crate::Error;
 /// How much text is gathered before the compressor is called: one block of zstd.
 const BUFFER_BYTES: usize = 128 << 10;
 /// The levels of compression. `journal/text-scanners.md` has the measurements behind them.
-const GZIP_LEVEL: u32 = 2;
+const GZIP_LEVEL: Level = Level::new(1);
 const ZSTD_LEVEL: i32 = 1;
 
 /// See [`crate::Encoder`].
@@ -23,7 +23,7 @@ pub struct Encoder<W: Write> {
 
 enum Sink<W: Write> {
     Plain(W),
-    Gzip(Box<GzEncoder<W>>),
+    Gzip(Box<deflate::Writer<W>>),
     Zstd(zstd::Encoder<'static, W>),
 }
 
@@ -31,9 +31,10 @@ impl<W: Write> Encoder<W> {
     pub fn new(table: &Table, out: W) -> Result<Self, Error> {
         let sink = match table.compression {
             Compression::None => Sink::Plain(out),
-            Compression::Gzip => Sink::Gzip(Box::new(GzEncoder::new(
+            Compression::Gzip => Sink::Gzip(Box::new(deflate::Writer::new(
+                sirocco::Format::Gzip,
+                GZIP_LEVEL,
                 out,
-                flate2::Compression::new(GZIP_LEVEL),
             ))),
             Compression::Zstd => {
                 let mut encoder = zstd::Encoder::new(out, ZSTD_LEVEL)?;

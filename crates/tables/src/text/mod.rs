@@ -10,6 +10,7 @@ mod decoder;
 mod encoder;
 mod fault;
 mod guess;
+mod gzip;
 mod head;
 mod infer;
 pub(crate) mod json;

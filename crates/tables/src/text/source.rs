@@ -2,10 +2,10 @@
 
 use std::io::{self, BufRead, Read};
 
-use flate2::bufread::MultiGzDecoder;
 use skysort_core::table::Compression;
 
 use super::fault::Stop;
+use super::gzip::Members;
 
 /// The byte order mark, which some programs start UTF-8 with.
 pub const BOM: &[u8] = "\u{feff}".as_bytes();
@@ -71,7 +71,7 @@ impl<'a> Source<'a> {
         let window_log = (memory_bytes / 2).clamp(1 << 23, 1 << 31).ilog2();
         let reader: Box<dyn Read> = match compression {
             Compression::None => Box::new(stored),
-            Compression::Gzip => Box::new(MultiGzDecoder::new(stored)),
+            Compression::Gzip => Box::new(Members::new(stored)),
             Compression::Zstd => {
                 let mut decoder = zstd::Decoder::with_buffer(stored)?;
                 decoder.window_log_max(window_log)?;

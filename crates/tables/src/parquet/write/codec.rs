@@ -1,9 +1,10 @@
 //! Compressing pages. All the columns of a file share one compressor, and its buffers.
 
-use std::io::{self, Write};
+use std::io;
 
 use bytes::Bytes;
 use parquet::basic::CompressionCodec;
+use sirocco::deflate::Level;
 use skysort_core::table::Compression;
 
 /// The default of pyarrow and of the parquet crate. Pages are already encoded column by column, and
@@ -37,12 +38,7 @@ impl Codec {
     pub fn compress(&mut self, page: &[u8]) -> io::Result<Bytes> {
         match self {
             Self::None => Ok(Bytes::copy_from_slice(page)),
-            Self::Gzip => {
-                let mut gzip =
-                    flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
-                gzip.write_all(page)?;
-                Ok(gzip.finish()?.into())
-            }
+            Self::Gzip => Ok(sirocco::compress(sirocco::Format::Gzip, Level::DEFAULT, page).into()),
             Self::Zstd(compressor, buffer) => {
                 buffer.clear();
                 buffer.reserve_exact(zstd::zstd_safe::compress_bound(page.len()));
