@@ -3,10 +3,8 @@
 use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 
 use aws_config::SdkConfig;
-use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_lambda::operation::get_function::GetFunctionOutput;
 use aws_sdk_lambda::primitives::Blob;
 use aws_sdk_lambda::types::{
@@ -18,15 +16,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::if_exists;
 use crate::package::Package;
+use crate::retry::{PATIENCE, POLL_INTERVAL, patiently};
 use crate::{Architecture, Error, OWNER_TAG};
 
 const RUNTIME: Runtime = Runtime::Providedal2023;
 const TIMEOUT_SECONDS: i32 = 900;
 /// The least that Lambda allows.
 const MAX_EVENT_AGE_SECONDS: i32 = 60;
-/// How long to wait for a role to spread or for an update to finish.
-const PATIENCE: Duration = Duration::from_secs(180);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The variable that marks an update as begun. It holds the memory that the function is to end with.
 const UNFINISHED: &str = "SKYSORT_UPDATING_TO_MIB";
 
@@ -192,7 +188,7 @@ impl Function {
             .architectures(package.architecture.lambda_name().into())
             .code(code.build());
         patiently("lambda:CreateFunction", || request.clone().send()).await?;
-        self.settled().await
+        self.wait_until_ready().await
     }
 
     pub async fn update_code(&self, package: &Package) -> Result<(), Error> {
@@ -203,7 +199,7 @@ impl Function {
             .architectures(package.architecture.lambda_name().into())
             .zip_file(Blob::new(package.zip.clone()));
         patiently("lambda:UpdateFunctionCode", || request.clone().send()).await?;
-        self.settled().await
+        self.wait_until_ready().await
     }
 
     /// Stops offering smaller sizes, and gives the function `memory_mib` for the time being.
@@ -241,7 +237,7 @@ impl Function {
             request.clone().send()
         })
         .await?;
-        self.settled().await
+        self.wait_until_ready().await
     }
 
     pub async fn events_are_limited(&self) -> Result<bool, Error> {
@@ -289,7 +285,7 @@ impl Function {
     }
 
     /// Lambda acknowledges a change before making it, and can still fail at it afterwards.
-    async fn settled(&self) -> Result<(), Error> {
+    async fn wait_until_ready(&self) -> Result<(), Error> {
         let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
             let Some(function) = self.get().await?.configuration else {
@@ -321,98 +317,4 @@ fn environment(variables: HashMap<String, String>) -> Environment {
     Environment::builder()
         .set_variables(Some(variables))
         .build()
-}
-
-/// Sends a request that needs `action`, and again while Lambda refuses it for a reason that passes.
-pub(crate) async fn patiently<T, E, F>(
-    action: &'static str,
-    send: impl Fn() -> F,
-) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, SdkError<E>>>,
-    E: ProvideErrorMetadata + std::error::Error + Send + Sync + 'static,
-{
-    repeat(async || send().await.map_err(Error::of(action))).await
-}
-
-async fn repeat<T>(change: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match change().await {
-            Err(error) if passes(&error) && Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            result => return result,
-        }
-    }
-}
-
-fn passes(error: &Error) -> bool {
-    let Error::Refused {
-        action,
-        code,
-        message,
-    } = error
-    else {
-        return false;
-    };
-    match code.as_str() {
-        // A role that has not spread yet is told from other bad parameters only by the wording.
-        "InvalidParameterValueException" => ["cannot be assumed", "KMS key is invalid"]
-            .iter()
-            .any(|it| message.contains(it)),
-        // An earlier change is still being made. On creation, though, it means that the name is taken.
-        "ResourceConflictException" => *action != "lambda:CreateFunction",
-        _ => false,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    /// Whether a change that is refused `refusals` times gets made, and after how many calls.
-    async fn create(refusals: u32, code: &str, message: &str) -> (bool, u32) {
-        let calls = Cell::new(0);
-        let refusal = || Error::Refused {
-            action: "lambda:CreateFunction",
-            code: code.into(),
-            message: message.into(),
-        };
-        let made = repeat(async || {
-            if calls.replace(calls.get() + 1) < refusals {
-                Err(refusal())
-            } else {
-                Ok(())
-            }
-        })
-        .await;
-        (made.is_ok(), calls.get())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_new_role_is_waited_for_but_not_for_ever() {
-        let message = "The role defined for the function cannot be assumed by Lambda.";
-        assert_eq!(
-            create(5, "InvalidParameterValueException", message).await,
-            (true, 6)
-        );
-        assert!(
-            !create(u32::MAX, "InvalidParameterValueException", message)
-                .await
-                .0
-        );
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lasting_refusal_is_not_repeated() {
-        assert_eq!(
-            create(1, "InvalidParameterValueException", "too much memory").await,
-            (false, 1)
-        );
-        assert_eq!(
-            create(1, "ResourceConflictException", "Function already exist").await,
-            (false, 1)
-        );
-    }
 }

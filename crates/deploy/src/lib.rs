@@ -12,6 +12,7 @@ mod error;
 mod function;
 mod package;
 mod plan;
+mod retry;
 mod role;
 mod sizes;
 mod worker;

@@ -9,7 +9,8 @@ use skysort_engine::invoker::offer;
 
 use crate::Error;
 use crate::error::if_exists;
-use crate::function::{Function, Settings, patiently};
+use crate::function::{Function, Settings};
+use crate::retry::patiently;
 
 impl Function {
     /// The sizes that have an alias, in MiB. Nothing if these credentials may not see aliases.
