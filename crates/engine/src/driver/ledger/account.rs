@@ -31,7 +31,7 @@ pub(super) enum Purpose {
 }
 
 /// A worker's record.
-pub(super) struct Record<'a> {
+pub(super) struct WorkerRecord<'a> {
     pub id: AttemptId,
     pub report: &'a Report,
     /// How long ago it was written.
@@ -133,7 +133,7 @@ impl Account {
     }
 
     /// Takes in the records that it [`wants`](Self::wants).
-    pub(super) fn settle(&mut self, records: &[Record], purpose: Purpose) {
+    pub(super) fn settle(&mut self, records: &[WorkerRecord], purpose: Purpose) {
         let Some(driver_usage) = self.session.driver_usage else {
             return;
         };
@@ -211,9 +211,9 @@ impl Account {
         let prices = self.session.prices.unwrap_or_default();
         let dollars = |it: &AttemptEntry| prices.bill(it.usage(), it.input()).dollars();
         for attempt in running.map(|id| &self.attempts[id]) {
-            let course = peers.course(attempt).unwrap_or_default();
+            let projection = peers.projection(attempt).unwrap_or_default();
             self.running += 1;
-            self.pending_dollars += dollars(&course.complete(attempt)) - dollars(attempt);
+            self.pending_dollars += dollars(&projection.complete(attempt)) - dollars(attempt);
         }
     }
 
@@ -258,7 +258,7 @@ mod tests {
         };
         let reports: Vec<_> = records.iter().map(with_launch).collect();
         let records = records.iter().zip(&reports);
-        let records = records.map(|(&(ticket, .., age), report)| Record {
+        let records = records.map(|(&(ticket, .., age), report)| WorkerRecord {
             id: (ticket, 0),
             report,
             age,

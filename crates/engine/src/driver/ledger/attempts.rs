@@ -10,7 +10,7 @@ use skysort_core::scheduler::Reply;
 use skysort_core::step::Kind;
 
 use super::account::AttemptId;
-use super::estimate::{Course, Peers, pause_s, reported, shorten, silence_s};
+use super::estimate::{Peers, Projection, pause_s, reported, shorten_error, silence_s};
 
 /// The most that an invocation and its reply spend on the way, queued on the driver's link.
 const LONGEST_TRANSIT_S: f32 = 10.0;
@@ -44,7 +44,7 @@ pub(super) struct Running {
     /// How often it rewrites its record, if it keeps one.
     lease_s: Option<f64>,
     /// What the plan expects of it, for as long as it has no peers.
-    planned: Course,
+    planned: Projection,
     /// Whether the request to start it failed, so that only a record shows that it ever ran.
     is_doubtful: bool,
     /// Once its run is over, whether it was silent then.
@@ -61,7 +61,7 @@ struct Silences {
 }
 
 impl Running {
-    pub fn new(launch: Launch, keeps_record: bool, planned: Course) -> Self {
+    pub fn new(launch: Launch, keeps_record: bool, planned: Projection) -> Self {
         Self {
             known: launch.into(),
             lease_s: keeps_record.then_some(launch.lease_s.into()),
@@ -104,7 +104,7 @@ impl Attempts {
         if report.phase == Phase::Ended {
             return self.end(ticket, report, None);
         }
-        self.hear(ticket, report.elapsed.as_secs_f64());
+        self.note_heard(ticket, report.elapsed.as_secs_f64());
         if let Some(running) = self.running.get_mut(&ticket) {
             running.known = reported(&running.known, report);
             running.is_doubtful = false;
@@ -116,12 +116,12 @@ impl Attempts {
         match reply {
             Reply::Reported(report) => self.end(ticket, report, Some(self.now_s)),
             Reply::Refused | Reply::NotStarted(_) => drop(self.running.remove(&ticket)),
-            Reply::Died(error) => self.die(ticket, error),
+            Reply::Died(error) => self.settle_death(ticket, error),
             Reply::Lost(error) => {
                 if let Some(running) = self.running.get_mut(&ticket) {
                     running.is_doubtful =
                         running.lease_s.is_some() && running.known.billed_s == 0.0;
-                    running.known.error = Some(shorten(error));
+                    running.known.error = Some(shorten_error(error));
                 }
             }
         }
@@ -137,12 +137,14 @@ impl Attempts {
 
     /// Takes in that the `missing` cells of `step` are not in the store. A worker that died with
     /// those to do did not write them, however long it ran.
-    pub fn miss(&mut self, step: u32, missing: &[u32]) {
+    pub fn correct_for_missing(&mut self, step: u32, missing: &[u32]) {
         let corrected = |attempt: &AttemptEntry| {
             let cells = attempt.first_cell..attempt.first_cell + attempt.cells;
             let unwritten = missing.iter().filter(|cell| cells.contains(cell)).count() as f64;
-            let all_puts = (self.peers.course(attempt))
-                .map_or(f64::from(attempt.cells) + RECORD_PUTS, |course| course.puts);
+            let all_puts = (self.peers.projection(attempt))
+                .map_or(f64::from(attempt.cells) + RECORD_PUTS, |projection| {
+                    projection.puts
+                });
             // Nor did it write its last record.
             let most_puts = (all_puts - unwritten - 1.0).max(0.0).round() as u64;
             let mut attempt = attempt.clone();
@@ -158,14 +160,15 @@ impl Attempts {
 
     /// Settles the workers that are left when the job has ended, and that have no record to say more.
     /// One that has not opened its sources goes on to do so, and stops at its first write.
-    pub fn outlive(&mut self) {
+    pub fn settle_survivors(&mut self) {
         let running = std::mem::take(&mut self.running);
         for running in running.into_values().filter(|it| !it.is_doubtful) {
             let mut attempt = self.so_far(&running);
             if running.known.opened_s == 0.0 && attempt.fate == Fate::Outlived {
-                let course = self.course(&running);
-                attempt = course.extend(&attempt, course.seconds / f64::from(attempt.cells + 1));
-                attempt.requests.get = attempt.requests.get.max(course.gets as u64);
+                let projection = self.projection(&running);
+                attempt =
+                    projection.extend(&attempt, projection.seconds / f64::from(attempt.cells + 1));
+                attempt.requests.get = attempt.requests.get.max(projection.gets as u64);
             }
             self.settle(attempt);
         }
@@ -244,13 +247,13 @@ impl Attempts {
 
     /// What all of an attempt that has not been started will cost.
     pub fn expected_dollars(&self, next: &Running) -> f64 {
-        self.price(&self.course(next).complete(&next.known))
+        self.price(&self.projection(next).complete(&next.known))
             .dollars()
     }
 
     fn rest_dollars(&self, running: &Running) -> f64 {
         let so_far = self.so_far(running);
-        let whole = self.course(running).complete(&so_far);
+        let whole = self.projection(running).complete(&so_far);
         self.price(&whole).dollars() - self.price(&so_far).dollars()
     }
 
@@ -271,35 +274,35 @@ impl Attempts {
         if !self.has_slept_since(&attempt) && observed_s > attempt.billed_s + LONGEST_TRANSIT_S {
             attempt.billed_s = observed_s;
         }
-        self.hear(ticket, attempt.billed_s.into());
+        self.note_heard(ticket, attempt.billed_s.into());
         self.settle(attempt);
     }
 
-    fn die(&mut self, ticket: u64, error: &str) {
+    fn settle_death(&mut self, ticket: u64, error: &str) {
         let Some(running) = self.running.get(&ticket) else {
             return;
         };
         let mut attempt = match self.has_slept_since(&running.known) {
             true => self.lost(running),
             false => self
-                .course(running)
+                .projection(running)
                 .extend(&running.known, self.age_s(running)),
         };
         // A merger makes most of its reads before its first record, so one that has left none died
         // among them.
         if attempt.kind == Kind::Merge && running.known.opened_s == 0.0 {
-            let half = self.course(running).gets / 2.0;
+            let half = self.projection(running).gets / 2.0;
             attempt.requests.get = attempt.requests.get.max(half as u64);
         }
         self.settle(AttemptEntry {
             fate: Fate::Lost,
-            error: Some(shorten(error)),
+            error: Some(shorten_error(error)),
             ..attempt
         });
     }
 
     /// Notes that a worker has spoken at the age of `age_s`.
-    fn hear(&mut self, ticket: u64, age_s: f64) {
+    fn note_heard(&mut self, ticket: u64, age_s: f64) {
         let running = self
             .running
             .get(&ticket)
@@ -313,12 +316,12 @@ impl Attempts {
     /// A silent worker is billed for as long as silent workers have been on average.
     fn so_far(&self, running: &Running) -> AttemptEntry {
         let age_s = self.age_s(running);
-        let course = self.course(running);
+        let projection = self.projection(running);
         if running.was_silent == Some(false) {
-            return course.extend(&running.known, age_s.min(course.seconds));
+            return projection.extend(&running.known, age_s.min(projection.seconds));
         }
         if running.silence_s(age_s).is_none() {
-            return course.extend(&running.known, age_s);
+            return projection.extend(&running.known, age_s);
         }
         // An error would say that it was seen to die.
         let mut attempt = AttemptEntry {
@@ -339,10 +342,10 @@ impl Attempts {
             Some(lease_s) => f64::from(known.billed_s) + pause_s(known, lease_s) / 2.0,
             None => self.age_s(running),
         };
-        let course = self.course(running);
+        let projection = self.projection(running);
         AttemptEntry {
             fate: Fate::Lost,
-            ..course.extend(known, seconds.min(course.seconds))
+            ..projection.extend(known, seconds.min(projection.seconds))
         }
     }
 
@@ -354,8 +357,10 @@ impl Attempts {
         attempt.start_s < self.woke_s as f32
     }
 
-    fn course(&self, running: &Running) -> Course {
-        self.peers.course(&running.known).unwrap_or(running.planned)
+    fn projection(&self, running: &Running) -> Projection {
+        self.peers
+            .projection(&running.known)
+            .unwrap_or(running.planned)
     }
 
     fn price(&self, attempt: &AttemptEntry) -> Bill {
@@ -372,9 +377,9 @@ mod tests {
     /// of their time at the last record.
     fn at_work(count: u64) -> Attempts {
         let mut attempts = Attempts::new(Prices::default(), 900.0);
-        let planned = Course {
+        let planned = Projection {
             seconds: 10.0,
-            ..Course::default()
+            ..Projection::default()
         };
         for ticket in 0..count {
             attempts.start(Running::new(launch(ticket, 4), true, planned));
@@ -387,18 +392,18 @@ mod tests {
     #[test]
     fn a_dead_worker_is_not_billed_for_cells_that_the_store_lacks() {
         let mut attempts = Attempts::new(Prices::default(), 900.0);
-        let planned = Course {
+        let planned = Projection {
             seconds: 2.0,
             puts: 42.0,
-            ..Course::default()
+            ..Projection::default()
         };
         attempts.start(Running::new(launch(0, 40), true, planned));
         stay_awake_until(&mut attempts, 5);
         attempts.reply(0, &Reply::Died("killed".to_owned()));
         assert_eq!(attempts.bill().usage.requests.put, 42);
-        attempts.miss(7, &[1, 2, 3]);
+        attempts.correct_for_missing(7, &[1, 2, 3]);
         assert_eq!(attempts.bill().usage.requests.put, 42);
-        attempts.miss(2, &Vec::from_iter(5..60));
+        attempts.correct_for_missing(2, &Vec::from_iter(5..60));
         assert_eq!(attempts.bill().usage.requests.put, 6);
     }
 
@@ -427,7 +432,7 @@ mod tests {
     #[test]
     fn a_lost_reply_costs_what_the_record_says_and_nothing_without_one() {
         let mut attempts = at_work(1);
-        attempts.start(Running::new(launch(1, 4), true, Course::default()));
+        attempts.start(Running::new(launch(1, 4), true, Projection::default()));
         for ticket in [0, 1] {
             attempts.reply(ticket, &Reply::Lost("cut".to_owned()));
         }
@@ -441,14 +446,14 @@ mod tests {
     #[test]
     fn a_copy_that_has_just_begun_when_the_job_ends_is_billed_for_its_openings() {
         let mut attempts = Attempts::new(Prices::default(), 900.0);
-        let planned = Course {
+        let planned = Projection {
             seconds: 10.0,
             gets: 24.0,
-            ..Course::default()
+            ..Projection::default()
         };
         attempts.start(Running::new(launch(0, 4), true, planned));
         stay_awake_until(&mut attempts, 1);
-        attempts.outlive();
+        attempts.settle_survivors();
         assert_eq!(attempts.bill().usage.requests.get, 24);
         assert_eq!(gb_seconds(&attempts), 2.0);
     }
@@ -456,10 +461,10 @@ mod tests {
     #[test]
     fn a_merger_that_dies_before_its_first_record_is_billed_for_half_of_its_openings() {
         let mut attempts = Attempts::new(Prices::default(), 900.0);
-        let planned = Course {
+        let planned = Projection {
             seconds: 100.0,
             gets: 24.0,
-            ..Course::default()
+            ..Projection::default()
         };
         attempts.start(Running::new(launch(0, 4), true, planned));
         stay_awake_until(&mut attempts, 2);

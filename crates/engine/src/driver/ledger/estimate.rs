@@ -41,7 +41,7 @@ pub(super) fn reported(attempt: &AttemptEntry, report: &Report) -> AttemptEntry 
         written_bytes: report.written_bytes,
         opened_s: report.opened_after.unwrap_or_default().as_secs_f32(),
         cpu_s: report.cpu.as_secs_f32(),
-        error: error.as_deref().map(shorten),
+        error: error.as_deref().map(shorten_error),
         ..attempt.clone()
     }
 }
@@ -58,23 +58,23 @@ pub(super) fn silence_s(known: &AttemptEntry, lease_s: f64) -> f64 {
     2.0 * pause_s(known, lease_s) + 1.5
 }
 
-pub(super) fn shorten(error: &str) -> String {
+pub(super) fn shorten_error(error: &str) -> String {
     error.chars().take(LONGEST_ERROR_CHARS).collect()
 }
 
-/// What an attempt uses from its start to its end.
+/// What an attempt is expected to use, from its start to its end.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Course {
+pub(super) struct Projection {
     pub seconds: f64,
     pub gets: f64,
     pub puts: f64,
     pub read_bytes: f64,
 }
 
-impl Course {
+impl Projection {
     /// `known`, which is as its last report left it, after it has run for `seconds` in all.
     ///
-    /// It is taken to have gone on evenly from there towards the end of this course.
+    /// It is taken to have gone on evenly from there towards the end of this projection.
     pub fn extend(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
         let known_s = f64::from(known.billed_s);
         if seconds <= known_s {
@@ -96,7 +96,7 @@ impl Course {
         }
     }
 
-    /// `known`, once it has run to the end of this course.
+    /// `known`, once it has run to the end of this projection.
     pub fn complete(&self, known: &AttemptEntry) -> AttemptEntry {
         self.extend(known, self.seconds)
     }
@@ -110,7 +110,7 @@ pub(super) struct Peers(BTreeMap<(Kind, u8), Sums>);
 struct Sums {
     attempts: f64,
     cells: f64,
-    course: Course,
+    projection: Projection,
 }
 
 impl Peers {
@@ -121,33 +121,35 @@ impl Peers {
         let sums = self.0.entry((attempt.kind, attempt.pass)).or_default();
         sums.attempts += 1.0;
         sums.cells += f64::from(attempt.cells);
-        sums.course.seconds += f64::from(attempt.billed_s);
-        sums.course.gets += attempt.requests.get as f64;
-        sums.course.puts += attempt.requests.put as f64;
-        sums.course.read_bytes += attempt.read_bytes as f64;
+        sums.projection.seconds += f64::from(attempt.billed_s);
+        sums.projection.gets += attempt.requests.get as f64;
+        sums.projection.puts += attempt.requests.put as f64;
+        sums.projection.read_bytes += attempt.read_bytes as f64;
     }
 
     /// `known`, after it has run for `seconds` in all. Unless that time `is_measured`, it is taken
     /// to be no longer than its peers needed.
     pub fn after(&self, known: &AttemptEntry, seconds: f64, is_measured: bool) -> AttemptEntry {
-        match self.course(known) {
-            Some(course) if !is_measured => course.extend(known, seconds.min(course.seconds)),
-            course => course.unwrap_or_default().extend(known, seconds),
+        match self.projection(known) {
+            Some(projection) if !is_measured => {
+                projection.extend(known, seconds.min(projection.seconds))
+            }
+            projection => projection.unwrap_or_default().extend(known, seconds),
         }
     }
 
-    /// The course that `attempt` would take if it went like its peers.
-    pub fn course(&self, attempt: &AttemptEntry) -> Option<Course> {
+    /// What `attempt` would use if it went like its peers.
+    pub fn projection(&self, attempt: &AttemptEntry) -> Option<Projection> {
         let sums = self.0.get(&(attempt.kind, attempt.pass))?;
         let cells = f64::from(attempt.cells);
         let mean_cells = sums.cells / sums.attempts;
-        Some(Course {
+        Some(Projection {
             // A cell is uploaded after it is downloaded, so n of them take as long as n + 1 would.
-            seconds: sums.course.seconds / (sums.cells + sums.attempts) * (cells + 1.0),
+            seconds: sums.projection.seconds / (sums.cells + sums.attempts) * (cells + 1.0),
             // Most reads are openings, of which there are as many for one cell as for several.
-            gets: sums.course.gets / sums.attempts,
-            puts: sums.course.puts / sums.attempts + cells - mean_cells,
-            read_bytes: sums.course.read_bytes / sums.cells * cells,
+            gets: sums.projection.gets / sums.attempts,
+            puts: sums.projection.puts / sums.attempts + cells - mean_cells,
+            read_bytes: sums.projection.read_bytes / sums.cells * cells,
         })
     }
 }
@@ -193,13 +195,13 @@ pub(super) mod tests {
             &report(Phase::Ended, 10, 8, 120),
         ));
         let known = reported(&launch(1, 8).into(), &report(Phase::Working, 2, 0, 100));
-        let course = peers.course(&known).unwrap();
+        let projection = peers.projection(&known).unwrap();
 
-        let halfway = course.extend(&known, 6.0);
+        let halfway = projection.extend(&known, 6.0);
         assert_eq!((halfway.requests.get, halfway.requests.put), (110, 4));
         assert_eq!(halfway.usage().gb_seconds, 6.0);
 
-        let slow = course.extend(&known, 50.0);
+        let slow = projection.extend(&known, 50.0);
         assert_eq!((slow.requests.get, slow.requests.put), (120, 8));
         assert_eq!(slow.usage().gb_seconds, 50.0);
     }
@@ -209,6 +211,6 @@ pub(super) mod tests {
         let mut peers = Peers::default();
         let running = reported(&launch(0, 8).into(), &report(Phase::Working, 9, 8, 120));
         peers.add(&running);
-        assert!(peers.course(&running).is_none());
+        assert!(peers.projection(&running).is_none());
     }
 }

@@ -11,7 +11,7 @@ use skysort_core::formats::session::{AttemptPage, Session};
 use skysort_core::names::{DUPLICATE_SUFFIX, Generation, JobId};
 use skysort_core::report::Report;
 
-use super::account::{Account, AttemptId, Purpose, Record};
+use super::account::{Account, AttemptId, Purpose, WorkerRecord};
 use crate::store::{Condition, END, Object, Store, StoreError, optional};
 
 type Result<T> = std::result::Result<T, StoreError>;
@@ -117,7 +117,7 @@ impl History {
             let records = objects.records.iter().filter_map(|&(id, object)| {
                 let report = self.records.get(object)?;
                 let age = object.age.unwrap_or_default();
-                Some(Record { id, report, age })
+                Some(WorkerRecord { id, report, age })
             });
             account.settle(&records.collect::<Vec<_>>(), purpose);
             accounts.push(account);

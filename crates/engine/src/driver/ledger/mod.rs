@@ -3,7 +3,10 @@
 //! An attempt is settled from its worker's reply, or failing that from the record that the worker
 //! keeps in the store. Only the last moments of a worker that is killed are an [`estimate`].
 //!
-//! - [`Ledger`] keeps the session of this command and its [`attempts`], and [`writer`] saves it.
+//! A *session* is one run of a driver on a job. An attempt is *settled* once its cost is booked.
+//!
+//! - [`Ledger`] keeps the session of this command and its [`attempts`].
+//! - [`persistence`] keeps that in step with the store, through a [`writer`].
 //! - [`history`] reads all the job's sessions, and [`account`] settles each from its records.
 
 mod account;
@@ -17,7 +20,7 @@ use std::time::Duration;
 pub(super) use account::Account;
 use account::Purpose;
 use attempts::{Attempts, Running};
-use estimate::Course;
+use estimate::Projection;
 use futures::FutureExt;
 pub(super) use history::History;
 use skysort_core::conduct::{SESSION_PERIOD_S, transfer_s};
@@ -73,10 +76,10 @@ pub(super) struct Ledger {
     /// The job's other sessions.
     others: Vec<Account>,
     /// Only a sort keeps records.
-    job: Option<JobBooks>,
+    job: Option<Persistence>,
 }
 
-struct JobBooks {
+struct Persistence {
     writer: SessionWriter,
     /// How many requests the driver itself may have made before it saves again.
     next_save_requests: u64,
@@ -138,7 +141,7 @@ impl Ledger {
     ) {
         self.session.files = Some(files);
         self.session.request = Some(request);
-        self.job = Some(JobBooks {
+        self.job = Some(Persistence {
             writer: SessionWriter::new(output, generation, self.id),
             next_save_requests: u64::MAX,
             history,
@@ -217,7 +220,7 @@ impl Ledger {
             start_s: self.seconds() as f32,
             lease_s: lease_period.as_secs_f32(),
         };
-        let planned = Course {
+        let planned = Projection {
             seconds: transfer_s(step, span, &self.platform),
             gets: step.opens.into(),
             puts: step.series.map_or(0.0, |_| cells.into()),
@@ -252,7 +255,7 @@ impl Ledger {
             .cells
             .filter(|cell| stored.binary_search(cell).is_err());
         self.advance()
-            .miss(span.step as u32, &missing.collect::<Vec<_>>());
+            .correct_for_missing(span.step as u32, &missing.collect::<Vec<_>>());
     }
 
     /// Notes how far the work has come and what holds it back, and gives that with the bill.
@@ -345,7 +348,7 @@ impl Ledger {
         job.looking = None;
         let accounts = job.history.read(Some(own), Purpose::Archive).await?;
         self.adopt(accounts, Purpose::Archive);
-        self.attempts.outlive();
+        self.attempts.settle_survivors();
         let session = self.snapshot(false, usize::MAX);
         let job = self.job.as_mut().expect("it was there above");
         job.writer.extend(self.attempts.take_unsaved());
