@@ -9,6 +9,7 @@ use skysort_core::names::Generation;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::history::{page_name, session_name};
+use super::persistence::take_finished;
 use crate::store::{Condition, Payload, Store};
 
 /// At about 400 bytes each, this many take 2% of a 20 Mbit/s link when they are saved every 2 s.
@@ -47,7 +48,7 @@ impl SessionWriter {
 
     /// Whether no save is under way, which could land after the next one.
     pub fn is_idle(&mut self) -> bool {
-        if let Some(unsaved) = super::take_finished(&mut self.saving) {
+        if let Some(unsaved) = take_finished(&mut self.saving) {
             self.unpaged.splice(..0, unsaved);
         }
         self.saving.is_none()
