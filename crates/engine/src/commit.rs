@@ -114,7 +114,8 @@ impl Parts {
 
     /// Takes the receipts that a worker left when it tallied these parts, if it did.
     pub async fn load_receipts(&mut self) -> Result<bool> {
-        let stored: Option<BTreeMap<_, _>> = read(&self.store, &self.receipts_name()).await?;
+        let stored: Option<BTreeMap<_, _>> =
+            read_if_sound(&self.store, &self.receipts_name()).await?;
         let is_stored = stored.is_some();
         self.receipts.extend(stored.unwrap_or_default());
         Ok(is_stored)
@@ -232,7 +233,7 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
     let mut parts = Parts::new(store, task.expected.clone());
     if task.publish.is_none() || !parts.load_receipts().await? {
         let folder = task.expected.job.attempts_folder();
-        let record = async |name| read::<Report>(store, &format!("{folder}{name}")).await;
+        let record = async |name| read_if_sound::<Report>(store, &format!("{folder}{name}")).await;
         for report in try_join_all(task.records.iter().map(record)).await? {
             parts.receipts.extend(report.iter().flat_map(receipts));
         }
@@ -250,13 +251,16 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
     Ok(finding)
 }
 
+/// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.
+pub(crate) fn check_manifest(bytes: &[u8], crc32: u32) -> std::result::Result<(), Damage> {
+    let is_same = crc32fast::hash(bytes) == crc32;
+    Damage::unless(is_same, "it is not the manifest that the job committed")
+}
+
 /// Fails unless the stored manifest is `payload`. It is written once more if the store has lost
 /// it, or holds a damaged one that lists parts with the job's `prefix`.
 async fn read_back(store: &Store, payload: &Payload, prefix: &str) -> Result<()> {
-    let compare = |bytes: &[u8]| {
-        let is_same = crc32fast::hash(bytes) == payload.crc32;
-        Damage::unless(is_same, "it is not the manifest that the job committed")
-    };
+    let compare = |bytes: &[u8]| check_manifest(bytes, payload.crc32);
     let error = match store.fetch(MANIFEST, 0..END, compare).await {
         Err(error @ (StoreError::Missing(_) | StoreError::Damaged(..))) => error,
         result => return result,
@@ -272,8 +276,11 @@ async fn read_back(store: &Store, payload: &Payload, prefix: &str) -> Result<()>
     store.fetch(MANIFEST, 0..END, compare).await
 }
 
-/// A record that only saves work, so that one that is damaged counts as missing.
-async fn read<T: serde::de::DeserializeOwned>(store: &Store, name: &str) -> Result<Option<T>> {
+/// A record that no result depends on, so that one that is damaged counts as missing.
+pub(crate) async fn read_if_sound<T: serde::de::DeserializeOwned>(
+    store: &Store,
+    name: &str,
+) -> Result<Option<T>> {
     match store.fetch(name, 0..END, unseal).await {
         Err(StoreError::Damaged(..)) => Ok(None),
         other => optional(other),

@@ -278,10 +278,10 @@ impl<'a> Committer<'a> {
             damaged_etags: std::mem::take(&mut self.damaged_etags),
             ..self.run_of(&steps, &mut stages)
         };
-        let harvest = self.client.run(self.fleet, run, self.ledger).await?;
+        let results = self.client.run(self.fleet, run, self.ledger).await?;
         self.ledger.end_run();
         self.expect_result_of(&stages)?;
-        Ok(harvest.map(|harvest| self.parts.receipts.extend(harvest.receipts)))
+        Ok(results.map(|results| self.parts.receipts.extend(results.receipts)))
     }
 
     /// The stages that have been decided so far.
@@ -359,10 +359,10 @@ impl<'a> Committer<'a> {
         }];
         let mut workflow = |_: &Span| Work::Commit(task.clone());
         let run = self.run_of(&steps, &mut workflow);
-        let harvest = self.client.run(self.fleet, run, self.ledger).await??;
+        let results = self.client.run(self.fleet, run, self.ledger).await??;
         let silent =
             || ErrorKind::Worker.error("the worker that tallied the result did not report on it");
-        harvest.commit.ok_or_else(silent)
+        results.commit.ok_or_else(silent)
     }
 
     fn run_of<'r>(&self, steps: &'r [Step], workflow: &'r mut dyn Workflow) -> Run<'r>

@@ -4,7 +4,6 @@
 //! until it is there. So `clean` cannot delete parts that a sleeping driver then commits.
 
 use skysort_core::commit::Finding;
-use skysort_core::formats::Damage;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::input::InputFile;
@@ -14,7 +13,7 @@ use super::input::result_files;
 use super::ledger::History;
 use super::output::{Output, StoredJob};
 use super::stages::Stages;
-use crate::commit::Parts;
+use crate::commit::{Parts, check_manifest};
 use crate::error::{Error, ErrorKind, Result};
 use crate::store::{END, optional};
 
@@ -105,8 +104,7 @@ impl Output {
     /// The stored manifest, which must be the one with `crc32` that `job` committed.
     pub async fn published(&self, job: JobId, crc32: u32) -> Result<Option<Manifest>> {
         let parse = |bytes: &[u8]| {
-            let is_same = crc32fast::hash(bytes) == crc32;
-            Damage::unless(is_same, "it is not the manifest that the job committed")?;
+            check_manifest(bytes, crc32)?;
             Manifest::decode(bytes)
         };
         let manifest = optional(self.store.fetch(MANIFEST, 0..END, parse).await)?;

@@ -6,13 +6,14 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use skysort_core::cost::{Architecture, Prices, Usage};
-use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptPage, Session};
 use skysort_core::names::{DUPLICATE_SUFFIX, Generation, JobId};
 use skysort_core::report::Report;
 
 use super::account::{Account, AttemptId, Purpose, WorkerRecord};
-use crate::store::{Condition, END, Object, Store, StoreError, optional};
+use crate::commit::read_if_sound;
+use crate::store::{Condition, Object, Store, StoreError};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -215,11 +216,8 @@ impl<T: DeserializeOwned> Cache<T> {
                 .get(&it.path)
                 .is_none_or(|(etag, _)| *etag != it.etag)
         });
-        let fetch = async |name: &str| match store.fetch(name, 0..END, unseal).await {
-            Err(StoreError::Damaged(..)) => Ok(None),
-            other => optional(other),
-        };
-        let values = try_join_all(objects.iter().map(|object| fetch(&object.path))).await?;
+        let reads = objects.iter().map(|it| read_if_sound(store, &it.path));
+        let values = try_join_all(reads).await?;
         for (object, value) in objects.into_iter().zip(values) {
             self.0
                 .insert(object.path.clone(), (object.etag.clone(), value));
