@@ -42,10 +42,12 @@ pub struct Deploy {
     /// The largest worker's memory; smaller sizes are made too [default: unchanged, at first 2GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_mib)]
     memory: Option<i32>,
-    /// Buckets to keep for intermediates; each adds its own request rate [default: unchanged, at first 0]
+    /// Buckets to keep for intermediates; each adds its own request rate [default: unchanged, at
+    /// first 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=MOST_SCRATCH_BUCKETS))]
     scratch_buckets: Option<u32>,
-    /// The workers' processor, x86_64 or arm64 [default: unchanged, at first this machine's on Linux, else x86_64]
+    /// The workers' processor, x86_64 or arm64 [default: unchanged, at first this machine's on
+    /// Linux, else x86_64]
     #[arg(long)]
     arch: Option<Architecture>,
     /// Linux build of this version of skysort-worker to upload [default: find or build one]

@@ -62,7 +62,8 @@ pub fn percent(done: u64, total: u64) -> String {
     )
 }
 
-/// `text` with its control characters spelled out, so that a file's name in it cannot command the terminal.
+/// `text` with its control characters spelled out, so that a file's name in it cannot command the
+/// terminal.
 pub fn printable(text: &str) -> String {
     let spell = |c: char| {
         if c.is_control() && c != '\n' {

@@ -1,4 +1,5 @@
-//! What a worker says of itself: in its reply, and in the record that it keeps in the store while it runs.
+//! What a worker says of itself: in its reply, and in the record that it keeps in the store while
+//! it runs.
 
 use std::time::Duration;
 

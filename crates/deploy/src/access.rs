@@ -1,6 +1,7 @@
 //! What the workers may read and write, and the IAM policy that says so.
 //!
-//! The policy is the only record of earlier deployments' locations, so it can be read back as well as written.
+//! The policy is the only record of earlier deployments' locations, so it can be read back as well
+//! as written.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -210,7 +211,8 @@ impl Access {
                 );
             }
         };
-        // Without this S3 also reports a missing key as 403, and workers must tell "not yet" from "forbidden".
+        // Without this S3 also reports a missing key as 403, and workers must tell "not yet" from
+        // "forbidden".
         add(
             "ListBuckets",
             "Allow",
@@ -244,7 +246,8 @@ impl Access {
         );
 
         if grant.scratch.count > 0 {
-            // To name each would overflow the policy. Anyone can make a bucket that matches, hence the condition.
+            // To name each would overflow the policy. Anyone can make a bucket that matches, hence
+            // the condition.
             statements.push(json!({
                 "Sid": "UseScratchBuckets",
                 "Effect": "Allow",

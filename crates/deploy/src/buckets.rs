@@ -1,7 +1,7 @@
 //! Buckets: a check of the user's own, and the scratch buckets that are made here.
 //!
-//! Scratch buckets are numbered from 0. They are made in that order and deleted in the reverse, so the first number
-//! that has no bucket is their count.
+//! Scratch buckets are numbered from 0. They are made in that order and deleted in the reverse, so
+//! the first number that has no bucket is their count.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +22,8 @@ use skysort_engine::http::Tuning;
 use crate::error::if_exists;
 use crate::{Error, FunctionName, OWNER_TAG};
 
-/// Long enough to resume a job after a weekend. Until then the 20 TB that a 10 TB job can leave cost $15 a day.
+/// Long enough to resume a job after a weekend. Until then the 20 TB that a 10 TB job can leave
+/// cost $15 a day.
 const EXPIRY_DAYS: i32 = 4;
 const COMPLETE: &str = "all required fields are set";
 
@@ -48,7 +49,8 @@ impl Buckets {
             .config()
             .to_builder();
         let s3 = s3.retry_config(RetryConfig::standard());
-        // A bucket's name must be unique in the world, and has too little room for these three in full.
+        // A bucket's name must be unique in the world, and has too little room for these three in
+        // full.
         let hash = Sha256::digest(format!("{account}/{region}/{function}"));
         let digits: String = hash[..8].iter().map(|byte| format!("{byte:02x}")).collect();
         Self {
@@ -78,7 +80,8 @@ impl Buckets {
                 .map(|response| (response.status().as_u16(), response.headers()))
             {
                 Some((404, _)) => return Err(Error::NoBucket(bucket.to_owned())),
-                // S3 names the region even when it redirects or refuses, and whoever deploys need not be able to list.
+                // S3 names the region even when it redirects or refuses, and whoever deploys need
+                // not be able to list.
                 Some((301 | 400 | 403, headers)) => {
                     headers.get("x-amz-bucket-region").map(str::to_owned)
                 }

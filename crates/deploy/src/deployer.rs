@@ -238,7 +238,8 @@ impl Deployer {
         Ok(())
     }
 
-    /// Plans to remove the function, the scratch buckets and the role that were made here. It only reads.
+    /// Plans to remove the function, the scratch buckets and the role that were made here. It only
+    /// reads.
     pub async fn plan_undeploy(&self) -> Result<Plan, Error> {
         let deployed = self.function.describe().await?;
         let has_other_role = deployed

@@ -6,7 +6,8 @@ use aws_sdk_iam::error::{ProvideErrorMetadata, SdkError};
 
 use crate::{Location, OWNER_TAG};
 
-/// Why a deployment failed. Whatever was done before the failure is kept, and running again carries on from there.
+/// Why a deployment failed. Whatever was done before the failure is kept, and running again carries
+/// on from there.
 #[derive(Debug, thiserror::Error)]
 #[allow(
     missing_docs,

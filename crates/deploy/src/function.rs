@@ -23,7 +23,8 @@ const RUNTIME: Runtime = Runtime::Providedal2023;
 const TIMEOUT_SECONDS: i32 = 900;
 /// The least that Lambda allows.
 const MAX_EVENT_AGE_SECONDS: i32 = 60;
-/// The variable that marks an update as begun. It holds the memory that the function is to end with.
+/// The variable that marks an update as begun. It holds the memory that the function is to end
+/// with.
 const UNFINISHED: &str = "SKYSORT_UPDATING_TO_MIB";
 
 /// A function's name, short enough that its role's name fits IAM's 64 characters.
@@ -78,7 +79,8 @@ impl Settings {
         others.chain(self.offer.variables()).collect()
     }
 
-    /// The variables during an update. They offer no smaller sizes, since those may hold other code.
+    /// The variables during an update. They offer no smaller sizes, since those may hold other
+    /// code.
     fn unfinished_variables(&self) -> HashMap<String, String> {
         let mut settings = self.clone();
         settings.offer.sizes = MemorySizes::default();
@@ -256,8 +258,8 @@ impl Function {
         )
     }
 
-    /// The driver invokes synchronously. Should anything invoke asynchronously, Lambda's defaults would try three
-    /// times, up to six hours later.
+    /// The driver invokes synchronously. Should anything invoke asynchronously, Lambda's defaults
+    /// would try three times, up to six hours later.
     pub async fn limit_events(&self) -> Result<(), Error> {
         let request = self
             .lambda

@@ -1,9 +1,10 @@
 //! Puts the worker on Lambda, and takes it off again.
 //!
-//! A deployment is one function with a version for each smaller memory size, one role with one inline policy, and any
-//! scratch buckets. Each carries a tag, and nothing without the tag is changed or removed. [`Deployer`] first reads what
-//! exists and returns the [`Step`]s that remain, so a dry run is a plan that is not applied, and an interrupted run is
-//! finished by running it again.
+//! A deployment is one function with a version for each smaller memory size, one role with one
+//! inline policy, and any scratch buckets. Each carries a tag, and nothing without the tag is
+//! changed or removed. [`Deployer`] first reads what exists and returns the [`Step`]s that remain,
+//! so a dry run is a plan that is not applied, and an interrupted run is finished by running it
+//! again.
 
 mod access;
 mod buckets;

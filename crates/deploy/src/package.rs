@@ -160,7 +160,8 @@ fn check_symbol_version(name: &str) -> Result<(), String> {
 }
 
 fn check_version(binary: &[u8]) -> Result<(), String> {
-    // The black box keeps the marker whole in this binary, and keeps a second copy of its label out.
+    // The black box keeps the marker whole in this binary, and keeps a second copy of its label
+    // out.
     let marker = std::hint::black_box(VERSION_MARKER);
     let label = &marker[..marker.len() - VERSION.len() - 1];
     let start =

@@ -35,7 +35,8 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// The workers' permissions.
     pub policy: Option<Policy>,
-    /// Whether the function will have only one memory size, for lack of the permission to manage its aliases.
+    /// Whether the function will have only one memory size, for lack of the permission to manage
+    /// its aliases.
     pub is_denied_sizes: bool,
     /// The function's role, where it exists already.
     pub(crate) role_arn: Option<String>,

@@ -49,7 +49,8 @@ fn is_transient(error: &Error) -> bool {
         "InvalidParameterValueException" => ["cannot be assumed", "KMS key is invalid"]
             .iter()
             .any(|it| message.contains(it)),
-        // An earlier change is still being made. On creation, though, it means that the name is taken.
+        // An earlier change is still being made. On creation, though, it means that the name is
+        // taken.
         "ResourceConflictException" => *action != "lambda:CreateFunction",
         _ => false,
     }

@@ -23,7 +23,8 @@ pub(crate) struct Role {
 }
 
 impl Role {
-    /// Roles are global, so the name holds the region: removing one region's deployment leaves the others working.
+    /// Roles are global, so the name holds the region: removing one region's deployment leaves the
+    /// others working.
     pub fn new(config: &SdkConfig, function: &FunctionName, region: &str) -> Self {
         Self {
             iam: aws_sdk_iam::Client::new(config),

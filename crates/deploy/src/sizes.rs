@@ -44,7 +44,8 @@ impl Function {
             match self.publish(mib).await {
                 Ok(earlier) => replaced.extend(earlier),
                 Err(error) => {
-                    // The function can still work with its own size alone, and the first error is the one to tell.
+                    // The function can still work with its own size alone, and the first error is
+                    // the one to tell.
                     let _ = self
                         .begin_update(role_arn, settings, settings.memory_mib)
                         .await;
@@ -74,7 +75,8 @@ impl Function {
         self.delete_version(&version).await
     }
 
-    /// Publishes the function as it stands, as the version with `mib`. Returns the one that it replaces.
+    /// Publishes the function as it stands, as the version with `mib`. Returns the one that it
+    /// replaces.
     async fn publish(&self, mib: i32) -> Result<Option<String>, Error> {
         let request = self.lambda.publish_version().function_name(self.name());
         let published = patiently("lambda:PublishVersion", || request.clone().send()).await?;
@@ -113,7 +115,8 @@ impl Function {
         Ok(found.and_then(|alias| alias.function_version))
     }
 
-    /// Old versions count against the account's quota for code. One that another alias names is left.
+    /// Old versions count against the account's quota for code. One that another alias names is
+    /// left.
     async fn delete_version(&self, version: &str) -> Result<(), Error> {
         if version.parse::<u64>().is_err() {
             // It is the function itself.

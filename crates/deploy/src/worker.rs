@@ -1,4 +1,5 @@
-//! Finds a worker to upload, or builds one. The worker is the program `skysort-worker`, built for Linux.
+//! Finds a worker to upload, or builds one. The worker is the program `skysort-worker`, built for
+//! Linux.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,8 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    /// Prefers a worker from the release archive, then the one that was installed with this program, then a build.
+    /// Prefers a worker from the release archive, then the one that was installed with this
+    /// program, then a build.
     pub fn find(wanted: Option<Architecture>) -> Result<Self, Error> {
         // Resolved, so that a link on the PATH still leads to the unpacked archive.
         let program = std::env::current_exe().and_then(std::fs::canonicalize);

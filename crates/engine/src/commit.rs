@@ -51,7 +51,8 @@ impl Parts {
         }
     }
 
-    /// Checks that every part is in the store as it was written, and proves that they are the result.
+    /// Checks that every part is in the store as it was written, and proves that they are the
+    /// result.
     pub async fn tally(&mut self) -> Result<Finding> {
         self.manifest = None;
         let Expected { job, parts, .. } = self.expected;

@@ -129,7 +129,8 @@ fn lay_out(sessions: &[Session]) -> Vec<Run<'_>> {
     runs
 }
 
-/// A driver that was killed could not say when, but its workers carried the job on until they ended.
+/// A driver that was killed could not say when, but its workers carried the job on until they
+/// ended.
 fn length_s(session: &Session) -> f64 {
     let carried_on = session.attempts.iter().filter(|_| !session.ended);
     carried_on

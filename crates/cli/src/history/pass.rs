@@ -158,8 +158,8 @@ impl Pass {
         Some(diagnosis)
     }
 
-    /// For how much of the pass after `from_s` fewer than half as many workers ran as it had. Those of
-    /// other passes count, since a slot that the next pass uses is not wasted.
+    /// For how much of the pass after `from_s` fewer than half as many workers ran as it had. Those
+    /// of other passes count, since a slot that the next pass uses is not wasted.
     fn mostly_idle_s(&self, history: &History, from_s: f64) -> f64 {
         let invocations = history.invocations.iter();
         let mut changes: Vec<_> = invocations

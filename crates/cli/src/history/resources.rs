@@ -31,7 +31,8 @@ pub fn floor_s(history: &History, bulk: &[&Invocation], stored_bytes: f64, limit
 }
 
 /// The time that an invocation spent opening its sources, and pausing after refusals. The pauses
-/// are not timed, so they are bounded by their number, and by the time that its link was not needed.
+/// are not timed, so they are bounded by their number, and by the time that its link was not
+/// needed.
 pub fn store_wait_s(attempt: &AttemptEntry, limits: &Limits) -> f64 {
     let spare_s = working_s(attempt) - serial_bytes(attempt) / limits.link_bytes_per_s;
     let pauses_s = f64::from(attempt.throttled) * LONGEST_BACK_OFF_S;
@@ -76,7 +77,8 @@ fn link_bytes(attempt: &AttemptEntry) -> f64 {
     attempt.read_bytes.max(attempt.written_bytes) as f64
 }
 
-/// The bytes that had to cross the link one after another. Uploads overlap downloads, but for the last.
+/// The bytes that had to cross the link one after another. Uploads overlap downloads, but for the
+/// last.
 pub fn serial_bytes(attempt: &AttemptEntry) -> f64 {
     link_bytes(attempt) + attempt.written_bytes as f64 / f64::from(attempt.done.max(1))
 }

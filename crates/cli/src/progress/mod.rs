@@ -1,5 +1,5 @@
-//! Live progress on standard error: a bar for each pass on a terminal, and a plain line now and then
-//! elsewhere.
+//! Live progress on standard error: a bar for each pass on a terminal, and a plain line now and
+//! then elsewhere.
 
 mod pace;
 

@@ -1,7 +1,8 @@
 //! `skysort report`: one HTML page with no scripts and nothing to fetch.
 //!
 //! [`page`] lays it out from the sections in the other modules, whose pictures stand on the axes of
-//! [`plot`]. All text goes through `maud`, which escapes it, so a file's name is never taken for markup.
+//! [`plot`]. All text goes through `maud`, which escapes it, so a file's name is never taken for
+//! markup.
 
 mod bill;
 mod charts;

@@ -1,7 +1,7 @@
 //! Axes, and the few shapes that the report's pictures are made of.
 //!
-//! Only the shapes are SVG, which is stretched to the width of the screen. Labels are HTML placed by
-//! percentages, so that they are as large on a phone as the text around them.
+//! Only the shapes are SVG, which is stretched to the width of the screen. Labels are HTML placed
+//! by percentages, so that they are as large on a phone as the text around them.
 
 use std::fmt::Write;
 

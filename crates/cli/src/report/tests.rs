@@ -1,5 +1,5 @@
-//! The page's sections, drawn for made-up sessions. `tests/jobs/report.rs` checks whole pages against
-//! the stand-in's logs, and `tests/browser` at the repository's root how they look.
+//! The page's sections, drawn for made-up sessions. `tests/jobs/report.rs` checks whole pages
+//! against the stand-in's logs, and `tests/browser` at the repository's root how they look.
 
 use skysort_core::formats::session::{AttemptEntry, Fate};
 

@@ -1,7 +1,7 @@
 //! Every invocation as a bar in time.
 //!
-//! Rows are a fraction of a pixel when there are thousands, so the ordinary bars of a pass merge into
-//! one shape. Incidents are lines and dots on top, whose thickness the style sheet fixes.
+//! Rows are a fraction of a pixel when there are thousands, so the ordinary bars of a pass merge
+//! into one shape. Incidents are lines and dots on top, whose thickness the style sheet fixes.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;

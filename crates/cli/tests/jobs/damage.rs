@@ -1,4 +1,5 @@
-//! Files that change under a job. Intermediates are made again; anything else ends the job with no manifest.
+//! Files that change under a job. Intermediates are made again; anything else ends the job with no
+//! manifest.
 
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
 use skysort_engine::{Client, Event, Settings, SortRequest};
@@ -9,7 +10,8 @@ fn sort(passes: u8) -> String {
     format!("sort @in/ @out/ {SMALL_CELLS} --passes {passes} --file-size 500kB")
 }
 
-/// Stops a job of three passes before its first upload to `next`, and does each kind of harm to objects of `series`.
+/// Stops a job of three passes before its first upload to `next`, and does each kind of harm to
+/// objects of `series`.
 fn is_made_again(series: &str, next: &str) {
     let harms: [fn(&World, &[String]); 5] = [
         |world, names| names.iter().for_each(|name| world.delete(name)),

@@ -4,7 +4,8 @@ use serde_json::Value;
 
 use crate::world::{SMALL_CELLS, World, until};
 
-/// Its runs are small enough for [`World::run_until_parts`] to let through, and its two files are not.
+/// Its runs are small enough for [`World::run_until_parts`] to let through, and its two files are
+/// not.
 fn sort() -> String {
     format!("sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 500kB")
 }

@@ -1,4 +1,5 @@
-//! A place to run jobs in: a temporary folder, or a bucket of a stand-in cloud. Tests name files alike in both.
+//! A place to run jobs in: a temporary folder, or a bucket of a stand-in cloud. Tests name files
+//! alike in both.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -150,8 +151,8 @@ impl World {
         self.folder.path().join(name)
     }
 
-    /// The program with the words of `line`, where `@` stands for the bucket, or for nothing on local paths. Nothing
-    /// in its environment leads to an AWS account.
+    /// The program with the words of `line`, where `@` stands for the bucket, or for nothing on
+    /// local paths. Nothing in its environment leads to an AWS account.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(line.split_whitespace().map(|word| self.location(word)));
@@ -292,7 +293,8 @@ impl World {
         Manifest::decode(&self.get(&format!("{output}/_manifest.json"))).unwrap()
     }
 
-    /// Checks that `output` holds exactly the `expected` bytes, and that its manifest tells the truth about them.
+    /// Checks that `output` holds exactly the `expected` bytes, and that its manifest tells the
+    /// truth about them.
     #[track_caller]
     pub fn assert_result(&self, output: &str, expected: &[u8]) -> Manifest {
         let manifest = self.manifest(output);
@@ -322,8 +324,8 @@ impl World {
         manifest
     }
 
-    /// Waits until `out` holds no more than its job records and, if it has one, its result. A worker that outlives
-    /// its job takes a moment to remove what it wrote.
+    /// Waits until `out` holds no more than its job records and, if it has one, its result. A
+    /// worker that outlives its job takes a moment to remove what it wrote.
     #[track_caller]
     pub fn assert_tidy(&self) {
         let mut kept = self.names("out/_manifest.json");
@@ -371,7 +373,8 @@ impl World {
             .collect()
     }
 
-    /// Starts `line` with all uploads refused whose names contain `text`, and returns once one has been tried.
+    /// Starts `line` with all uploads refused whose names contain `text`, and returns once one has
+    /// been tried.
     pub fn start_until_upload(&self, line: &str, text: &str) -> Running {
         self.set_faults(&format!("--request-timeout 100% --fault-keys {text}"));
         let (before, running) = (self.requests().len(), self.start(line));
@@ -393,13 +396,14 @@ impl World {
         driver
     }
 
-    /// Leaves the job of `line` unfinished, with none of the files of its result stored and no worker running.
+    /// Leaves the job of `line` unfinished, with none of the files of its result stored and no
+    /// worker running.
     pub fn run_until_parts(&mut self, line: &str) {
         if self.cloud.is_some() {
             return self.run_until_upload(line, "/part-");
         }
-        // A limit on the size of files, of 200 or 400 kB by the shell, is the one kind of full disk that needs no
-        // privileges.
+        // A limit on the size of files, of 200 or 400 kB by the shell, is the one kind of full disk
+        // that needs no privileges.
         let (program, mut shell) = (self.command(line), Command::new("/bin/sh"));
         shell
             .args([
@@ -418,7 +422,8 @@ impl World {
             .fails(1, &["File too large", "To resume"]);
     }
 
-    /// Interrupts `line` at its first upload whose name contains `text`, and leaves no worker running.
+    /// Interrupts `line` at its first upload whose name contains `text`, and leaves no worker
+    /// running.
     pub fn run_until_upload(&mut self, line: &str, text: &str) {
         let driver = self.start_until_upload(line, text);
         driver.signal(Signal::INT);

@@ -105,7 +105,8 @@ pub struct Hold {
     pub end_s: f32,
 }
 
-/// Attempts of one session. One that appears again may [supersede](AttemptEntry::supersedes) the first.
+/// Attempts of one session. One that appears again may [supersede](AttemptEntry::supersedes) the
+/// first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPage {
     /// The attempts.
@@ -138,7 +139,8 @@ pub struct Launch {
     pub lease_s: f32,
 }
 
-/// One invocation, as a line of the bill and of the report. The fields that it shares with [`Launch`] have the same meaning.
+/// One invocation, as a line of the bill and of the report. The fields that it shares with
+/// [`Launch`] have the same meaning.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttemptEntry {
     /// Its number in the session.

@@ -55,7 +55,8 @@ impl Evidence {
     }
 
     /// Judges `splits` by the evidence that is `known` so far, by the number of its split in the
-    /// whole input, which has `count` of them. Whatever the evidence says, no other number is asked for.
+    /// whole input, which has `count` of them. Whatever the evidence says, no other number is asked
+    /// for.
     pub fn verdict(known: impl Fn(u32) -> Option<Self>, splits: Range<u32>, count: u32) -> Verdict {
         let mut waiting: BTreeSet<_> = splits.clone().filter(|&at| known(at).is_none()).collect();
         let mut suspects = BTreeSet::new();

@@ -37,7 +37,8 @@ const MAX_REPAIRS: u32 = 5;
 const LISTED_PART_BYTES: f64 = 500.0;
 /// What a part without a receipt adds to that: a HEAD and its answer.
 const INSPECTED_PART_BYTES: f64 = 1500.0;
-/// What a part adds to a worker's traffic besides: its receipt, which is read twice and stored once.
+/// What a part adds to a worker's traffic besides: its receipt, which is read twice and stored
+/// once.
 const RECEIPT_TRAFFIC_BYTES: f64 = 400.0;
 /// A generous bound on what a part takes of a worker's memory: its line of the listing, its
 /// receipt, and its entry in the manifest, each both parsed and as text.
@@ -205,7 +206,8 @@ impl<'a> Committer<'a> {
             self.output.check_files(&manifest).await?;
             return Ok(Some(manifest));
         }
-        // Other manifests have only some of each part's summary, and leave out those that are blank.
+        // Other manifests have only some of each part's summary, and leave out those that are
+        // blank.
         let is_plain = self.parts.expected.is_plain();
         for (file, cell) in manifest.files.iter().zip(0..).filter(|_| is_plain) {
             self.parts.receipts.entry(cell).or_insert_with(|| Receipt {

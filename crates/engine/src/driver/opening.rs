@@ -150,7 +150,8 @@ impl Client {
         Ok((open, ledger))
     }
 
-    /// Stores the record of a new job, after ending the one before. Another driver may get there first.
+    /// Stores the record of a new job, after ending the one before. Another driver may get there
+    /// first.
     pub(super) async fn begin(&self, open: &mut OpenJob, request: &SortRequest) -> Result<()> {
         if !open.is_new {
             return Ok(());
@@ -309,7 +310,8 @@ pub(super) fn with_retrieval(prices: Prices, job: &Job) -> Prices {
 
 /// The latest job in `output`. If there is none, it must be empty.
 async fn occupant(output: &Output) -> Result<Option<StoredJob>> {
-    // In this order, the files of a job that another driver starts meanwhile are not taken for a stranger's.
+    // In this order, the files of a job that another driver starts meanwhile are not taken for a
+    // stranger's.
     let Some(file) = output.store.find(|file| !is_harmless(file)).await? else {
         return Ok(None);
     };

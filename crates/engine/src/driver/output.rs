@@ -259,7 +259,8 @@ impl Output {
         Ok(optional(bytes)?)
     }
 
-    /// Where the files are of a job whose record is damaged: as a session says, or the record's label.
+    /// Where the files are of a job whose record is damaged: as a session says, or the record's
+    /// label.
     async fn recover_files(&self, generation: Generation) -> Result<Option<JobFiles>> {
         for file in self.store.list(&generation.sessions()).await? {
             match self.read::<Session>(&file.path).await {

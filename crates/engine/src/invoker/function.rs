@@ -93,7 +93,8 @@ fn unqualified(function: &str) -> &str {
         .map_or(function, |colon| &function[..name_start + colon])
 }
 
-/// Why Lambda did not carry out `action`. It is an [`Outage`](ErrorKind::Outage) if it is likely to pass.
+/// Why Lambda did not carry out `action`. It is an [`Outage`](ErrorKind::Outage) if it is likely to
+/// pass.
 pub(super) fn failure<E>(error: &SdkError<E, HttpResponse>, function: &str, action: &str) -> Error
 where
     E: ProvideErrorMetadata + std::error::Error + 'static,
@@ -118,7 +119,8 @@ where
                 "there is no Lambda function {function} in this region"
             ))
             .with_remedy(Remedy::Deploy),
-        // IAM takes some seconds to spread a new role, and only the wording tells this from a missing permission.
+        // IAM takes some seconds to spread a new role, and only the wording tells this from a
+        // missing permission.
         "AccessDeniedException" if message.contains("cannot be assumed") => {
             ErrorKind::Outage.error(refusal)
         }

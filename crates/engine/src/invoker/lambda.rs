@@ -1,4 +1,5 @@
-//! Workers on Lambda, invoked synchronously: the reply says at once that a worker has finished, or died.
+//! Workers on Lambda, invoked synchronously: the reply says at once that a worker has finished, or
+//! died.
 
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -53,7 +54,8 @@ impl Lambda {
         Ok((lambda, platform))
     }
 
-    /// One with room for another invocation. Those whose replies never come keep their room, so there is no bound.
+    /// One with room for another invocation. Those whose replies never come keep their room, so
+    /// there is no bound.
     fn client(&self) -> Arc<Client> {
         let mut clients = self.clients.lock().unwrap_or_else(PoisonError::into_inner);
         let has_room = |client: &&Arc<Client>| Arc::strong_count(client) <= INVOCATIONS_PER_CLIENT;

@@ -19,8 +19,8 @@ pub static VERSION_MARKER: &str =
 /// A way to run workers.
 #[async_trait]
 pub trait Invoker: Send + Sync {
-    /// Runs one task, once, on the worker with `memory_bytes`, which is one of its platform's sizes, and waits for its
-    /// end. It fails only if no task can be run until a person acts.
+    /// Runs one task, once, on the worker with `memory_bytes`, which is one of its platform's
+    /// sizes, and waits for its end. It fails only if no task can be run until a person acts.
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop>;
 
     /// The buckets that its workers have for intermediates.

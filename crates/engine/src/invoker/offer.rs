@@ -1,4 +1,5 @@
-//! How a function tells drivers of its smaller sizes and its scratch buckets: by variables in its configuration.
+//! How a function tells drivers of its smaller sizes and its scratch buckets: by variables in its
+//! configuration.
 
 use std::collections::HashMap;
 
@@ -8,7 +9,8 @@ use skysort_core::platform::MemorySizes;
 const SIZES: &str = "SKYSORT_SIZES";
 const SCRATCH: &str = "SKYSORT_SCRATCH";
 
-/// What a function offers besides workers of its own size. A function with no variables offers nothing.
+/// What a function offers besides workers of its own size. A function with no variables offers
+/// nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Offer {
     /// Each is a published version, behind an [`alias`].
@@ -23,7 +25,8 @@ pub fn alias(memory_bytes: u64) -> String {
 }
 
 impl Offer {
-    /// What a function with these environment variables offers. A list that makes no sense offers nothing.
+    /// What a function with these environment variables offers. A list that makes no sense offers
+    /// nothing.
     pub fn from_variables(variables: &HashMap<String, String>) -> Self {
         let list = |name| {
             variables

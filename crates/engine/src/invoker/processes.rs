@@ -18,8 +18,8 @@ use super::{Invoker, reported};
 use crate::Settings;
 use crate::error::{ErrorKind, Remedy, Result};
 
-/// Unless the settings say otherwise, a worker gets its share of half the machine's memory, within these bounds.
-/// More than this would only make runs that are slower to start on.
+/// Unless the settings say otherwise, a worker gets its share of half the machine's memory, within
+/// these bounds. More than this would only make runs that are slower to start on.
 const DEFAULT_MEMORY_BYTES: (u64, u64) = (64 << 20, 1 << 30);
 
 pub(crate) struct Processes {
@@ -81,7 +81,8 @@ impl Processes {
 
     async fn spawn(&self) -> io::Result<Pipes> {
         let mut command = Command::new(&self.program);
-        // In a group of their own, workers do not get the terminal's Ctrl-C, which is the driver's to act on.
+        // In a group of their own, workers do not get the terminal's Ctrl-C, which is the driver's
+        // to act on.
         let mut child = command
             .arg("worker")
             .stdin(Stdio::piped())

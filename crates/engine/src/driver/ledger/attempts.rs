@@ -158,8 +158,8 @@ impl Attempts {
         }
     }
 
-    /// Settles the workers that are left when the job has ended, and that have no record to say more.
-    /// One that has not opened its sources goes on to do so, and stops at its first write.
+    /// Settles the workers that are left when the job has ended, and that have no record to say
+    /// more. One that has not opened its sources goes on to do so, and stops at its first write.
     pub fn settle_survivors(&mut self) {
         let running = std::mem::take(&mut self.running);
         for running in running.into_values().filter(|it| !it.is_doubtful) {

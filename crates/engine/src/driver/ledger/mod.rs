@@ -200,7 +200,8 @@ impl Ledger {
         self.advance().expire(ticket.0);
     }
 
-    /// Takes in that of the cells in `span`, only those are in the store that are `stored`, in order.
+    /// Takes in that of the cells in `span`, only those are in the store that are `stored`, in
+    /// order.
     pub fn survey(&mut self, span: Span, stored: &[u32]) {
         let missing = span
             .cells
@@ -211,7 +212,8 @@ impl Ledger {
 
     /// Notes how far the work has come and what holds it back, and gives that with the bill.
     pub fn progress(&mut self, mut passes: Vec<PassProgress>, limit: Option<Limit>) -> Progress {
-        // Running workers' progress is an estimate, and a correction must not take back what was shown.
+        // Running workers' progress is an estimate, and a correction must not take back what was
+        // shown.
         for (pass, (shown, _)) in passes.iter_mut().zip(&self.session.progress) {
             pass.done_bytes = pass.done_bytes.max(*shown).min(pass.total_bytes);
         }
@@ -305,7 +307,8 @@ impl Ledger {
         bill
     }
 
-    /// The session without its settled attempts. It lists the running ones if they are `most` or fewer.
+    /// The session without its settled attempts. It lists the running ones if they are `most` or
+    /// fewer.
     fn snapshot(&self, ended: bool, most: usize) -> Session {
         let bill = self.own_bill();
         let is_listed = self.attempts.running_count() <= most;

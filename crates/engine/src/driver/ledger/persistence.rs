@@ -1,4 +1,5 @@
-//! Keeping a sort's ledger in step with the store: saving its session, and reading the job's others.
+//! Keeping a sort's ledger in step with the store: saving its session, and reading the job's
+//! others.
 
 use std::time::Duration;
 
@@ -18,8 +19,8 @@ use crate::store::Store;
 /// A look at the other sessions waits this many times as long as the last one took, so that it
 /// takes a twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
-/// A killed driver's own requests since its last save are in no record. It saves early once they are
-/// this share of the job's, which leaves room for the other estimates within 5%.
+/// A killed driver's own requests since its last save are in no record. It saves early once they
+/// are this share of the job's, which leaves room for the other estimates within 5%.
 const UNSAVED_SHARE: f64 = 0.02;
 /// Fewer requests than this are not worth the one that saves them.
 const FEWEST_UNSAVED: usize = 4;

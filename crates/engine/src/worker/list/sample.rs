@@ -20,8 +20,8 @@ const HEADS: usize = 4;
 /// How many blocks are compressed.
 const BLOCKS: u64 = 3;
 
-/// Refuses `files` if their sizes or a few of their heads show that they are not records of `layout`,
-/// or the `table` that is asked for.
+/// Refuses `files` if their sizes or a few of their heads show that they are not records of
+/// `layout`, or the `table` that is asked for.
 pub(super) async fn examine(
     origin: &Origin,
     files: &[InputFile],
