@@ -74,7 +74,7 @@ pub(super) struct Projection {
 impl Projection {
     /// `known`, which is as its last report left it, after it has run for `seconds` in all.
     ///
-    /// It is taken to have gone on evenly from there towards the end of this projection.
+    /// It is taken to have gone on evenly from there towards these totals.
     pub fn extend(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
         let known_s = f64::from(known.billed_s);
         if seconds <= known_s {
@@ -96,7 +96,7 @@ impl Projection {
         }
     }
 
-    /// `known`, once it has run to the end of this projection.
+    /// `known`, once it has run for all of the expected time.
     pub fn complete(&self, known: &AttemptEntry) -> AttemptEntry {
         self.extend(known, self.seconds)
     }
