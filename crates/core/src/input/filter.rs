@@ -44,7 +44,12 @@ impl Filter {
 impl Matcher {
     /// Whether the file at `path` counts.
     pub fn selects(&self, path: &str) -> bool {
-        (self.include.is_empty() || self.include.is_match(path)) && !self.exclude.is_match(path)
+        (self.include.is_empty() || self.include.is_match(path)) && !self.excludes(path)
+    }
+
+    /// Whether the file at `path` is left out by name, and not just for want of being included.
+    pub(super) fn excludes(&self, path: &str) -> bool {
+        self.exclude.is_match(path)
     }
 }
 

@@ -41,6 +41,14 @@ pub enum Refusal {
     },
     #[error("{folder}{name} was never committed: the manifest beside it does not list it")]
     Uncommitted { folder: String, name: String },
+    #[error(
+        "{file} is in the log of a {format} table, whose folder also holds files of deleted and replaced rows"
+    )]
+    LoggedTable {
+        file: String,
+        format: String,
+        log: String,
+    },
     #[error("{file} is archived, as are {others} more files; restore them first")]
     Archived { file: String, others: u64 },
     #[error("{file} has {bytes} bytes, which is not a multiple of the record size, {record_size}")]

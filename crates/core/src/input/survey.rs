@@ -50,6 +50,8 @@ pub struct Survey {
     pub difference: Option<String>,
     /// The files beside them.
     pub skipped: Skipped,
+    /// If it is a table, the columns that its folders are partitioned by.
+    pub partition_columns: Vec<String>,
     /// What a little of it looks like.
     pub sample: Sample,
 }

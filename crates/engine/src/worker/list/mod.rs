@@ -15,7 +15,7 @@ pub(crate) use names::Capacity;
 pub use roster::Inputs;
 use skysort_core::input::{
     Files, Finding, Refusal, Roster, Sample, Survey, SurveyTask, Waivers, check_readable,
-    difference,
+    difference, partition_columns,
 };
 use skysort_core::records::Layout;
 use skysort_core::task::Stop;
@@ -150,6 +150,10 @@ impl Examined {
             files,
             difference: differs,
             skipped,
+            partition_columns: match self.sample.table {
+                Some(_) => partition_columns(&found),
+                None => Vec::new(),
+            },
             sample: self.sample,
         })
     }

@@ -2,7 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::input::{Filter, InputFile, Inventory, Matcher, Refusal, Roster, Traces};
+use skysort_core::input::{
+    Filter, InputFile, Inventory, Matcher, Refusal, Roster, Traces, check_no_log,
+};
 use skysort_core::names::MANIFEST;
 use skysort_core::records::Layout;
 use skysort_core::table;
@@ -116,6 +118,9 @@ async fn folder(
     matcher: &Matcher,
     layout: &Layout,
 ) -> Result<Roster, SurveyError> {
+    if !layout.is_fixed() {
+        check_no_log(&store.url(""), &all.files, matcher)?;
+    }
     let mut inventory = Inventory::new(store.url(""), all.files, matcher);
     let reads: Vec<_> = inventory
         .possible_results()
