@@ -381,3 +381,14 @@ fn patterns_choose_files_by_their_paths_under_an_input() {
             .fails(2, &["--input"]);
     }
 }
+
+#[test]
+fn a_table_is_recognised_although_most_of_its_files_hold_no_rows() {
+    let world = World::local();
+    for number in 0..10 {
+        world.put(&format!("in/{number}.csv"), b"name\n");
+    }
+    world.put("in/4.csv", b"name\nb\na\n");
+    world.run("sort in out --by name").ok();
+    assert_eq!(world.run("cat out").ok().out, b"name\na\nb\n");
+}

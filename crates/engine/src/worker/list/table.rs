@@ -45,6 +45,11 @@ pub(super) async fn examine(
     let is_enough = |it: &Inferred| !it.rows.is_empty() || it.table.format == Format::Parquet;
     if !inferred.as_ref().is_ok_and(is_enough) && !samples.is_empty() {
         samples[0] = sample(origin, files[0], LONG_HEAD_BYTES).await?;
+        // The sampled files may hold no rows at all, like those that a stream leaves in idle hours.
+        let largest = (0..files.len()).max_by_key(|&at| files[at].bytes);
+        if let Some(at) = largest.filter(|at| !chosen.contains(at)) {
+            samples.push(sample(origin, files[at], head_bytes).await?);
+        }
         inferred = tables::infer(request, &samples);
     }
     let inferred = inferred.map_err(|error| Refusal::Table(error.to_string()))?;
