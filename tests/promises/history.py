@@ -11,9 +11,9 @@ from .record import Json, Record
 
 READS = ("get", "head", "get-attributes", "list", "list-versions", "GET", "HEAD")
 PART = re.compile(r"/part-[^/]*\.(dat|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
-CELL = re.compile(rf"_work/[^/]+/(?!witnesses/)[^/]+/\d+$|{PART.pattern}")
+CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 #: The intermediates that only some jobs have.
-OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "witness": "/witnesses/", "blank": "/blanks/"}
+OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "profile": "/profiles/", "blank": "/blanks/"}
 SESSION = re.compile(r"/_job/\d+\.session-")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 INPUT_LIST = re.compile(r"/_job/input-[0-9a-f]+\.list$")

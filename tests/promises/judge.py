@@ -183,8 +183,8 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
     for key, requests in writes.items():
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
-        # Splits with the same columns share a witness, which names the file of whichever stored it.
-        may_differ = (misread and "/_work/" in key) or (record.damaged and "/witnesses/" in key)
+        # Splits with the same columns share a profile, which names the file of whichever stored it.
+        may_differ = (misread and "/_work/" in key) or (record.damaged and "/profiles/" in key)
         if len({request["etag"] for request in requests}) > 1 and not may_differ:
             yield f"{key} was written with different contents"
         # The list is named by its contents, and each resume stores it again in case it was damaged.

@@ -72,9 +72,9 @@ pub struct RowFacts {
     pub longest_bytes: u32,
     /// The size of the largest index of the split's runs.
     pub index_bytes: u32,
-    /// The [id](crate::table::Witness::id) of the witnesses to their columns, if the result is
+    /// The [id](crate::table::FileProfile::id) of their files' profiles, if the result is
     /// Parquet. Those are stored before the split's object.
-    pub witnesses: Option<u64>,
+    pub profiles: Option<u64>,
 }
 
 impl SplitFacts {

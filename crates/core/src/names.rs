@@ -43,9 +43,9 @@ impl JobId {
         format!("{}attempts/", self.work_folder())
     }
 
-    /// The name of the [`Witness`](crate::table::Witness)es that have `id`.
-    pub fn witnesses(self, id: u64) -> String {
-        format!("{}witnesses/{id:016x}", self.work_folder())
+    /// The name of the [`FileProfile`](crate::table::FileProfile)s that have `id`.
+    pub fn profiles(self, id: u64) -> String {
+        format!("{}profiles/{id:016x}", self.work_folder())
     }
 
     /// The name of the record of the invocation that had `ticket` in the driver's `session`.

@@ -6,7 +6,9 @@
 //!
 //! A stage is stored once, before any of its cells is started, so drivers that race or resume agree
 //! on it. The job's [`Plan`] is what the planner expected, and a stage follows it as far as the
-//! facts allow.
+//! facts allow. More runs than were expected, or larger rows, make a wider merge, several merges or
+//! another pass. Merges take whole splits if they can. One split with too many runs, such as a
+//! large gzip file, is divided between its [`Bundle`]s, since only their totals are known.
 
 use std::ops::Range;
 
@@ -14,15 +16,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
 use crate::facts::{Bundle, SplitFacts};
+use crate::formats::cut_table::CutTable;
 use crate::formats::frame::Codec;
 use crate::formats::index::{Directory, Index};
-use crate::formats::rows::Rows;
 use crate::group::{Group, Sources, Target};
 use crate::names::{GroupId, Series, StageId};
 use crate::plan::{Blocks, MergePass, Plan};
 use crate::planner::Ratios;
 use crate::records::{Layout, Ties, Totals};
-use crate::table::{Profile, Witness};
+use crate::table::{FileProfile, Profile};
 
 /// A worker places cuts from this much index, or stores this much of them, in the time that one
 /// bucket takes to serve a read: 30 ms a MB, against 5,500 reads a second.
@@ -41,17 +43,17 @@ pub struct Stage {
     pub splits: Vec<SplitFacts>,
     /// If the result is Parquet, the files whose columns make up those of all its rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub witnesses: Vec<Witness>,
+    pub profiles: Vec<FileProfile>,
 }
 
 impl Stage {
-    /// The same stage, for rows whose `witnesses` add up to `profile`.
+    /// The same stage, for rows whose `profiles` add up to `profile`.
     #[must_use]
-    pub fn with_columns(mut self, witnesses: Vec<Witness>, profile: Profile) -> Self {
+    pub fn with_columns(mut self, profiles: Vec<FileProfile>, profile: Profile) -> Self {
         if self.is_last() {
             self.groups[0].profile = Some(profile);
         }
-        Self { witnesses, ..self }
+        Self { profiles, ..self }
     }
 
     /// Whether it makes the job's result.
@@ -214,7 +216,7 @@ impl StagePlanner<'_> {
             memory_bytes: self.memory_bytes(id.pass),
             groups: inflows.into_iter().zip(numbers).map(group).collect(),
             splits: Vec::new(),
-            witnesses: Vec::new(),
+            profiles: Vec::new(),
         }
     }
 
@@ -263,7 +265,7 @@ impl StagePlanner<'_> {
     /// How many workers share the placing of a merge's cuts. Each reads every source, so the best
     /// number makes the time of all their reads equal to that of one's share of the work.
     fn shards(&self, pass: u8, sources: &Sources, bytes: u64, cells: u32) -> u32 {
-        let mut divisible_bytes = u64::from(cells) * Rows::new(sources.count()).row_bytes();
+        let mut divisible_bytes = u64::from(cells) * CutTable::new(sources.count()).row_bytes();
         // A run has one index, which every shard reads whole. A digest can be read in part.
         if let Sources::Groups(_) = sources {
             let block_bytes = self.expected(pass).blocks.bytes;

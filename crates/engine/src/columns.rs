@@ -1,37 +1,42 @@
 //! The columns of a table's result. For Parquet they come from all the rows, as the first pass saw them.
 
-use skysort_core::table::{Column, Format, Profile, Table, Witness};
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use skysort_core::facts::SplitFacts;
+use skysort_core::formats::sealed::unseal;
+use skysort_core::names::JobId;
+use skysort_core::table::{Column, FileProfile, Format, Profile, Table};
+
+use crate::store::{END, Store, StoreError};
 
 /// What some rows showed of their columns.
 pub(crate) struct Columns {
-    /// Those of their files that showed something new.
-    pub witnesses: Vec<Witness>,
+    /// The profiles of those of their files that showed something new.
+    pub profiles: Vec<FileProfile>,
     /// What those add up to.
     pub profile: Profile,
 }
 
 impl Columns {
-    /// What `witnesses` add up to, if the result of `table` is Parquet. The error names the first
+    /// What `profiles` add up to, if the result of `table` is Parquet. The error names the first
     /// file that disagrees with those before it.
-    pub fn of(table: &Table, witnesses: Vec<Witness>) -> Result<Option<Self>, String> {
+    pub fn of(table: &Table, profiles: Vec<FileProfile>) -> Result<Option<Self>, String> {
         if table.output != Format::Parquet {
             return Ok(None);
         }
         let merge = |profiles: &[&Profile]| skysort_tables::merge_profiles(table, profiles);
         let mut columns = Self {
-            witnesses: Vec::new(),
+            profiles: Vec::new(),
             profile: merge(&[]).map_err(|error| error.to_string())?,
         };
-        for witness in witnesses {
-            let merged = merge(&[&columns.profile, &witness.profile]).map_err(|error| {
-                format!(
-                    "{} disagrees with the files before it: {error}",
-                    witness.file
-                )
+        for next in profiles {
+            let merged = merge(&[&columns.profile, &next.profile]).map_err(|error| {
+                format!("{} disagrees with the files before it: {error}", next.file)
             })?;
             if merged != columns.profile {
                 columns.profile = merged;
-                columns.witnesses.push(witness);
+                columns.profiles.push(next);
             }
         }
         Ok(Some(columns))
@@ -49,4 +54,35 @@ pub(crate) fn schema(table: &Table, profile: Option<&Profile>) -> Result<Vec<Col
         column_type: "text".to_owned(),
     };
     Ok(names.map(column).collect())
+}
+
+/// Why the profiles of some splits could not be read.
+pub(crate) enum Unread {
+    /// Those that the split with this place among them names are missing or damaged.
+    Lost {
+        cell: u32,
+    },
+    Store(StoreError),
+}
+
+/// The profiles that `splits` name, in order. Each stored list is read once.
+pub(crate) async fn read(
+    store: &Store,
+    job: JobId,
+    splits: &[SplitFacts],
+) -> Result<Vec<FileProfile>, Unread> {
+    let mut seen = BTreeSet::new();
+    let named = (0..)
+        .zip(splits)
+        .filter_map(|(cell, facts)| Some((cell, facts.rows.profiles?)));
+    let distinct: Vec<_> = named.filter(|&(_, id)| seen.insert(id)).collect();
+    let read = async |(cell, id): (u32, u64)| {
+        let name = job.profiles(id);
+        let list = store.fetch(&name, 0..END, unseal::<Vec<FileProfile>>).await;
+        list.map_err(|error| match error {
+            StoreError::Missing(_) | StoreError::Damaged(..) => Unread::Lost { cell },
+            _ => Unread::Store(error),
+        })
+    };
+    Ok(try_join_all(distinct.into_iter().map(read)).await?.concat())
 }

@@ -73,17 +73,17 @@ def _damaged_for_a_while(folder: str, form: str, keys: str | None, ties: Ties) -
         job.finish(run)
 
 
-_damaged_for_a_while("witnesses", "to-parquet", None, Ties())
+_damaged_for_a_while("profiles", "to-parquet", None, Ties())
 _damaged_for_a_while("blanks", "csv", "few", Ties(unique=True))
 
 
 @scenario(repeats=8, needs="altered")
-def witnesses_damaged_between_drivers(trial: Trial) -> None:
+def profiles_damaged_between_drivers(trial: Trial) -> None:
     """They tell a Parquet result's columns, and one column is in the last rows alone."""
     trial.start_cloud("--link 4MiB")
     job = trial.job(_table(trial, ("to-parquet", "parquet")[trial.seed % 2]), trial.options(trial.rng.choice("23")))
     stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", "cuts-")))
-    _spoil(trial, job, job.keys("/witnesses/"))
+    _spoil(trial, job, job.keys("/profiles/"))
     job.finish()
 
 

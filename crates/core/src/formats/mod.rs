@@ -3,11 +3,11 @@
 
 pub mod blocks;
 pub mod compression;
+pub mod cut_table;
 pub mod frame;
 pub mod index;
 pub mod job;
 pub mod manifest;
-pub mod rows;
 pub mod sealed;
 pub mod session;
 

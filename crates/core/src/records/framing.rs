@@ -60,9 +60,9 @@ impl Framing for Fixed {
 
 /// The framing of [`Row`]s.
 #[derive(Clone, Copy)]
-pub(super) struct Rows;
+pub(super) struct RowFraming;
 
-impl Framing for Rows {
+impl Framing for RowFraming {
     #[inline]
     fn record(self, bytes: &[u8]) -> &[u8] {
         &bytes[..Row::at(bytes).bytes()]

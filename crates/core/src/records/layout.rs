@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::framing::{Framing, Rows};
+use super::framing::{Framing, RowFraming};
 use super::{Fixed, LayoutError, Row};
 
 /// The records that runs and merges are made of.
@@ -141,7 +141,7 @@ impl Layout {
     pub fn record<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         match self {
             Self::Fixed(fixed) => fixed.record(bytes),
-            Self::Rows { .. } => Rows.record(bytes),
+            Self::Rows { .. } => RowFraming.record(bytes),
         }
     }
 
@@ -150,7 +150,7 @@ impl Layout {
     pub fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         match self {
             Self::Fixed(fixed) => fixed.key(bytes),
-            Self::Rows { .. } => Rows.key(bytes),
+            Self::Rows { .. } => RowFraming.key(bytes),
         }
     }
 

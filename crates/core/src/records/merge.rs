@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Layout;
 use super::code;
-use super::framing::{Framing, Rows, same_key_bits};
+use super::framing::{Framing, RowFraming, same_key_bits};
 
 /// Where a block starts in a source, which is a sequence of objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -115,7 +115,7 @@ where
         };
         match layout {
             Layout::Fixed(fixed) => merger.build(fixed)?,
-            Layout::Rows { .. } => merger.build(Rows)?,
+            Layout::Rows { .. } => merger.build(RowFraming)?,
         }
         Ok(merger)
     }
@@ -145,7 +145,7 @@ where
     ) -> Result<(), E> {
         match self.layout {
             Layout::Fixed(fixed) => self.take_with(fixed, until, take),
-            Layout::Rows { .. } => self.take_with(Rows, until, take),
+            Layout::Rows { .. } => self.take_with(RowFraming, until, take),
         }
     }
 

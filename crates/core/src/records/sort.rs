@@ -1,7 +1,7 @@
 //! The sort kernel.
 
 use super::Layout;
-use super::framing::{Framing, Rows, TAG_KEY_BYTES, common_prefix, same_key_bits};
+use super::framing::{Framing, RowFraming, TAG_KEY_BYTES, common_prefix, same_key_bits};
 
 /// Fewer tags than this are not worth the tables of a counting sort.
 const FEWEST_COUNTED: usize = 512;
@@ -35,7 +35,7 @@ impl Sorter {
     pub fn sort<'a>(&'a mut self, chunk: &'a [u8]) -> Sorted<'a> {
         match self.layout {
             Layout::Fixed(fixed) => self.sort_with(fixed, chunk),
-            Layout::Rows { .. } => self.sort_with(Rows, chunk),
+            Layout::Rows { .. } => self.sort_with(RowFraming, chunk),
         }
         Sorted {
             layout: self.layout,

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
-use super::framing::{Framing, Rows};
+use super::framing::{Framing, RowFraming};
 use crate::formats::Damage;
 
 /// valsort's checksum: the sum of every record's CRC-32. It does not depend on the records' order.
@@ -88,7 +88,7 @@ impl Summary {
         totals.absorb(layout, bytes);
         let disorder = match *layout {
             Layout::Fixed(fixed) => first_disorder(fixed, bytes),
-            Layout::Rows { .. } => first_disorder(Rows, bytes),
+            Layout::Rows { .. } => first_disorder(RowFraming, bytes),
         };
         self.append(&Self {
             totals,

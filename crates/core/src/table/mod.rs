@@ -128,19 +128,19 @@ pub struct Profile(pub String);
 
 /// A profile, and the first file that was seen to have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
+pub struct FileProfile {
     /// The file's URL.
     pub file: String,
     /// Its profile.
     pub profile: Profile,
 }
 
-impl Witness {
-    /// A number that lists of `witnesses` share only if they have the same profiles.
-    pub fn id(witnesses: &[Self]) -> u64 {
+impl FileProfile {
+    /// A number that lists of `profiles` share only if they differ in no more than their files.
+    pub fn id(profiles: &[Self]) -> u64 {
         let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
-        for witness in witnesses {
-            digest.update(witness.profile.0.as_bytes());
+        for next in profiles {
+            digest.update(next.profile.0.as_bytes());
             digest.update(&[0]);
         }
         digest.finalize()

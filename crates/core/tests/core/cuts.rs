@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use skysort_core::cuts::{self, Cut, Window};
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::Framer;
 use skysort_core::formats::index::{self, Directory, Index};
-use skysort_core::formats::rows::Rows;
 use skysort_core::input::Intake;
 use skysort_core::records::{Block, Merger, Place};
 
@@ -178,7 +178,7 @@ proptest! {
     #[test]
     fn each_row_can_be_read_alone(case in cases()) {
         let (sources, framer) = (case.sources(), Framer::new("cuts"));
-        let (cuts, rows) = (case.cuts(&sources), Rows::new(sources.len() as u32));
+        let (cuts, rows) = (case.cuts(&sources), CutTable::new(sources.len() as u32));
         let shard = rows.encode(framer, &cuts, Intake::default());
         for (cut, mut row) in cuts.into_iter().zip(shard.chunks(rows.row_bytes() as usize)) {
             prop_assert_eq!(rows.take(framer, &mut row), Ok(cut));

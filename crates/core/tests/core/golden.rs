@@ -1,4 +1,6 @@
-//! The files in `golden/` were written in format 1. Every later version must open them: never write them again.
+//! The records and the manifest in `golden/` were written in format 1. Every later version must open
+//! them: never write them again. The intermediates there belong to this version alone, since no job
+//! resumes under another.
 
 use std::path::{Path, PathBuf};
 
@@ -52,7 +54,7 @@ fn records_of_format_1_open() {
 }
 
 #[test]
-fn intermediates_of_format_1_open() {
+fn intermediates_open_as_they_were_written() {
     assert_eq!(
         parsers::blocks(&golden("blocks.bin")),
         Ok(samples::records())

@@ -6,11 +6,11 @@ use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::Damage;
 use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::{Directory, Index};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::Session;
 use skysort_core::input::{Input, Intake};
@@ -140,7 +140,7 @@ pub fn digest(bytes: &[u8]) -> Result<(Intake, Vec<Index>), Damage> {
 }
 
 pub fn shard(mut bytes: &[u8]) -> Result<(Vec<Cut>, Intake), Damage> {
-    let (framer, rows) = (Framer::new(OBJECT_NAME), Rows::new(SOURCES));
+    let (framer, rows) = (Framer::new(OBJECT_NAME), CutTable::new(SOURCES));
     let cuts = (0..3)
         .map(|_| rows.take(framer, &mut bytes))
         .collect::<Result<_, _>>()?;

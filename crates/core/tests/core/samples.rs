@@ -4,11 +4,11 @@ use std::io::{Read as _, Write as _};
 
 use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::blocks::BlockEncoder;
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::{Codec, Framer};
 use skysort_core::formats::index::{self, Index};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
-use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, Fate, Launch, Session};
 use skysort_core::input::{InputFile, Intake};
@@ -202,7 +202,7 @@ pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
         ("digest.bin", index::digest(framer, intake(), &indexes())),
         (
             "cuts.bin",
-            Rows::new(SOURCES).encode(framer, &cuts(), intake()),
+            CutTable::new(SOURCES).encode(framer, &cuts(), intake()),
         ),
     ]
 }

@@ -4,7 +4,6 @@ use futures::future::try_join_all;
 use skysort_core::budget::Budget;
 use skysort_core::commit::Label;
 use skysort_core::cost::Bill;
-use skysort_core::input::Waivers;
 use skysort_core::names::{JobId, Series};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
@@ -150,21 +149,13 @@ impl Client {
             series: Some(Series::Generated),
             ..Step::new(Kind::Generate, files, bytes / u64::from(files))
         };
+        let steps = [step];
+        let mut workflow = |_: &Span| Work::Generate { generator, files };
         let run = Run {
-            waivers: Waivers::default(),
-            output: &output.store,
             job,
-            generation: None,
-            layout,
             table: table.clone(),
-            memory_bytes: fleet.platform.memory_bytes,
             workers,
-            steps: &[step],
-            stored: Vec::new(),
-            damaged: Vec::new(),
-            damaged_etags: Default::default(),
-            scratch: Default::default(),
-            workflow: &mut |_: &Span| Work::Generate { generator, files },
+            ..self.new_run(&fleet, &output.store, layout, &steps, &mut workflow)
         };
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         let known = self.run_once(&fleet, run, &mut ledger).await?.summaries;

@@ -236,21 +236,10 @@ impl Client {
             task,
             finding: None,
         };
+        let steps = [Step::new(Kind::List, 1, 1)];
         let run = Run {
-            output,
-            job: self.new_job_id(),
-            scratch: Default::default(),
-            damaged: Vec::new(),
-            damaged_etags: Default::default(),
-            generation: None,
-            layout: listing.layout,
-            table: None,
             waivers: listing.waivers,
-            memory_bytes: fleet.platform.memory_bytes,
-            workers: self.most_workers(&fleet.platform),
-            steps: &[Step::new(Kind::List, 1, 1)],
-            stored: Vec::new(),
-            workflow: &mut workflow,
+            ..self.new_run(fleet, output, listing.layout, &steps, &mut workflow)
         };
         self.run_once(fleet, run, ledger).await?;
         match workflow.finding {

@@ -35,21 +35,10 @@ impl Client {
             return false;
         }
         let mut probe = Probe::default();
+        let steps = [Step::new(Kind::Probe, 1, 1)];
         let run = Run {
-            output,
-            job: self.new_job_id(),
-            scratch: Default::default(),
-            damaged: Vec::new(),
-            damaged_etags: Default::default(),
-            generation: None,
-            layout: problem.layout,
-            table: None,
-            waivers: Default::default(),
-            memory_bytes: fleet.platform.memory_bytes,
             workers: 1,
-            steps: &[Step::new(Kind::Probe, 1, 1)],
-            stored: Vec::new(),
-            workflow: &mut probe,
+            ..self.new_run(fleet, output, problem.layout, &steps, &mut probe)
         };
         // The answer only refines a plan, so it is not worth a wait, and its loss is no failure.
         let answer = timeout(LONGEST_WAIT, self.run_once(fleet, run, ledger)).await;

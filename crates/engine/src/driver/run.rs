@@ -43,13 +43,13 @@ pub(super) struct Run<'a> {
 
 /// What the workers reported. Only one step of a run has summaries.
 #[derive(Debug, Default)]
-pub(super) struct Harvest {
+pub(super) struct RunResults {
     pub summaries: BTreeMap<u32, Summary>,
     pub receipts: BTreeMap<u32, Receipt>,
     pub commit: Option<Finding>,
 }
 
-impl Harvest {
+impl RunResults {
     fn add(&mut self, report: &Report) {
         let cells = report.done.iter().copied();
         self.summaries
@@ -60,13 +60,40 @@ impl Harvest {
 }
 
 impl Client {
+    /// A run of `steps` that is no part of a stored job, and may use all the workers of `fleet`.
+    pub(super) fn new_run<'a>(
+        &self,
+        fleet: &Fleet,
+        output: &'a Store,
+        layout: Layout,
+        steps: &'a [Step],
+        workflow: &'a mut dyn Workflow,
+    ) -> Run<'a> {
+        Run {
+            output,
+            scratch: Scratch::default(),
+            job: self.new_job_id(),
+            generation: None,
+            layout,
+            table: None,
+            waivers: Waivers::default(),
+            memory_bytes: fleet.platform.memory_bytes,
+            workers: self.most_workers(&fleet.platform),
+            steps,
+            stored: Vec::new(),
+            damaged: Vec::new(),
+            damaged_etags: BTreeMap::new(),
+            workflow,
+        }
+    }
+
     /// Runs the steps to their end, or until they cannot go on. It fails at the cost limit.
     pub(super) async fn run<'a>(
         &'a self,
         fleet: &'a Fleet,
         run: Run<'a>,
         ledger: &'a mut Ledger,
-    ) -> Result<Result<Harvest, Stop>> {
+    ) -> Result<Result<RunResults, Stop>> {
         let result = EventLoop::new(self, fleet, run, ledger).run().await;
         fleet.invoker.stop().await;
         result
@@ -78,7 +105,7 @@ impl Client {
         fleet: &'a Fleet,
         run: Run<'a>,
         ledger: &'a mut Ledger,
-    ) -> Result<Harvest> {
+    ) -> Result<RunResults> {
         Ok(self.run(fleet, run, ledger).await??)
     }
 }

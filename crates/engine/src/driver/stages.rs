@@ -11,16 +11,15 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Expected;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Evidence, Input, Verdict};
-use skysort_core::names::{Generation, JobId, StageId};
+use skysort_core::names::{Generation, StageId};
 use skysort_core::report::Report;
 use skysort_core::shape::Shape;
 use skysort_core::stage::Stage;
 use skysort_core::step::{PassOutlook, Span, StepId};
-use skysort_core::table::Witness;
 use skysort_core::task::{Stop, Work};
 
 use super::workflow::{Change, Workflow};
-use crate::columns::{self, Columns};
+use crate::columns::{self, Columns, Unread};
 use crate::store::{Condition, END, Store, StoreError, optional};
 use crate::worker::store_stop;
 
@@ -50,8 +49,8 @@ enum Answer {
     Facts(u32, Option<SplitFacts>),
     /// The stage that is stored, whoever offered it.
     Stage(Stage),
-    /// The witnesses to the columns of this split are not in the store.
-    Unwitnessed(u32),
+    /// The profiles that this split names are not in the store.
+    NoProfiles(u32),
 }
 
 impl<'a> Stages<'a> {
@@ -160,9 +159,9 @@ impl<'a> Stages<'a> {
                 batch: 0,
             };
             if !self.offered.contains(&next) {
-                let witnesses = earlier.iter().flat_map(|stage| stage.witnesses.clone());
+                let profiles = earlier.iter().flat_map(|stage| stage.profiles.clone());
                 let stage = Stage {
-                    witnesses: witnesses.collect(),
+                    profiles: profiles.collect(),
                     ..self.shape.planner(self.streams).after_pass(&earlier)
                 };
                 self.offer(stage);
@@ -180,13 +179,16 @@ impl<'a> Stages<'a> {
         let first_split = batch.map_or(0, |splits| splits.start);
         let request = async move {
             if let Some(table) = table {
-                let mut witnesses = std::mem::take(&mut stage.witnesses);
-                match read_witnesses(&store, job, &stage.splits).await? {
-                    Ok(read) => witnesses.extend(read),
-                    Err(cell) => return Ok(Answer::Unwitnessed(first_split + cell)),
+                let mut profiles = std::mem::take(&mut stage.profiles);
+                match columns::read(&store, job, &stage.splits).await {
+                    Ok(read) => profiles.extend(read),
+                    Err(Unread::Lost { cell }) => {
+                        return Ok(Answer::NoProfiles(first_split + cell));
+                    }
+                    Err(Unread::Store(error)) => return Err(store_stop(error)),
                 }
-                if let Some(columns) = Columns::of(&table, witnesses).map_err(Stop::Abort)? {
-                    stage = stage.with_columns(columns.witnesses, columns.profile);
+                if let Some(columns) = Columns::of(&table, profiles).map_err(Stop::Abort)? {
+                    stage = stage.with_columns(columns.profiles, columns.profile);
                 }
             }
             let stored = store_first(&store, &name, stage).await;
@@ -257,7 +259,7 @@ impl<'a> Stages<'a> {
                 Answer::Facts(split, Some(facts)) => drop(self.facts.insert(split, facts)),
                 Answer::Facts(split, None) => self.read_again(split, "a sorted run is lost"),
                 Answer::Stage(stage) => self.add(stage).map_err(store_stop)?,
-                Answer::Unwitnessed(split) => {
+                Answer::NoProfiles(split) => {
                     let (batch, _) = self.shape.cell_of(split);
                     self.offered.remove(&StageId::of_batch(batch as u32));
                     self.read_again(split, "the record of a split's columns is lost");
@@ -281,30 +283,6 @@ async fn store_first(store: &Store, name: &str, stage: Stage) -> Result<Stage, S
         tracing::debug!(id = ?group.id, won, fan_in = group.fan_in(), group.bytes, group.cells, "stage stored");
     }
     Ok(stage)
-}
-
-/// The witnesses that `splits` name, in order, or else the first split whose witnesses are lost.
-async fn read_witnesses(
-    store: &Store,
-    job: JobId,
-    splits: &[SplitFacts],
-) -> Result<Result<Vec<Witness>, u32>, Stop> {
-    let mut seen = BTreeSet::new();
-    let named = (0..)
-        .zip(splits)
-        .filter_map(|(cell, facts)| Some((cell, facts.rows.witnesses?)));
-    let read = async |(cell, id): (u32, u64)| match store
-        .fetch(&job.witnesses(id), 0..END, unseal::<Vec<Witness>>)
-        .await
-    {
-        Ok(witnesses) => Ok(Ok(witnesses)),
-        Err(StoreError::Missing(_) | StoreError::Damaged(..)) => Ok(Err(cell)),
-        Err(error) => Err(store_stop(error)),
-    };
-    let distinct: Vec<_> = named.filter(|&(_, id)| seen.insert(id)).collect();
-    let lists = try_join_all(distinct.into_iter().map(read)).await?;
-    let lists: Result<Vec<_>, _> = lists.into_iter().collect();
-    Ok(lists.map(|lists| lists.concat()))
 }
 
 impl Workflow for Stages<'_> {

@@ -158,23 +158,12 @@ impl Client {
                 result,
             })
         };
-        let workers = self.most_workers(&fleet.platform);
-        let (job, steps, stored) = (self.new_job_id(), &[step], Vec::new());
+        let steps = [step];
+        let mut workflow = &work;
         let run = Run {
-            waivers: Waivers::default(),
-            output: store,
-            job,
-            generation: None,
-            layout: manifest.layout,
             table,
             memory_bytes,
-            workers,
-            steps,
-            stored,
-            damaged: Vec::new(),
-            damaged_etags: Default::default(),
-            scratch: Default::default(),
-            workflow: &mut &work,
+            ..self.new_run(fleet, store, manifest.layout, &steps, &mut workflow)
         };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
         if summaries.len() != cells as usize {

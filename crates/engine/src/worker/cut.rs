@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use skysort_core::cuts::{self, Window};
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::Framer;
 use skysort_core::formats::index::{Directory, Index};
-use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
 use skysort_core::names::{Series, StageId};
@@ -39,7 +39,7 @@ pub(super) async fn run(
         prove(group, intake)?;
         let cuts = cuts::place(&windows, numbers.map(rank));
         let framer = Framer::new(&invocation.name(Series::Cuts(group.id), shard));
-        let rows = Rows::new(group.fan_in());
+        let rows = CutTable::new(group.fan_in());
         outbox.send(Cell {
             number: shard,
             object: Some(rows.encode(framer, &cuts, intake).into()),

@@ -6,9 +6,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::cuts::Cut;
 use skysort_core::formats::Damage;
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::Index;
-use skysort_core::formats::rows::Rows;
 use skysort_core::input::Intake;
 use skysort_core::names::{JobId, Series};
 use skysort_core::task::{Group, Stop};
@@ -123,7 +123,7 @@ pub(super) async fn cuts(
     group: &Group,
     numbers: Range<u32>,
 ) -> Result<Vec<Cut>, Stop> {
-    let rows = Rows::new(group.fan_in());
+    let rows = CutTable::new(group.fan_in());
     let read = async |shard| {
         let held = group.cuts_in(shard);
         let start = u64::from(numbers.start.max(held.start) - held.start);
@@ -144,7 +144,7 @@ pub(super) async fn cuts(
 
 /// What the input behind `group` adds up to.
 pub(super) async fn intake(invocation: &Invocation, group: &Group) -> Result<Intake, Stop> {
-    let rows = Rows::new(group.fan_in());
+    let rows = CutTable::new(group.fan_in());
     let start = group.cuts_in(0).len() as u64 * rows.row_bytes();
     let parse = |framer: Framer, mut bytes: &[u8]| framer.take(&mut bytes);
     Intermediate::of_cell(invocation, Series::Cuts(group.id), 0)

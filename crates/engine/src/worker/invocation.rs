@@ -75,6 +75,12 @@ impl Invocation {
         }
     }
 
+    /// The same invocation, if it is billed from `started`: making its clients takes time too.
+    #[must_use]
+    pub fn started_at(self, started: Instant) -> Self {
+        Self { started, ..self }
+    }
+
     /// Stores the cells that `produce` makes, until it ends or there is a reason to stop.
     pub async fn run(
         self,

@@ -12,6 +12,7 @@ use skysort_core::records::Layout;
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use super::invocation::Invocation;
 use super::outbox::Outbox;
@@ -86,9 +87,10 @@ struct Worker {
 
 impl Worker {
     async fn handle(&self, payload: &str, time_left: Duration) -> Report {
+        let started = Instant::now();
         let cpu_before = cpu_time();
         let mut report = match self.prepare(payload).await {
-            Ok(invocation) => invocation.run(time_left, produce).await,
+            Ok(invocation) => invocation.started_at(started).run(time_left, produce).await,
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),
                 ..Report::default()

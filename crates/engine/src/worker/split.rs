@@ -6,7 +6,7 @@ use skysort_core::input::{Evidence, Intake};
 use skysort_core::names::{JobId, Series};
 use skysort_core::plan::Blocks;
 use skysort_core::records::{Checksum, Layout, Totals};
-use skysort_core::table::Witness;
+use skysort_core::table::FileProfile;
 use skysort_core::task::{Stop, Target};
 
 use super::cell::BlockWriter;
@@ -75,13 +75,13 @@ impl SplitWriter {
         }
     }
 
-    /// Stores the `witnesses` to the columns of the split `cell`. Many splits have the same
+    /// Stores the `profiles` of the files of the split `cell`. Many splits have the same
     /// profiles, and so share one object.
-    pub fn write_witnesses(&mut self, cell: u32, witnesses: &[Witness]) -> Result<(), Stop> {
-        let id = Witness::id(witnesses);
-        self.facts.rows.witnesses = Some(id);
-        let name = self.target.job.witnesses(id);
-        (self.target.outbox).send_spill(cell, name, seal(&witnesses).into())
+    pub fn write_profiles(&mut self, cell: u32, profiles: &[FileProfile]) -> Result<(), Stop> {
+        let id = FileProfile::id(profiles);
+        self.facts.rows.profiles = Some(id);
+        let name = self.target.job.profiles(id);
+        (self.target.outbox).send_spill(cell, name, seal(&profiles).into())
     }
 
     /// Stores the next run of the split `cell`, whose records `fill` gives. The last one comes with

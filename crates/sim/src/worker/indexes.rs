@@ -1,7 +1,7 @@
 //! The brief steps between passes, which read indexes and never records.
 
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::index::Index;
-use skysort_core::formats::rows::Rows;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::group::{Group, Sources};
 use skysort_core::names::{Series, StageId};
@@ -37,7 +37,7 @@ impl Worker<'_> {
             self.prove(group, flaws).await?;
             let cost = Cost::OF_INDEXES;
             sleep(cost.cpu_time(index_bytes, self.vcpus)).await;
-            let row_bytes = Rows::new(group.fan_in()).row_bytes();
+            let row_bytes = CutTable::new(group.fan_in()).row_bytes();
             self.send_index(shard, group.cuts_in(shard).len() as u64 * row_bytes)?;
         }
         Ok(())

@@ -15,7 +15,7 @@ use skysort_core::task::{Context, Lease, Stop, Task};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use super::{Harvest, Run};
+use super::{Run, RunResults};
 use crate::driver::ledger::Ledger;
 use crate::driver::workflow::{Change, Workflow};
 use crate::driver::{Client, Event, Fleet};
@@ -41,7 +41,7 @@ pub(super) struct EventLoop<'a> {
     /// Deletions, which nothing waits for. What stays is deleted when the job ends.
     chores: JoinSet<()>,
     damaged_etags: BTreeMap<u32, String>,
-    harvest: Harvest,
+    results: RunResults,
     /// Whether its progress is worth showing.
     moves_records: bool,
 }
@@ -109,12 +109,12 @@ impl<'a> EventLoop<'a> {
             answers: JoinSet::new(),
             chores: JoinSet::new(),
             damaged_etags: run.damaged_etags,
-            harvest: Harvest::default(),
+            results: RunResults::default(),
             moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
     }
 
-    pub async fn run(mut self) -> Result<Result<Harvest, Stop>> {
+    pub async fn run(mut self) -> Result<Result<RunResults, Stop>> {
         self.add_steps(Vec::new());
         let mut tick = interval(TICK);
         let mut progress_tick = interval(PROGRESS_PERIOD);
@@ -138,7 +138,7 @@ impl<'a> EventLoop<'a> {
             }
         };
         self.show_progress();
-        Ok(verdict.map(|()| self.harvest))
+        Ok(verdict.map(|()| self.results))
     }
 
     /// Does all that the scheduler asks for now, and returns its verdict if it has one.
@@ -315,7 +315,7 @@ impl<'a> EventLoop<'a> {
             return;
         };
         self.workflow.handle_report(invocation.step, report);
-        self.harvest.add(report);
+        self.results.add(report);
     }
 
     fn show_progress(&mut self) {

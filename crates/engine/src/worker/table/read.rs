@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::{Evidence, Piece, Selection};
-use skysort_core::table::{Format, Table, Witness};
+use skysort_core::table::{FileProfile, Format, Table};
 use skysort_core::task::Stop;
 use skysort_tables::{Decoder, Error, File, Rows};
 use tokio_util::task::AbortOnDropHandle;
@@ -45,7 +45,7 @@ type Stretch = (Arc<dyn File>, Range<u64>);
 pub(in crate::worker) struct Reading {
     pub evidence: Evidence,
     /// If the result is Parquet, the files whose columns make up those of all the rows.
-    pub witnesses: Vec<Witness>,
+    pub profiles: Vec<FileProfile>,
 }
 
 impl TableReader {
@@ -88,7 +88,7 @@ impl TableReader {
             Ok(())
         };
         let mut rows = Rows::new(self.chunk_bytes, &mut deliver);
-        let mut witnesses: Vec<Witness> = Vec::new();
+        let mut profiles: Vec<FileProfile> = Vec::new();
         let stretches = self.splits.pop_front().unwrap_or_default();
         for (file, range) in stretches.into_iter().filter(|(_, range)| !range.is_empty()) {
             let is_undivided = range == (0..file.bytes()) || self.table.format == Format::Parquet;
@@ -102,18 +102,18 @@ impl TableReader {
                 other => other.map_err(table_stop)?,
             }
             if let Some(profile) = self.decoder.take_profile()
-                && witnesses.iter().all(|known| known.profile != profile)
+                && profiles.iter().all(|known| known.profile != profile)
             {
                 let file = file.name().to_owned();
-                witnesses.push(Witness { file, profile });
+                profiles.push(FileProfile { file, profile });
             }
         }
         rows.flush().map_err(|error| table_stop(error.into()))?;
         let evidence = self.download.end_split()?;
-        let columns = Columns::of(&self.table, witnesses).map_err(Stop::Abort)?;
+        let columns = Columns::of(&self.table, profiles).map_err(Stop::Abort)?;
         Ok(Reading {
             evidence,
-            witnesses: columns.map_or(Vec::new(), |columns| columns.witnesses),
+            profiles: columns.map_or(Vec::new(), |columns| columns.profiles),
         })
     }
 

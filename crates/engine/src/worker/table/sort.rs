@@ -51,7 +51,7 @@ pub(in crate::worker) async fn sort(
                 Ok(())
             })?;
             if makes_parquet {
-                writer.write_witnesses(cell, &reading.witnesses)?;
+                writer.write_profiles(cell, &reading.profiles)?;
             }
             run.write(&mut writer, cell, Some(reading.evidence))?;
         }

@@ -14,7 +14,7 @@ use futures::future::join;
 use rand::Rng;
 use skysort_core::budget::{MergeMemory, OPEN_AHEAD};
 use skysort_core::cuts::rank;
-use skysort_core::formats::rows::Rows;
+use skysort_core::formats::cut_table::CutTable;
 use skysort_core::group::Group;
 use skysort_core::names::Series;
 use skysort_core::task::Stop;
@@ -77,7 +77,7 @@ impl Worker<'_> {
         let shards = cells.start / group.cuts_per_shard..=cells.end / group.cuts_per_shard;
         let shards = shards.map(|shard| self.object(Series::Cuts(group.id), shard));
         self.read_all(shards.collect()).await?;
-        let row_bytes = Rows::new(group.fan_in()).row_bytes();
+        let row_bytes = CutTable::new(group.fan_in()).row_bytes();
         self.download(row_bytes * (cells.len() as u64 + 1), 1).await;
 
         self.note_shape(group.target, group.cells);

@@ -3,7 +3,7 @@
 use skysort_core::facts::RowFacts;
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::Piece;
-use skysort_core::table::{Format, Witness};
+use skysort_core::table::{FileProfile, Format};
 use skysort_core::task::Stop;
 use skysort_engine::store::Store;
 use skysort_engine::worker::input_stop;
@@ -54,7 +54,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// The facts about the rows of the split `cell`. It stores the witness that they name.
+    /// The facts about the rows of the split `cell`. It stores the profile that they name.
     pub(super) fn describe_rows(&self, cell: u32) -> Result<RowFacts, Stop> {
         let Some(file) = &self.data().table else {
             return Ok(RowFacts::default());
@@ -65,11 +65,11 @@ impl Worker<'_> {
         };
         if let Some(profile) = file.profile.clone() {
             let file = "clicks".to_owned();
-            let witnesses = [Witness { file, profile }];
-            let id = Witness::id(&witnesses);
-            let name = self.invocation.task.context.job.witnesses(id);
-            (self.outbox).send_spill(cell, name, seal(&&witnesses[..]).into())?;
-            facts.witnesses = Some(id);
+            let profiles = [FileProfile { file, profile }];
+            let id = FileProfile::id(&profiles);
+            let name = self.invocation.task.context.job.profiles(id);
+            (self.outbox).send_spill(cell, name, seal(&&profiles[..]).into())?;
+            facts.profiles = Some(id);
         }
         Ok(facts)
     }

@@ -11,7 +11,7 @@ use crate::records::{Place, Point};
 
 /// Encodes and decodes the rows of one merge.
 #[derive(Clone, Copy, Debug)]
-pub struct Rows {
+pub struct CutTable {
     sources: usize,
 }
 
@@ -19,7 +19,7 @@ const PLACE_BYTES: usize = 8;
 /// In place of a source's number: the cut has no point.
 const NO_POINT: u32 = u32::MAX;
 
-impl Rows {
+impl CutTable {
     /// The codec for a merge of `sources` sources.
     pub fn new(sources: u32) -> Self {
         Self {
