@@ -64,7 +64,7 @@ def datafusion(job: Job) -> Sort:
         "jsonl.gz": "JSON {} OPTIONS ('format.compression' 'gzip')",
         "parquet": "PARQUET {}",
     }
-    runtime = RuntimeEnvBuilder().with_disk_manager_specified(job.spill).with_greedy_memory_pool(job.memory_bytes)
+    runtime = RuntimeEnvBuilder().with_disk_manager_specified(job.spill).with_fair_spill_pool(job.memory_bytes)
     config = SessionConfig({"datafusion.execution.parquet.compression": "zstd(1)"}).with_target_partitions(job.cores)
     session = SessionContext(config, runtime)
     columns = ", ".join(f"{name} {sql_type}" for name, sql_type in job.shape.types.items())
@@ -84,7 +84,7 @@ def chdb(job: Job) -> Sort:
     columns = ", ".join(f"{name} {types[sql_type]}" for name, sql_type in job.shape.types.items())
     settings = {
         "max_threads": job.cores,
-        "max_memory_usage": job.memory_bytes,
+        # With a hard limit as well, it fails while it merges. So it may use more than the others.
         "max_bytes_before_external_sort": job.memory_bytes // 2,
         "output_format_compression_level": 1,
         "output_format_parquet_compression_method": "zstd",
