@@ -46,6 +46,17 @@ pub struct Faults {
     /// The share of merged cells whose records a worker changes in its own memory, where no
     /// block's checksum sees it.
     pub garble: f64,
+    pub defect: Option<Defect>,
+}
+
+/// A way in which a store can break its contract. No promise survives one, so they show that a
+/// history's checks can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// A write that is to create an object replaces one.
+    IgnoresIfNoneMatch,
+    /// A read that is pinned to one version of an object gets another.
+    IgnoresIfMatch,
 }
 
 impl From<&Conditions> for Faults {
@@ -54,6 +65,7 @@ impl From<&Conditions> for Faults {
             store: conditions.faults.clone(),
             functions: conditions.functions.clone(),
             garble: 0.0,
+            defect: None,
         }
     }
 }

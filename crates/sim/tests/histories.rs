@@ -1,7 +1,9 @@
 //! The promises hold in thousands of fault histories.
 
 use rayon::prelude::*;
-use skysort_sim::history::{Ending, Failure, replay, replay_billed, replay_table};
+use skysort_sim::history::{
+    Defect, Ending, Failure, replay, replay_billed, replay_table, replay_with,
+};
 
 fn assert_all_pass(count: u64, replay: fn(u64) -> Result<Ending, Failure>) {
     let failures: Vec<_> = (0..count)
@@ -25,6 +27,23 @@ fn they_hold_for_tables_too() {
 #[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(40, replay_billed);
+}
+
+#[test]
+fn a_store_that_breaks_its_contract_is_found_out() {
+    for (defect, harm) in [
+        (Defect::IgnoresIfNoneMatch, "a job ended twice"),
+        (
+            Defect::IgnoresIfMatch,
+            "a committed part holds wrong records",
+        ),
+    ] {
+        let mut failures = (0..2000).filter_map(|seed| replay_with(defect, seed).err());
+        assert!(
+            failures.any(|failure| failure.broken.iter().any(|broken| broken == harm)),
+            "{defect:?} did no harm"
+        );
+    }
 }
 
 #[test]

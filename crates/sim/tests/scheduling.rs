@@ -103,9 +103,11 @@ fn four_jobs_share_one_quota_without_waste() {
 
 #[test]
 fn the_forecast_is_near_the_simulation_when_the_link_is_known() {
+    // The forecast is for a laptop.
+    let options = "--concurrency 100 --client-link 20Mbit --client-round-trip 80ms";
     let figures = simulate(&Scenario::new(
         100_000_000_000,
-        from_arguments(["--concurrency", "100"]).unwrap(),
+        from_arguments(options.split(' ')).unwrap(),
     ))
     .unwrap();
     let ratio = figures.forecast.seconds / figures.seconds;

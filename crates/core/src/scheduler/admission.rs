@@ -27,7 +27,9 @@ pub(super) const LEAST_PACED: u32 = 8;
 const HIGH_BACKGROUND: f64 = 0.1;
 /// The window, in round trips at the pace. Acknowledgements are read a little late.
 const WINDOW_ROUND_TRIPS: f64 = 2.0;
-/// The first window, in reads: what a partition serves while the first of them are acknowledged. As
+/// The window until a read has been refused. On a slow link an opening takes this long by itself.
+const UNREFUSED_WINDOW: Duration = Duration::from_secs(2);
+/// The first window after that, in reads: about what a partition serves in one round trip. As
 /// in TCP's slow start it grows by each read that is served, less one for each that is refused.
 const FIRST_WINDOW: f64 = 3000.0;
 /// A laptop reads 36 acknowledgements at once, in about 125 ms each. More would only queue.
@@ -65,6 +67,7 @@ pub(super) struct Admission {
     demand: Demand,
     /// The most that the window may be, in slow start.
     proven_window: f64,
+    has_been_refused: bool,
     /// When the reads that have been let in will have been served, at the pace.
     served_by: Duration,
     /// The latest time in which work was held back without a break.
@@ -94,6 +97,7 @@ impl Admission {
             congestion: Congestion::new(platform.reads_per_s * buckets),
             demand: Demand::default(),
             proven_window: FIRST_WINDOW * buckets,
+            has_been_refused: false,
             served_by: Duration::ZERO,
             backlog: None,
             recent: Outcomes::default(),
@@ -201,6 +205,7 @@ impl Admission {
     pub fn on_report(&mut self, now: Duration, attempt: &mut Attempt, opens: u32, report: &Report) {
         let (mut reads, writes) = requests_between(&attempt.report, report);
         let interval = report.elapsed.saturating_sub(attempt.report.elapsed);
+        self.has_been_refused |= reads.refused > 0.0;
         let was_opening = attempt.demand.opening > 0.0;
         if was_opening {
             self.acknowledge(&mut attempt.demand, reads, report);
@@ -278,7 +283,11 @@ impl Admission {
     /// leaves the store idle whenever it backs off.
     fn can_open(&self, now: Duration, burst: Duration, opens: u32) -> bool {
         let round_trip = (self.base_opening_time + self.overhead).as_secs_f64();
-        let window = (WINDOW_ROUND_TRIPS * self.reads_per_s() * round_trip).min(self.proven_window);
+        let rate = self.reads_per_s();
+        let window = match self.has_been_refused {
+            true => (WINDOW_ROUND_TRIPS * rate * round_trip).min(self.proven_window),
+            false => UNREFUSED_WINDOW.as_secs_f64() * rate,
+        };
         self.served_by <= now + burst && self.demand.opening <= window.max(opens.into())
     }
 

@@ -277,12 +277,12 @@ impl Board {
         news
     }
 
-    /// Reopens a cell that a worker who started at `witnessed` found damaged. Returns false if that is old news.
-    pub fn handle_damage(&mut self, step: StepId, cell: u32, witnessed: Duration) -> bool {
+    /// Reopens a cell that a worker who started at `reader_started` found damaged. Returns false if that is old news.
+    pub fn handle_damage(&mut self, step: StepId, cell: u32, reader_started: Duration) -> bool {
         let repaired_since = self
             .repairs
             .get(&(step, cell))
-            .is_some_and(|at| at.is_none_or(|at| at > witnessed));
+            .is_some_and(|at| at.is_none_or(|at| at > reader_started));
         if repaired_since || self.cells[step].states[cell as usize] != State::Done {
             return false;
         }

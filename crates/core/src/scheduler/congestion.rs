@@ -58,6 +58,8 @@ pub(super) struct Load {
 #[derive(Debug)]
 pub(super) struct Congestion {
     rate: f64,
+    /// What the store was believed to have at the start.
+    assumed_rate: f64,
     rise: f64,
     /// A slow average of what was delivered while work was held back, and of how many rounds.
     average: Option<(f64, f64)>,
@@ -86,6 +88,7 @@ impl Congestion {
     pub fn new(rate: f64) -> Self {
         Self {
             rate,
+            assumed_rate: rate,
             rise: 4.0 * FIRST_RISE,
             average: None,
             round: Round::default(),
@@ -168,7 +171,9 @@ impl Congestion {
             self.last_cut = Some(now);
         } else {
             self.first_refusals = None;
-            if has_kept_up && load.backlog_since.is_some() {
+            // Deliveries trail a rising rate, so they are waited for only beyond what was assumed.
+            let is_recovering = excess < CLEAN && self.rate < self.assumed_rate;
+            if (has_kept_up || is_recovering) && load.backlog_since.is_some() {
                 self.raise(excess, load.steady);
             }
         }
@@ -211,7 +216,14 @@ impl Congestion {
 
     /// Raises the rate. `steady` reads cannot be called back, so their part rises more slowly.
     fn raise(&mut self, excess: f64, steady: f64) {
-        self.rate += self.rise * (self.rate - steady).max(self.rate / 3.0);
+        let raised = self.rate + self.rise * (self.rate - steady).max(self.rate / 3.0);
+        if self.rate < self.assumed_rate && raised >= self.assumed_rate {
+            // A rival has left, and the next limit is likely to be here.
+            self.rate = self.assumed_rate;
+            self.rise = FIRST_RISE;
+            return;
+        }
+        self.rate = raised;
         let factor = if excess < CLEAN { 2.0 } else { 0.5 };
         self.rise = (self.rise * factor).clamp(FIRST_RISE, MOST_RISE);
     }

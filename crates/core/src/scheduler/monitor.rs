@@ -9,7 +9,7 @@ use tracing::{debug, info};
 
 use super::attempt::{Attempt, Role};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
-use crate::conduct::VANISHED;
+use crate::conduct::{LEASE_PERIOD, VANISHED};
 use crate::report::{Phase, Report};
 use crate::task::Stop;
 
@@ -78,7 +78,7 @@ impl Scheduler {
             }
             None => {
                 if now > asked + SLOW_CHECK {
-                    attempt.heard += now - asked;
+                    attempt.heard = (attempt.heard + (now - asked)).min(now);
                 }
                 self.handle_silence(ticket, asked);
             }
@@ -109,7 +109,8 @@ impl Scheduler {
             self.now + EXIT
         } else if attempt.demand.opening > 0.0 {
             let age = self.now.saturating_sub(attempt.started);
-            (attempt.started + self.admission.round_trip()).max(self.now + age / 4)
+            let pause = (age / 4).min(LEASE_PERIOD.1);
+            (attempt.started + self.admission.round_trip()).max(self.now + pause)
         } else {
             let renewed =
                 attempt.reported_at() + attempt.renewal_pause() + self.admission.overhead();

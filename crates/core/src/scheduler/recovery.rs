@@ -146,15 +146,15 @@ impl Scheduler {
         }
     }
 
-    /// Reopens a cell that a worker which started at `witnessed` found damaged.
+    /// Reopens a cell that a worker which started at `reader_started` found damaged.
     fn repair(
         &mut self,
         step: StepId,
         cell: u32,
-        witnessed: Duration,
+        reader_started: Duration,
         error: &str,
     ) -> Result<(), Stop> {
-        if !self.board.handle_damage(step, cell, witnessed) {
+        if !self.board.handle_damage(step, cell, reader_started) {
             return Ok(());
         }
         warn!(step, cell, error, "making a damaged intermediate again");

@@ -119,8 +119,9 @@ impl Speculation {
             None => refused_share,
         };
         let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, MOST_REFUSED).ln();
-        let grace = JITTER.max(pause / 4) + BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
-        attempt.heard + pause + self.extended(grace, attempt)
+        let retries = BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
+        let grace = self.extended(JITTER.max(pause / 4), attempt).min(VANISHED);
+        attempt.heard + pause + grace + retries
     }
 
     /// When `attempt` should have replied, in a run whose workers keep no records.
@@ -225,6 +226,15 @@ mod tests {
         let speculation = Speculation::new(&platform(), 32);
         let silent_s = |share| speculation.silent_at(&attempt(0..10), share).as_secs();
         assert_eq!([0.0, 0.1, 0.5, 0.8].map(silent_s), [1, 1, 7, 28]);
+    }
+
+    #[test]
+    fn no_worker_is_waited_for_much_longer_than_one_that_has_vanished() {
+        let attempt = Attempt {
+            tries: 15,
+            ..attempt(0..10)
+        };
+        assert!(Speculation::new(&platform(), 32).silent_at(&attempt, 1.0) < 2 * VANISHED);
     }
 
     #[test]

@@ -148,7 +148,11 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
     rig.run(3.0);
     let window = rig.invoked.len();
     rig.run(3.0);
-    assert_eq!((window, rig.invoked.len()), (31, 31));
+    assert_eq!(
+        (window, rig.invoked.len()),
+        (111, 111),
+        "two seconds' reads"
+    );
     let opened_after = Some(Duration::from_millis(240));
     rig.records.insert(
         Ticket(0),
@@ -158,11 +162,30 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
         },
     );
     rig.run(3.0);
-    assert_eq!(
-        rig.invoked.len(),
-        window + 2,
-        "in slow start each lets two in"
-    );
+    assert_eq!(rig.invoked.len(), window + 1);
+
+    // Once a read has been refused, the window is far smaller than what is outstanding.
+    let mut refused = Report {
+        opened_after,
+        ..working(0.0, 0.24)
+    };
+    refused.usage.throttled = 1;
+    rig.records.insert(Ticket(1), refused);
+    rig.run(5.0);
+    assert_eq!(rig.invoked.len(), window + 1);
+}
+
+#[test]
+fn a_check_that_spans_the_laptops_sleep_does_not_count_it_twice() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(0.1);
+    while rig.scheduler.poll(rig.now) != Some(Action::Check(Ticket(0))) {
+        rig.now += TICK;
+    }
+    rig.now += Duration::from_secs(3600);
+    rig.scheduler.handle_record(rig.now, Ticket(0), None);
+    rig.run(15.0);
+    assert_eq!(rig.revoked, [Ticket(0)]);
 }
 
 #[test]

@@ -4,11 +4,11 @@
 //! its reply is lost. Each rewrite is conditional on the last, so the record is also a lease:
 //! whoever deletes it stops the worker, which nothing else can do.
 
-use skysort_core::formats::sealed::seal;
+use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::DUPLICATE_SUFFIX;
 use skysort_core::report::Report;
 
-use crate::store::{Condition, END, Payload, Store, StoreError, Written};
+use crate::store::{Condition, END, Payload, Store, StoreError, Written, optional};
 
 /// A worker's hold on its record.
 pub(super) struct LeaseHolder {
@@ -16,6 +16,8 @@ pub(super) struct LeaseHolder {
     name: String,
     /// Of the record as this worker last wrote it.
     etag: Option<String>,
+    /// The records that it has sent since, any of which may have taken effect without a reply.
+    unconfirmed: Vec<Vec<u8>>,
 }
 
 /// Whether the worker may go on.
@@ -31,6 +33,7 @@ impl LeaseHolder {
             store,
             name,
             etag: None,
+            unconfirmed: Vec::new(),
         }
     }
 
@@ -46,6 +49,7 @@ impl LeaseHolder {
             durable: false,
             ..record.clone().into()
         };
+        self.unconfirmed.push(record);
         loop {
             let condition = self
                 .etag
@@ -54,19 +58,23 @@ impl LeaseHolder {
             match self.store.write(&self.name, &payload, &condition).await? {
                 Written::Stored { etag } => {
                     self.etag = Some(etag);
+                    self.unconfirmed.clear();
                     return Ok(Renewal::Held);
                 }
                 Written::Missing => return Ok(Renewal::Revoked),
                 Written::Conflict => {}
             }
-            // Usually an earlier try took effect, and its reply was lost. But a first record
-            // that differs is another worker's, because the task was delivered twice.
-            if self.etag.is_none() && !self.holds(&record).await? {
-                self.name.push_str(DUPLICATE_SUFFIX);
-                continue;
-            }
-            match self.store.head(&self.name).await? {
-                Some(head) => self.etag = Some(head.etag),
+            let Some(head) = self.store.head(&self.name).await? else {
+                return Ok(Renewal::Revoked);
+            };
+            // Usually an earlier try took effect, and its reply was lost. But a record that this
+            // worker did not send is another's, because the task was delivered twice.
+            match optional(self.holds_own().await)? {
+                Some(true) => self.etag = Some(head.etag),
+                Some(false) => {
+                    self.name.push_str(DUPLICATE_SUFFIX);
+                    self.etag = None;
+                }
                 None => return Ok(Renewal::Revoked),
             }
         }
@@ -81,9 +89,12 @@ impl LeaseHolder {
         Ok(())
     }
 
-    async fn holds(&self, record: &[u8]) -> Result<bool, StoreError> {
-        self.store
-            .fetch(&self.name, 0..END, |stored| Ok(stored == record))
-            .await
+    async fn holds_own(&self) -> Result<bool, StoreError> {
+        let is_own = |stored: &[u8]| {
+            // A record that was damaged on the way is read again.
+            unseal::<Report>(stored)?;
+            Ok(self.unconfirmed.iter().any(|sent| sent == stored))
+        };
+        self.store.fetch(&self.name, 0..END, is_own).await
     }
 }

@@ -11,6 +11,7 @@ use self::draw::Script;
 use self::play::Play;
 use crate::tenant::Tenant;
 use crate::time::{self, sleep};
+pub use crate::world::Defect;
 use crate::world::{Faults, World};
 
 /// A history in which something went wrong.
@@ -47,6 +48,13 @@ pub fn replay_billed(seed: u64) -> Result<Ending, Failure> {
 /// Replays the history of `seed` with a table for its input.
 pub fn replay_table(seed: u64) -> Result<Ending, Failure> {
     play(seed, Script::draw_table(seed))
+}
+
+/// Replays the history of `seed` on a store that has a `defect`.
+pub fn replay_with(defect: Defect, seed: u64) -> Result<Ending, Failure> {
+    let mut script = Script::draw(seed);
+    script.faults.defect = Some(defect);
+    play(seed, script)
 }
 
 fn play(seed: u64, script: Script) -> Result<Ending, Failure> {

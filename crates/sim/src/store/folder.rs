@@ -20,6 +20,7 @@ use crate::machine::Machine;
 use crate::records::{Marker, PROBE};
 use crate::tenant::Event;
 use crate::time::{progress, sleep};
+use crate::world::Defect;
 
 /// The most keys in a page of a listing.
 const PAGE_KEYS: u32 = 1000;
@@ -176,6 +177,7 @@ impl Backend for Folder {
         request.admit(Op::Get).await?;
         request.first_byte().await;
         let object = self.look_up(&request).await?;
+        let etag = etag.filter(|_| request.faults.defect != Some(Defect::IgnoresIfMatch));
         if etag.is_some_and(|etag| !object.has_etag(etag)) {
             return Err(Fault::Condition);
         }
@@ -304,6 +306,7 @@ async fn write(
     let tenant = &request.machine.tenant;
     let mut objects = tenant.objects.lock();
     match (condition, objects.get(key)) {
+        (Condition::Absent, _) if request.faults.defect == Some(Defect::IgnoresIfNoneMatch) => {}
         (Condition::Absent, Some(_)) => return Err(Fault::Condition),
         (Condition::Matches(_), None) => return Err(Fault::Missing),
         (Condition::Matches(etag), Some(old)) if !old.has_etag(&etag) => {

@@ -168,10 +168,10 @@ fn row_nanoseconds(file: &ClickFile) -> (f64, f64) {
     let (decode, encode) = match (clicks.format, clicks.compression) {
         (Format::Parquet, _) => return (140.0, 195.0),
         (Format::Jsonl, Compression::None) => (110.0, 25.0),
-        (Format::Jsonl, Compression::Gzip) => (345.0, 690.0),
+        (Format::Jsonl, Compression::Gzip) => (200.0, 485.0),
         (Format::Jsonl, Compression::Zstd) => (200.0, 265.0),
         (_, Compression::None) => (70.0, 15.0),
-        (_, Compression::Gzip) => (255.0, 570.0),
+        (_, Compression::Gzip) => (145.0, 380.0),
         (_, Compression::Zstd) => (125.0, 170.0),
     };
     match (clicks.to_parquet, clicks.format) {
