@@ -72,8 +72,9 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
         ties: problem.ties,
     };
+    // Backups must not take workers that a slower link than expected would have a use for.
     let may_back_up = plan.backs_up_first_pass()
-        && plan.workers <= platform.concurrency
+        && plan.workers <= platform.concurrency / 2
         && problem.workers.is_none()
         && platform.billed_memory_bytes > 0;
     (may_back_up || !choice.has_backups).then_some(plan)
