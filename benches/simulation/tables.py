@@ -90,7 +90,10 @@ TABLES = {
             sized("100 TB", most_seeds=LONG_SEEDS),
             Row("100TB-shared", "100 TB with `--shared-link`", f"--size 100TB {FAULTS} --shared-link", LONG_SEEDS),
             Row("four-jobs", "four 10 TB jobs at once", f"{TEN_TB} --jobs 4", LONG_SEEDS),
-            *map(sized, ["1 TB", "100 GB", "10 GB"]),
+            changed("quota-1000", "--concurrency 1000", "10 TB with a quota of 1,000"),
+            sized("1 TB"),
+            Row("1TB-scratch", "1 TB with 8 scratch buckets", f"--size 1TB {FAULTS} {SCRATCH}"),
+            *map(sized, ["100 GB", "10 GB", "1 GB"]),
         ],
     ),
     "headline": Table("job", PRICED, HEADLINE),
@@ -98,6 +101,15 @@ TABLES = {
         "job, with `--shared-link`",
         PRICED,
         [Row(f"shared-{row.name}", row.title, f"{row.options} --shared-link") for row in HEADLINE[:4]],
+    ),
+    "formats": Table(
+        "10 TB of clicks",
+        PRICED,
+        [
+            changed("gzip-jsonl", "--format jsonl --compress gzip", "gzip JSON Lines"),
+            changed("jsonl-parquet", "--format jsonl --compress gzip --to parquet", "the same with `--to parquet`"),
+            changed("parquet", "--format parquet", "Parquet"),
+        ],
     ),
     "exchange": Table(
         "10 TB",

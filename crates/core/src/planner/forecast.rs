@@ -26,6 +26,9 @@ const REPAIR_SPANS: f64 = 0.65;
 /// stay under the limit, and most writes come in the second half of a short pass.
 const READ_USE: f64 = 0.9;
 const WRITE_USE: f64 = 0.55;
+/// The share of several buckets' reads that openings get. They are paced together, so the busiest
+/// of the moment holds back the rest.
+const SCRATCH_READ_USE: f64 = 0.75;
 /// The reads of a span besides its sources': its cuts, the job's outcome, and the driver's checks.
 const SPAN_READS: f64 = 8.0;
 /// The records that its worker writes of itself.
@@ -192,7 +195,11 @@ impl Model<'_> {
             true => 0.0,
             false => slots * span_reads + EARLY_READS_SHARE * pass.reads / waves,
         };
-        let opening_s = opening_reads / (READ_USE * pass.reads_per_s);
+        let read_use = match self.platform.scratch_buckets {
+            0 | 1 => READ_USE,
+            _ => SCRATCH_READ_USE,
+        };
+        let opening_s = opening_reads / (read_use * pass.reads_per_s);
         // Where the store and the driver are about as slow, each also holds up the other.
         let starting_s = opening_s.hypot(slots * start_bytes / self.platform.driver_bytes_per_s);
         let at_once = slots * (paced_s(share_s, starting_s) / starting_s).min(1.0);

@@ -22,8 +22,9 @@ const SLOW_LINK_FACTOR: f64 = 4.0;
 const SLOW_LINK_WEIGHT: f64 = 0.1;
 const RUN_RUNGS: usize = 14;
 const MOST_NARROWING: u8 = 10;
-/// A job whose files are this many times the smallest useful cell hardly notices its commit.
-const MOST_PART_FACTOR: u64 = 16;
+/// Files are enlarged for the commit's sake up to this many times the smallest useful cell. More
+/// gains little, and costs much on a slow link.
+const MOST_PART_FACTOR: u64 = 4;
 
 /// All that is free to choose in a plan of two or more passes.
 #[derive(Clone, Copy, Debug)]
