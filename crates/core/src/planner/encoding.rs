@@ -14,8 +14,8 @@ const ZSTD_S: (f64, f64) = (3.5, 0.8);
 const PARSE_S: f64 = 0.2;
 /// The seconds to find one row's end and make its key.
 const ROW_S: f64 = 60e-9;
-/// To inflate gzip, which is the slower of the two ways to compress a file of text.
-const INFLATE_S: f64 = 1.1;
+/// To expand a file of text that is compressed.
+const INFLATE_S: f64 = 0.5;
 /// To decode Parquet, apart from its rows.
 const READ_PARQUET_S: f64 = 0.5;
 /// To find the types of text's columns, and to convert its fields to them.
@@ -24,7 +24,7 @@ const CONVERT_S: f64 = 0.8;
 
 /// To write a table's result.
 const WRITE_TEXT_S: f64 = 0.1;
-const WRITE_GZIP_S: f64 = 3.5;
+const WRITE_GZIP_S: f64 = 2.4;
 const WRITE_ZSTD_S: f64 = 1.2;
 const WRITE_PARQUET_S: f64 = 1.4;
 /// How many times smaller clicks are as compressed text, or as Parquet, than as plain text.

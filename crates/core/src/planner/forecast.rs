@@ -26,9 +26,9 @@ const REPAIR_SPANS: f64 = 0.65;
 /// stay under the limit, and most writes come in the second half of a short pass.
 const READ_USE: f64 = 0.9;
 const WRITE_USE: f64 = 0.55;
-/// The share of several buckets' reads that openings get. They are paced together, so the busiest
-/// of the moment holds back the rest.
-const SCRATCH_READ_USE: f64 = 0.75;
+/// The share of several buckets' reads that openings are planned to get. A fit gives 0.8, but the
+/// wide merges that this allows were slower than their forecasts.
+const SCRATCH_READ_USE: f64 = 0.6;
 /// The reads of a span besides its sources': its cuts, the job's outcome, and the driver's checks.
 const SPAN_READS: f64 = 8.0;
 /// The records that its worker writes of itself.

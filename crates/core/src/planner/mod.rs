@@ -43,7 +43,7 @@ pub struct Problem {
     pub layout: Layout,
     /// The size of the input's records.
     pub bytes: u64,
-    /// Its [weight](Input::weight), likewise.
+    /// That, and what small files add to its [weight](Input::weight).
     pub weight: u64,
     /// How many files it has.
     pub files: u64,
@@ -90,12 +90,17 @@ pub enum PlanError {
         enough: Option<u64>,
     },
     /// The forced number of passes does not work.
-    #[error("{forced} pass(es) cannot sort this input with this memory")]
+    #[error("{forced} pass(es) cannot sort this input{}", match needs_merge {
+        true => ": a table, or a rule about equal keys, takes a merge after the sort",
+        false => " with this memory",
+    })]
     Passes {
         /// The number that was asked for.
         forced: u8,
         /// The nearest that works.
         nearest: u8,
+        /// Whether that is because only a merge can make the result.
+        needs_merge: bool,
     },
     /// The forced file size does not fit.
     #[error("files of {} do not fit in a worker's memory beside its streams", units::bytes(*forced))]
@@ -123,10 +128,11 @@ pub struct FileTooLarge {
 impl Problem {
     /// The sort of `input`, with nothing fixed and nothing known to compress.
     pub fn new(layout: Layout, input: &Input) -> Self {
+        let bytes = layout.decoded_bytes(input.bytes());
         Self {
             layout,
-            bytes: layout.decoded_bytes(input.bytes()),
-            weight: layout.decoded_bytes(input.weight()),
+            bytes,
+            weight: bytes + (input.weight() - input.bytes()),
             files: input.files(),
             input: Encoding::PLAIN,
             result: Encoding::PLAIN,
@@ -157,6 +163,11 @@ impl Problem {
             least_part_bytes: (least_file_bytes * result.ratio) as u64,
             ..self
         }
+    }
+
+    /// Only a merge can end a table's files, or look at equal keys.
+    fn needs_merge(&self) -> bool {
+        !self.layout.is_fixed() || !self.ties.are_ignored()
     }
 
     /// The most splits that the input can be divided into.
@@ -242,7 +253,11 @@ fn obstacle(problem: &Problem, platform: &Platform) -> PlanError {
             })
         };
         if let Some(nearest) = (from..=MAX_PASSES).chain(1..from).find(works) {
-            return PlanError::Passes { forced, nearest };
+            return PlanError::Passes {
+                forced,
+                nearest,
+                needs_merge: forced == 1 && problem.needs_merge(),
+            };
         }
     }
     if let Some(forced) = problem.file_bytes {

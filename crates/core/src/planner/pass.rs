@@ -62,7 +62,7 @@ pub(super) fn round_trip_s(platform: &Platform) -> f64 {
 }
 
 /// The time for an invocation that makes `reads` reads of `bytes` in all, and a write.
-pub(super) fn invocation_s(platform: &Platform, reads: f64, bytes: f64) -> f64 {
+fn invocation_s(platform: &Platform, reads: f64, bytes: f64) -> f64 {
     let in_a_row = REQUESTS_IN_A_ROW + SLOWEST_FACTOR * reads / READS_AT_ONCE as f64;
     round_trip_s(platform) + in_a_row * platform.latency_s + bytes / platform.link_bytes_per_s
 }

@@ -39,9 +39,10 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
         .is_none_or(|bytes| bytes >= problem.bytes);
     let is_one_task =
         problem.bytes <= split_bytes(problem, memory_bytes, 1) && problem.weight <= MAX_TASK_WEIGHT;
-    // Only a merge can end a table's files, or look at equal keys.
-    let is_plain = problem.layout.is_fixed() && problem.ties.are_ignored();
-    let fits = memory_bytes <= platform.memory_bytes && is_one_file && is_one_task && is_plain;
+    let fits = memory_bytes <= platform.memory_bytes
+        && is_one_file
+        && is_one_task
+        && !problem.needs_merge();
     (fits || problem.bytes == 0).then_some(Plan {
         workers: 1,
         memory_bytes,

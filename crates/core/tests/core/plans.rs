@@ -100,6 +100,49 @@ proptest! {
         let job = Job { files: Files::Inline(files), layout, plan, ..samples::job() };
         prop_assert!(unseal(&seal(&job)) == Ok(job));
     }
+
+    #[test]
+    fn a_table_has_a_plan_that_can_be_stored_and_begun(
+        platform in platforms(),
+        row_bytes in magnitude(5.0, 12.0),
+        expansion_percent in magnitude(6.7, 13.0),
+        whole_files: bool,
+        bytes in magnitude(0.0, 32.0),
+        file_count in magnitude(0.0, 11.0),
+    ) {
+        let platform = Platform { memory_bytes: platform.memory_bytes.max(128 << 20), ..platform };
+        let layout = Layout::from(RowEstimate {
+            row_bytes: row_bytes as u32,
+            key_bytes: 20,
+            expansion_percent: expansion_percent as u32,
+            whole_files,
+        });
+        let file = |number| InputFile::new(format!("{number}"), bytes.div_ceil(file_count), "e");
+        let files: Vec<_> = (0..file_count).map(file).collect();
+        let input = Input::new(&files);
+        let table = Some(json_to_parquet());
+        let problem = Problem::new(layout, &input).of_table(table.as_ref());
+        let plan = planner::plan(&problem, &platform).unwrap();
+        prop_assert!(plan.passes() > 1 && plan.workers <= platform.concurrency);
+        prop_assert!(plan.merges.iter().all(|merge| merge.fan_in <= platform.streams));
+        prop_assert!(u64::from(plan.runs) * plan.run_bytes.unwrap() >= problem.bytes);
+
+        let shape = Shape::new(layout, input, &plan);
+        let splits: u32 = shape.steps().iter().map(|step| step.cells).sum();
+        prop_assert!(splits > 0 && (!whole_files || u64::from(splits) <= file_count));
+        let job = Job { files: Files::Inline(files), layout, table, plan, ..samples::job() };
+        prop_assert!(unseal(&seal(&job)) == Ok(job));
+    }
+}
+
+fn json_to_parquet() -> Table {
+    Table {
+        format: Format::Jsonl,
+        dialect: None,
+        keys: Vec::new(),
+        output: Format::Parquet,
+        compression: Compression::Zstd,
+    }
 }
 
 fn gzip_json(files: u64, file_bytes: u64) -> (Problem, Input) {
@@ -108,16 +151,9 @@ fn gzip_json(files: u64, file_bytes: u64) -> (Problem, Input) {
         whole_files: true,
         ..RowEstimate::default()
     };
-    let table = Table {
-        format: Format::Jsonl,
-        dialect: None,
-        keys: Vec::new(),
-        output: Format::Parquet,
-        compression: Compression::Zstd,
-    };
     let file = |number| InputFile::new(format!("{number}"), file_bytes, "e");
     let input = Input::new(&Vec::from_iter((0..files).map(file)));
-    let problem = Problem::new(rows.into(), &input).of_table(Some(&table));
+    let problem = Problem::new(rows.into(), &input).of_table(Some(&json_to_parquet()));
     (problem, input)
 }
 
@@ -202,4 +238,25 @@ fn only_a_short_first_pass_on_a_function_with_workers_to_spare_is_backed_up() {
         Platform::processes(2000, 2 << 30)
     ));
     assert!(!is_backed_up(1_000_000_000_000, None, lambda()));
+}
+
+#[test]
+fn the_weight_of_small_files_is_not_taken_to_expand_with_their_rows() {
+    let problem = Problem {
+        workers: Some(6),
+        passes: Some(2),
+        ..gzip_json(1213, 2000).0
+    };
+    let plan = planner::plan(&problem, &Platform::processes(6, 64 << 20)).unwrap();
+    assert_eq!(plan.passes(), 2);
+}
+
+#[test]
+fn one_pass_over_a_table_is_refused_for_its_true_cause() {
+    let problem = Problem {
+        passes: Some(1),
+        ..gzip_json(1, 1000).0
+    };
+    let error = planner::plan(&problem, &lambda()).unwrap_err().to_string();
+    assert!(error.contains("takes a merge"), "{error}");
 }
