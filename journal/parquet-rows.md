@@ -61,7 +61,7 @@ would mend the long lists, but not the single endless one.
   numbers. The machine's noise is nearly as large.
 - Fresh buffers for pages cause most of a sort's small page faults. Keeping them, by raising glibc's thresholds, saved 3% on clicks and
   1% on 55 columns, within the noise. No pool was built.
-- zstd is now the largest part of encoding. The delta encodings should shrink its work, but were not built: older engines cannot read them.
+- zstd is now the largest part of encoding. The delta encodings should shrink its work, but were not built: some older engines cannot read them.
 
 ## Row groups larger than memory
 
