@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::Reason;
 use super::admission::Demand;
 use super::speeds::{Basis, Speeds, read_bytes, work_bytes};
 use crate::conduct::renewal_pause;
@@ -16,6 +17,8 @@ pub(super) struct Attempt {
     pub started: Duration,
     /// How many times its first cell had been handed out before.
     pub tries: u32,
+    /// Why it was handed out this time.
+    pub reason: Reason,
     /// Whether it may write over its cells.
     pub replace: bool,
     pub lease_period: Duration,
@@ -25,6 +28,8 @@ pub(super) struct Attempt {
     pub report: Report,
     /// When that was first seen, or else when it was invoked.
     pub heard: Duration,
+    /// When a check last found no newer record.
+    pub missed: Duration,
     /// When the first record was written that showed it to have come as far as the latest does.
     pub advanced: Duration,
     /// Why its reply will not come, if that is known.
@@ -69,6 +74,12 @@ impl Attempt {
     /// How long its worker waits between that record and the next.
     pub fn renewal_pause(&self) -> Duration {
         renewal_pause(self.lease_period, self.report.elapsed)
+    }
+
+    /// How long after it was due its next record has been seen to be missing.
+    pub fn lateness(&self) -> Duration {
+        self.missed
+            .saturating_sub(self.heard + self.renewal_pause())
     }
 
     /// Takes in a `report` that is first seen `now`.

@@ -97,6 +97,7 @@ impl Scheduler {
             role,
             started: self.now,
             tries,
+            reason,
             replace,
             lease_period,
             demand,
@@ -105,6 +106,7 @@ impl Scheduler {
                 ..Report::default()
             },
             heard: self.now + self.speeds.lead_time(step),
+            missed: Duration::ZERO,
             advanced: self.now,
             lost: None,
         };

@@ -73,10 +73,12 @@ impl Scheduler {
         };
         match record.filter(|record| record.elapsed > attempt.report.elapsed) {
             Some(record) => {
+                self.speculation.on_record(attempt.lateness());
                 self.take_report(ticket, record);
                 self.judge(ticket);
             }
             None => {
+                attempt.missed = asked;
                 if now > asked + SLOW_CHECK {
                     attempt.heard = (attempt.heard + (now - asked)).min(now);
                 }

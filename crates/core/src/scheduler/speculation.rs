@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::Reason;
 use super::attempt::Attempt;
 use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
 use crate::conduct::VANISHED;
@@ -30,6 +31,12 @@ const MOST_REFUSED: f64 = 0.85;
 /// A worker's first tries follow each other closely, and later ones this far apart at most.
 const QUICK_TRIES: f64 = 4.0;
 const BACKOFF: Duration = Duration::from_secs(1);
+/// A full link or a busy host makes everyone's records late now and then. As with TCP's
+/// retransmission timer, the wait for a record therefore follows the delays that have been seen.
+/// Most are none, so it is many times their average. A longer one than the last was a pause.
+const LATENESS_SMOOTHING: f64 = 1.0 / 32.0;
+const LATENESS_FACTOR: u32 = 32;
+const MOST_LATENESS: Duration = Duration::from_secs(15);
 /// At most one worker in this many is replaced in a `BUDGET_PERIOD`, or `LEAST_BUDGET` of them.
 const WORKERS_PER_COPY: f64 = 8.0;
 const LEAST_BUDGET: f64 = 4.0;
@@ -42,6 +49,8 @@ pub(super) struct Speculation {
     budget: f64,
     most_budget: f64,
     refilled: Duration,
+    /// A moving average of how late the records have been that did come.
+    lateness: Duration,
 }
 
 impl Speculation {
@@ -52,6 +61,7 @@ impl Speculation {
             budget,
             most_budget: budget,
             refilled: Duration::ZERO,
+            lateness: Duration::ZERO,
         }
     }
 
@@ -84,7 +94,9 @@ impl Speculation {
         };
         let taken = report.working_time().saturating_sub(excused);
         let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
-        if is_refusing && report.trouble.is_some() || taken <= self.extended(allowed, attempt) {
+        if is_refusing && report.trouble.is_some()
+            || taken <= self.extended(allowed, attempt, Reason::Speculation)
+        {
             return false;
         }
         let left = match done_bytes < all_bytes {
@@ -107,7 +119,15 @@ impl Speculation {
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = JITTER + speeds.span_time(step, 1) / 2 + unseen / 8;
-        now > end + self.extended(slack, attempt)
+        now > end + self.extended(slack, attempt, Reason::Speculation)
+    }
+
+    /// Takes in that a record has come, with this `lateness`.
+    pub fn on_record(&mut self, lateness: Duration) {
+        if lateness < MOST_LATENESS {
+            self.lateness = self.lateness.mul_f64(1.0 - LATENESS_SMOOTHING)
+                + lateness.mul_f64(LATENESS_SMOOTHING);
+        }
     }
 
     /// When `attempt` counts as silent, unless it has a newer record by then. The store has lately
@@ -120,7 +140,9 @@ impl Speculation {
         };
         let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, MOST_REFUSED).ln();
         let retries = BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
-        let grace = self.extended(JITTER.max(pause / 4), attempt).min(VANISHED);
+        let usual = (self.lateness * LATENESS_FACTOR).min(MOST_LATENESS);
+        let grace = self.extended(JITTER.max(pause / 4), attempt, Reason::Retry);
+        let grace = grace.max(usual).min(VANISHED);
         attempt.heard + pause + grace + retries
     }
 
@@ -134,7 +156,7 @@ impl Speculation {
         } else {
             Duration::ZERO
         };
-        attempt.started + self.extended(allowed, attempt).max(least)
+        attempt.started + self.extended(allowed, attempt, Reason::Retry).max(least)
     }
 
     /// Takes one replacement from the budget, if there is one.
@@ -151,10 +173,13 @@ impl Speculation {
         is_left
     }
 
-    /// A limit doubles for cells that others have failed with, so work that is slow for everyone
-    /// is left to finish in the end.
-    fn extended(&self, limit: Duration, attempt: &Attempt) -> Duration {
-        let doublings = attempt.tries.saturating_sub(1).min(8);
+    /// The `limit` beyond which cells are handed out again for `reason`. If that is how `attempt`
+    /// got them it doubles with each try, so work that is slow for everyone finishes in the end.
+    fn extended(&self, limit: Duration, attempt: &Attempt, reason: Reason) -> Duration {
+        let doublings = match attempt.reason == reason {
+            true => attempt.tries.saturating_sub(1).min(8),
+            false => 0,
+        };
         limit.mul_f64(self.leniency) * 2_u32.pow(doublings)
     }
 }
@@ -232,9 +257,23 @@ mod tests {
     fn no_worker_is_waited_for_much_longer_than_one_that_has_vanished() {
         let attempt = Attempt {
             tries: 15,
+            reason: Reason::Retry,
             ..attempt(0..10)
         };
         assert!(Speculation::new(&platform(), 32).silent_at(&attempt, 1.0) < 2 * VANISHED);
+    }
+
+    #[test]
+    fn late_records_lengthen_the_wait_for_others_until_they_come_on_time() {
+        let mut speculation = Speculation::new(&platform(), 32);
+        let mut silent_s = |records, late_s| {
+            (0..records).for_each(|_| speculation.on_record(Duration::from_secs(late_s)));
+            speculation.silent_at(&attempt(0..10), 0.0).as_secs()
+        };
+        assert_eq!(silent_s(1, 30), 1, "that was a pause");
+        assert_eq!(silent_s(1, 4), 5);
+        assert_eq!(silent_s(10, 4), 16);
+        assert_eq!(silent_s(200, 0), 1);
     }
 
     #[test]
@@ -265,6 +304,20 @@ mod tests {
     #[test]
     fn cells_that_were_slow_for_others_get_longer() {
         assert!(!is_slow(working(2.0, 10.0), 3));
+    }
+
+    #[test]
+    fn cells_that_came_back_for_another_reason_do_not() {
+        let attempt = Attempt {
+            tries: 3,
+            reason: Reason::Continuation,
+            ..attempt(0..10)
+        };
+        let speculation = Speculation::new(&platform(), 32);
+        assert_eq!(
+            speculation.extended(JITTER, &attempt, Reason::Speculation),
+            JITTER
+        );
     }
 
     #[test]

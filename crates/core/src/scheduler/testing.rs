@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::Reason;
 use super::admission::Demand;
 use super::attempt::{Attempt, Role};
 use crate::names::Series;
@@ -44,11 +45,13 @@ pub fn attempt(cells: Range<u32>) -> Attempt {
         role: Role::Owner { has_backup: false },
         started: Duration::ZERO,
         tries: 0,
+        reason: Reason::Speculation,
         replace: false,
         lease_period: Duration::from_secs(1),
         demand: Demand::default(),
         report: working(0.0, 0.0),
         heard: Duration::ZERO,
+        missed: Duration::ZERO,
         advanced: Duration::ZERO,
         lost: None,
     }
