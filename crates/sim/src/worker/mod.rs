@@ -231,7 +231,11 @@ impl Worker<'_> {
             let time = transfer.max(self.book_cpu(taken, cost));
             let advance = |bytes| {
                 self.count_download(cost.downloaded(bytes));
-                self.outbox.advance(bytes);
+                // A sorter's progress is in bytes of its input, as its step's is.
+                self.outbox.advance(match self.invocation.task.work {
+                    Work::Sort { .. } => cost.downloaded(bytes),
+                    _ => bytes,
+                });
             };
             progress(time, taken, advance).await;
             bytes -= taken;
