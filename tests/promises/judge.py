@@ -184,7 +184,7 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     for key, requests in writes.items():
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
         # Splits with the same columns share a profile, which names the file of whichever stored it.
-        may_differ = (misread and "/_work/" in key) or (record.damaged and "/profiles/" in key)
+        may_differ = (misread and "/_work/" in key) or "/profiles/" in key
         if len({request["etag"] for request in requests}) > 1 and not may_differ:
             yield f"{key} was written with different contents"
         # The list is named by its contents, and each resume stores it again in case it was damaged.

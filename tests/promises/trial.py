@@ -102,6 +102,11 @@ class Trial:
         self.cleanup.callback(self._cloud.stop)
         return self._cloud
 
+    def draw_table(self, form: str, keys: str | None = None, ties: data.Ties | None = None) -> table.Table:
+        """For a scenario that chooses its own form."""
+        self.form = form
+        return table.draw(self.rng, form, int(self.rng.uniform(30, 45) * MB), keys, ties or data.Ties())
+
     def dataset(self, megabytes: float = 0, layout: Layout | None = None, keys: str | None = None) -> Input:
         """Input of the trial's form. A scenario that asks for a `layout` gets a result of several files in any form."""
         size_bytes = int((megabytes or self.rng.uniform(15, 45)) * MB)
@@ -116,7 +121,9 @@ class Trial:
 
     def options(self, passes: str = "") -> str:
         passes = passes or self.rng.choice(("auto", "2", "2", "3", "3", "4"))
-        return f"--workers {self.rng.randint(3, 8)} --passes {passes} --file-size {self.rng.choice((2, 3, 5))}MB"
+        # The rows of a compressed file of 5 MB need not fit in a worker of 64 MiB.
+        megabytes = (2, 3, 5) if self.form in ("", "ties") else (1, 2, 3)
+        return f"--workers {self.rng.randint(3, 8)} --passes {passes} --file-size {self.rng.choice(megabytes)}MB"
 
     def job(self, dataset: Input | None = None, options: str | None = None) -> Job:
         """A job in the stand-in. Whatever is not given is drawn from the seed."""

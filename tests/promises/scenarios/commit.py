@@ -3,6 +3,7 @@
 import hashlib
 import io
 import itertools
+import json
 import re
 
 from boto3.s3.transfer import TransferConfig
@@ -56,6 +57,23 @@ def outcome_lost_after_the_commit(trial: Trial) -> None:
     job.run(*(("cancel", ""), ("sort", "--restart"), ("clean", ""))[trial.seed % 3])
     job.snapshot()
     job.expect(job.cat_is_right(job.run("cat")), "cat should still give the sorted records")
+
+
+@scenario(repeats=2)
+def sort_again_before_the_clean_up_is_complete(trial: Trial) -> None:
+    """One intermediate is still there, as after a zombie's late write or a driver's death while it tidied up."""
+    dataset = trial.dataset(30, STANDARD, "hot")
+    for job in (trial.job(dataset), trial.local_job(dataset)):
+        first = job.run("sort")
+        job.succeeds(first)
+        name = job.keys("part-")[0].rpartition("/")[2]
+        with job.intervening(key := f"{job.output}_work/{name.split('-')[1]}/runs-0/00000000"):
+            job.store.put(key, b"late")
+        again = job.run("sort")
+        job.succeeds(again)
+        before, after = (json.loads(command.stdout)["invocations"] for command in (first, again))
+        job.expect(after <= before + 1, f"a committed job should not be worked on: {after - before} more invocations")
+        job.settle()
 
 
 @scenario(repeats=4, quick=True, needs="altered")

@@ -9,7 +9,7 @@ from ..data import Ties
 from ..job import Job
 from ..processes import wait_until
 from ..steps import STEPS, alter, before_commit, reaches, stop_at
-from ..table import Storage, Table
+from ..table import Storage
 from ..trial import FORMS, MB, SCENARIOS, Trial, in_forms, scenario
 from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, usage, workers  # noqa: F401
 from .store import MILD_MIX
@@ -38,6 +38,7 @@ QUICK = {
     "intermediates-damaged-between-drivers": ("csv-gzip", "to-parquet"),
     "part-spoiled-while-the-driver-waits": ("parquet",),
     "driver-killed-after-outcome": ("to-parquet",),
+    "sort-again-before-the-clean-up-is-complete": ("ties",),
     "two-drivers": ("jsonl",),
     "local-driver-killed": ("csv",),
 }
@@ -45,10 +46,6 @@ QUICK = {
 for _name in list(SCENARIOS):
     if not any(fnmatch.fnmatch(_name, pattern) for pattern in FIXED_WIDTH_ONLY):
         in_forms(_name, QUICK.get(_name, ()))
-
-
-def _table(trial: Trial, form: str, keys: str | None = None, ties: Ties | None = None) -> Table:
-    return table.draw(trial.rng, form, int(trial.rng.uniform(30, 45) * MB), keys, ties or Ties())
 
 
 def _spoil(trial: Trial, job: Job, keys: list[str]) -> None:
@@ -62,7 +59,7 @@ def _damaged_for_a_while(folder: str, form: str, keys: str | None, ties: Ties) -
     @scenario(repeats=6, quick=True, needs="spoilt", name=f"{folder}-lost-or-corrupted")
     def script(trial: Trial) -> None:
         """Each is damaged as it is stored, until one has been."""
-        job = trial.job(_table(trial, form, keys, ties), trial.options(trial.rng.choice("23")))
+        job = trial.job(trial.draw_table(form, keys, ties), trial.options(trial.rng.choice("23")))
         job.record.damaged = True
         fault = ("lose-object", "corrupt-object")[trial.seed % 2]
         trial.cloud.set_faults(f"--{fault} 100% --damage-keys /{folder}/")
@@ -81,7 +78,7 @@ _damaged_for_a_while("blanks", "csv", "few", Ties(unique=True))
 def profiles_damaged_between_drivers(trial: Trial) -> None:
     """They tell a Parquet result's columns, and one column is in the last rows alone."""
     trial.start_cloud("--link 4MiB")
-    job = trial.job(_table(trial, ("to-parquet", "parquet")[trial.seed % 2]), trial.options(trial.rng.choice("23")))
+    job = trial.job(trial.draw_table(("to-parquet", "parquet")[trial.seed % 2]), trial.options(trial.rng.choice("23")))
     stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", "cuts-")))
     _spoil(trial, job, job.keys("/profiles/"))
     job.finish()
@@ -90,7 +87,7 @@ def profiles_damaged_between_drivers(trial: Trial) -> None:
 @scenario(repeats=9, needs="altered")
 def blanks_damaged_around_the_commit(trial: Trial) -> None:
     """A blank stands for a file of the result that was left with no records."""
-    dataset = _table(trial, trial.rng.choice(table.FORMS), "few", Ties(True, trial.rng.random() < 0.5))
+    dataset = trial.draw_table(trial.rng.choice(table.FORMS), "few", Ties(True, trial.rng.random() < 0.5))
     job = trial.job(dataset, trial.options(trial.rng.choice("23")))
     run = job.start("sort", trap=STEPS[("before-outcome", "after-outcome", "before-manifest")[trial.seed % 3]]())
     run.trapped()
@@ -104,7 +101,7 @@ def blanks_damaged_around_the_commit(trial: Trial) -> None:
 @scenario(repeats=4, needs="altered")
 def blank_stands_for_a_full_file(trial: Trial) -> None:
     """A file of the result is lost, and a copy of another cell's blank has that cell's name."""
-    job = trial.job(_table(trial, trial.rng.choice(table.FORMS), "few", Ties(unique=True)), trial.options("2"))
+    job = trial.job(trial.draw_table(trial.rng.choice(table.FORMS), "few", Ties(unique=True)), trial.options("2"))
     run = job.start("sort", trap=before_commit())
     run.trapped()
     run.kill()
@@ -120,7 +117,7 @@ def blank_stands_for_a_full_file(trial: Trial) -> None:
 def spills_damaged_between_drivers(trial: Trial) -> None:
     """A split's last run vouches for those that it spilled, and those are damaged while it stays."""
     trial.start_cloud("--link 4MiB")
-    dataset = _table(trial, "csv-gzip")
+    dataset = trial.draw_table("csv-gzip")
     job = trial.job(dataset.recut(50 * MB), trial.options(trial.rng.choice("23")))
     stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", r"runs-\d+/\d+-\d+$", "cuts-")))
     _spoil(trial, job, job.keys(r"/runs-\d+/\d+-\d+$"))
@@ -131,7 +128,7 @@ def spills_damaged_between_drivers(trial: Trial) -> None:
 def gzip_file_outlasts_a_worker(trial: Trial) -> None:
     """The link is far slower than the planner assumes, so this shows only once a worker has run out of time."""
     trial.start_cloud(f"--link 1MiB --timeout {(3, 6)[trial.seed % 2]}s")
-    job = trial.job(_table(trial, "csv-gzip").recut(50 * MB), "--workers 4")
+    job = trial.job(trial.draw_table("csv-gzip").recut(50 * MB), "--workers 4")
     [name] = job.data.files
     command = job.run("sort", "--patience 20s")
     job.fails(command, re.escape(name), "time", "divide|split|smaller")
@@ -140,7 +137,7 @@ def gzip_file_outlasts_a_worker(trial: Trial) -> None:
 
 def _malformed(trial: Trial, storage: Storage, files: int) -> tuple[Job, str, int]:
     """A job whose input has one bad row, far from any file's start. Gives that row's file and line too."""
-    dataset = _table(trial, "csv")
+    dataset = trial.draw_table("csv")
     cuts = [len(dataset.rows) * number // files for number in range(files + 1)]
     dataset = replace(dataset, storage=storage, cuts=cuts, by="user", to_parquet=trial.rng.random() < 0.3)
     number = trial.rng.randrange(files)
@@ -172,7 +169,7 @@ def malformed_row_under_faults(trial: Trial) -> None:
 @scenario(repeats=6)
 def compressed_or_parquet_file_is_cut(trial: Trial) -> None:
     """As after an upload that stopped early. Its checksum in the store is right."""
-    dataset = _table(trial, "csv-gzip")
+    dataset = trial.draw_table("csv-gzip")
     storage = (Storage("csv", "gzip"), Storage("jsonl", "zstd"), Storage("parquet", "snappy", group_rows=1000))
     job = trial.job(replace(dataset, storage=storage[trial.seed % 3]).recut(3 * MB))
     name, sound = trial.rng.choice(list(job.data.files.items()))
@@ -184,7 +181,7 @@ def compressed_or_parquet_file_is_cut(trial: Trial) -> None:
 @scenario(repeats=10, needs="flip-byte")
 def table_misread_by_the_driver(trial: Trial) -> None:
     """Flips strike from the start, so the samples that fix the format and the keys' types may be wrong too."""
-    job = trial.job(_table(trial, table.FORMS[trial.seed % len(table.FORMS)]))
+    job = trial.job(trial.draw_table(table.FORMS[trial.seed % len(table.FORMS)]))
     job.record.damaged = True
     trial.cloud.set_faults(f"--flip-byte 100% --fault-keys {job.input}")
     run = job.start("sort")
@@ -197,7 +194,7 @@ def table_misread_by_the_driver(trial: Trial) -> None:
 def table_replaced_mid_job(trial: Trial) -> None:
     """A file gets other rows after the first run. If all of it was read already, the old result is right."""
     trial.start_cloud("--link 2MiB")
-    dataset = _table(trial, table.FORMS[trial.seed % len(table.FORMS)])
+    dataset = trial.draw_table(table.FORMS[trial.seed % len(table.FORMS)])
     job = trial.job(dataset, "--workers 2 --file-size 3MB")
     changed = replace(dataset, rows=[row | {"url": "changed"} for row in dataset.rows])
     run = job.start("sort")
@@ -213,7 +210,7 @@ def table_replaced_mid_job(trial: Trial) -> None:
 
 @scenario(repeats=3)
 def resume_with_other_keys_or_ties(trial: Trial) -> None:
-    job = trial.job(replace(_table(trial, "csv"), by="user"), trial.options("3"))
+    job = trial.job(replace(trial.draw_table("csv"), by="user"), trial.options("3"))
     stop_at(trial, job, "runs-")
     for other in ("--by user:desc", "--by user:text", "--unique", "--keep-together", "--to parquet", "--compress gzip"):
         job.fails(job.run("sort", other), "different job")
