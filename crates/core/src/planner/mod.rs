@@ -32,6 +32,10 @@ pub const MAX_PASSES: u8 = 6;
 pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 8;
 /// Query engines read smaller files of Parquet slowly.
 const LEAST_PARQUET_BYTES: f64 = 100e6;
+/// A split looks at the text around each of its ends, or at the footers of its Parquet files. Each
+/// look is read twice.
+const TEXT_ALIGNING_READS: u32 = 4;
+const PARQUET_ALIGNING_READS: u32 = 8;
 /// A file is refused if it is estimated to take this many times a worker's life. Files differ much
 /// in how well they are compressed, so one that is nearer the limit is tried.
 const HOPELESS_TIMEOUTS: f64 = 3.0;
@@ -49,7 +53,9 @@ pub struct Problem {
     pub files: u64,
     /// How its files hold the records.
     pub input: Encoding,
-    /// How the result's files do.
+    /// The reads that it takes to find where a split's rows begin and end.
+    pub aligning_reads: u32,
+    /// How the result's files hold the records.
     pub result: Encoding,
     /// The records that each of those should have, if that leaves one for each worker.
     pub least_part_bytes: u64,
@@ -135,6 +141,7 @@ impl Problem {
             weight: bytes + (input.weight() - input.bytes()),
             files: input.files(),
             input: Encoding::PLAIN,
+            aligning_reads: 0,
             result: Encoding::PLAIN,
             least_part_bytes: 0,
             ratios: Ratios::NONE,
@@ -159,6 +166,11 @@ impl Problem {
         };
         Self {
             input: Encoding::of_input(table, rows),
+            aligning_reads: match table.format {
+                _ if rows.whole_files => 0,
+                Format::Parquet => PARQUET_ALIGNING_READS,
+                _ => TEXT_ALIGNING_READS,
+            },
             result,
             least_part_bytes: (least_file_bytes * result.ratio) as u64,
             ..self

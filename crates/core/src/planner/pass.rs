@@ -84,7 +84,10 @@ impl Terms<'_> {
         let speed = flow.speed(platform);
         let runs = f64::from(plan.runs);
         let splits = runs.min(problem.most_splits() as f64);
-        let reads = splits + problem.files as f64;
+        let aligning_reads = splits * f64::from(problem.aligning_reads);
+        let reads = splits + aligning_reads + problem.files as f64;
+        // A span aligns all its splits before it reads any, and all spans share the store for that.
+        let aligning_s = aligning_reads / platform.reads_per_s;
         let run_bytes = problem.bytes as f64 / runs;
         // Files are taken in order, so a batch of small ones is as slow as its slowest, at about
         // three times the median.
@@ -108,7 +111,7 @@ impl Terms<'_> {
             objects: runs,
             cells: splits,
             cell_s: run_s * runs / splits,
-            overhead_s: invocation_s(platform, 1.0, 0.0) + (alone_s - run_s).max(0.0),
+            overhead_s: invocation_s(platform, 1.0, 0.0) + aligning_s + (alone_s - run_s).max(0.0),
             opens: 1.0,
             reads,
             reads_per_s: platform.reads_per_s,
