@@ -101,3 +101,7 @@ A split's body is checked against the store's CRC as before, over the aligned ra
 a boundary are read out of order, and S3 has no checksum of a range. They are read twice and compared. A decoder sees its
 bytes before the CRC is known, so a fault that it finds is looked for again, in bytes that were read twice, before the
 input is blamed.
+
+A worker aligns all the splits of its span before it reads any. Simulated, at 10 TB that is 80,000 to 140,000 reads at once on
+one bucket, and each sorter waits about 16 s. Aligning the next split while this one is read would hide most of that, and
+has not been built.

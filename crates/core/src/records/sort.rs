@@ -5,6 +5,9 @@ use super::framing::{Framing, RowFraming, TAG_KEY_BYTES, common_prefix, same_key
 
 /// Fewer tags than this are not worth the tables of a counting sort.
 const FEWEST_COUNTED: usize = 512;
+/// How far ahead records are loaded into the cache as they are taken out in order. Without that,
+/// three quarters of the time went to waiting for each row's size.
+const PREFETCH_RECORDS: usize = 16;
 /// So few records are compared by their keys sooner than they are given new tags.
 const MOST_COMPARED: usize = 4;
 
@@ -101,6 +104,9 @@ pub struct Sorted<'a> {
 impl<'a> Sorted<'a> {
     #[inline]
     fn peek(&self) -> Option<&'a [u8]> {
+        if let Some(&later) = self.tags.as_slice().get(PREFETCH_RECORDS) {
+            prefetch_index::prefetch_index(self.chunk, later as u32 as usize);
+        }
         let offset = *self.tags.as_slice().first()? as u32 as usize;
         Some(self.layout.record(&self.chunk[offset..]))
     }
