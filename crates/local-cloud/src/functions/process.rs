@@ -11,6 +11,12 @@ use tokio::process::{Child, ChildStdin, Command};
 
 /// How far a worker's priority is below the stand-in's own.
 const NICENESS: i32 = 10;
+/// Fields of `/proc/PID/stat`, numbered as in proc(5). Times are in hundredths of a second.
+const FLAGS: usize = 9;
+const USER_TIME: usize = 14;
+const SYSTEM_TIME: usize = 15;
+/// The flag of a process that has not yet replaced its parent's program: the kernel's `PF_FORKNOEXEC`.
+const BEFORE_EXEC: u64 = 0x40;
 
 /// The process group that every worker joins.
 ///
@@ -120,8 +126,13 @@ impl Process {
     }
 
     /// Reads the kernel's own high-water mark, so a peak between two readings is not missed.
-    /// Gives `None` for a dead process, and where there is no `/proc`.
+    /// Gives `None` for a process that is dead or has not begun, and where there is no `/proc`.
     pub fn usage(&self) -> Option<Usage> {
+        // `spawn` can return a moment before the child lets go of the stand-in's memory.
+        let [flags] = self.stat([FLAGS])?;
+        if flags & BEFORE_EXEC != 0 {
+            return None;
+        }
         let status = self.read("status")?;
         let peak_kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
         Some(Usage {
@@ -131,11 +142,16 @@ impl Process {
     }
 
     pub fn cpu_time(&self) -> Option<Duration> {
-        // User and system time are the 12th and 13th fields after the name, in hundredths of a second.
+        let [user, system] = self.stat([USER_TIME, SYSTEM_TIME])?;
+        Some(Duration::from_millis((user + system) * 10))
+    }
+
+    fn stat<const N: usize>(&self, fields: [usize; N]) -> Option<[u64; N]> {
         let stat = self.read("stat")?;
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: Option<u64> = times.map(|field| field.parse::<u64>().ok()).sum();
-        Some(Duration::from_millis(ticks? * 10))
+        // The second field is the name, in parentheses. It may contain anything.
+        let rest: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let values = fields.iter().map(|field| rest.get(field - 3)?.parse().ok());
+        values.collect::<Option<Vec<_>>>()?.try_into().ok()
     }
 
     fn read(&self, file: &str) -> Option<String> {
