@@ -7,6 +7,7 @@ use serde::Serialize;
 use skysort_core::cost::{self, Usage};
 use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Plan;
+use skysort_core::planner::Encoding;
 use skysort_core::records::{Layout, Totals};
 use skysort_core::scheduler::PassProgress;
 use skysort_core::table::{Key, KeyType, Table, key};
@@ -127,7 +128,24 @@ pub fn plan_headline(plan: &Plan) -> String {
     )
 }
 
-/// What each pass of `plan` does to `bytes` of input.
+/// What each pass of `plan` does to `input_bytes` that have this `layout`, and perhaps are a `table`.
+pub fn input_passes(
+    plan: &Plan,
+    input_bytes: u64,
+    layout: Layout,
+    table: Option<&Table>,
+) -> Vec<String> {
+    let mut plan = plan.clone();
+    // A plan counts rows, and the result's files are smaller.
+    if let (Layout::Rows { rows }, Some(table), Some(last)) =
+        (layout, table, plan.merges.last_mut())
+    {
+        last.cell_bytes = (last.cell_bytes as f64 / Encoding::of_result(table, rows).ratio) as u64;
+    }
+    plan_passes(&plan, layout.decoded_bytes(input_bytes))
+}
+
+/// What each pass of `plan` does to `bytes` of records.
 pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
     let made = |count: u32, noun| {
         let each = human::bytes(bytes / u64::from(count.max(1)));

@@ -235,7 +235,8 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         println!("{label:8}{text}");
     }
     println!("Plan    {}", figures::plan_headline(plan));
-    for (pass, number) in figures::plan_passes(plan, decoded_bytes).iter().zip(1..) {
+    let passes = figures::input_passes(plan, preview.bytes, preview.layout, preview.table.as_ref());
+    for (pass, number) in passes.iter().zip(1..) {
         println!("          {number}. {pass}");
     }
     let parts = human::count(preview.parts, "file");
