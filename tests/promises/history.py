@@ -16,6 +16,7 @@ CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "profile": "/profiles/", "blank": "/blanks/"}
 SESSION = re.compile(r"/_job/\d+\.session-")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
+RECEIPTS = re.compile(r"/_work/[^/]+/receipts$")
 INPUT_LIST = re.compile(r"/_job/input-[0-9a-f]+\.list$")
 #: A worker that is silent for this long no longer counts against `--workers`.
 SILENCE_SECONDS = 60.0

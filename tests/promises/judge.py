@@ -7,7 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ATTEMPT, CELL, INPUT_LIST, OCCASIONAL, PART, SESSION, Change, History
+from .history import ATTEMPT, CELL, INPUT_LIST, OCCASIONAL, PART, RECEIPTS, SESSION, Change, History
 from .job import ending, leftovers
 from .meter import metered, reported
 from .record import Json, Record
@@ -177,7 +177,7 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     """An object is created only where there is none, replaced only with If-Match, and always has the same bytes."""
     writes: dict[str, list[Json]] = defaultdict(list)
     for change in history.stored(""):
-        if not SESSION.search(change.key) and not ATTEMPT.search(change.key):
+        if not any(rewritten.search(change.key) for rewritten in (SESSION, ATTEMPT, RECEIPTS)):
             writes[change.key].append(change.request)
     deletes = [change for change in history.changes if change.deletes]
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
