@@ -82,3 +82,9 @@ Snappy page is one block.
   it as 64 bits and keeping the low half reads it, and every other.
 - Keeping Arrow's note unchanged was wrong for categories. Two files of 100 values each overflowed an 8-bit index, and made the result
   unreadable. An ordered category came back in the order of first appearance. Rows and checksums were right in both cases.
+
+## Fuzzing
+
+The library panics on some damaged pages, so calls to it are guarded. After 2.5 million runs the fuzzer found what a guard cannot catch:
+in delta-encoded strings the library allocates for a count that it has not checked, and the failure ends the process. Those counts are
+now checked first.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow_array::types::Int32Type;
 use arrow_array::{BinaryArray, Int64Array, ListArray, StringArray};
 use bytes::Bytes;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::WriterProperties;
 use rand::prelude::*;
 use skysort_tables::{Decoder, Error, File, Rows};
@@ -169,5 +169,32 @@ fn a_body_that_fails_is_not_bad_input() {
         assert!(
             matches!(outcome, Err(Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionReset)
         );
+    }
+}
+
+#[test]
+fn a_page_of_deltas_that_claims_billions_of_strings_is_refused() {
+    // Blocks of 128 values in four miniblocks, and three values.
+    const HEADER: [u8; 4] = [0x80, 0x01, 0x04, 0x03];
+    let strings = StringArray::from(vec!["apple", "apricot", "banana"]);
+    let input = batch([("id", Arc::new(strings))]);
+    for (encoding, headers) in [
+        (Encoding::DELTA_LENGTH_BYTE_ARRAY, 1),
+        (Encoding::DELTA_BYTE_ARRAY, 2),
+    ] {
+        let properties = WriterProperties::builder()
+            .set_dictionary_enabled(false)
+            .set_encoding(encoding);
+        let sound = write_with(&input, properties.build());
+        let starts: Vec<_> = memchr::memmem::find_iter(&sound, &HEADER).collect();
+        assert_eq!(starts.len(), headers);
+        for start in starts {
+            let mut bytes = sound.to_vec();
+            bytes[start + 3..][..5].copy_from_slice(&[0xff, 0xff, 0xff, 0xff, 0x7f]);
+            assert_has(
+                &JOB.refusal("id", &[bytes.into()]),
+                &["file-0", "count of values"],
+            );
+        }
     }
 }

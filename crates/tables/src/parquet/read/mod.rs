@@ -1,6 +1,7 @@
 //! Turning Parquet files into rows.
 
 mod column;
+mod delta;
 mod footer;
 mod group;
 mod infer;

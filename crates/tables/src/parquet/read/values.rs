@@ -159,6 +159,11 @@ impl Decoded {
         bytes: Bytes,
         count: u32,
     ) -> Result<Self> {
+        if count > 0 && !super::delta::has_at_most(encoding, &bytes, count) {
+            return Err(Fault::damaged(
+                "a page's sizes do not match its count of values",
+            ));
+        }
         // DuckDB stores the differences between 32-bit integers in up to 33 bits. The low half of
         // a 64-bit sum is right for it and for every other writer.
         let physical = match (encoding, column.physical_type()) {
