@@ -128,7 +128,7 @@ class Job:
         self.patience_seconds = PATIENCE_SECONDS
         self.record = Record(store.bucket, root, data.claims, data.description)
         self.input, self.output = self.record.input, self.record.output
-        self.source = self.input
+        self.sources = [self.input]
         self.runs: list[Run] = []
         self.protected: dict[str, str] = {}
         self._summaries: dict[bytes, tuple[bytes, Json]] = {}
@@ -157,7 +157,7 @@ class Job:
         """Starts a command on this job's OUTPUT. Options in `extra` replace the job's own."""
         arguments = [verb, self.store.address(self.output)]
         if verb == "sort":
-            arguments.insert(1, self.store.address(self.source))
+            arguments[1:1] = map(self.store.address, self.sources)
             options = self.data.options | dict(zip(self.options[::2], self.options[1::2], strict=True))
             arguments += [word for pair in options.items() if pair[0] not in extra.split() for word in pair]
             arguments += [*self.data.ties.flags, "--json"]

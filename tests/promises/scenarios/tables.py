@@ -215,3 +215,49 @@ def resume_with_other_keys_or_ties(trial: Trial) -> None:
     for other in ("--by user:desc", "--by user:text", "--unique", "--keep-together", "--to parquet", "--compress gzip"):
         job.fails(job.run("sort", other), "different job")
     job.finish()
+
+
+@scenario(repeats=8)
+def earlier_result_and_new_rows(trial: Trial) -> None:
+    """Two INPUTs, named against the order of their paths, with a stray file that is excluded. Then one key is read."""
+    trial.start_cloud("--kill 5% --invoke-twice 10%")
+    whole = trial.draw_table(("csv", "csv-gzip", "jsonl", "parquet")[trial.seed % 4], "zipf", Ties(trial.seed % 8 > 3))
+    whole, half = replace(whole, by="user"), len(whole.rows) // 2
+    job = trial.job(replace(whole, rows=whole.rows[half:]).recut(5 * MB))
+    earlier = trial.job(replace(whole, rows=whole.rows[:half], ties=Ties()).recut(5 * MB))
+    earlier.finish()
+    job.protect({job.input + "stray.bak": b"not a table"})
+    job.sources.insert(0, earlier.output)
+    job.options += ["--exclude", "*.bak"]
+    job.data, job.expected = whole, whole.expected()
+    trial.cloud.set_faults(MILD_MIX)
+    stop_at(trial, job, "runs-")
+    job.finish()
+
+    user = trial.rng.choice([row["user"] for row in whole.rows if row["user"] is not None])
+    wanted = replace(whole, rows=[row for row in whole.rows if row["user"] == user]).expected()
+    cat = job.run("cat", f"--key={user}")
+    job.expect(cat.exit == 0 and cat.stdout == wanted.get("cat", cat.stdout), f"cat should give the rows of {user}")
+
+
+@scenario(repeats=4)
+def endless_row_is_refused(trial: Trial) -> None:
+    """A small file inflates to a row of four times a worker's memory."""
+    storage = Storage(("csv", "jsonl")[trial.seed % 2], ("gzip", "zstd")[trial.seed // 2 % 2])
+    dataset = replace(trial.draw_table("csv"), storage=storage).recut(2 * MB)
+    job, name = trial.job(dataset), trial.rng.choice(list(dataset.files))
+    start = dataset.text(dataset.rows[:2_000]) + {"csv": b'1,2,,a,4,"', "jsonl": b'{"note": "'}[storage.format]
+    job.protect({job.input + name: rows.compress(start + b"x" * 2**28, storage.codec)})
+    job.fails(job.run("sort"), re.escape(name), "MiB")
+    job.expect(job.snapshot().manifest is None, "there should be no manifest")
+
+
+@scenario(repeats=5, needs="altered")
+def table_damaged_after_the_commit(trial: Trial) -> None:
+    """The damage comes after the last snapshot: it is no fault of the job."""
+    job = trial.job(trial.draw_table(table.FORMS[trial.seed % len(table.FORMS)]))
+    job.finish()
+    key = trial.rng.choice(job.keys("part-"))
+    _spoil(trial, job, [key])
+    for verb in ("cat", "verify"):
+        job.fails(job.run(verb), re.escape(key.removeprefix(job.output)))

@@ -44,8 +44,8 @@ def input_is_one_object(trial: Trial) -> None:
     dataset = trial.dataset()
     assert isinstance(dataset, data.Dataset)
     job = trial.job(replace(dataset, files={"a+b é.dat": b"".join(dataset.files.values())}))
-    job.source = job.input + "a+b é.dat"
-    job.protect({job.source + ".old": bytes(dataset.layout.record_size)})
+    job.sources = [job.input + "a+b é.dat"]
+    job.protect({job.sources[0] + ".old": bytes(dataset.layout.record_size)})
     job.finish()
 
 
@@ -58,7 +58,7 @@ def result_sorted_again_by_another_key(trial: Trial) -> None:
         first.store.put(stray, bytes(100))
     result = {key: first.store.get(key) or b"" for key in first.keys("part-|stray")}
     second = trial.job(data.Dataset(Layout(100, 98, 1), result, "the first job's result"))
-    second.source = first.output
+    second.sources = [first.output]
     second.finish()
 
 
