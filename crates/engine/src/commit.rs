@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::commit::{CommitTask, Finding, Label, Receipt};
 use skysort_core::formats::Damage;
-use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::manifest::{Expected, File, Manifest};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::CrcKind;
 use skysort_core::names::{MANIFEST, Series};
@@ -18,7 +18,9 @@ use skysort_core::report::Report;
 use skysort_core::task::Stop;
 use tokio::time::Instant;
 
-use crate::store::{Condition, END, Object, Payload, Store, StoreError, optional};
+use crate::store::{
+    Condition, END, Head, Object, Payload, READS_AT_ONCE, Store, StoreError, optional,
+};
 use crate::worker::{Cell, Invocation, Outbox, store_stop};
 
 type Result<T> = std::result::Result<T, StoreError>;
@@ -113,6 +115,24 @@ impl Parts {
         Ok(finding)
     }
 
+    /// Whether `manifest` gives the CRC of each of its files, and each has that and its size. This
+    /// needs nothing that the clean-up deletes.
+    pub async fn are_as_listed(&self, manifest: &Manifest) -> Result<bool> {
+        let checks: Vec<_> = (manifest.files.iter())
+            .map(|file| self.is_as_listed(file))
+            .collect();
+        let checks = stream::iter(checks).buffer_unordered(READS_AT_ONCE);
+        checks.try_all(std::future::ready).await
+    }
+
+    async fn is_as_listed(&self, file: &File) -> Result<bool> {
+        let Some((crc32, head)) = file.crc32.zip(self.store.head(&file.path).await?) else {
+            return Ok(false);
+        };
+        let stored_crc32 = self.stored_crc32(&file.path, &head).await?;
+        Ok(head.bytes == file.bytes && stored_crc32.is_none_or(|stored| stored == crc32))
+    }
+
     /// Takes the receipts that a worker left when it tallied these parts, if it did.
     pub async fn load_receipts(&mut self) -> Result<bool> {
         let stored: Option<BTreeMap<_, _>> =
@@ -154,17 +174,16 @@ impl Parts {
         let Some(head) = self.store.head(&object.path).await? else {
             return Ok(None);
         };
-        let label = head.label.and_then(|label| label.parse::<Label>().ok());
+        let label = head
+            .label
+            .as_ref()
+            .and_then(|label| label.parse::<Label>().ok());
         // A local file can be changed in place, and its label lies beside it until the clean-up.
-        let is_local = self.store.is_local();
-        if is_local && self.expected.is_plain() {
+        if self.store.is_local() && self.expected.is_plain() {
             let summary = self.summarize(object).await?;
             return Ok(Some(summary).filter(|it| label.is_none_or(|label| label.summary == *it)));
         }
-        let stored_crc32 = match head.crc.filter(|crc| crc.kind == CrcKind::Crc32) {
-            _ if is_local => Some(self.crc32(object).await?),
-            crc => crc.map(|crc| crc.value as u32),
-        };
+        let stored_crc32 = self.stored_crc32(&object.path, &head).await?;
         let fits = |label: &Label| {
             label.seal.is_none_or(|seal| {
                 seal.cell == cell && stored_crc32.is_none_or(|crc| crc == seal.crc32)
@@ -176,20 +195,25 @@ impl Parts {
     async fn summarize(&self, object: &Object) -> Result<Summary> {
         let mut summary = Summary::default();
         let absorb = |records: &[u8]| summary.absorb(&self.expected.layout, records);
-        self.read_through(object, absorb).await?;
+        self.read_through(&object.path, absorb).await?;
         Ok(summary)
     }
 
-    async fn crc32(&self, object: &Object) -> Result<u32> {
+    /// The CRC-32 of the object `name` that has `head`, if the store keeps one or the file is local.
+    async fn stored_crc32(&self, name: &str, head: &Head) -> Result<Option<u32>> {
+        if !self.store.is_local() {
+            let crc = head.crc.filter(|crc| crc.kind == CrcKind::Crc32);
+            return Ok(crc.map(|crc| crc.value as u32));
+        }
         let mut crc = crc32fast::Hasher::new();
-        self.read_through(object, |bytes| crc.update(bytes)).await?;
-        Ok(crc.finalize())
+        self.read_through(name, |bytes| crc.update(bytes)).await?;
+        Ok(Some(crc.finalize()))
     }
 
-    /// Gives `take` the bytes of `object`, in whole records if those have a fixed width.
-    async fn read_through(&self, object: &Object, mut take: impl FnMut(&[u8])) -> Result<()> {
+    /// Gives `take` the bytes of `name`, in whole records if those have a fixed width.
+    async fn read_through(&self, name: &str, mut take: impl FnMut(&[u8])) -> Result<()> {
         let layout = &self.expected.layout;
-        let mut reader = self.store.open(&object.path, 0..END, None).await?;
+        let mut reader = self.store.open(name, 0..END, None).await?;
         let mut buffer = vec![0; layout.fit(READ_BYTES) as usize];
         while let bytes @ 1.. = layout.floor(reader.remaining()).min(buffer.len() as u64) as usize {
             reader.read_exact(&mut buffer[..bytes]).await?;

@@ -180,3 +180,20 @@ fn a_damaged_job_record_does_not_keep_a_job_from_being_given_up() {
         }
     }
 }
+
+/// The clean-up deletes what stands for files with no records, and the labels of local files.
+#[test]
+fn a_result_of_format_2_is_not_made_again_after_a_part_of_its_clean_up() {
+    for world in World::both() {
+        world.put("in/a.csv", format!("id\n{}2\n", "1\n".repeat(100_000)).as_bytes());
+        let line = "sort @in/ @out/ --by id --unique --file-size 20kB --memory 64MiB --json";
+        let first = world.run(line).ok().json();
+        let manifest = world.manifest("out");
+        let job = manifest.files[0].path.split('-').nth(1).unwrap();
+        world.put(&format!("out/_work/{job}/runs-0/00000000"), b"late");
+        let again = world.run(line).ok().json();
+        assert_eq!(again["invocations"], first["invocations"]);
+        assert_eq!(world.manifest("out"), manifest);
+        world.assert_tidy();
+    }
+}

@@ -140,7 +140,15 @@ impl<'a> Committer<'a> {
                                 at: self.parts.published_at.unwrap_or_else(Instant::now),
                             });
                         }
-                        Finding::Damaged { cells, error } => self.plan_repair(cells, error).await?,
+                        Finding::Damaged { cells, error } => {
+                            // Another driver's clean-up takes away the blanks and the labels.
+                            if let Some(manifest) = self.published(manifest_crc32).await?
+                                && self.parts.are_as_listed(&manifest).await?
+                            {
+                                return Ok(Ending::now(outcome, Some(manifest)));
+                            }
+                            self.plan_repair(cells, error).await?
+                        }
                         finding => return Err(self.output.incomplete(&finding)),
                     }
                 }
@@ -197,25 +205,32 @@ impl<'a> Committer<'a> {
     /// The manifest of a commit that another driver has seen through to the clean-up. If it has
     /// got only as far as the manifest, that says what the parts must be.
     async fn adopt(&mut self, crc32: u32) -> Result<Option<Manifest>> {
-        let manifest = match self.output.published(self.job.id, crc32).await {
-            Ok(Some(manifest)) => manifest,
-            Err(error) if error.kind() != ErrorKind::Damaged => return Err(error),
-            Ok(None) | Err(_) => return Ok(None),
+        let Some(manifest) = self.published(crc32).await? else {
+            return Ok(None);
         };
         if self.output.is_clean(self.job.id).await? {
             self.output.check_files(&manifest).await?;
             return Ok(Some(manifest));
         }
-        // Other manifests have only some of each part's summary, and leave out those that are
-        // blank.
-        let is_plain = self.parts.expected.is_plain();
-        for (file, cell) in manifest.files.iter().zip(0..).filter(|_| is_plain) {
+        if !self.parts.expected.is_plain() {
+            let is_whole = self.parts.are_as_listed(&manifest).await?;
+            return Ok(is_whole.then_some(manifest));
+        }
+        for (file, cell) in manifest.files.iter().zip(0..) {
             self.parts.receipts.entry(cell).or_insert_with(|| Receipt {
                 summary: file.summary(),
                 etag: String::new(),
             });
         }
         Ok(None)
+    }
+
+    /// The manifest that has `crc32`, if it is stored and not damaged.
+    async fn published(&self, crc32: u32) -> Result<Option<Manifest>> {
+        match self.output.published(self.job.id, crc32).await {
+            Err(error) if error.kind() == ErrorKind::Damaged => Ok(None),
+            other => other,
+        }
     }
 
     async fn publish(&mut self, crc32: u32) -> Result<Finding> {
