@@ -246,14 +246,17 @@ fn merges(
         let block_bytes = blocks.size()?;
         let budget = Budget::new(layout, memory_bytes);
         let room = budget.merge_cell_bytes(fan_in, block_bytes);
-        if room < (2 * block_bytes).max(file_bytes.unwrap_or(0).min(problem.bytes)) {
+        // A table's ratio is only an estimate, so files whose rows do not fit are made smaller.
+        let asked_bytes = file_bytes.min(problem.file_bytes.map(|bytes| layout.fit(bytes)));
+        if room < (2 * block_bytes).max(asked_bytes.unwrap_or(0).min(problem.bytes)) {
             return None;
         }
         let room = match file_bytes {
             Some(_) => room,
             None => room_beside_sips(budget, fan_in, block_bytes).clamp(room / 2, room),
         };
-        let cramps_parts = is_last && room < cell_bytes.min(problem.least_part_bytes);
+        let wanted_bytes = file_bytes.unwrap_or(cell_bytes.min(problem.least_part_bytes));
+        let cramps_parts = is_last && room < wanted_bytes.min(problem.bytes);
         if cramps_parts && memory_bytes < platform.memory_bytes {
             return None;
         }

@@ -202,10 +202,12 @@ fn a_table_s_file_size_is_that_of_the_files_and_not_of_their_rows() {
     };
     let last = *plan(10_000_000).unwrap().merges.last().unwrap();
     assert_eq!(last.cell_bytes, 50_000_000);
-    let Err(PlanError::FileSize { forced, largest }) = plan(500_000_000) else {
-        panic!("2.5 GB of rows were planned for a worker of 2 GiB");
+    let clamped = *plan(200_000_000).unwrap().merges.last().unwrap();
+    assert!((500_000_000..1_000_000_000).contains(&clamped.cell_bytes));
+    let Err(PlanError::FileSize { forced, largest }) = plan(1_500_000_000) else {
+        panic!("files of 1.5 GB were planned for a worker of 2 GiB");
     };
-    assert_eq!(forced, 500_000_000);
+    assert_eq!(forced, 1_500_000_000);
     assert!(plan(largest).is_ok());
 }
 
