@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs jobs on the stand-in with real processes, simulates the same jobs, and prints both sets of figures.
 
-The links are slow enough for a busy machine. Needs about 10 GB of memory, and 10 GB in --dir.
+The links are slow enough for a busy machine. Needs 10 GB in --dir. busy_store.py does the same for a busy store.
 """
 
 import argparse
@@ -20,7 +20,6 @@ FIGURES: dict[str, Figure] = {
     "seconds": seconds,
     "GB-seconds": lambda run: run["gb_seconds"],
     "reads": lambda run: run["requests"]["get"],
-    "503s": lambda run: run["throttled"],
 }
 
 
@@ -31,8 +30,7 @@ class Job:
     cloud: str
 
 
-WIDE = Job("--size 1GB", "--workers 128 --worker-link 512KiB", "--memory 64MiB --link 512KiB --idle-timeout 5s")
-NARROW = Job("--size 2GB", "--workers 32 --passes 3", "--memory 128MiB --link 4MiB")
+CALM = Job("--size 2GB", "--workers 32 --passes 3", "--memory 128MiB --link 4MiB")
 
 
 def under(job: Job, data: str = "", cloud: str = "") -> Job:
@@ -40,14 +38,10 @@ def under(job: Job, data: str = "", cloud: str = "") -> Job:
 
 
 JOBS = {
-    "32 workers": NARROW,
-    "32 workers, 5% killed and 5% slow": under(NARROW, cloud="--kill 5% --slow 5%"),
-    "32 workers, clickstream": under(NARROW, data="--keys clickstream"),
-    "32 workers, 10,000 keys": under(NARROW, data="--keys few", cloud="--idle-timeout 5s"),
-    "128 workers": WIDE,
-    # A third and a tenth of the reads that the calm job uses each second.
-    "128 workers, 240 reads a second": under(WIDE, cloud="--reads-per-second 240"),
-    "128 workers, 75 reads a second": under(WIDE, cloud="--reads-per-second 75"),
+    "calm": CALM,
+    "5% killed and 5% slow": under(CALM, cloud="--kill 5% --slow 5%"),
+    "clickstream": under(CALM, data="--keys clickstream"),
+    "10,000 keys": under(CALM, data="--keys few", cloud="--idle-timeout 5s"),
 }
 
 

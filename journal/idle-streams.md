@@ -34,7 +34,8 @@ to send. Whatever sips hold is upload time that is lost for good. So once the so
 and a merge's socket buffers went back to an 8,192nd of the memory. Limiting their rate was the other option. It needs a
 measurement of the link, and does not bound the loss: a quarter of the link for a whole span is a quarter of its time.
 
-HOTTABLE
+After both changes, 3 GB with a hot key on those 16 machines took 1.13 times its links' floor, where it had taken 1.42 (measured, one run
+each, with other changes between them).
 
 ## Stripes
 

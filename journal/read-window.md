@@ -43,3 +43,26 @@ about one client for each 40 reads a second. Holding back the others is left to 
 and can tell a limit on reads from random refusals, because those strike writes too.
 
 The driver's floor is 32: its reads are how the scheduler learns anything.
+
+## Fewer refusals when many workers start together
+
+On 128 real workers, a store that served a tenth of the calm job's reads refused 40,568 for 15,058 that it served. A worker at the
+floor of its window still tries about six times a second, and a hundred of them start before anyone knows the rate. Two levers lie
+with the client.
+
+**Pacing later tries too** (2417c4b, kept). A merger is told a rate, but only first tries kept to it. Simulated, this brought the
+refusals for each read from about 2 to 1.5.
+
+**Longer pauses after a refusal** (not kept; the builds were not committed). Simulated, with later tries paced, two seeds each:
+
+| longest pause of a refused read | 1 GB at 12 reads a second: refusals | worker seconds | 100 GB with half refused at random, seconds |
+| --- | --- | --- | --- |
+| **1 s** | 19,989, 23,276 | 9,577, 10,790 | 85, 76 |
+| 1 s for each 4 refusals of the client in a row, up to 4 s | 18,312, 17,927 | 11,123, 11,200 | 87, 72 |
+| the same for each refusal | 14,131, 13,272 | 10,351, 10,084 | 102, 93 |
+| the same, up to 12 s | 13,618, 23,914 | 11,943, 16,829 | not run |
+| always up to 4 s, on a build a few commits older | 13,385 (median of five) | not noted | 146 (one seed) |
+
+The guess was that a long series of refusals would tell overload from chance, and so allow long pauses only where they help. It does
+tell them apart, but by then most refusals have been made: a read's first five tries come within 1.5 s. Every setting that cut refusals
+by a third made a store with random refusals a fifth slower or worse. Refusals are free and time is not, so the pause stays at 1 s.

@@ -3,31 +3,40 @@
 ## The problem
 
 Lambda sells a processor with each 1,769 MiB. A worker that spends *c* CPU seconds on a GB keeps a link of 75 MiB/s busy only with
-139 × *c* MiB or more, and memory is the bill. At 11ae44f a pass took 3.2 to 3.8 s a GB with TLS. The aim was 2.2. **It was not
-reached.**
+139 × *c* MiB or more, and memory is the bill. At 11ae44f a pass took 3.2 to 3.8 s a GB with TLS. The aim was 2.2. **A merge reaches it on
+a Zen 5 processor, and nothing does on a Zen 3.** Since 11ae44f was not run again on either, the gain over it is not known.
 
-## Method
+## The processor matters more than any lever
 
-`benches/measured.py worker-768-uniform`, with `perf record -e cpu-clock` on the worker. The machine was a 32-core virtual AMD EPYC
-under a load of 50 to 110 from other work. The same build gave 3.3 to 4.1 s a GB from run to run, so a difference under 0.3 means
-little. All figures are measured, in CPU seconds a GB.
+All figures are measured with `benches/measured.py worker-768-uniform`, in CPU seconds a GB. Every machine calls itself "AMD EPYC", and
+only `/proc/cpuinfo` tells them apart.
+
+| machine | sort, in a new process | middle merge | last merge |
+| --- | --- | --- | --- |
+| Zen 5, load 5 to 27, 1.5 GB a pass | 2.51, of which 0.73 is first touch | 1.87 | 1.99 |
+| Zen 3, idle, 2 GB | 3.25 | 3.09 | 2.99 |
+| Zen 3, 12 other cores busy, 2.5 GB | 3.74, 3.86 | 3.25, 3.16 | 3.24, 2.84 |
+| the same, with AES-128 | 3.49, 3.24 | 2.95, 3.00 | 3.05, 2.94 |
+
+Two wrong guesses came from this. The first row was taken to show that earlier figures had only been inflated by load, and the third to
+show that load explained the difference. The second row refutes both. The planner and the simulator use the Zen 3 figures, since nothing
+says that Lambda's processors are newer.
 
 ## Where the time goes
 
-2 GB a pass, after aee1297:
+From `perf record -e cpu-clock`, at 5b0ffe6 or soon after:
 
-| | sort | middle merge | last merge |
-| --- | --- | --- | --- |
-| copies in the program | 0.94 | 0.79 | 0.69 |
-| the kernel: TCP and its copies | 0.87 | 0.81 | 0.63 |
-| the kernel: first touch of memory | 1.11 | 0.05 | 0.04 |
-| the kernel: waking threads | 0.42 | 0.40 | 0.45 |
-| AES | 0.46 | 0.45 | 0.43 |
-| TLS handshakes | 0.03 | 0.12 | 0.11 |
-| rustls, hyper, tokio, the SDK and `malloc` | 0.43 | 0.57 | 0.67 |
-| sort and merge kernels | 0.70 | 0.42 | 0.38 |
-| checksums | 0.48 | 0.10 | 0.33 |
-| the rest | 0.16 | 0.20 | 0.19 |
+| | Zen 3, mean of the three passes | Zen 5, middle merge |
+| --- | --- | --- |
+| copies in the program | 0.56 | 0.28 |
+| AES | 0.37 | 0.22 |
+| sort and merge kernels | 0.35 | 0.17 |
+| checksums | 0.29 | 0.05 |
+| the kernel: waking threads | 0.21 | 0.20 |
+| the kernel: copies | 0.16 | 0.07 |
+| `malloc` | 0.09 | 0.10 |
+| TLS handshakes | 0.05 | 0.05 |
+| TCP, system calls, rustls, hyper, tokio and the SDK; no function above 0.03 | 1.03 | 0.73 |
 
 The guess was that checksums and copies of our own would matter most. In a merge, our code is about a quarter. Of the six copies that
 a byte makes in the program, three are made by rustls and one takes it out of hyper's buffer.
@@ -39,6 +48,7 @@ a byte makes in the program, three are made by rustls and one takes it out of hy
 | keep touched memory for the next invocation (aee1297) | first touch in a merge: 0.47 in a new process, 0.05 in a warm one | yes |
 | one pass over a payload for the frame's CRC and the object's (83c5b6f) | one pass takes 0.05 in the kernel benchmark | yes |
 | the SDK's own checksum of the input, beside ours, switched off | it was 0.06 to 0.10 of the sort's profile | yes |
+| offer AES-128 before AES-256 (c860282) | at most 0.1 by its rounds; the table above shows 0 to 0.4, with other changes and noise. A server may choose otherwise. | yes |
 | a read buffer of 256 KiB and not 64 | 3.19, 3.51, 3.29, against a median of 3.53; 40 to 110 MiB more memory | no |
 | a read buffer of 16 KiB | 3.57, 3.73 | no |
 | the merge sleeps 5 ms when it runs dry, to work in batches | 3.72 | no |
@@ -46,9 +56,9 @@ a byte makes in the program, three are made by rustls and one takes it out of hy
 | the I/O thread sleeps 2 ms before it waits | 3.41, 3.57 | no |
 | the same, 5 ms | 3.18, 3.23, 3.40 | no |
 
-The last six rows are of a warm middle merge of 1.5 GB, in builds that were not committed. Without a change it gave 3.34, 3.45, 3.53,
-3.56 and 3.77. The first figure for 20 ms promised a quarter, and three more showed it to be nearer a twentieth. Sleeping
-also caps a merge that draws on one source at one block for each sleep, which is 5 MB/s.
+The last six rows are of a warm middle merge of 1.5 GB, in builds that were not committed, under a load of 50 to 110. Without a change it
+gave 3.34, 3.45, 3.53, 3.56 and 3.77. The first figure for 20 ms promised a quarter, and three more showed it to be nearer a twentieth.
+Sleeping also caps a merge that draws on one source at one block for each sleep, which is 5 MB/s.
 
 ## A second thread for the sort
 
@@ -59,7 +69,9 @@ calculation: the two were not measured against each other.
 
 ## Not tried
 
-- **rustls's unbuffered interface**, or TLS in the kernel. Either removes two copies and an allocation for each 16 KiB. It is the largest
-  lever left.
-- **Kernels that are generic over the record layout.** Only `Layout` knows how bytes become records, and there is one layout. A trait with
-  one implementation would be shaped by guesses about the second.
+Zen 3 would need 0.8 less. By the profile, these together might give 0.5.
+
+- **TLS without rustls's buffers.** It would remove three copies and two allocations for each 16 KiB, and is the largest lever left. TLS in the
+  kernel does so, but Lambda is not known to offer it.
+- **Another allocator**, for at most 0.09, and with its own use of memory to budget for.
+- **Link-time optimization**, for part of the last row, and a longer build.
