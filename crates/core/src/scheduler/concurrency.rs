@@ -4,6 +4,7 @@
 //! off to what is running at a refusal, then try for more. A few slots are kept spare, so that what
 //! a failed worker leaves is taken up at once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tracing::debug;
@@ -28,6 +29,9 @@ pub(super) struct Concurrency {
     /// When others were last seen to hold part of the quota, and how many workers this job had.
     crowded: Option<(Duration, u32)>,
     paused_until: Duration,
+    /// The sizes of worker that have been asked for, and when the latest first was.
+    sizes: BTreeSet<u64>,
+    resized: Duration,
 }
 
 impl Concurrency {
@@ -41,6 +45,8 @@ impl Concurrency {
             next_probe: Duration::ZERO,
             crowded: None,
             paused_until: Duration::ZERO,
+            sizes: BTreeSet::new(),
+            resized: Duration::ZERO,
         }
     }
 
@@ -89,11 +95,19 @@ impl Concurrency {
         running >= Platform::busy_workers(self.most)
     }
 
+    /// Takes in that a worker of `memory_bytes` starts. A new size has no warm workers, so the
+    /// function must scale up again.
+    pub fn on_start(&mut self, now: Duration, memory_bytes: u64) {
+        if self.sizes.insert(self.platform.billed_bytes(memory_bytes)) {
+            self.resized = now;
+        }
+    }
+
     /// Takes in that an invocation was refused, with others `running`.
     pub fn on_refusal(&mut self, now: Duration, running: u32) {
         // An early refusal may only mean that the function scales up a little late: by an
         // eighth of its workers at most.
-        if now > self.scaled_up_at(running + self.most / 8) {
+        if now > self.resized + self.scaled_up_at(running + self.most / 8) {
             self.crowded = Some((now, running));
         }
         if running < self.limit {
@@ -136,6 +150,20 @@ mod tests {
         let mut concurrency = concurrency(2000, 2000);
         assert_eq!(filled(&mut concurrency, Duration::ZERO), 1000);
         assert_eq!(filled(&mut concurrency, Duration::from_secs(5)), 1500);
+    }
+
+    #[test]
+    fn a_refusal_while_a_new_size_scales_up_is_no_sign_of_other_jobs() {
+        let mut concurrency = concurrency(2000, 2000);
+        let resized = Duration::from_secs(100);
+        concurrency.on_start(resized, 512 << 20);
+        concurrency.on_refusal(resized + Duration::from_secs(5), 1500);
+        assert_eq!(concurrency.usable(), Platform::busy_workers(2000));
+
+        let later = resized + Duration::from_secs(20);
+        concurrency.on_start(later, 512 << 20);
+        concurrency.on_refusal(later, 1500);
+        assert!(concurrency.is_limiting(later));
     }
 
     #[test]

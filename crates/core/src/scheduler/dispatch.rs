@@ -111,6 +111,9 @@ impl Scheduler {
             lost: None,
         };
         self.admission.on_start(self.now, step.opens.into(), demand);
+        if let Some(memory_bytes) = step.memory_bytes.filter(|_| step.kind.is_bulk()) {
+            self.concurrency.on_start(self.now, memory_bytes);
+        }
         self.attempts.insert(ticket, attempt);
         self.schedule_check(ticket);
         Action::Invoke(Assignment {
