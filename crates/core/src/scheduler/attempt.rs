@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::Reason;
 use super::admission::Demand;
 use super::speeds::{Basis, Speeds, read_bytes, work_bytes};
 use crate::conduct::renewal_pause;
@@ -17,8 +16,8 @@ pub(super) struct Attempt {
     pub started: Duration,
     /// How many times its first cell had been handed out before.
     pub tries: u32,
-    /// Why it was handed out this time.
-    pub reason: Reason,
+    /// How many of those times it came back for being slow.
+    pub slow_tries: u32,
     /// Whether it may write over its cells.
     pub replace: bool,
     pub lease_period: Duration,

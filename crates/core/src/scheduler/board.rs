@@ -51,6 +51,8 @@ pub(super) struct Claim {
     pub span: Span,
     /// How many times the first of them has come back.
     pub tries: u32,
+    /// How many of those times it was for being slow.
+    pub slow_tries: u32,
     pub reason: Reason,
     /// Whether their objects are damaged, and are to be written over.
     pub replace: bool,
@@ -61,6 +63,8 @@ struct Cells {
     states: Vec<State>,
     /// How many times each was handed out and came back.
     tries: Vec<u8>,
+    /// How many of those times it was for being slow.
+    slow_tries: Vec<u8>,
     /// Why each last came back.
     reasons: Vec<Reason>,
     open: u32,
@@ -124,6 +128,7 @@ impl Board {
         let open = |step: &Step| Cells {
             states: vec![State::Open; step.cells as usize],
             tries: vec![0; step.cells as usize],
+            slow_tries: vec![0; step.cells as usize],
             reasons: vec![Reason::First; step.cells as usize],
             open: step.cells,
             returned: 0,
@@ -216,6 +221,7 @@ impl Board {
         let cells = &self.cells[step];
         Claim {
             tries: cells.tries[start as usize].into(),
+            slow_tries: cells.slow_tries[start as usize].into(),
             reason: if replace {
                 Reason::Repair
             } else {
@@ -253,6 +259,8 @@ impl Board {
             }
             if let Some(reason) = reason {
                 cells.tries[index] = cells.tries[index].saturating_add(1);
+                let is_slow = u8::from(reason == Reason::Speculation);
+                cells.slow_tries[index] = cells.slow_tries[index].saturating_add(is_slow);
                 cells.reasons[index] = reason;
             }
             cells.set(cell, State::Open);

@@ -60,6 +60,7 @@ impl Scheduler {
         let Claim {
             span,
             tries,
+            slow_tries,
             reason,
             replace,
         } = claim;
@@ -97,7 +98,7 @@ impl Scheduler {
             role,
             started: self.now,
             tries,
-            reason,
+            slow_tries,
             replace,
             lease_period,
             demand,

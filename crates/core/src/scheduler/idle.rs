@@ -58,6 +58,7 @@ impl Scheduler {
         let claim = Claim {
             span: owner.span.clone(),
             tries: owner.tries + 1,
+            slow_tries: owner.slow_tries,
             reason: Reason::Speculation,
             replace: false,
         };
@@ -124,6 +125,7 @@ impl Scheduler {
         let claim = Claim {
             span: stolen,
             tries: 0,
+            slow_tries: 0,
             reason: Reason::Continuation,
             replace: false,
         };

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use super::Reason;
 use super::attempt::Attempt;
 use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
 use crate::conduct::VANISHED;
@@ -95,7 +94,7 @@ impl Speculation {
         let taken = report.working_time().saturating_sub(excused);
         let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
         if is_refusing && report.trouble.is_some()
-            || taken <= self.extended(allowed, attempt, Reason::Speculation)
+            || taken <= self.extended(allowed, attempt.slow_tries)
         {
             return false;
         }
@@ -119,7 +118,7 @@ impl Speculation {
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
         let slack = JITTER + speeds.span_time(step, 1) / 2 + unseen / 8;
-        now > end + self.extended(slack, attempt, Reason::Speculation)
+        now > end + self.extended(slack, attempt.slow_tries)
     }
 
     /// Takes in that a record has come, with this `lateness`.
@@ -141,7 +140,7 @@ impl Speculation {
         let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, MOST_REFUSED).ln();
         let retries = BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
         let usual = (self.lateness * LATENESS_FACTOR).min(MOST_LATENESS);
-        let grace = self.extended(JITTER.max(pause / 4), attempt, Reason::Retry);
+        let grace = self.extended(JITTER.max(pause / 4), attempt.tries - attempt.slow_tries);
         let grace = grace.max(usual).min(VANISHED);
         attempt.heard + pause + grace + retries
     }
@@ -156,7 +155,10 @@ impl Speculation {
         } else {
             Duration::ZERO
         };
-        attempt.started + self.extended(allowed, attempt, Reason::Retry).max(least)
+        attempt.started
+            + self
+                .extended(allowed, attempt.tries - attempt.slow_tries)
+                .max(least)
     }
 
     /// Takes one replacement from the budget, if there is one.
@@ -173,13 +175,10 @@ impl Speculation {
         is_left
     }
 
-    /// The `limit` beyond which cells are handed out again for `reason`. If that is how `attempt`
-    /// got them it doubles with each try, so work that is slow for everyone finishes in the end.
-    fn extended(&self, limit: Duration, attempt: &Attempt, reason: Reason) -> Duration {
-        let doublings = match attempt.reason == reason {
-            true => attempt.tries.saturating_sub(1).min(8),
-            false => 0,
-        };
+    /// A `limit` doubles for cells that have exceeded it more than once, in so many `tries`. So work
+    /// that is slow for everyone is left to finish in the end.
+    fn extended(&self, limit: Duration, tries: u32) -> Duration {
+        let doublings = tries.saturating_sub(1).min(8);
         limit.mul_f64(self.leniency) * 2_u32.pow(doublings)
     }
 }
@@ -200,11 +199,13 @@ mod tests {
     use crate::report::Report;
 
     /// Whether a worker with 10 cells and this `report` is slow, among peers that take a second a cell.
-    fn is_slow(report: Report, tries: u32) -> bool {
+    /// Three workers have failed at its cells, besides those that were slow.
+    fn is_slow(report: Report, slow_tries: u32) -> bool {
         let mut speeds = Speeds::new(&platform());
         let attempt = Attempt {
             report,
-            tries,
+            tries: slow_tries + 3,
+            slow_tries,
             ..attempt(0..10)
         };
         for ticket in 0..3 {
@@ -257,7 +258,6 @@ mod tests {
     fn no_worker_is_waited_for_much_longer_than_one_that_has_vanished() {
         let attempt = Attempt {
             tries: 15,
-            reason: Reason::Retry,
             ..attempt(0..10)
         };
         assert!(Speculation::new(&platform(), 32).silent_at(&attempt, 1.0) < 2 * VANISHED);
@@ -304,20 +304,6 @@ mod tests {
     #[test]
     fn cells_that_were_slow_for_others_get_longer() {
         assert!(!is_slow(working(2.0, 10.0), 3));
-    }
-
-    #[test]
-    fn cells_that_came_back_for_another_reason_do_not() {
-        let attempt = Attempt {
-            tries: 3,
-            reason: Reason::Continuation,
-            ..attempt(0..10)
-        };
-        let speculation = Speculation::new(&platform(), 32);
-        assert_eq!(
-            speculation.extended(JITTER, &attempt, Reason::Speculation),
-            JITTER
-        );
     }
 
     #[test]

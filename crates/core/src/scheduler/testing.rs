@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Reason;
 use super::admission::Demand;
 use super::attempt::{Attempt, Role};
 use crate::names::Series;
@@ -45,7 +44,7 @@ pub fn attempt(cells: Range<u32>) -> Attempt {
         role: Role::Owner { has_backup: false },
         started: Duration::ZERO,
         tries: 0,
-        reason: Reason::Speculation,
+        slow_tries: 0,
         replace: false,
         lease_period: Duration::from_secs(1),
         demand: Demand::default(),
