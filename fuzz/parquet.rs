@@ -1,6 +1,6 @@
-//! Coverage-guided fuzzing of the Parquet reader and writer. Any bytes must be refused as bad input,
-//! or give a result that reads back as the same rows. Start it from a few small, uncompressed Parquet
-//! files that have a column `key`:
+//! Coverage-guided fuzzing of the Parquet reader and writer. Any bytes must be refused as bad
+//! input, or give a result that reads back as the same rows. Start it from a few small,
+//! uncompressed Parquet files that have a column `key`:
 //!
 //! ```sh
 //! cargo fuzz run --sanitizer none parquet CORPUS -- -malloc_limit_mb=256

@@ -16,7 +16,8 @@ Examples:
 
 `skysort COMMAND --help` has more.";
 
-/// Sort CSV, JSON Lines, Parquet or fixed-width records: in S3 on Lambda workers, or in local files on this machine
+/// Sort CSV, JSON Lines, Parquet or fixed-width records: in S3 on Lambda workers, or in local files
+/// on this machine
 #[derive(Parser)]
 #[command(name = "skysort", version, max_term_width = 120, after_help = EXAMPLES)]
 // So that a flag that an error advises can simply be added to the command.

@@ -94,7 +94,8 @@ impl Demo {
     }
 }
 
-/// Runs this program with the stand-in's variables and none of the user's, so that it cannot find a real account.
+/// Runs this program with the stand-in's variables and none of the user's, so that it cannot find a
+/// real account.
 async fn run(env: &BTreeMap<String, String>, name: &str, arguments: &[&str]) -> anyhow::Result<()> {
     announce(name, arguments);
     let mut command = Command::new(std::env::current_exe()?);

@@ -128,7 +128,8 @@ pub fn plan_headline(plan: &Plan) -> String {
     )
 }
 
-/// What each pass of `plan` does to `input_bytes` that have this `layout`, and perhaps are a `table`.
+/// What each pass of `plan` does to `input_bytes` that have this `layout`, and perhaps are a
+/// `table`.
 pub fn input_passes(
     plan: &Plan,
     input_bytes: u64,

@@ -42,7 +42,8 @@ impl LayoutFlags {
         })
     }
 
-    /// Fails if the three flags describe records, although the `other` flag says that they are rows.
+    /// Fails if the three flags describe records, although the `other` flag says that they are
+    /// rows.
     pub fn refuse_beside(self, other: &str) -> Result<(), Error> {
         if self.layout().is_ok_and(|it| it == Layout::default()) {
             return Ok(());

@@ -12,7 +12,8 @@ Examples:
 
 Once it is up it prints one JSON line, with the AWS_* variables that a client needs.";
 
-/// Serves until a signal comes. The one line on standard output says that the cloud is up, and how to reach it.
+/// Serves until a signal comes. The one line on standard output says that the cloud is up, and how
+/// to reach it.
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let stop = interrupt::listen()?;
     let cloud = Cloud::start(options, std::env::current_exe()?).await?;

@@ -65,7 +65,8 @@ pub struct Simulate {
     /// Which to put first; either gives way a little for much of the other
     #[arg(long, default_value = "time", value_parser = flags::prefer())]
     prefer: Prefer,
-    /// For the planner, which is not told --link: bytes a second that a worker moves each way [default: 75MiB]
+    /// For the planner, which is not told --link: bytes a second that a worker moves each way
+    /// [default: 75MiB]
     #[arg(long, value_name = "RATE", value_parser = parse_finite_rate)]
     worker_link: Option<f64>,
     /// Give each worker a whole core, as the stand-in does, and not Lambda's share for its memory

@@ -51,7 +51,8 @@ pub struct Sort {
     /// Print the plan with its time and cost, and start nothing
     #[arg(long)]
     dry_run: bool,
-    /// Refuse a job that is forecast to cost more, and stop one that does; counts earlier runs of the job
+    /// Refuse a job that is forecast to cost more, and stop one that does; counts earlier runs of
+    /// the job
     #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
     max_cost: Option<f64>,
     /// Abandon an unfinished or cancelled job in OUTPUT, and start afresh
@@ -69,7 +70,8 @@ pub struct Sort {
     /// Print the outcome as one JSON object
     #[arg(long)]
     json: bool,
-    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on the way
+    /// Read objects that have no checksum even without TLS, so that nothing would notice damage on
+    /// the way
     #[arg(long, hide_short_help = true)]
     allow_unchecked_input: bool,
     #[command(flatten)]

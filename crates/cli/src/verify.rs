@@ -22,7 +22,8 @@ pub struct Verify {
     /// The OUTPUT of a finished sort
     #[arg(value_hint = ValueHint::DirPath)]
     output: Location,
-    /// Read this input too, and check that the result has the same count and checksum; may be repeated
+    /// Read this input too, and check that the result has the same count and checksum; may be
+    /// repeated
     #[arg(long, value_hint = ValueHint::AnyPath)]
     input: Vec<Location>,
     /// Print the outcome as one JSON object

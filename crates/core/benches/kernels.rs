@@ -1,6 +1,8 @@
-//! What each kernel costs on one core, in CPU seconds a GB: `cargo bench -p skysort-core [-- FILTER]`.
+//! What each kernel costs on one core, in CPU seconds a GB: `cargo bench -p skysort-core [--
+//! FILTER]`.
 //!
-//! Each works through 400 MB of 100-byte records, far more than the caches hold. The best of five rounds is shown.
+//! Each works through 400 MB of 100-byte records, far more than the caches hold. The best of five
+//! rounds is shown.
 
 use std::convert::Infallible;
 use std::hint::black_box;

@@ -1,9 +1,9 @@
 //! Dividing a merge into cells of even size.
 //!
-//! The first key of every block is a regular sample of its source. The *rank* of a sample is the size of all the
-//! blocks that start before it in the total order, and each cut is the first sample to reach its share of the
-//! whole. A rank is off by less than a block for each source, so whatever the keys are, no cell is larger than
-//! its share plus one block more than the merge has sources.
+//! The first key of every block is a regular sample of its source. The *rank* of a sample is the
+//! size of all the blocks that start before it in the total order, and each cut is the first sample
+//! to reach its share of the whole. A rank is off by less than a block for each source, so whatever
+//! the keys are, no cell is larger than its share plus one block more than the merge has sources.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,8 +17,8 @@ use crate::records::{Place, Point};
 pub struct Cut {
     /// Where it lies in the order. The end has no point.
     pub point: Option<Point>,
-    /// For each source, the block that may have records on both sides, or an empty range between two blocks. In
-    /// the point's own source it is the block that the point names.
+    /// For each source, the block that may have records on both sides, or an empty range between
+    /// two blocks. In the point's own source it is the block that the point names.
     pub straddles: Vec<Range<Place>>,
 }
 
@@ -38,7 +38,8 @@ pub fn rank(bytes: u64, cells: u32, cell: u32) -> u64 {
     (u128::from(bytes) * u128::from(cell) / u128::from(cells)) as u64
 }
 
-/// Which objects of each source must be in the [`Window`]s to place cuts from rank `first` to rank `last`.
+/// Which objects of each source must be in the [`Window`]s to place cuts from rank `first` to rank
+/// `last`.
 ///
 /// This lets several workers each place some of the cuts, from some of the indexes, and agree.
 pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range<usize>> {
@@ -53,8 +54,8 @@ pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range
     objects.sort_unstable();
     let size = |source: usize, object: usize| u64::from(sources[source].cells[object].record_bytes);
     let mut needed = vec![0..0; sources.len()];
-    // The rank of an object's start is at least the size of the objects that have ended before it, and at most the
-    // size of those that have begun.
+    // The rank of an object's start is at least the size of the objects that have ended before it,
+    // and at most the size of those that have begun.
     let (mut begun, mut ended) = (0, 0);
     for (_, source, object) in objects {
         if begun <= first {
@@ -138,7 +139,8 @@ struct IndexedBlock<'a> {
 }
 
 impl IndexedBlock<'_> {
-    /// Whether this block of `source`, which starts before the sample `next`, may have records after it.
+    /// Whether this block of `source`, which starts before the sample `next`, may have records
+    /// after it.
     fn may_reach(&self, source: usize, next: (&[u8], usize)) -> bool {
         self.last_key
             .is_none_or(|last_key| (last_key, source) > next)

@@ -112,7 +112,8 @@ impl Group {
         })
     }
 
-    /// The series and the cell that made an `object` of source number `source`. A run is one object.
+    /// The series and the cell that made an `object` of source number `source`. A run is one
+    /// object.
     pub fn source_object(&self, source: u32, object: u32) -> (Series, u32) {
         let (series, cell, _) = self.locate(source, object);
         (series, cell)

@@ -1,17 +1,18 @@
 //! Records, their order, stored formats, the planner and the scheduler. No I/O and no clock.
 //!
-//! A sort is *sort, merge, merge*. The first pass sorts stretches of the input into runs. Each later pass merges
-//! groups of neighbouring runs, until one group is left, whose output is the result.
+//! A sort is *sort, merge, merge*. The first pass sorts stretches of the input into runs. Each
+//! later pass merges groups of neighbouring runs, until one group is left, whose output is the
+//! result.
 //!
 //! - [`records`] is what workers compute with: keys, the sort and merge kernels, checksums.
 //! - [`cuts`] divides a merge into ranges of even size, whatever the keys are.
-//! - [`planner`] chooses a [`plan::Plan`], and [`shape`] unfolds it into [`step::Step`]s made of *cells*.
+//! - [`planner`] chooses a [`plan::Plan`], and [`shape`] unfolds it into [`step::Step`]s made of
+//!   *cells*.
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
 pub mod budget;
 pub mod commit;
-pub mod conduct;
 pub mod cost;
 pub mod cuts;
 pub mod facts;
@@ -30,7 +31,8 @@ pub mod stage;
 pub mod step;
 pub mod table;
 pub mod task;
+pub mod tuning;
 
-/// The version that a job pins. A cell's bytes are a pure function of its task and this version, so a release
-/// that changes any cell's bytes must change it.
+/// The version that a job pins. A cell's bytes are a pure function of its task and this version, so
+/// a release that changes any cell's bytes must change it.
 pub const ENGINE_VERSION: &str = env!("CARGO_PKG_VERSION");

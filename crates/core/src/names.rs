@@ -82,8 +82,8 @@ impl Generation {
         format!("{RECORDS}{:06}.session-", self.0)
     }
 
-    /// What the names of the [`Stage`](crate::stage::Stage)s of its `job` start with. They name
-    /// the job, since a driver that has slept may store one after OUTPUT was emptied and used again.
+    /// What the names of the [`Stage`](crate::stage::Stage)s of its `job` start with. They name the
+    /// job, since a driver that has slept may store one after OUTPUT was emptied and used again.
     pub fn stages(self, job: JobId) -> String {
         format!("{RECORDS}{:06}.stage-{job}-", self.0)
     }
@@ -154,7 +154,8 @@ pub struct GroupId {
 pub struct StageId {
     /// Its pass, from 1.
     pub pass: u8,
-    /// In pass 1, the batch whose runs it merges. Every later pass has one stage, with the number 0.
+    /// In pass 1, the batch whose runs it merges. Every later pass has one stage, with the number
+    /// 0.
     pub batch: u32,
 }
 
@@ -181,7 +182,8 @@ impl Series {
         }
     }
 
-    /// The name of the object of `cell`, unless it is a file of a table. Names sort as their cells do.
+    /// The name of the object of `cell`, unless it is a file of a table. Names sort as their cells
+    /// do.
     pub fn name(self, job: JobId, cell: u32) -> String {
         self.file_name(job, cell, None)
     }

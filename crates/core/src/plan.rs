@@ -8,8 +8,8 @@ use crate::records::Ties;
 /// Among fewer workers than this, most passes meet no fault.
 const LEAST_BACKED_UP_RUNS: u32 = 50;
 
-/// How a job's first pass is done, and what its merges are expected to be. It is stored with the job.
-/// Each merge is decided later, as a [`Stage`](crate::stage::Stage).
+/// How a job's first pass is done, and what its merges are expected to be. It is stored with the
+/// job. Each merge is decided later, as a [`Stage`](crate::stage::Stage).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// How many workers it is made for.
@@ -79,7 +79,8 @@ impl Plan {
         (LEAST_BACKED_UP_RUNS..=self.workers / 2).contains(&self.runs)
     }
 
-    /// The most workers worth running at once. Beyond the planned number, they serve to take over from stragglers.
+    /// The most workers worth running at once. Beyond the planned number, they serve to take over
+    /// from stragglers.
     pub fn most_workers(&self) -> u32 {
         self.workers.saturating_add(self.workers / 16 + 1)
     }

@@ -40,7 +40,8 @@ impl MemorySizes {
     }
 }
 
-/// Limits and speeds. The limits are relied on; the speeds are first guesses, which the scheduler corrects.
+/// Limits and speeds. The limits are relied on; the speeds are first guesses, which the scheduler
+/// corrects.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Platform {
     /// The most workers that may run at once.
@@ -65,7 +66,8 @@ pub struct Platform {
     pub burst_workers: u32,
     /// How many more can be started each second after that.
     pub new_workers_per_s: f64,
-    /// The time from deciding to invoke a worker to its first request, plus that for its reply to come back.
+    /// The time from deciding to invoke a worker to its first request, plus that for its reply to
+    /// come back.
     pub invoke_s: f64,
     /// How fast each worker downloads, and how fast it uploads at the same time.
     pub link_bytes_per_s: f64,
@@ -79,15 +81,17 @@ pub struct Platform {
     pub writes_per_s: f64,
     /// How many times the usual limit a worker may take before its cells are given to another.
     pub leniency: f64,
-    /// The size below which cells are not cut, unless there would be fewer than workers or memory forces it.
+    /// The size below which cells are not cut, unless there would be fewer than workers or memory
+    /// forces it.
     pub least_cell_bytes: u64,
 }
 
 impl Platform {
     /// Lambda and a cold S3 bucket, for a function with these settings.
     ///
-    /// The descriptors, the scale-up and the request rates are published by AWS. The link and the latency were measured
-    /// by others (arXiv 2501.07771). The time to invoke and the driver's link are assumed.
+    /// The descriptors, the scale-up and the request rates are published by AWS. The link and the
+    /// latency were measured by others (arXiv 2501.07771). The time to invoke and the driver's link
+    /// are assumed.
     pub fn lambda(concurrency: u32, memory_bytes: u64, timeout_s: f64) -> Self {
         Self {
             concurrency,
@@ -126,7 +130,8 @@ impl Platform {
         }
     }
 
-    /// Processes and files on one machine. The "link" is about what one core sorts. All speeds are assumed.
+    /// Processes and files on one machine. The "link" is about what one core sorts. All speeds are
+    /// assumed.
     pub fn files(concurrency: u32, memory_bytes: u64) -> Self {
         Self {
             link_bytes_per_s: 600e6,
@@ -177,7 +182,8 @@ impl Platform {
         self.reads_per_s * f64::from(self.scratch_buckets.max(1))
     }
 
-    /// How many of `workers` are given new work. The others are spare, for what failed workers leave.
+    /// How many of `workers` are given new work. The others are spare, for what failed workers
+    /// leave.
     pub fn busy_workers(workers: u32) -> u32 {
         workers - workers / WORKERS_PER_SPARE
     }

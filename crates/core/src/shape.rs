@@ -83,7 +83,8 @@ impl Shape {
         &self.steps
     }
 
-    /// The splits that `step` sorts, by their numbers in the whole input, if it is of the first pass.
+    /// The splits that `step` sorts, by their numbers in the whole input, if it is of the first
+    /// pass.
     pub fn batch(&self, step: StepId) -> Option<Range<u32>> {
         self.batches.get(step).cloned()
     }

@@ -91,7 +91,8 @@ impl StagePlanner<'_> {
     pub fn after_batch(&self, batch: u32, facts: &[SplitFacts]) -> Stage {
         let rows = || facts.iter().map(|split| split.rows);
         let longest_bytes = rows().map(|rows| rows.longest_bytes).max().unwrap_or(0);
-        // Keys that are longer than the sample's make larger indexes, and one worker reads them all.
+        // Keys that are longer than the sample's make larger indexes, and one worker reads them
+        // all.
         let index_bytes = rows().map(|rows| rows.index_bytes).max().unwrap_or(0);
         let indexes = self.budget(1).index_bytes() / u64::from(index_bytes.max(1));
         let fan_in = u64::from(self.widest_fan_in(1, longest_bytes)).min(indexes.max(2)) as u32;

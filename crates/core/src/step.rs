@@ -43,7 +43,8 @@ impl Kind {
     }
 }
 
-/// Cells of one kind and about one size, which can all start once the steps that they need are complete.
+/// Cells of one kind and about one size, which can all start once the steps that they need are
+/// complete.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Step {
     /// The kind of work.

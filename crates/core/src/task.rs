@@ -27,8 +27,8 @@ pub struct Task {
     pub cells: Range<u32>,
     /// Whether their objects were found damaged, and may be written over.
     pub replace: bool,
-    /// The ETags of the files of the result, among its cells, that were found damaged. Only those may
-    /// be written over.
+    /// The ETags of the files of the result, among its cells, that were found damaged. Only those
+    /// may be written over.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub damaged: BTreeMap<u32, String>,
     /// Where the worker keeps its record, unless the command may leave none.
@@ -181,7 +181,8 @@ pub enum Stop {
         /// What is wrong with it.
         error: String,
     },
-    /// A person must act, for example to grant a permission or to free disk space. Stop; the job can be resumed.
+    /// A person must act, for example to grant a permission or to free disk space. Stop; the job
+    /// can be resumed.
     #[error("{0}")]
     Halt(String),
     /// The job can never succeed. End it.

@@ -1,4 +1,5 @@
-//! The one place where AWS clients are configured. Credentials, region and endpoint are found as the AWS CLI finds them.
+//! The one place where AWS clients are configured. Credentials, region and endpoint are found as
+//! the AWS CLI finds them.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -64,8 +65,8 @@ pub enum ConfigError {
     Endpoint(String),
 }
 
-/// Finds the region, the endpoints and working credentials. Clients made from the result share one cache of
-/// credentials, and refresh them before they expire.
+/// Finds the region, the endpoints and working credentials. Clients made from the result share one
+/// cache of credentials, and refresh them before they expire.
 pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
     let timeouts = TimeoutConfig::builder()
         .read_timeout(CONTROL_READ_TIMEOUT)
@@ -101,14 +102,16 @@ pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
         }
     }
 
-    // Credentials come second because the profile may name the roots that SSO and STS are reached with.
+    // Credentials come second because the profile may name the roots that SSO and STS are reached
+    // with.
     let http = Client::http1(ca_bundle(&config), Tuning::default());
     let providers = ProviderConfig::without_region()
         .with_region(config.region().cloned())
         .with_timeout_config(timeouts)
         .with_http_client(http.clone());
     let source = match &settings.profile {
-        // The SDK's chain puts keys in the environment before a named profile. The AWS CLI does the opposite.
+        // The SDK's chain puts keys in the environment before a named profile. The AWS CLI does the
+        // opposite.
         Some(name) => SharedCredentialsProvider::new(
             ProfileFileCredentialsProvider::builder()
                 .configure(&providers)
@@ -148,7 +151,8 @@ pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
         .build())
 }
 
-/// A client for the store with a connection pool of its own. It neither retries, times out nor checksums: the engine does.
+/// A client for the store with a connection pool of its own. It neither retries, times out nor
+/// checksums: the engine does.
 pub fn s3_client(config: &SdkConfig, tuning: Tuning) -> aws_sdk_s3::Client {
     let config = aws_sdk_s3::config::Builder::from(config)
         .http_client(Client::http1(ca_bundle(config), tuning))
@@ -161,8 +165,9 @@ pub fn s3_client(config: &SdkConfig, tuning: Tuning) -> aws_sdk_s3::Client {
     aws_sdk_s3::Client::from_conf(config.build())
 }
 
-/// A client for Lambda that neither retries nor times out. Over TLS it holds one HTTP/2 connection, on which
-/// invocations past the server's limit of streams wait, so many invocations need many clients. They are cheap.
+/// A client for Lambda that neither retries nor times out. Over TLS it holds one HTTP/2 connection,
+/// on which invocations past the server's limit of streams wait, so many invocations need many
+/// clients. They are cheap.
 pub fn lambda_client(config: &SdkConfig) -> aws_sdk_lambda::Client {
     let config = aws_sdk_lambda::config::Builder::from(config)
         .http_client(Client::multiplexed(ca_bundle(config)))
@@ -181,8 +186,8 @@ pub fn endpoint_url(config: &SdkConfig, service: &str) -> Option<String> {
     setting(config, service, "AWS_ENDPOINT_URL", "endpoint_url").or(for_all)
 }
 
-/// Whether a bucket is named in a request's path, and not in its host. Other stores than S3 seldom have a host name for
-/// each bucket.
+/// Whether a bucket is named in a request's path, and not in its host. Other stores than S3 seldom
+/// have a host name for each bucket.
 fn is_path_style(config: &SdkConfig) -> bool {
     // The AWS CLI's setting is a line `addressing_style = virtual` in the profile's `s3` block.
     let block = setting(config, "S3", "AWS_S3_ADDRESSING_STYLE", "s3").unwrap_or_default();
@@ -226,7 +231,8 @@ fn setting(config: &SdkConfig, service: &str, variable: &str, profile_key: &str)
     config.service_config()?.load_config(key)
 }
 
-/// Hands on the credentials that [`load`] fetched as its check, so that a source that prompts does so only once.
+/// Hands on the credentials that [`load`] fetched as its check, so that a source that prompts does
+/// so only once.
 #[derive(Debug)]
 struct Prefetched {
     first: Mutex<Option<Credentials>>,

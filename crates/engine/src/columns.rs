@@ -1,4 +1,5 @@
-//! The columns of a table's result. For Parquet they come from all the rows, as the first pass saw them.
+//! The columns of a table's result. For Parquet they come from all the rows, as the first pass saw
+//! them.
 
 use std::collections::BTreeSet;
 

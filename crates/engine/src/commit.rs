@@ -199,7 +199,8 @@ impl Parts {
         Ok(summary)
     }
 
-    /// The CRC-32 of the object `name` that has `head`, if the store keeps one or the file is local.
+    /// The CRC-32 of the object `name` that has `head`, if the store keeps one or the file is
+    /// local.
     async fn stored_crc32(&self, name: &str, head: &Head) -> Result<Option<u32>> {
         if !self.store.is_local() {
             let crc = head.crc.filter(|crc| crc.kind == CrcKind::Crc32);

@@ -88,7 +88,8 @@ pub enum Remedy {
     RecordSize(usize),
     /// Sort the input as a table.
     Table,
-    /// Sort an export of the table's current rows, or leave out its log, whose folder has this name.
+    /// Sort an export of the table's current rows, or leave out its log, whose folder has this
+    /// name.
     ExportOrExclude(String),
     /// Declare the input to be fixed-width records, whatever it looks like.
     FixedFormat,

@@ -1,7 +1,8 @@
 //! The driver and the worker, and their clients for the store and the functions.
 //!
-//! A [`Client`] is the driver: it checks the input, claims a job, runs `skysort-core`'s scheduler against real
-//! workers, and commits. [`worker`] is the other end of an invocation. They meet only in the store.
+//! A [`Client`] is the driver: it checks the input, claims a job, runs `skysort-core`'s scheduler
+//! against real workers, and commits. [`worker`] is the other end of an invocation. They meet only
+//! in the store.
 
 pub mod aws;
 mod columns;

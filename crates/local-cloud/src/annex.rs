@@ -1,8 +1,9 @@
 //! An annex: a child process that holds the store connections of a few dozen workers.
 //!
-//! A merging worker keeps hundreds of downloads open, so thousands of workers need more descriptors than one process
-//! may have. An annex is a front with no shard and no launcher. It reads and writes its machine's blobs directly.
-//! Its parent sends it a [`Setup`] and then [`Order`]s, as JSON lines on standard input.
+//! A merging worker keeps hundreds of downloads open, so thousands of workers need more descriptors
+//! than one process may have. An annex is a front with no shard and no launcher. It reads and
+//! writes its machine's blobs directly. Its parent sends it a [`Setup`] and then [`Order`]s, as
+//! JSON lines on standard input.
 
 use std::{collections::BTreeMap, path::Path, process::Stdio, sync::Arc};
 

@@ -47,7 +47,8 @@ struct Endpoint {
 }
 
 impl Cloud {
-    /// Starts serving. `worker_program` is the `skysort` binary: it runs as the function, and as any annex.
+    /// Starts serving. `worker_program` is the `skysort` binary: it runs as the function, and as
+    /// any annex.
     pub async fn start(options: Options, worker_program: PathBuf) -> anyhow::Result<Self> {
         let (setup, listener) = listen(options)?;
         let options = &setup.options;
@@ -93,7 +94,8 @@ impl Cloud {
             if let Some(storage) = &member.storage {
                 tasks.spawn(storage.shard.clone().settle(options.declare_lost));
                 tasks.spawn(storage.index.clone().gather(fleet.clone()));
-                // A fleet's members start in any order, and answer 503 meanwhile. A single machine starts ready.
+                // A fleet's members start in any order, and answer 503 meanwhile. A single machine
+                // starts ready.
                 while options.fleet.is_none() && storage.shard.started().await.is_err() {}
             }
             for bucket in &options.buckets {

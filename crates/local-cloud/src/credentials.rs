@@ -1,6 +1,7 @@
 //! Credentials, all derived from one secret, and the signature check for Lambda requests.
 //!
-//! Any process that knows the secret can check any access key, so nothing has to be registered across the fleet.
+//! Any process that knows the secret can check any access key, so nothing has to be registered
+//! across the fleet.
 
 use std::{
     path::Path,
@@ -59,7 +60,8 @@ impl Secret {
             .then(|| self.derive(access_key))
     }
 
-    /// Checks a Signature Version 4 header by signing the request again. `s3s` checks only those for S3.
+    /// Checks a Signature Version 4 header by signing the request again. `s3s` checks only those
+    /// for S3.
     pub fn has_signed(&self, request: &Request<Bytes>) -> bool {
         Authorization::parse(request.headers()).is_some_and(|claim| {
             self.signature(request, &claim)

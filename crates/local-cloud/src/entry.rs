@@ -57,7 +57,8 @@ pub struct Entry {
     pub part_table: Option<PartTable>,
 }
 
-/// The list of an object's parts follows its bytes in the blob, since 10,000 of them would weigh on every look-up.
+/// The list of an object's parts follows its bytes in the blob, since 10,000 of them would weigh on
+/// every look-up.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub struct PartTable {
     pub parts: usize,
@@ -112,7 +113,8 @@ pub struct Put {
     pub corrupt_at: Option<u64>,
 }
 
-/// What its parts determine about an object. Whatever is sent after `bytes` is the table of those parts.
+/// What its parts determine about an object. Whatever is sent after `bytes` is the table of those
+/// parts.
 #[derive(Clone, Deserialize, Serialize)]
 pub struct Assembly {
     pub parts: usize,

@@ -1,9 +1,10 @@
 //! The fleet's membership and the transport between members. One machine is a fleet of one.
 //!
-//! Small calls share one HTTP/2 connection to each member, and downloads share another. A download that nobody reads
-//! is held back by its HTTP/2 window, so no socket ever fills: the kernel may drop what it has already offered to take
-//! from a full one, and the stream then waits out a retransmission timer that doubled all the while. Uploads are always
-//! being read, and take an HTTP/1.1 connection each.
+//! Small calls share one HTTP/2 connection to each member, and downloads share another. A download
+//! that nobody reads is held back by its HTTP/2 window, so no socket ever fills: the kernel may
+//! drop what it has already offered to take from a full one, and the stream then waits out a
+//! retransmission timer that doubled all the while. Uploads are always being read, and take an
+//! HTTP/1.1 connection each.
 
 use std::{
     error::Error,
@@ -41,7 +42,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(10);
 const UPLOAD_POOL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds what a shard sends ahead on a stream that the worker is not reading.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
-/// The most that HTTP/2 allows, so that unread streams do not hold up the others on their connection.
+/// The most that HTTP/2 allows, so that unread streams do not hold up the others on their
+/// connection.
 const CONNECTION_WINDOW_BYTES: u32 = u32::MAX >> 1;
 
 /// One line of the fleet's list.
@@ -132,7 +134,8 @@ impl Fleet {
             .http2_only(true)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
-            // A merging worker that dies drops hundreds of streams at once, with bytes still on their way.
+            // A merging worker that dies drops hundreds of streams at once, with bytes still on
+            // their way.
             .http2_max_concurrent_reset_streams(usize::MAX)
             .pool_idle_timeout(None);
         let calls = builder.build(connector.clone());
@@ -169,7 +172,8 @@ impl Fleet {
         &self.launchers
     }
 
-    /// Delivers `request` to the function service of `member`. After `NotConnected` it was certainly not delivered.
+    /// Delivers `request` to the function service of `member`. After `NotConnected` it was
+    /// certainly not delivered.
     pub async fn send(
         &self,
         member: usize,

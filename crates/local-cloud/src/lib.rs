@@ -1,8 +1,9 @@
 //! A stand-in cloud that speaks the S3, Lambda Invoke and Lambda Runtime protocols.
 //!
-//! A request enters at the `front`, which puts it on the link of one of its `clients`. From there it goes to `s3`,
-//! which applies latency, rate limits and faults on top of the `store`, or to `functions`. A cloud can span many
-//! machines: each is a `member` of the `fleet`, with a front of its own. [`Cloud`] starts one member.
+//! A request enters at the `front`, which puts it on the link of one of its `clients`. From there
+//! it goes to `s3`, which applies latency, rate limits and faults on top of the `store`, or to
+//! `functions`. A cloud can span many machines: each is a `member` of the `fleet`, with a front of
+//! its own. [`Cloud`] starts one member.
 //!
 //! Each group of modules below uses only those before it, and no two modules use each other.
 

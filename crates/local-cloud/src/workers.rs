@@ -1,4 +1,5 @@
-//! The store's register of workers: their credentials, their links, and the process that holds their sockets.
+//! The store's register of workers: their credentials, their links, and the process that holds
+//! their sockets.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -54,7 +55,8 @@ impl Desk {
 
 /// One worker's identity. Dropping it frees the worker's link; requests in flight go on.
 pub struct WorkerPass {
-    /// The `AWS_*` variables that the worker needs: credentials of its own, the region and the endpoint.
+    /// The `AWS_*` variables that the worker needs: credentials of its own, the region and the
+    /// endpoint.
     pub env: BTreeMap<String, String>,
     /// Controls the worker's link.
     pub handle: WorkerHandle,
@@ -95,7 +97,8 @@ impl Workers {
         &self.fleet
     }
 
-    /// Registers a worker. `name` appears in the request log; it holds only letters, digits, `-`, `_` and `.`.
+    /// Registers a worker. `name` appears in the request log; it holds only letters, digits, `-`,
+    /// `_` and `.`.
     pub async fn enrol(&self, name: &str) -> anyhow::Result<WorkerPass> {
         let desk = self.free_desk().await?;
         desk.tell(Order::Enrol(name.to_owned()));
@@ -178,7 +181,8 @@ impl WorkerHandle {
         self.desk.tell(Order::Slow(self.name.clone(), factor));
     }
 
-    /// Calls `hook` during each of the worker's uploads. If it returns true, the request ends there with no reply.
+    /// Calls `hook` during each of the worker's uploads. If it returns true, the request ends there
+    /// with no reply.
     pub fn on_upload(&self, hook: UploadHook) {
         self.hooks
             .lock()

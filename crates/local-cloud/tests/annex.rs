@@ -1,4 +1,5 @@
-//! Workers beyond one process's share are served by child processes. This test's own binary plays those children.
+//! Workers beyond one process's share are served by child processes. This test's own binary plays
+//! those children.
 
 #[path = "store/support.rs"]
 mod support;

@@ -19,7 +19,8 @@ use crate::world::World;
 /// What is sorted, how, and on what cloud.
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// The size of each job's input. A table's is that of its plain text, and Parquet counts as CSV.
+    /// The size of each job's input. A table's is that of its plain text, and Parquet counts as
+    /// CSV.
     pub bytes: u64,
     /// The size of its files, likewise.
     pub input_file_bytes: u64,

@@ -7,7 +7,8 @@ use skysort_core::table::{Compression, Dialect, Format, Profile, Table};
 
 use crate::{Converter, Encoder, Error, Profiler, merge_profiles};
 
-/// The table whose result is a file of clicks in `format`. It has no keys, since the file has no order.
+/// The table whose result is a file of clicks in `format`. It has no keys, since the file has no
+/// order.
 pub fn clicks_table(format: Format, compression: Compression) -> Table {
     let text_format = match format {
         Format::Parquet => Format::Csv,
@@ -55,7 +56,8 @@ pub fn write_clicks(
     Ok(totals)
 }
 
-/// The types of the columns, if the file is Parquet. They come from a fixed sample, so that all files agree.
+/// The types of the columns, if the file is Parquet. They come from a fixed sample, so that all
+/// files agree.
 fn profile(table: &Table) -> Result<Option<Profile>, Error> {
     if table.output != Format::Parquet {
         return Ok(None);

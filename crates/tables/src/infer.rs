@@ -55,7 +55,8 @@ pub struct Inferred {
     pub is_compressed: bool,
 }
 
-/// The table that `request` means, for an input with these `samples`. The first is of its first file.
+/// The table that `request` means, for an input with these `samples`. The first is of its first
+/// file.
 pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());

@@ -222,7 +222,8 @@ fn buckets_can_be_addressed_by_host_name_over_tls() {
         command.env("AWS_CONFIG_FILE", world.path("config"));
         Running::from(command).wait()
     };
-    // The certificate names `localhost` and `*.s3.localhost`, so this fails only if the bucket is in the host.
+    // The certificate names `localhost` and `*.s3.localhost`, so this fails only if the bucket is
+    // in the host.
     run("localhost", "--local").fails(1, &["bucket.localhost"]);
     run("s3.localhost", "--local").ok();
     world.run("verify @out --input @in").ok();
@@ -294,7 +295,8 @@ fn a_sort_that_could_not_read_a_file_works_after_chmod() {
         Running::from(command).wait()
     };
     if is_root {
-        // A copy that this process wrote itself could still be open in a child that another test is starting.
+        // A copy that this process wrote itself could still be open in a child that another test is
+        // starting.
         let copied = Command::new("cp")
             .arg(PROGRAM)
             .arg(world.path("skysort"))

@@ -1,4 +1,5 @@
-//! What workers do with splits that are larger than a run, and with blocks that are not whole records.
+//! What workers do with splits that are larger than a run, and with blocks that are not whole
+//! records.
 
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header};
@@ -17,8 +18,8 @@ const FEW_KEYS: Data = Data {
     ..DATA
 };
 
-/// Begins a job whose splits are each several runs, and stops it before its first cut. Returns its command and its
-/// input.
+/// Begins a job whose splits are each several runs, and stops it before its first cut. Returns its
+/// command and its input.
 fn spill(world: &mut World, passes: u8) -> (String, Vec<u8>) {
     let input = FEW_KEYS.records(30_000);
     world.put("in/records", &input);
@@ -51,7 +52,8 @@ fn splits_that_spill_are_sorted_stably_and_leave_nothing() {
     }
 }
 
-/// A worker spills a run, finds that it has misread the input, and stops. The next one finds the spill in the store.
+/// A worker spills a run, finds that it has misread the input, and stops. The next one finds the
+/// spill in the store.
 #[test]
 fn a_spill_of_misread_input_is_made_again() {
     let mut world = World::cloud("");

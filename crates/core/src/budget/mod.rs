@@ -1,5 +1,5 @@
-//! The division of one worker's memory. The planner keeps to it, the worker sizes its buffers by it, and the simulator
-//! models it.
+//! The division of one worker's memory. The planner keeps to it, the worker sizes its buffers by
+//! it, and the simulator models it.
 //!
 //! | work | what takes memory |
 //! | --- | --- |
@@ -53,12 +53,13 @@ impl Buffers {
 pub struct MergeMemory {
     /// The memory for cells and sips.
     pub pool_bytes: u64,
-    /// How much a stream must read for the store to see it move: all that the buffers on this side can hold.
+    /// How much a stream must read for the store to see it move: all that the buffers on this side
+    /// can hold.
     pub sip_bytes: u64,
     /// The most that sips may hold until every source is open. That leaves room for one cell.
     pub spare_bytes_while_opening: u64,
-    /// The most that sips and stripes may hold after that. That leaves room for one cell to upload while the next is
-    /// made.
+    /// The most that sips and stripes may hold after that. That leaves room for one cell to upload
+    /// while the next is made.
     pub spare_bytes: u64,
     /// The usual size of a cell.
     pub cell_bytes: u64,
@@ -67,8 +68,9 @@ pub struct MergeMemory {
 impl MergeMemory {
     /// The most that sips may hold in a span of `cells`, once every source is open.
     ///
-    /// What a sip downloads is not merged until later, so for that long the uploads have nothing to send, and they
-    /// cannot catch up. With this limit, sips make a span at most a twentieth longer, however slow the link is.
+    /// What a sip downloads is not merged until later, so for that long the uploads have nothing to
+    /// send, and they cannot catch up. With this limit, sips make a span at most a twentieth
+    /// longer, however slow the link is.
     pub fn sipped_bytes(&self, cells: u32) -> u64 {
         self.spare_bytes
             .min(self.cell_bytes * u64::from(cells) / 20)
@@ -98,28 +100,29 @@ impl Budget {
         }
     }
 
-    /// The memory for records, indexes and connections. A twentieth is left for what grows with those: page tables,
-    /// the kernel's buffers for uploads, and the allocator's waste.
+    /// The memory for records, indexes and connections. A twentieth is left for what grows with
+    /// those: page tables, the kernel's buffers for uploads, and the allocator's waste.
     pub fn usable_bytes(&self) -> u64 {
         (self.memory_bytes / 20 * 19).saturating_sub(Self::PROGRAM_BYTES)
     }
 
-    /// The buffers of each of `connections`. Linux starts to drop packets when all of TCP's buffers take a sixteenth
-    /// of the memory, so together they get a twentieth.
+    /// The buffers of each of `connections`. Linux starts to drop packets when all of TCP's buffers
+    /// take a sixteenth of the memory, so together they get a twentieth.
     pub fn buffers(&self, connections: u32) -> Buffers {
         let share = self.memory_bytes / 20 / u64::from(connections.max(1));
         Buffers::new(share / 2)
     }
 
-    /// The largest buffers of each connection of a merge. A sip must empty them, so they are smaller than those of
-    /// connections that are always read.
+    /// The largest buffers of each connection of a merge. A sip must empty them, so they are
+    /// smaller than those of connections that are always read.
     pub fn merge_buffers(&self, fan_in: u32) -> Buffers {
         let allowed = self.buffers(merge_connections(fan_in)).socket_bytes;
         Buffers::new(allowed.min(self.memory_bytes / 8192).min(128 << 10))
     }
 
-    /// The buffers of each connection of `group`'s merge. They fill before much is merged, and so delay the first upload.
-    /// Together they hold about one cell at most, which on a slow link is small.
+    /// The buffers of each connection of `group`'s merge. They fill before much is merged, and so
+    /// delay the first upload. Together they hold about one cell at most, which on a slow link is
+    /// small.
     pub fn group_buffers(&self, group: &Group) -> Buffers {
         let share = group.bytes / u64::from(group.cells) / u64::from(group.fan_in());
         let largest = self.merge_buffers(group.fan_in()).socket_bytes;
@@ -133,7 +136,8 @@ impl Budget {
         self.layout.fit(chunk_bytes / PAGES_PER_CHUNK)
     }
 
-    /// How much the first pass sorts at a time: whole pages, and little enough to stay in the cache with its tags.
+    /// How much the first pass sorts at a time: whole pages, and little enough to stay in the cache
+    /// with its tags.
     pub fn chunk_bytes(&self) -> u64 {
         let most_bytes = (self.usable_bytes() / 64).min(2 << 20);
         (most_bytes / self.page_bytes()).clamp(1, PAGES_PER_CHUNK) * self.page_bytes()
@@ -144,7 +148,8 @@ impl Budget {
         (self.usable_bytes() / 24 / self.chunk_bytes()).max(2)
     }
 
-    /// The memory that the first pass has for runs. It also has a chunk that is being sorted, and that chunk's tags.
+    /// The memory that the first pass has for runs. It also has a chunk that is being sorted, and
+    /// that chunk's tags.
     pub fn sort_pool_bytes(&self) -> u64 {
         let tag_bytes = 2 * 16 * self.layout.count(self.chunk_bytes());
         let chunks = (self.chunks_ahead() + 1) * self.chunk_bytes();
@@ -157,9 +162,10 @@ impl Budget {
             .saturating_sub(chunks + tag_bytes + self.writer_bytes() + table_bytes)
     }
 
-    /// The largest run if a worker holds `at_once` of them: two, for one to upload while the next downloads.
-    /// The ninth that is left covers the [reserve](Self::reserve_pages), and what arrives while a run is merged.
-    /// A run of rows is merged beside itself, and so always takes the room of two.
+    /// The largest run if a worker holds `at_once` of them: two, for one to upload while the next
+    /// downloads. The ninth that is left covers the [reserve](Self::reserve_pages), and what
+    /// arrives while a run is merged. A run of rows is merged beside itself, and so always takes
+    /// the room of two.
     pub fn run_bytes(&self, at_once: u64) -> u64 {
         let at_once = at_once.max(if self.layout.is_fixed() { 1 } else { 2 });
         let odd_bytes = ODD_PAGES * self.page_bytes();
@@ -167,8 +173,9 @@ impl Budget {
         (pages / at_once * 8 / 9).min(Self::MAX_CELL_BYTES)
     }
 
-    /// How many pages must stay free for a run of `run_bytes` to be merged: one for each of its chunks, which is a
-    /// thirty-second of them, and up to a hundredth more for the headers of frames.
+    /// How many pages must stay free for a run of `run_bytes` to be merged: one for each of its
+    /// chunks, which is a thirty-second of them, and up to a hundredth more for the headers of
+    /// frames.
     pub fn reserve_pages(&self, run_bytes: u64) -> u64 {
         run_bytes.min(self.run_bytes(1)) / self.page_bytes() / 20 + ODD_PAGES
     }
@@ -184,7 +191,8 @@ impl Budget {
             .saturating_sub(connections * connection_bytes + blocks + beside)
     }
 
-    /// The largest size that a merge's cells may be cut to, so that two usual ones fit, and the largest possible.
+    /// The largest size that a merge's cells may be cut to, so that two usual ones fit, and the
+    /// largest possible.
     pub fn merge_cell_bytes(&self, fan_in: u32, block_bytes: u64) -> u64 {
         let pool_bytes = self.merge_pool_bytes(fan_in, block_bytes);
         let record_bytes = pool_bytes.saturating_sub(ODD_PAGES * self.page_bytes()) / 16 * 15;
@@ -230,7 +238,8 @@ impl Budget {
         }
     }
 
-    /// A block that is being written, and room to compress it, which in the worst case is a tenth more.
+    /// A block that is being written, and room to compress it, which in the worst case is a tenth
+    /// more.
     fn writer_bytes(&self) -> u64 {
         self.largest_block_bytes() * 22 / 10
     }

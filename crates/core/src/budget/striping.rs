@@ -1,12 +1,14 @@
 //! When a merge reads one source over several connections.
 //!
-//! A merge that draws on many sources at once has many connections. One that draws on a single source, because the
-//! input was in order or a key is common, has one, and that may be slower than the link. It can then fetch the next
-//! stripes of that source side by side. Each stripe costs a request, so it goes on only if a trial shows a gain.
+//! A merge that draws on many sources at once has many connections. One that draws on a single
+//! source, because the input was in order or a key is common, has one, and that may be slower than
+//! the link. It can then fetch the next stripes of that source side by side. Each stripe costs a
+//! request, so it goes on only if a trial shows a gain.
 
 use std::time::Duration;
 
-/// How many stripes are fetched at once. Connections that carry a third of the link each then fill it.
+/// How many stripes are fetched at once. Connections that carry a third of the link each then fill
+/// it.
 pub const LANES: u32 = 3;
 /// A stripe takes 0.7 s on such a connection, so its wait for a first byte hardly counts.
 const LARGEST_STRIPE_BYTES: u64 = 16 << 20;
@@ -22,7 +24,8 @@ const LEAST_GAIN: f64 = 1.25;
 pub struct Striping {
     stripe_bytes: u64,
     state: State,
-    /// What each source has given in the present window, which ends when they have given a stripe in all.
+    /// What each source has given in the present window, which ends when they have given a stripe
+    /// in all.
     given: Vec<u64>,
     window_bytes: u64,
     window_start: Option<Duration>,
@@ -44,7 +47,8 @@ enum State {
 }
 
 impl Striping {
-    /// For a merge that has `spare_bytes` to hold stripes in: one for each lane, and one that is being read.
+    /// For a merge that has `spare_bytes` to hold stripes in: one for each lane, and one that is
+    /// being read.
     pub fn new(fan_in: u32, spare_bytes: u64) -> Self {
         let stripe_bytes = (spare_bytes / u64::from(LANES + 1)).min(LARGEST_STRIPE_BYTES);
         Self {
@@ -61,8 +65,8 @@ impl Striping {
         }
     }
 
-    /// Notes that `source` has given `bytes`, as stored, at the merge's `age`. Returns the size of the stripes to
-    /// fetch it in, if it is to be striped.
+    /// Notes that `source` has given `bytes`, as stored, at the merge's `age`. Returns the size of
+    /// the stripes to fetch it in, if it is to be striped.
     pub fn on_block(&mut self, source: u32, bytes: u64, age: Duration) -> Option<u64> {
         let window_start = *self.window_start.get_or_insert(age);
         self.given[source as usize] += bytes;
@@ -112,8 +116,8 @@ mod tests {
     const BLOCK_BYTES: u64 = 1 << 17;
     const SPARE_BYTES: u64 = 16 << 20;
 
-    /// Reads 3,200 blocks, each from the source that `source` says, and returns how many were striped. A block takes
-    /// 6 ms, or `striped_ms`.
+    /// Reads 3,200 blocks, each from the source that `source` says, and returns how many were
+    /// striped. A block takes 6 ms, or `striped_ms`.
     fn striped_blocks(spare_bytes: u64, source: fn(u32) -> u32, striped_ms: u64) -> u32 {
         let mut striping = Striping::new(4, spare_bytes);
         let mut age = Duration::from_secs(9);

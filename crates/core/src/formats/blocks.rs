@@ -1,6 +1,7 @@
 //! The objects of sorted intermediates: an [`Index`], blocks of records, and an end frame.
 //!
-//! Neither the encoder nor the decoder does I/O, so workers, tests and the fuzzer all run the same code.
+//! Neither the encoder nor the decoder does I/O, so workers, tests and the fuzzer all run the same
+//! code.
 
 use crc32fast::Hasher;
 
@@ -14,7 +15,8 @@ use crate::records::Layout;
 /// After this many blocks in a row that do not compress, the rest of an object is not tried.
 const COMPRESSION_TRIES: u32 = 3;
 
-/// Makes objects. An object's bytes depend on its name, its records, the block size and the codec, and nothing else.
+/// Makes objects. An object's bytes depend on its name, its records, the block size and the codec,
+/// and nothing else.
 pub struct BlockEncoder {
     layout: Layout,
     block_bytes: usize,
@@ -57,7 +59,8 @@ impl BlockEncoder {
         self.block.resize(self.block_bytes.max(longest_bytes), 0);
     }
 
-    /// Takes records from `fill` until it gives none, and gives `write` the frames that follow the object's index.
+    /// Takes records from `fill` until it gives none, and gives `write` the frames that follow the
+    /// object's index.
     pub fn encode<E>(
         &mut self,
         name: &str,
@@ -96,8 +99,9 @@ impl BlockEncoder {
         Ok(Body { framer, index, crc })
     }
 
-    /// Cuts fall on the first keys of blocks. If every object's blocks were in step, those keys would bunch up, so
-    /// the first block is cut short by a fraction that is drawn from the object's name.
+    /// Cuts fall on the first keys of blocks. If every object's blocks were in step, those keys
+    /// would bunch up, so the first block is cut short by a fraction that is drawn from the
+    /// object's name.
     fn first_block_bytes(&self, name: &str) -> usize {
         let fraction = u64::from(crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b9));
         self.layout.fit((self.block_bytes as u64 * fraction) >> 32) as usize
@@ -151,7 +155,8 @@ enum Part {
 pub enum Decoded {
     /// Nothing yet.
     More,
-    /// One or more whole records, which have passed their checksum and now lie at the start of the buffer.
+    /// One or more whole records, which have passed their checksum and now lie at the start of the
+    /// buffer.
     Block {
         /// Their size.
         record_bytes: usize,
@@ -161,7 +166,8 @@ pub enum Decoded {
 }
 
 impl BlockDecoder {
-    /// A decoder for the object called `name`, from `offset` on, whose blocks hold at most `block_bytes` of records.
+    /// A decoder for the object called `name`, from `offset` on, whose blocks hold at most
+    /// `block_bytes` of records.
     pub fn new(layout: Layout, name: &str, offset: u32, block_bytes: usize) -> Self {
         Self {
             layout,

@@ -1,7 +1,7 @@
 //! Compressing and expanding the payloads of blocks.
 //!
-//! Each block is compressed alone, so a reader can start at any of them, and its bytes depend on nothing but its
-//! records and the codec.
+//! Each block is compressed alone, so a reader can start at any of them, and its bytes depend on
+//! nothing but its records and the codec.
 
 use super::Damage;
 use super::frame::{Codec, FrameKind};
@@ -29,7 +29,8 @@ impl Compressor {
         }
     }
 
-    /// The kind and payload of a frame that holds `records`, unless that would save less than an eighth.
+    /// The kind and payload of a frame that holds `records`, unless that would save less than an
+    /// eighth.
     pub fn compress(&mut self, records: &[u8]) -> Option<(FrameKind, &[u8])> {
         let (kind, bytes) = match self.codec {
             Codec::None => return None,
@@ -141,7 +142,8 @@ mod tests {
         }
     }
 
-    /// A worker that takes over in the middle of a span has compressed other blocks before than the first had.
+    /// A worker that takes over in the middle of a span has compressed other blocks before than the
+    /// first had.
     #[test]
     fn a_payload_does_not_depend_on_the_blocks_before_it() {
         let records = block(Keys::Clickstream, 0);

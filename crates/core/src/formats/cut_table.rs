@@ -1,7 +1,7 @@
 //! The stored form of a merge's cuts.
 //!
-//! A *shard* holds consecutive cuts as frames of one size, so a worker reads just its own with one request.
-//! The intake of the merge's sources follows the last of them.
+//! A *shard* holds consecutive cuts as frames of one size, so a worker reads just its own with one
+//! request. The intake of the merge's sources follows the last of them.
 
 use super::Damage;
 use super::frame::{Framer, HEADER_BYTES};

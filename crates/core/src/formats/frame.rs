@@ -27,7 +27,8 @@ pub enum FrameKind {
     Plain = 1,
     /// A block of records, compressed with LZ4.
     Lz4 = 2,
-    /// Nothing. It ends a sequence of blocks, so that a truncated object cannot pass for a shorter one.
+    /// Nothing. It ends a sequence of blocks, so that a truncated object cannot pass for a shorter
+    /// one.
     End = 3,
     /// A block of records, compressed with Zstandard.
     Zstd = 4,
@@ -99,7 +100,8 @@ impl Framer {
         self.header_with(kind, payload.len(), |crc| crc.update(payload))
     }
 
-    /// Like [`header`](Self::header), and adds the whole frame to `object_crc`. The payload is read only once.
+    /// Like [`header`](Self::header), and adds the whole frame to `object_crc`. The payload is read
+    /// only once.
     pub fn header_within(
         self,
         object_crc: &mut Hasher,

@@ -1,7 +1,8 @@
 //! Indexes of sorted intermediates.
 //!
-//! A sorted cell is stored as its [`Index`], its blocks, and an end frame. A merged group's *digest* is a
-//! [`Directory`] and then a copy of each cell's index, so that the next pass is planned from a few large reads.
+//! A sorted cell is stored as its [`Index`], its blocks, and an end frame. A merged group's
+//! *digest* is a [`Directory`] and then a copy of each cell's index, so that the next pass is
+//! planned from a few large reads.
 
 use std::ops::Range;
 
@@ -42,7 +43,8 @@ pub struct Sample<'a> {
 }
 
 impl Index {
-    /// About how many bytes the index of `record_bytes` of records takes, and seldom fewer than it does.
+    /// About how many bytes the index of `record_bytes` of records takes, and seldom fewer than it
+    /// does.
     pub fn size_hint(layout: &Layout, record_bytes: u64, block_bytes: u64) -> u64 {
         (record_bytes / block_bytes + 4) * Self::entry_bytes(layout) + 96
     }

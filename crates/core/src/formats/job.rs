@@ -1,4 +1,5 @@
-//! The two records that say what a job is and how it ended. Each is created once and never changed or deleted.
+//! The two records that say what a job is and how it ended. Each is created once and never changed
+//! or deleted.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -11,7 +12,8 @@ use crate::planner::MAX_PASSES;
 use crate::records::{Layout, Ties};
 use crate::table::Table;
 
-/// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the rest.
+/// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the
+/// rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Job {
@@ -83,7 +85,8 @@ impl Job {
         (self.input != input).then(|| format!("its input is in {}, not in {input}", self.input))
     }
 
-    /// Checks what [`Shape`](crate::shape::Shape) relies on, since a checksum shows only that the bytes are as written.
+    /// Checks what [`Shape`](crate::shape::Shape) relies on, since a checksum shows only that the
+    /// bytes are as written.
     fn check(&self) -> Result<(), Damage> {
         let Self {
             files,
@@ -118,7 +121,8 @@ impl Job {
     }
 }
 
-// `remote = "Self"` makes the derived code inherent functions, so that no job can be parsed without its check.
+// `remote = "Self"` makes the derived code inherent functions, so that no job can be parsed without
+// its check.
 impl<'de> Deserialize<'de> for Job {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let job = Self::deserialize(deserializer)?;

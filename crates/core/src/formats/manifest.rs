@@ -30,7 +30,8 @@ pub struct Manifest {
     /// How the files divide into records.
     #[serde(flatten)]
     pub layout: Layout,
-    /// The table that was sorted, if the records are rows. The files are [its result](Table::of_result).
+    /// The table that was sorted, if the records are rows. The files are [its
+    /// result](Table::of_result).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<Table>,
     /// Their columns, if they are known.

@@ -1,5 +1,5 @@
-//! Everything that a job stores. Each format carries a version, and its parser accepts any bytes without
-//! panicking or allocating much more than it was given.
+//! Everything that a job stores. Each format carries a version, and its parser accepts any bytes
+//! without panicking or allocating much more than it was given.
 
 pub mod blocks;
 pub mod compression;

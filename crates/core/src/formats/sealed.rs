@@ -1,4 +1,5 @@
-//! The envelope of a job's small records: JSON that a person can read, with a version and a checksum.
+//! The envelope of a job's small records: JSON that a person can read, with a version and a
+//! checksum.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

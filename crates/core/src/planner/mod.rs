@@ -4,7 +4,8 @@
 //! - [`sizing`] turns one set of choices into a plan whose every part fits its worker.
 //! - [`pass`] says how much work each pass of a plan is, from the [`speed`] of a worker and the
 //!   [`encoding`] of what it reads and writes.
-//! - [`forecast`] lays those passes out in time, with the function's [`scale_up`], and adds up their bill.
+//! - [`forecast`] lays those passes out in time, with the function's [`scale_up`], and adds up
+//!   their bill.
 
 mod encoding;
 mod forecast;

@@ -4,10 +4,10 @@ use super::Problem;
 use super::encoding::Encoding;
 use super::speed::Flow;
 use crate::budget::Budget;
-use crate::conduct::READS_AT_ONCE;
 use crate::formats::index::Index;
 use crate::plan::Plan;
 use crate::platform::Platform;
+use crate::tuning::READS_AT_ONCE;
 
 /// The requests that any invocation makes one after another.
 const REQUESTS_IN_A_ROW: f64 = 3.0;
@@ -29,7 +29,8 @@ pub(super) struct Pass {
     pub cells: f64,
     /// The time for one more cell of a span.
     pub cell_s: f64,
-    /// What a span takes beyond that: its openings, and the time that only one of its links is busy.
+    /// What a span takes beyond that: its openings, and the time that only one of its links is
+    /// busy.
     pub overhead_s: f64,
     /// The reads before a span can start.
     pub opens: f64,
@@ -165,7 +166,8 @@ impl Terms<'_> {
             return round_trip_s(platform) + invocation_s(platform, fan_in, 0.0) + placing_s;
         }
         let source_objects = before.objects / f64::from(before.sources_made);
-        // There are as many shards as make the time for their reads equal to one's share of the work.
+        // There are as many shards as make the time for their reads equal to one's share of the
+        // work.
         let reading_s = 2.0 * fan_in / platform.intermediate_reads_per_s();
         invocation_s(platform, source_objects, index_bytes / fan_in)
             + invocation_s(platform, 2.0 * fan_in, 0.0)

@@ -68,7 +68,8 @@ pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
             plans.extend(passes.filter_map(|passes| search.descend(passes, codec)));
         }
     }
-    // One pass takes one worker, so if more were asked for, it is only for input too small to share.
+    // One pass takes one worker, so if more were asked for, it is only for input too small to
+    // share.
     let must_share = problem.workers.is_some()
         && problem.weight >= 8 * sizing::smallest_cell_bytes(platform)
         && plans.iter().any(|plan| plan.workers > 1);
@@ -181,7 +182,8 @@ impl Search<'_> {
             .collect()
     }
 
-    /// A change of size means new workers, so one size for all passes is tried as a move of its own.
+    /// A change of size means new workers, so one size for all passes is tried as a move of its
+    /// own.
     fn vary_sort_memory(&self, choice: Choice) -> Vec<Choice> {
         let alone_and_with_merges = |bytes| {
             let alone = Choice {

@@ -1,4 +1,5 @@
-//! Test data. Every record is a pure function of the seed and its number, so any worker can make any stretch.
+//! Test data. Every record is a pure function of the seed and its number, so any worker can make
+//! any stretch.
 
 mod clicks;
 
@@ -27,7 +28,8 @@ pub enum Keys {
     Sorted,
     /// Descending keys.
     Reversed,
-    /// Compressible text: a visitor as the key, then time, a random id, event, page, referrer and device.
+    /// Compressible text: a visitor as the key, then time, a random id, event, page, referrer and
+    /// device.
     Clickstream,
 }
 
@@ -136,7 +138,8 @@ fn click(layout: &Layout, number: u64, random: &mut SplitMix, record: &mut [u8])
     let id = u128::from(random.next()) << 48 | u128::from(random.below(1 << 48));
     let device = DEVICES[visitor as usize % DEVICES.len()];
     record.fill(b' ');
-    // A line longer than the record is cut off, which is the only error that writing to a slice can give.
+    // A line longer than the record is cut off, which is the only error that writing to a slice can
+    // give.
     let _ = write!(
         &mut record[..],
         "{:10}|{millis}|{id:028x}|{event}|/{section}/{page}|{referrer}|{device}",
@@ -148,7 +151,8 @@ fn click(layout: &Layout, number: u64, random: &mut SplitMix, record: &mut [u8])
     }
 }
 
-/// The SplitMix64 generator. Stored test data depends on its exact output, so it cannot follow a library's.
+/// The SplitMix64 generator. Stored test data depends on its exact output, so it cannot follow a
+/// library's.
 struct SplitMix(u64);
 
 impl SplitMix {
@@ -163,8 +167,9 @@ impl SplitMix {
         ((u128::from(self.next()) * u128::from(limit)) >> 64) as u64
     }
 
-    /// A rank below `count`: a power of two drawn evenly, then a rank within it, so rank n is as likely as 1/n
-    /// to within a factor of two. Integers only, since floating point may differ between machines.
+    /// A rank below `count`: a power of two drawn evenly, then a rank within it, so rank n is as
+    /// likely as 1/n to within a factor of two. Integers only, since floating point may differ
+    /// between machines.
     fn zipf(&mut self, count: u64) -> u64 {
         let octave = 1 << self.below(u64::from(count.ilog2()) + 1);
         (octave - 1 + self.below(octave)) % count

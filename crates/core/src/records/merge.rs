@@ -18,9 +18,9 @@ pub struct Place {
 
 /// A point in the total order of a merge: just before the first record of one block.
 ///
-/// Records compare by key, then source, then position in the source. That is input order for equal keys, so a
-/// point can divide the records of one key as well as any others. It needs no key: a merge has come to it when that
-/// record is next.
+/// Records compare by key, then source, then position in the source. That is input order for equal
+/// keys, so a point can divide the records of one key as well as any others. It needs no key: a
+/// merge has come to it when that record is next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Point {
     /// The number of the block's source.
@@ -46,13 +46,14 @@ const PREFETCH_RECORDS: usize = 3;
 
 /// Merges sorted sources of blocks, stably, with a tree of losers.
 ///
-/// Every node holds the tag of the record that lost there: its key, or if that is too long its [`code`] against the
-/// record that beat it, and then its source. So a record costs one walk from a leaf to the root over integers, and
-/// one copy.
+/// Every node holds the tag of the record that lost there: its key, or if that is too long its
+/// [`code`] against the record that beat it, and then its source. So a record costs one walk from a
+/// leaf to the root over integers, and one copy.
 pub struct Merger<S, B> {
     layout: Layout,
     heads: Vec<Head<S, B>>,
-    /// The winner at 0 and the losers at `1..heads.len()`. The leaf of source `s` would be at `heads.len() + s`.
+    /// The winner at 0 and the losers at `1..heads.len()`. The leaf of source `s` would be at
+    /// `heads.len() + s`.
     tree: Vec<u128>,
     /// The key of the last record of a block that has been let go.
     last_key: Vec<u8>,
@@ -120,8 +121,8 @@ where
         Ok(merger)
     }
 
-    /// Copies the next records that come before `until` into `out`, and returns how many bytes that was. It stops
-    /// only there, at the end, or at a record that does not fit.
+    /// Copies the next records that come before `until` into `out`, and returns how many bytes that
+    /// was. It stops only there, at the end, or at a record that does not fit.
     pub fn fill(&mut self, out: &mut [u8], until: Option<Point>) -> Result<usize, E> {
         let mut filled = 0;
         self.take_while(until, |record| {
@@ -135,8 +136,8 @@ where
         Ok(filled)
     }
 
-    /// Offers `take` the records that come before `until`, until it declines one, which stays next. The sources
-    /// must include the block that `until` names.
+    /// Offers `take` the records that come before `until`, until it declines one, which stays next.
+    /// The sources must include the block that `until` names.
     #[inline]
     pub fn take_while(
         &mut self,
@@ -212,8 +213,9 @@ where
         if !framing.tags_decide() && same_key_bits(a, b) && a != SPENT && !code::is_duplicate(a) {
             return self.play_by_key(framing, a, b);
         }
-        // Who wins is a coin toss. LLVM compiles every plain way to choose between two `u128`s to a branch,
-        // `select_unpredictable` included, and mispredicting that takes as long as all the rest.
+        // Who wins is a coin toss. LLVM compiles every plain way to choose between two `u128`s to a
+        // branch, `select_unpredictable` included, and mispredicting that takes as long as all the
+        // rest.
         let (mut winner, mut loser) = (a, b);
         let b_wins = (b < a).into();
         winner.cmovnz(&b, b_wins);
@@ -247,8 +249,8 @@ fn tag(framing: impl Framing, bytes: &[u8], before: Option<&[u8]>, source: usize
     before.map_or_else(|| code::first(key), |base| code::against(base, key)) | source as u128
 }
 
-/// Starts to load the two cache lines from `bytes[at]` on: hundreds of streams are too many for the processor to
-/// follow by itself.
+/// Starts to load the two cache lines from `bytes[at]` on: hundreds of streams are too many for the
+/// processor to follow by itself.
 #[inline]
 fn prefetch(bytes: &[u8], at: usize) {
     prefetch_index::prefetch_index(bytes, at);

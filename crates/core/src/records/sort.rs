@@ -13,10 +13,11 @@ const MOST_COMPARED: usize = 4;
 
 /// Sorts chunks of records, stably.
 ///
-/// It sorts 16-byte tags, not records: some of the key, then the record's offset, which keeps equal keys in input
-/// order. If keys are too long for a tag, it holds what follows the prefix that they all share, and each stretch of
-/// tags that come out alike is sorted again in the same way. A chunk is meant to fit the processor's cache; a run is
-/// many chunks, put together by [`Merger`](super::Merger).
+/// It sorts 16-byte tags, not records: some of the key, then the record's offset, which keeps equal
+/// keys in input order. If keys are too long for a tag, it holds what follows the prefix that they
+/// all share, and each stretch of tags that come out alike is sorted again in the same way. A chunk
+/// is meant to fit the processor's cache; a run is many chunks, put together by
+/// [`Merger`](super::Merger).
 #[derive(Debug)]
 pub struct Sorter {
     layout: Layout,
@@ -111,8 +112,8 @@ impl<'a> Sorted<'a> {
         Some(self.layout.record(&self.chunk[offset..]))
     }
 
-    /// Copies the next records into `out`, and returns how many bytes that was. It stops only at the end, or at a
-    /// record that does not fit.
+    /// Copies the next records into `out`, and returns how many bytes that was. It stops only at
+    /// the end, or at a record that does not fit.
     pub fn fill(&mut self, out: &mut [u8]) -> usize {
         let mut filled = 0;
         while let Some(record) = self.peek()
@@ -140,8 +141,8 @@ impl<'a> Iterator for Sorted<'a> {
 /// Bits that one counting pass sorts by.
 const DIGIT_BITS: u32 = 11;
 
-/// Two counting passes sort `tags` by the first 22 bits in which they differ. That leaves little to compare: random
-/// keys seldom agree in so many bits, and equal keys are still in order.
+/// Two counting passes sort `tags` by the first 22 bits in which they differ. That leaves little to
+/// compare: random keys seldom agree in so many bits, and equal keys are still in order.
 #[inline(never)] // Its tables would otherwise be in every frame of a recursion.
 fn sort_tags(tags: &mut [u128], scratch: &mut Vec<u128>) {
     if tags.is_sorted() {

@@ -18,7 +18,8 @@ pub struct Ties {
     pub keep_together: bool,
 }
 
-/// The cut at which a cell is planned to end, and the cut after that. The end of a merge has no point.
+/// The cut at which a cell is planned to end, and the cut after that. The end of a merge has no
+/// point.
 #[derive(Clone, Copy, Debug)]
 pub struct Ending {
     /// Where it is planned to end.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use super::admission::Demand;
 use super::speeds::{Basis, Speeds, read_bytes, work_bytes};
-use crate::conduct::renewal_pause;
 use crate::report::{Phase, Report};
 use crate::step::{Span, Step};
+use crate::tuning::renewal_pause;
 
 #[derive(Clone, Debug)]
 pub(super) struct Attempt {

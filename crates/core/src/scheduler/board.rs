@@ -1,8 +1,8 @@
 //! Which cells are stored, and which steps can run.
 //!
-//! Work is driven by demand: a step is *wanted* if it is incomplete, and no step needs it yet or a wanted
-//! one does. So a resumed job skips whatever has served its purpose, even if it has been deleted, and the repair of one
-//! lost object reaches back just as far as it must.
+//! Work is driven by demand: a step is *wanted* if it is incomplete, and no step needs it yet or a
+//! wanted one does. So a resumed job skips whatever has served its purpose, even if it has been
+//! deleted, and the repair of one lost object reaches back just as far as it must.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -84,8 +84,8 @@ struct Cells {
 pub(super) struct Board {
     steps: Vec<Step>,
     cells: Vec<Cells>,
-    /// The runnable steps that have open cells. Among equally urgent ones the latest pass goes first, so that its
-    /// streams are opened while others still have work to do.
+    /// The runnable steps that have open cells. Among equally urgent ones the latest pass goes
+    /// first, so that its streams are opened while others still have work to do.
     ready: BTreeSet<(Urgency, Reverse<u8>, StepId)>,
     releases: Vec<StepId>,
     /// The steps that have become complete, and have yet to be announced.
@@ -158,7 +158,8 @@ impl Board {
         self.cells[step].wanted
     }
 
-    /// The steps with cells to hand out now, most urgent first, and whether each holds up other work.
+    /// The steps with cells to hand out now, most urgent first, and whether each holds up other
+    /// work.
     pub fn ready(&self) -> impl Iterator<Item = (StepId, bool)> {
         self.ready
             .iter()
@@ -206,7 +207,8 @@ impl Board {
             .position(|&state| state == State::Open);
         let start = start.expect("a ready step has open cells") as u32;
         let sound = self.count_undamaged(step, start);
-        // Dividing the stretch evenly leaves no scrap at its end, which is worth it if spans change only a little.
+        // Dividing the stretch evenly leaves no scrap at its end, which is worth it if spans change
+        // only a little.
         let spans = (f64::from(sound) / wanted.max(1.0)).round().max(1.0);
         let even = f64::from(sound) / spans;
         let len = if (even - wanted).abs() <= wanted * EVEN_TOLERANCE {
@@ -285,7 +287,8 @@ impl Board {
         news
     }
 
-    /// Reopens a cell that a worker who started at `reader_started` found damaged. Returns false if that is old news.
+    /// Reopens a cell that a worker who started at `reader_started` found damaged. Returns false if
+    /// that is old news.
     pub fn handle_damage(&mut self, step: StepId, cell: u32, reader_started: Duration) -> bool {
         let repaired_since = self
             .repairs
@@ -345,7 +348,8 @@ impl Board {
                 u64::from(if cells.wanted { cells.done } else { step.cells }) * step.cell_bytes;
         }
         for ((pass, planned), expected) in passes.iter_mut().zip(planned_cells).zip(outlook) {
-            // A step's bytes are rounded down to whole cells, so they never quite reach the outlook's.
+            // A step's bytes are rounded down to whole cells, so they never quite reach the
+            // outlook's.
             if expected.bytes > pass.total_bytes + planned {
                 pass.total_bytes = expected.bytes;
             }
@@ -373,7 +377,8 @@ impl Board {
         }
     }
 
-    /// Works out what is wanted, runnable and spent, after a step has become complete or ceased to be.
+    /// Works out what is wanted, runnable and spent, after a step has become complete or ceased to
+    /// be.
     fn refresh(&mut self) {
         let mut needed = vec![true; self.steps.len()];
         for &need in self.steps.iter().flat_map(|step| &step.needs) {

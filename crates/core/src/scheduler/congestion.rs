@@ -23,8 +23,8 @@ const ROUND: Duration = Duration::from_millis(1500);
 /// The share of reads that may be refused. Some must be, if the store is never to be idle.
 const TOLERATED: f64 = 0.1;
 /// The first rise after a cut, as a share of the rate. It doubles with each round in which fewer
-/// than `CLEAN` of the reads are refused, and otherwise halves. So, as in CUBIC, the rate stays near
-/// the limit that it met, and yet finds a much higher one in a few rounds.
+/// than `CLEAN` of the reads are refused, and otherwise halves. So, as in CUBIC, the rate stays
+/// near the limit that it met, and yet finds a much higher one in a few rounds.
 const FIRST_RISE: f64 = 0.04;
 const MOST_RISE: f64 = 0.5;
 const CLEAN: f64 = 0.02;
@@ -33,8 +33,8 @@ const CLEAN: f64 = 0.02;
 const DEEPEST_CUT: f64 = 0.1;
 /// The store has kept up if it delivered this share of the rate.
 const KEPT_UP: f64 = 0.8;
-/// Workers back off after refusals, and leave the store idle for a moment. So as in BBR, its rate is
-/// the most that it delivered in this many rounds.
+/// Workers back off after refusals, and leave the store idle for a moment. So as in BBR, its rate
+/// is the most that it delivered in this many rounds.
 const REMEMBERED_ROUNDS: usize = 3;
 /// The rate that spans are planned with is an average over about a minute.
 const AVERAGED_ROUNDS: f64 = 40.0;

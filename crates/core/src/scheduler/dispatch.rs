@@ -9,9 +9,9 @@ use super::attempt::{Attempt, Role};
 use super::board::Claim;
 use super::sizing::Inputs;
 use super::{Action, Assignment, Scheduler};
-use crate::conduct::LEASE_PERIOD;
 use crate::report::{Phase, Report};
 use crate::step::{Step, StepId};
+use crate::tuning::LEASE_PERIOD;
 
 /// How many times a worker rewrites its record in a span. Each costs a write and a read.
 const RENEWALS: u32 = 6;
@@ -130,7 +130,8 @@ impl Scheduler {
     fn lease_period(&self, usual: Duration) -> Duration {
         let fleet = f64::from(self.concurrency.usable()) / FLEET_RENEWALS_PER_S;
         let period = (usual / RENEWALS).max(Duration::from_secs_f64(fleet));
-        // Records must not crowd out cells. The square did better than the share itself in the sweep.
+        // Records must not crowd out cells. The square did better than the share itself in the
+        // sweep.
         let served_share = (1.0 - self.admission.worst_for_writes()).max(0.1);
         period
             .min(usual.mul_f64(LATE))

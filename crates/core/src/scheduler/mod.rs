@@ -217,7 +217,8 @@ impl Scheduler {
         }
     }
 
-    /// How far each pass has come. Since its last record, a worker is taken to go at the usual speed.
+    /// How far each pass has come. Since its last record, a worker is taken to go at the usual
+    /// speed.
     pub fn progress(&self) -> Vec<PassProgress> {
         let mut passes = self.board.progress(&self.outlook);
         for attempt in self.attempts.values() {

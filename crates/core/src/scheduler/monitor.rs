@@ -9,9 +9,9 @@ use tracing::{debug, info};
 
 use super::attempt::{Attempt, Role};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
-use crate::conduct::{LEASE_PERIOD, VANISHED};
 use crate::report::{Phase, Report};
 use crate::task::Stop;
+use crate::tuning::{LEASE_PERIOD, VANISHED};
 
 /// The share of the store's reads that routine checks may take.
 const CHECK_SHARE: f64 = 0.05;

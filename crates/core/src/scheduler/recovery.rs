@@ -54,8 +54,8 @@ impl Scheduler {
         }
     }
 
-    /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound one
-    /// does, so only an attempt that `has_replaced` it can say that it is done.
+    /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound
+    /// one does, so only an attempt that `has_replaced` it can say that it is done.
     pub(super) fn mark_done(&mut self, step: StepId, cells: &[u32], has_replaced: bool) {
         let is_sound = |cell: &u32| has_replaced || !self.board.is_damaged(step, *cell);
         let sound: Vec<_> = cells.iter().copied().filter(is_sound).collect();

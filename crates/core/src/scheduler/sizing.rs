@@ -148,7 +148,8 @@ impl Sizing {
         share.div_duration_f64(self.longest_span).max(1.0)
     }
 
-    /// The time to the `horizon`: less for a step that is early in its pass, and more for a late one.
+    /// The time to the `horizon`: less for a step that is early in its pass, and more for a late
+    /// one.
     fn staggered(
         &self,
         horizon: Duration,

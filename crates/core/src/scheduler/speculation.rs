@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use super::attempt::Attempt;
 use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
-use crate::conduct::VANISHED;
 use crate::platform::Platform;
 use crate::report::Phase;
 use crate::step::{Kind, Step};
+use crate::tuning::VANISHED;
 
 /// How many times the usual time a worker may take, by what that time rests on. A link that both
 /// directions share makes healthy peers differ by up to 1.5. A guess can be any number of times too
@@ -175,8 +175,8 @@ impl Speculation {
         is_left
     }
 
-    /// A `limit` doubles for cells that have exceeded it more than once, in so many `tries`. So work
-    /// that is slow for everyone is left to finish in the end.
+    /// A `limit` doubles for cells that have exceeded it more than once, in so many `tries`. So
+    /// work that is slow for everyone is left to finish in the end.
     fn extended(&self, limit: Duration, tries: u32) -> Duration {
         let doublings = tries.saturating_sub(1).min(8);
         limit.mul_f64(self.leniency) * 2_u32.pow(doublings)
@@ -198,8 +198,8 @@ mod tests {
     use super::*;
     use crate::report::Report;
 
-    /// Whether a worker with 10 cells and this `report` is slow, among peers that take a second a cell.
-    /// Three workers have failed at its cells, besides those that were slow.
+    /// Whether a worker with 10 cells and this `report` is slow, among peers that take a second a
+    /// cell. Three workers have failed at its cells, besides those that were slow.
     fn is_slow(report: Report, slow_tries: u32) -> bool {
         let mut speeds = Speeds::new(&platform());
         let attempt = Attempt {

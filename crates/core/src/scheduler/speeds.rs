@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Ticket;
-use crate::conduct::UPLOADS_AT_ONCE;
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Span, Step};
+use crate::tuning::UPLOADS_AT_ONCE;
 
 /// How many peers a median is taken from, at most and at least.
 const MOST_PEERS: usize = 63;
@@ -160,8 +160,8 @@ pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
 fn settled_bytes(step: &Step, cells: u32, report: &Report) -> Option<u64> {
     let read = read_bytes(step, report);
     let has_begun = read >= step.overread_bytes + (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
-    // Usually one cell is on its way up and one on its way down. But if uploads are the limit, reads
-    // run ahead until memory is full, and the next upload is on average half done.
+    // Usually one cell is on its way up and one on its way down. But if uploads are the limit,
+    // reads run ahead until memory is full, and the next upload is on average half done.
     let stored = work_bytes(step, report.done.len() as u32 + 1);
     let settled = if read > stored {
         stored - step.cell_bytes / 2

@@ -11,8 +11,8 @@ use crate::data::seeded;
 use crate::parsers::{self, accepting, rechecksummed};
 use crate::samples;
 
-/// The two formats with no checksum of their own. The outcome record holds the manifest's, and summaries must add up
-/// to the input's.
+/// The two formats with no checksum of their own. The outcome record holds the manifest's, and
+/// summaries must add up to the input's.
 const UNSEALED: [&str; 2] = ["manifest.json", "summary.txt"];
 
 #[test]

@@ -1,5 +1,5 @@
-//! Records for property tests, and the plain stable sort that they are judged by. The tests of the command line
-//! use this file too.
+//! Records for property tests, and the plain stable sort that they are judged by. The tests of the
+//! command line use this file too.
 
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -21,7 +21,8 @@ pub fn seeded(cases: u32) -> ProptestConfig {
 #[derive(Clone, Copy, Debug)]
 pub enum KeyShape {
     Random,
-    /// Only the bytes 0x00, 0x7f, 0x80 and 0xff, which tell signed from unsigned and padding from data.
+    /// Only the bytes 0x00, 0x7f, 0x80 and 0xff, which tell signed from unsigned and padding from
+    /// data.
     Extremes,
     /// Every byte of every key is this one.
     All(u8),
@@ -33,7 +34,8 @@ pub enum KeyShape {
     Descending,
 }
 
-/// A recipe for records. Their bytes outside the key are random, so that a breach of stability shows.
+/// A recipe for records. Their bytes outside the key are random, so that a breach of stability
+/// shows.
 #[derive(Clone, Copy, Debug)]
 pub struct Data {
     pub record_size: usize,
@@ -105,7 +107,8 @@ impl Data {
         records.concat()
     }
 
-    /// Divides `bytes` between records into pieces with sizes in proportion to `weights`. Some may be empty.
+    /// Divides `bytes` between records into pieces with sizes in proportion to `weights`. Some may
+    /// be empty.
     pub fn split<'a>(&self, mut bytes: &'a [u8], weights: &[usize]) -> Vec<&'a [u8]> {
         let mut left: usize = weights.iter().sum();
         let piece = |weight: &usize| {

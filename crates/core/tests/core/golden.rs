@@ -1,6 +1,6 @@
-//! The records and the manifest in `golden/` were written in format 1. Every later version must open
-//! them: never write them again. The intermediates there belong to this version alone, since no job
-//! resumes under another.
+//! The records and the manifest in `golden/` were written in format 1. Every later version must
+//! open them: never write them again. The intermediates there belong to this version alone, since
+//! no job resumes under another.
 
 use std::path::{Path, PathBuf};
 
@@ -73,8 +73,9 @@ fn intermediates_open_as_they_were_written() {
     );
 }
 
-/// Two workers that make one cell must make the same bytes. If this test or the next fails after a change or an
-/// upgraded codec, the release needs a new `ENGINE_VERSION`, and new golden cells beside these.
+/// Two workers that make one cell must make the same bytes. If this test or the next fails after a
+/// change or an upgraded codec, the release needs a new `ENGINE_VERSION`, and new golden cells
+/// beside these.
 #[test]
 fn cells_are_written_byte_for_byte_as_before() {
     for (name, codec) in [

@@ -98,7 +98,8 @@ fn the_merger_hands_on_the_error_of_a_source() {
     assert_eq!(merger.fill(&mut [0; 2], None), Err("lost"));
 }
 
-/// Clickstream stands for real clicks in every benchmark, so it must not compress better than they do.
+/// Clickstream stands for real clicks in every benchmark, so it must not compress better than they
+/// do.
 #[test]
 fn clickstream_compresses_about_as_well_as_real_clicks() {
     let layout = Layout::default();

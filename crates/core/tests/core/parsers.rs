@@ -1,5 +1,5 @@
-//! Every parser of stored bytes, followed by what the product does with its result. The coverage-guided fuzzer in
-//! `fuzz/` uses this file too.
+//! Every parser of stored bytes, followed by what the product does with its result. The
+//! coverage-guided fuzzer in `fuzz/` uses this file too.
 
 use serde_json::value::RawValue;
 use skysort_core::cuts::{self, Cut, Window};
@@ -38,7 +38,8 @@ pub fn accepting(bytes: &[u8]) -> usize {
     accepted.into_iter().filter(|&accepted| accepted).count()
 }
 
-/// `bytes` with every checksum made right again, so that damage reaches the code behind the checksums.
+/// `bytes` with every checksum made right again, so that damage reaches the code behind the
+/// checksums.
 pub fn rechecksummed(bytes: &[u8]) -> Vec<u8> {
     #[derive(serde::Deserialize)]
     struct Envelope {

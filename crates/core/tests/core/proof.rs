@@ -6,7 +6,8 @@ use skysort_core::records::Totals;
 
 use crate::samples::{self, summary};
 
-/// Why the three files of the sample job are refused after `fault`, when the workers say that they `read` this.
+/// Why the three files of the sample job are refused after `fault`, when the workers say that they
+/// `read` this.
 fn refusal(read: Totals, fault: impl FnOnce(&mut Vec<Vec<u8>>)) -> String {
     let mut files: Vec<_> = samples::records().chunks(400).map(Vec::from).collect();
     fault(&mut files);

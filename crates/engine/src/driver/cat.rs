@@ -55,7 +55,8 @@ impl Client {
                 let mut chunks = read_ahead(&folder.store, layout, &files);
                 for file in &files {
                     let held = gather(&folder.store, layout, file, &mut chunks).await;
-                    // An error takes its turn too, so that all the sound files before it are written.
+                    // An error takes its turn too, so that all the sound files before it are
+                    // written.
                     let _ = checked.send(held).await;
                 }
                 Ok(())

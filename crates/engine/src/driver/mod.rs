@@ -1,8 +1,10 @@
-//! The driver. It keeps nothing of its own: all that a job is lies in the store, so any laptop can take it up.
+//! The driver. It keeps nothing of its own: all that a job is lies in the store, so any laptop can
+//! take it up.
 //!
 //! - [`input`] finds and checks what is to be sorted, and [`opening`] finds or starts its job.
 //! - [`committing`] sees that job to its end, through [`stages`] that [`run`] gives to workers.
-//! - [`output`] holds the records that decide what a job is and how it ended, and [`ending`] acts on them.
+//! - [`output`] holds the records that decide what a job is and how it ended, and [`ending`] acts
+//!   on them.
 //! - [`ledger`] keeps the bill.
 //! - [`sort`], [`generate`], [`verify`], [`cat`] and [`manage`] are the commands.
 
@@ -54,7 +56,8 @@ use crate::store::{Location, Stores};
 /// Long enough for a laptop to change networks, or for a brief outage to pass.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(300);
 
-/// The driver's reads are few and everything waits for them, so throttling does not hold them below this.
+/// The driver's reads are few and everything waits for them, so throttling does not hold them below
+/// this.
 const LEAST_READS_IN_FLIGHT: usize = 32;
 
 /// How to reach the store, and which workers to use.
@@ -78,7 +81,8 @@ pub struct Settings {
     pub reads_per_s: Option<f64>,
     /// Likewise, the writes.
     pub writes_per_s: Option<f64>,
-    /// The program that serves [`serve_stdio`](crate::worker::serve_stdio) when given the argument `worker`.
+    /// The program that serves [`serve_stdio`](crate::worker::serve_stdio) when given the argument
+    /// `worker`.
     pub program: PathBuf,
 }
 
@@ -177,7 +181,8 @@ impl Access {
 }
 
 impl Client {
-    /// A client that tells `observer` what happens, and stops with [`ErrorKind::Interrupted`] once `interrupt` is cancelled.
+    /// A client that tells `observer` what happens, and stops with [`ErrorKind::Interrupted`] once
+    /// `interrupt` is cancelled.
     pub fn new(
         settings: Settings,
         observer: impl Fn(Event) + Send + Sync + 'static,
@@ -221,7 +226,8 @@ impl Client {
         (self.observer)(Event::Notice(text));
     }
 
-    /// Every write of the driver's is atomic and can be repeated, so it may be dropped at any point.
+    /// Every write of the driver's is atomic and can be repeated, so it may be dropped at any
+    /// point.
     async fn interruptible<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.interrupt
             .run_until_cancelled(work)

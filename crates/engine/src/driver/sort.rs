@@ -176,7 +176,8 @@ impl Client {
         let output = &open.output;
         let job = open.stored.job()?;
         let ending = self.interruptible(self.work(open, request, ledger)).await;
-        // Whatever stops a job short of its outcome and its manifest leaves it to be taken up again.
+        // Whatever stops a job short of its outcome and its manifest leaves it to be taken up
+        // again.
         let Ending {
             outcome,
             manifest,

@@ -48,7 +48,8 @@ struct Scan<'a> {
 }
 
 impl Client {
-    /// Reads every record of a result on the workers, and compares with its manifest and, if given, with its `input`.
+    /// Reads every record of a result on the workers, and compares with its manifest and, if given,
+    /// with its `input`.
     pub async fn verify(&self, output: &Location, input: Option<&Inputs>) -> Result<Verified> {
         self.interruptible(async {
             let started = Instant::now();
@@ -64,7 +65,8 @@ impl Client {
                 Some(input) => {
                     let listing =
                         Listing::read(&access.stores, input, layout, Waivers::ALL).await?;
-                    // The job's list only saves listing from here, so a damaged record is no obstacle.
+                    // The job's list only saves listing from here, so a damaged record is no
+                    // obstacle.
                     let latest = output.latest().await?;
                     let pinned = latest.as_ref().and_then(|it| Some(&it.job().ok()?.files));
                     let files =
@@ -192,7 +194,8 @@ pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFil
     Ok((manifest, files))
 }
 
-/// Fails unless what was `found` in the files is what the `manifest` says, and each follows the one before.
+/// Fails unless what was `found` in the files is what the `manifest` says, and each follows the one
+/// before.
 fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<()> {
     for (file, found) in manifest.files.iter().zip(found) {
         compare(store, file, found)?;

@@ -21,7 +21,8 @@ use super::tls::Tls;
 
 /// Covers the lookup, TCP, the proxy and TLS together.
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
-/// Shared evenly by the addresses that a lookup gives, so each of three has time to send its SYN twice.
+/// Shared evenly by the addresses that a lookup gives, so each of three has time to send its SYN
+/// twice.
 const TCP_TIMEOUT: Duration = Duration::from_millis(7500);
 
 pub(super) fn tcp_connector(resolver: Resolver) -> HttpConnector<Resolver> {
@@ -32,7 +33,8 @@ pub(super) fn tcp_connector(resolver: Resolver) -> HttpConnector<Resolver> {
     tcp
 }
 
-/// Opens connections: directly for `http`, and through the proxy that the environment names, if any, for `https`.
+/// Opens connections: directly for `http`, and through the proxy that the environment names, if
+/// any, for `https`.
 #[derive(Clone, Debug)]
 pub(super) struct Connector {
     pub tcp: HttpConnector<Resolver>,
@@ -80,8 +82,8 @@ impl Service<Uri> for Connector {
     }
 }
 
-/// Linux would take megabytes of an upload that it cannot send yet. They would count against the memory of all
-/// sockets, and hide the upload's progress.
+/// Linux would take megabytes of an upload that it cannot send yet. They would count against the
+/// memory of all sockets, and hide the upload's progress.
 #[cfg(target_os = "linux")]
 fn limit_unsent_bytes(stream: &Stream) -> io::Result<()> {
     const UNSENT_BYTES: u32 = 256 << 10;

@@ -1,7 +1,8 @@
 //! Looking up hosts.
 //!
-//! A merge opens hundreds of connections in a second or two, and Lambda's resolver may answer only tens of lookups a
-//! second. So an answer is kept for a while, and connections take turns among its addresses.
+//! A merge opens hundreds of connections in a second or two, and Lambda's resolver may answer only
+//! tens of lookups a second. So an answer is kept for a while, and connections take turns among its
+//! addresses.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -16,7 +17,8 @@ use hyper_util::client::legacy::connect::dns::Name;
 use tokio::time::Instant;
 use tower_service::Service;
 
-/// As long as S3's own answers live. Each new one names other servers, which spreads the load further.
+/// As long as S3's own answers live. Each new one names other servers, which spreads the load
+/// further.
 const TIME_TO_LIVE: Duration = Duration::from_secs(5);
 /// How many addresses of each IP version a connection tries.
 const ADDRESSES_TRIED: usize = 3;
@@ -142,8 +144,8 @@ async fn look_up(host: String) -> io::Result<Vec<IpAddr>> {
     Ok(sockets.map(|socket| socket.ip()).collect())
 }
 
-/// The worker is linked statically. Its glibc would load the host's NSS modules, which were built for another glibc
-/// and can crash it. This reads `/etc/resolv.conf` and `/etc/hosts` itself.
+/// The worker is linked statically. Its glibc would load the host's NSS modules, which were built
+/// for another glibc and can crash it. This reads `/etc/resolv.conf` and `/etc/hosts` itself.
 #[cfg(target_os = "linux")]
 async fn look_up_without_libc(host: &str) -> io::Result<Vec<IpAddr>> {
     use hickory_resolver::config::LookupIpStrategy;

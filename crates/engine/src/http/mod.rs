@@ -1,6 +1,7 @@
 //! The HTTP client under every AWS client: hyper, with rustls for `https` endpoints.
 //!
-//! The SDK's own client cannot size socket buffers, and it parses the root certificates each time one is built.
+//! The SDK's own client cannot size socket buffers, and it parses the root certificates each time
+//! one is built.
 
 mod connector;
 mod dns;
@@ -138,8 +139,9 @@ impl Client {
     }
 }
 
-/// Lets requests pick their connection one at a time. Until a handshake has chosen HTTP/2, hyper opens a socket for
-/// every waiting request, and a burst of invocations would use up a laptop's descriptors.
+/// Lets requests pick their connection one at a time. Until a handshake has chosen HTTP/2, hyper
+/// opens a socket for every waiting request, and a burst of invocations would use up a laptop's
+/// descriptors.
 #[derive(Debug, Default)]
 struct Turnstile {
     queue: tokio::sync::Mutex<()>,
@@ -183,13 +185,15 @@ impl smithy::HttpConnector for Client {
     }
 }
 
-/// Whether a request that failed in transit may have reached its server. It has not if no connection could be made.
+/// Whether a request that failed in transit may have reached its server. It has not if no
+/// connection could be made.
 pub(crate) fn was_sent(error: &(dyn Error + 'static)) -> bool {
     let mut causes = std::iter::successors(Some(error), |cause| (*cause).source());
     !causes.any(|cause| cause.downcast_ref().is_some_and(legacy::Error::is_connect))
 }
 
-/// Every failure in transit is worth a retry, except a certificate that this machine will never accept.
+/// Every failure in transit is worth a retry, except a certificate that this machine will never
+/// accept.
 fn connector_error(error: legacy::Error) -> ConnectorError {
     let untrusted = std::iter::successors(error.source(), |cause| {
         match cause.downcast_ref::<std::io::Error>() {

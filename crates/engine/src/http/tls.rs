@@ -13,7 +13,8 @@ use rustls::client::{
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
 
-/// A TLS 1.3 ticket resumes one connection. rustls keeps 8 for a server, and a merge opens 64 connections at once.
+/// A TLS 1.3 ticket resumes one connection. rustls keeps 8 for a server, and a merge opens 64
+/// connections at once.
 const TICKETS_PER_SERVER: usize = 128;
 
 /// What sets one TLS configuration apart from another.
@@ -34,7 +35,8 @@ pub(super) struct NoRoots(String);
 )]
 pub(super) fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
-    // The default offers P-384 first, which took a third of the CPU time of a merge that opens hundreds of streams.
+    // The default offers P-384 first, which took a third of the CPU time of a merge that opens
+    // hundreds of streams.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     let mut provider = default_provider();
     provider.kx_groups = kx_groups;
@@ -44,7 +46,8 @@ pub(super) fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
 }
 
 impl Tls {
-    /// Built on first use and then shared by the whole process, along with its cache of TLS sessions.
+    /// Built on first use and then shared by the whole process, along with its cache of TLS
+    /// sessions.
     pub fn config(&self) -> Result<Arc<ClientConfig>, BoxError> {
         static BUILT: Mutex<BTreeMap<Tls, Arc<ClientConfig>>> = Mutex::new(BTreeMap::new());
 
@@ -94,7 +97,8 @@ struct Sessions {
 
 impl Sessions {
     fn new() -> Self {
-        // Enough for a job's input, output and 100 scratch buckets: it takes 8 of these for each server.
+        // Enough for a job's input, output and 100 scratch buckets: it takes 8 of these for each
+        // server.
         Self {
             tickets: Mutex::default(),
             rest: ClientSessionMemoryCache::new(1024),

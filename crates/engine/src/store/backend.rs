@@ -11,7 +11,8 @@ use super::object::{Composite, Condition, Crc, Head, Page, Part, Payload, Query,
 /// The end of a range that runs to the end of its object.
 pub const END: u64 = u64::MAX;
 
-/// One folder of one kind of storage. Each call is one request; [`Store`](super::Store) retries, times and counts it.
+/// One folder of one kind of storage. Each call is one request; [`Store`](super::Store) retries,
+/// times and counts it.
 #[async_trait]
 pub trait Backend: Send + Sync {
     /// Starts to read `range`, which may reach past the end, of an object that must have `etag`.
@@ -25,8 +26,8 @@ pub trait Backend: Send + Sync {
     /// Describes an object without reading it.
     async fn head(&self, name: &str) -> Result<Head, Fault>;
 
-    /// One page of the parts that follow part number `after`, of an object that must have `etag`, and whether
-    /// more follow. Storage that keeps no CRCs of parts gives none.
+    /// One page of the parts that follow part number `after`, of an object that must have `etag`,
+    /// and whether more follow. Storage that keeps no CRCs of parts gives none.
     async fn parts(
         &self,
         _name: &str,
@@ -45,30 +46,34 @@ pub trait Backend: Send + Sync {
         condition: &Condition,
     ) -> Result<String, Fault>;
 
-    /// Whether [`put`](Self::put) adds to [`Payload::progress`] as it goes, at least once a second while all is well.
+    /// Whether [`put`](Self::put) adds to [`Payload::progress`] as it goes, at least once a second
+    /// while all is well.
     fn shows_progress(&self) -> bool {
         false
     }
 
-    /// The page of the listing that `token` leads to. No name in it is after a name in a later page.
+    /// The page of the listing that `token` leads to. No name in it is after a name in a later
+    /// page.
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault>;
 
-    /// Deletes up to 1,000 objects, and returns those that it could not. One that is not there counts as deleted.
+    /// Deletes up to 1,000 objects, and returns those that it could not. One that is not there
+    /// counts as deleted.
     async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault>;
 
-    /// Whether the bucket has been seen to keep the versions of objects that are overwritten or deleted.
+    /// Whether the bucket has been seen to keep the versions of objects that are overwritten or
+    /// deleted.
     fn keeps_versions(&self) -> bool {
         false
     }
 
-    /// Makes [`keeps_versions`](Self::keeps_versions) false for good, because they cannot be deleted. Returns
-    /// whether that is news.
+    /// Makes [`keeps_versions`](Self::keeps_versions) false for good, because they cannot be
+    /// deleted. Returns whether that is news.
     fn leave_versions(&self) -> bool {
         false
     }
 
-    /// One page of the versions under `prefix` that come `after` a place, and the place where the page ends unless it
-    /// is the last.
+    /// One page of the versions under `prefix` that come `after` a place, and the place where the
+    /// page ends unless it is the last.
     async fn versions(
         &self,
         _prefix: &str,
@@ -87,12 +92,14 @@ pub trait Backend: Send + Sync {
         true
     }
 
-    /// Makes sure that the folder and the objects in it outlast a power cut, whoever wrote them and however far they got.
+    /// Makes sure that the folder and the objects in it outlast a power cut, whoever wrote them and
+    /// however far they got.
     async fn flush(&self) -> Result<(), Fault> {
         Ok(())
     }
 
-    /// Removes whatever the backend keeps beside the objects that start with `prefix`, now that they are final or gone.
+    /// Removes whatever the backend keeps beside the objects that start with `prefix`, now that
+    /// they are final or gone.
     async fn tidy(&self, _prefix: &str) -> Result<(), Fault> {
         Ok(())
     }
@@ -111,7 +118,8 @@ pub enum Fault {
     Range,
     /// The store asks for fewer requests (503).
     Throttled,
-    /// The store failed, or was not reached. It is likely to pass, and worth all of the caller's patience.
+    /// The store failed, or was not reached. It is likely to pass, and worth all of the caller's
+    /// patience.
     Transient(String),
     /// Like `Transient`, but the request was sent, so it may have been served and billed.
     Unanswered(String),
@@ -148,8 +156,8 @@ impl Download {
     }
 }
 
-/// The bytes of a download. Both calls return as soon as some have come, and return 0 at the end. A call that is
-/// dropped before it returns takes no bytes.
+/// The bytes of a download. Both calls return as soon as some have come, and return 0 at the end. A
+/// call that is dropped before it returns takes no bytes.
 #[async_trait]
 pub trait Body: Send {
     /// Moves the next bytes into `buffer`.

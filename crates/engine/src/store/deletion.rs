@@ -1,7 +1,8 @@
 //! Deleting objects.
 //!
-//! In a versioned bucket a plain delete only hides an object, and its bytes are still billed. So intermediates are
-//! deleted version by version. A result never is: its old versions are the user's safeguard.
+//! In a versioned bucket a plain delete only hides an object, and its bytes are still billed. So
+//! intermediates are deleted version by version. A result never is: its old versions are the user's
+//! safeguard.
 
 use std::collections::BTreeSet;
 use std::ptr;
@@ -15,7 +16,8 @@ use super::policy::{Backoff, Op};
 use super::stripes::Stripe;
 use super::{Fault, PAGE_KEYS, Result, Store, StoreError, Version};
 
-/// How many bulk deletes go to one bucket side by side. Each key counts against its 3,500 writes a second.
+/// How many bulk deletes go to one bucket side by side. Each key counts against its 3,500 writes a
+/// second.
 const BATCHES_AT_ONCE: usize = 4;
 
 impl Store {
@@ -49,7 +51,8 @@ impl Store {
         Ok(names.len() as u64)
     }
 
-    /// Deletes all but the newest version of each record whose name starts with `prefix`, if the bucket keeps any.
+    /// Deletes all but the newest version of each record whose name starts with `prefix`, if the
+    /// bucket keeps any.
     pub async fn delete_old_versions(&self, prefix: &str) -> Result<()> {
         let stripe = &self.stripes.home;
         if !stripe.backend.keeps_versions() {
@@ -104,7 +107,8 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes every version of the objects in `selection`. Returns false if the bucket does not allow that.
+    /// Deletes every version of the objects in `selection`. Returns false if the bucket does not
+    /// allow that.
     async fn delete_versions(&self, stripe: &Stripe, selection: Selection<'_>) -> Result<bool> {
         match self.try_delete_versions(stripe, &selection).await {
             Err(StoreError::Refused(_, cause)) => {
@@ -187,7 +191,8 @@ impl Selection<'_> {
     }
 }
 
-/// Whether the bucket keeps old versions of the names that start with `prefix`, and they are a job's own.
+/// Whether the bucket keeps old versions of the names that start with `prefix`, and they are a
+/// job's own.
 fn has_own_versions(stripe: &Stripe, prefix: &str) -> bool {
     prefix.starts_with(WORK) && stripe.backend.keeps_versions()
 }

@@ -38,7 +38,8 @@ impl Store {
         !self.url("").starts_with("s3://")
     }
 
-    /// The same folder, with the intermediates of `job` spread over the `scratch` buckets, if there are any.
+    /// The same folder, with the intermediates of `job` spread over the `scratch` buckets, if there
+    /// are any.
     #[must_use]
     pub fn with_scratch(&self, job: JobId, scratch: &Scratch) -> Self {
         let open = |bucket: String| Stripe::scratch(&self.stores, &bucket);
@@ -58,13 +59,14 @@ impl Store {
         self.stripes.of(name).url(name)
     }
 
-    /// Whether bytes that are damaged on their way from the store are noticed even without a checksum: they come
-    /// over TLS, or do not leave this machine.
+    /// Whether bytes that are damaged on their way from the store are noticed even without a
+    /// checksum: they come over TLS, or do not leave this machine.
     pub fn is_protected(&self) -> bool {
         self.stripes.home.backend.is_protected()
     }
 
-    /// Starts to read `range`, which may reach past the end, of an object that must have `etag` throughout.
+    /// Starts to read `range`, which may reach past the end, of an object that must have `etag`
+    /// throughout.
     pub async fn open(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Reader> {
         Reader::open(
             self.clone(),
@@ -75,7 +77,8 @@ impl Store {
         .await
     }
 
-    /// Reads and parses `range`. Bytes that do not parse may have been damaged on the way, so they are read again.
+    /// Reads and parses `range`. Bytes that do not parse may have been damaged on the way, so they
+    /// are read again.
     pub async fn fetch<T>(
         &self,
         name: &str,
@@ -144,7 +147,8 @@ impl Store {
         }
     }
 
-    /// Like [`write`](Self::write), for a caller that needs to know only whether the object was stored.
+    /// Like [`write`](Self::write), for a caller that needs to know only whether the object was
+    /// stored.
     pub async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<bool> {
         let written = self.write(name, payload, condition).await?;
         Ok(matches!(written, Written::Stored { .. }))

@@ -11,14 +11,16 @@ use super::policy::Op;
 use super::stripes::Stripe;
 use super::{Object, PAGE_KEYS, Page, Query, Result, Store};
 
-/// How many pages of one listing are fetched side by side. They share a link, and must each end within a time limit.
+/// How many pages of one listing are fetched side by side. They share a link, and must each end
+/// within a time limit.
 const PAGES_AT_ONCE: usize = 8;
-/// A client that keeps many reads in flight has the link for more pages too: one for each so many reads.
+/// A client that keeps many reads in flight has the link for more pages too: one for each so many
+/// reads.
 const READS_PER_PAGE: usize = 4;
 
 impl Store {
-    /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order. It does not reach
-    /// into scratch buckets.
+    /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order.
+    /// It does not reach into scratch buckets.
     pub async fn list_page(&self, query: &Query, token: Option<&str>) -> Result<Page> {
         self.page(&self.stripes.home, query, token).await
     }
@@ -51,7 +53,8 @@ impl Store {
         Ok(objects.into_iter().map(|(cell, _)| cell).collect())
     }
 
-    /// Those of `cells` that are stored, in order, with their objects. A part that has no records is stored as a blank.
+    /// Those of `cells` that are stored, in order, with their objects. A part that has no records
+    /// is stored as a blank.
     pub async fn cells(
         &self,
         job: JobId,

@@ -32,7 +32,8 @@ impl Location {
         })
     }
 
-    /// The folder of this name. A folder's text ends with a slash, so a name inside can be appended to it.
+    /// The folder of this name. A folder's text ends with a slash, so a name inside can be appended
+    /// to it.
     pub(crate) fn as_folder(&self) -> Self {
         let name = self.name();
         self.with_name(if name.is_empty() || name.ends_with('/') {
@@ -42,7 +43,8 @@ impl Location {
         })
     }
 
-    /// The folder that holds a file of this name, and the file's name in it. Nothing if only a folder can have this name.
+    /// The folder that holds a file of this name, and the file's name in it. Nothing if only a
+    /// folder can have this name.
     pub(crate) fn as_file(&self) -> Option<(Self, &str)> {
         let (folder, file) = self
             .name()
@@ -79,8 +81,8 @@ impl Location {
 }
 
 impl Location {
-    /// Parses the name of a folder that may be about to be made. It refuses names that are legal, but are almost
-    /// surely slips, and that other tools could not open afterwards.
+    /// Parses the name of a folder that may be about to be made. It refuses names that are legal,
+    /// but are almost surely slips, and that other tools could not open afterwards.
     pub fn parse_output(text: &str) -> Result<Self, String> {
         let location = text.parse()?;
         match slip(text) {
@@ -146,14 +148,16 @@ impl FromStr for Location {
     }
 }
 
-/// The URL that was probably meant by one in capitals, with Hadoop's scheme, or with a slash too few.
+/// The URL that was probably meant by one in capitals, with Hadoop's scheme, or with a slash too
+/// few.
 fn meant_url(text: &str) -> Option<String> {
     let (scheme, rest) = text.split_once(':')?;
     let is_s3 = ["s3", "s3a", "s3n"].contains(&scheme.trim().to_lowercase().as_str());
     is_s3.then(|| format!("s3://{}", rest.trim_start_matches('/')))
 }
 
-/// Like `canonicalize`, for a path whose end need not exist yet. A link to a file keeps its own name.
+/// Like `canonicalize`, for a path whose end need not exist yet. A link to a file keeps its own
+/// name.
 fn resolve(path: &Path) -> PathBuf {
     path.components()
         .fold(PathBuf::new(), |mut path, component| {

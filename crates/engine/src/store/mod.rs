@@ -1,7 +1,8 @@
-//! The store: a folder of objects, in S3 or on this machine, behind requests that are retried and counted.
+//! The store: a folder of objects, in S3 or on this machine, behind requests that are retried and
+//! counted.
 //!
-//! A [`Backend`] makes single tries. A [`Store`] puts them through the request policy, and is what the driver and the
-//! workers use.
+//! A [`Backend`] makes single tries. A [`Store`] puts them through the request policy, and is what
+//! the driver and the workers use.
 
 mod backend;
 mod deletion;
@@ -24,10 +25,11 @@ pub use object::{
 };
 pub use policy::{Notify, Traffic};
 pub use reader::Reader;
-pub use skysort_core::conduct::READS_AT_ONCE;
+pub use skysort_core::tuning::READS_AT_ONCE;
 pub use stores::Stores;
 
-/// How many times bytes that fail their checksum are read, before the damage is taken to be in the store.
+/// How many times bytes that fail their checksum are read, before the damage is taken to be in the
+/// store.
 pub const READS_OF_DAMAGE: u32 = 6;
 /// The most keys in a page of a listing, and in a bulk delete.
 const PAGE_KEYS: usize = 1000;

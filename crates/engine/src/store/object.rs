@@ -23,7 +23,8 @@ pub struct Object {
     pub crc: Option<CrcKind>,
     /// The time since it was written, by the store's own clock. S3 gives whole seconds.
     pub age: Option<Duration>,
-    /// Whether it is a local file that this user may not read. Allowing that changes its ETag, so no job may pin it.
+    /// Whether it is a local file that this user may not read. Allowing that changes its ETag, so
+    /// no job may pin it.
     pub unreadable: bool,
 }
 
@@ -57,7 +58,8 @@ pub struct Head {
     pub class: StorageClass,
     /// The store's CRC of all its bytes.
     pub crc: Option<Crc>,
-    /// Or else the store's CRC of its parts' CRCs, which [`Store::parts`](super::Store::parts) gives.
+    /// Or else the store's CRC of its parts' CRCs, which [`Store::parts`](super::Store::parts)
+    /// gives.
     pub composite: Option<Composite>,
     /// Or else whether it has a checksum that is no CRC, such as a SHA-256.
     pub other_checksum: bool,
@@ -92,7 +94,8 @@ pub struct Part {
     pub crc: Crc,
 }
 
-/// An object to store. Its bytes are held until the store has them, since any try may have to be repeated.
+/// An object to store. Its bytes are held until the store has them, since any try may have to be
+/// repeated.
 #[derive(Clone, Debug)]
 pub struct Payload {
     /// The bytes, in order.
@@ -103,7 +106,8 @@ pub struct Payload {
     pub label: Option<String>,
     /// Whether it must outlast a power cut. Only a local folder can save time when it need not.
     pub durable: bool,
-    /// Once this is cancelled, an upload that has not sent its last byte fails, and is sure never to take effect.
+    /// Once this is cancelled, an upload that has not sent its last byte fails, and is sure never
+    /// to take effect.
     pub abandon: CancellationToken,
     /// For the backend to add to as it sends the bytes. Each try is given a new one.
     pub progress: Progress,
@@ -170,8 +174,9 @@ pub enum Written {
         /// The new object's ETag.
         etag: String,
     },
-    /// An object is there, and is not as the condition demands. That can be because an earlier try took effect and
-    /// its reply was lost, so a caller that must know who won reads the object back.
+    /// An object is there, and is not as the condition demands. That can be because an earlier try
+    /// took effect and its reply was lost, so a caller that must know who won reads the object
+    /// back.
     Conflict,
     /// The condition demands an object, and there is none.
     Missing,

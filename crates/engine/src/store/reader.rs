@@ -11,13 +11,14 @@ use super::policy::{Backoff, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::error::describe;
 
-/// A new stream that is silent too more likely means a slow link than a second stall, so the limit grows fast.
+/// A new stream that is silent too more likely means a slow link than a second stall, so the limit
+/// grows fast.
 const LIMIT_GROWTH: u32 = 4;
 /// A stream may be silent this many times as long while others are receiving.
 const BUSY_LINK_FACTOR: u32 = 4;
 
-/// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets some fall silent.
-/// This reopens them.
+/// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets
+/// some fall silent. This reopens them.
 pub struct Reader {
     store: Store,
     name: String,
@@ -63,7 +64,8 @@ impl Reader {
         self.position
     }
 
-    /// The store's CRC of the object, if all of it was asked for by ETag and none has been read yet.
+    /// The store's CRC of the object, if all of it was asked for by ETag and none has been read
+    /// yet.
     pub fn crc(&self) -> Option<Crc> {
         self.download.crc
     }
@@ -151,8 +153,8 @@ impl Reader {
         }
     }
 
-    /// Waits for the present stream. After `limit` it asks for a new one, but keeps the old if that speaks first,
-    /// which teaches the client that such silences are harmless.
+    /// Waits for the present stream. After `limit` it asks for a new one, but keeps the old if that
+    /// speaks first, which teaches the client that such silences are harmless.
     async fn wait(&mut self, sink: &mut Sink<'_>, limit: Duration) -> Result<Wait> {
         let policy = self.store.policy();
         let body = &mut *self.download.body;
@@ -184,9 +186,9 @@ impl Reader {
     }
 }
 
-/// Waits for a stream's next bytes, and says how long that took, unless it has stalled. A silence of `limit` shows
-/// that, if the client's other streams are silent too. While they are not, this one may only be waiting for its share
-/// of the link, and little is lost by waiting longer.
+/// Waits for a stream's next bytes, and says how long that took, unless it has stalled. A silence
+/// of `limit` shows that, if the client's other streams are silent too. While they are not, this
+/// one may only be waiting for its share of the link, and little is lost by waiting longer.
 async fn until_stalled<T>(
     policy: &Policy,
     limit: Duration,

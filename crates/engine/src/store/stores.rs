@@ -23,7 +23,8 @@ pub struct Stores {
 }
 
 impl Stores {
-    /// For folders in S3 and on this machine. A request is given up when it has failed for as long as `patience`.
+    /// For folders in S3 and on this machine. A request is given up when it has failed for as long
+    /// as `patience`.
     pub fn connect(config: &SdkConfig, tuning: Tuning, patience: Duration, notify: Notify) -> Self {
         let service = s3::Service::new(aws::s3_client(config, tuning), aws::is_protected(config));
         Self::real(Some(service), patience, notify)
@@ -48,8 +49,8 @@ impl Stores {
         Self::with_backends(backends, patience, notify, rand::random())
     }
 
-    /// Stores over any kind of storage. `backends` is given a folder, whose text ends with a slash. With the same
-    /// `seed`, and tokio's clock paused, the same answers lead to the same requests.
+    /// Stores over any kind of storage. `backends` is given a folder, whose text ends with a slash.
+    /// With the same `seed`, and tokio's clock paused, the same answers lead to the same requests.
     pub fn with_backends(
         backends: impl Fn(&Location) -> Arc<dyn Backend> + Send + Sync + 'static,
         patience: Duration,
@@ -62,13 +63,15 @@ impl Stores {
         }
     }
 
-    /// Lets so many reads be in flight however often the store refuses them, even more than usual. A driver needs this: it is one client
-    /// among thousands, and what it reads is how it learns to slow the others.
+    /// Lets so many reads be in flight however often the store refuses them, even more than usual.
+    /// A driver needs this: it is one client among thousands, and what it reads is how it learns to
+    /// slow the others.
     pub fn keep_reads_in_flight(&self, reads: usize) {
         self.policy.keep_reads_in_flight(reads);
     }
 
-    /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no limit.
+    /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no
+    /// limit.
     pub fn pace_reads(&self, reads_per_s: f64) {
         self.policy.pacer.set_rate(reads_per_s);
     }

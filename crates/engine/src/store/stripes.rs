@@ -1,7 +1,7 @@
 //! Which bucket holds a name.
 //!
-//! Each bucket has its own rate limits. So a job may spread its intermediates over scratch buckets, by a hash of the
-//! name. They have the same names there, `_work/JOB/...`, from the bucket's root.
+//! Each bucket has its own rate limits. So a job may spread its intermediates over scratch buckets,
+//! by a hash of the name. They have the same names there, `_work/JOB/...`, from the bucket's root.
 
 use std::slice;
 use std::sync::Arc;
@@ -35,8 +35,8 @@ impl Stripe {
         }
     }
 
-    /// The answer to a read, or `if_gone` from a scratch bucket that has been deleted. Such a bucket reads as empty,
-    /// so that the jobs which used it can still be cancelled.
+    /// The answer to a read, or `if_gone` from a scratch bucket that has been deleted. Such a
+    /// bucket reads as empty, so that the jobs which used it can still be cancelled.
     pub fn read<'a, T: Send + 'a>(
         &'a self,
         read: BoxFuture<'a, Result<T, Fault>>,
@@ -67,8 +67,9 @@ pub(super) struct Stripes {
 }
 
 impl Stripes {
-    /// Those that may hold names that start with `prefix`. A prefix that is shorter than the scratch buckets' leads
-    /// only to the home folder, so that no listing or deletion reaches another job's objects.
+    /// Those that may hold names that start with `prefix`. A prefix that is shorter than the
+    /// scratch buckets' leads only to the home folder, so that no listing or deletion reaches
+    /// another job's objects.
     pub fn under(&self, prefix: &str) -> &[Stripe] {
         if !self.scratch.is_empty() && prefix.starts_with(&self.scratch_prefix) {
             &self.scratch
@@ -87,7 +88,8 @@ impl Stripes {
 
 /// Part of the stored format: a job that is resumed must find its objects.
 fn position(name: &str, stripes: usize) -> usize {
-    // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ breaks them.
+    // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ
+    // breaks them.
     let hash = crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b1);
     ((u64::from(hash) * stripes as u64) >> 32) as usize
 }

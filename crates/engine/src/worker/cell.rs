@@ -118,8 +118,9 @@ impl BlockWriter {
         Self { encoder, pool }
     }
 
-    /// Makes the object called `name`, from the records that `fill` gives until it gives none, of which none is
-    /// larger than a block or than `longest_bytes`. If it is a run, `intake` is what was read for it.
+    /// Makes the object called `name`, from the records that `fill` gives until it gives none, of
+    /// which none is larger than a block or than `longest_bytes`. If it is a run, `intake` is what
+    /// was read for it.
     ///
     /// It comes with the size of its index.
     pub fn write(

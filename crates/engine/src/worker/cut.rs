@@ -1,5 +1,5 @@
-//! The step before a merge: placing its cuts, from its sources' indexes. It runs on workers because the indexes of a
-//! large job would take a minute over a laptop's link.
+//! The step before a merge: placing its cuts, from its sources' indexes. It runs on workers because
+//! the indexes of a large job would take a minute over a laptop's link.
 
 use std::ops::Range;
 
@@ -21,7 +21,8 @@ use super::outbox::{Cell, Outbox};
 use super::store_stop;
 use crate::store::END;
 
-/// Places the cuts of some shards of `group`, once it has proved that the sources hold the group's records.
+/// Places the cuts of some shards of `group`, once it has proved that the sources hold the group's
+/// records.
 pub(super) async fn run(
     invocation: &Invocation,
     group: &Group,
@@ -115,8 +116,8 @@ async fn check_splits(
     Ok(())
 }
 
-/// The parts of the sources' digests that it takes to place cuts from rank `first` to rank `last`, and what the
-/// sources add up to.
+/// The parts of the sources' digests that it takes to place cuts from rank `first` to rank `last`,
+/// and what the sources add up to.
 async fn digests(
     invocation: &Invocation,
     group: &Group,

@@ -1,4 +1,5 @@
-//! The step after a merge: gathering its cells' indexes into one object, from which the next pass is cut.
+//! The step after a merge: gathering its cells' indexes into one object, from which the next pass
+//! is cut.
 
 use futures::try_join;
 use skysort_core::formats::frame::Framer;
@@ -10,7 +11,8 @@ use super::fetch::{self, Intermediate};
 use super::invocation::Invocation;
 use super::outbox::{Cell, Outbox};
 
-/// Makes the digest of `group`, once it has proved that the merge wrote as many records as it was given.
+/// Makes the digest of `group`, once it has proved that the merge wrote as many records as it was
+/// given.
 pub(super) async fn run(
     invocation: &Invocation,
     group: &Group,

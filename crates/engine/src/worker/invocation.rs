@@ -8,13 +8,13 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use skysort_core::budget::Budget;
-use skysort_core::conduct::{TIME_USED, renewal_pause};
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::{Series, WORK};
 use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
 use skysort_core::task::{Stop, Task};
+use skysort_core::tuning::{TIME_USED, renewal_pause};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;

@@ -1,14 +1,16 @@
 //! Large pieces of memory, and keeping them from one invocation to the next.
 //!
-//! The kernel fills every page that a process touches for the first time with zeros, and in a virtual machine the host
-//! may have to find the page too. So what a pool has touched stays with the process, for the next pool to use.
+//! The kernel fills every page that a process touches for the first time with zeros, and in a
+//! virtual machine the host may have to find the page too. So what a pool has touched stays with
+//! the process, for the next pool to use.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::BytesMut;
 
-/// An allocation this large is always mapped by itself, so only the pages that get used take memory, and all of it
-/// goes back to the system at the end. The allocator could keep a smaller one, on top of the next invocation's.
+/// An allocation this large is always mapped by itself, so only the pages that get used take
+/// memory, and all of it goes back to the system at the end. The allocator could keep a smaller
+/// one, on top of the next invocation's.
 const OWN_MAPPING_BYTES: usize = 33 << 20;
 
 static KEPT: Mutex<Kept> = Mutex::new(Kept(Vec::new()));
@@ -113,7 +115,8 @@ fn advise(memory: &mut [u8], advice: Advice) {
     let unaligned = memory.as_ptr().align_offset(page_bytes);
     if let Some(aligned) = memory.get_mut(unaligned..) {
         let bytes = aligned.len() / page_bytes * page_bytes;
-        // SAFETY: these pages lie within a slice that is ours alone. At most, the advice fills them with zeros.
+        // SAFETY: these pages lie within a slice that is ours alone. At most, the advice fills them
+        // with zeros.
         let _ = unsafe { rustix::mm::madvise(aligned.as_mut_ptr().cast(), bytes, advice) };
     }
 }

@@ -1,8 +1,9 @@
 //! The worker: one invocation does a span of cells.
 //!
-//! Three things go on at once, so that both directions of the link stay busy. Tasks on the I/O thread download into
-//! pages of a [`pool`]; other threads turn those into finished cells; and the I/O thread uploads the cells.
-//! Each waits for the others only when the pool is empty, which is also what bounds the worker's memory.
+//! Three things go on at once, so that both directions of the link stay busy. Tasks on the I/O
+//! thread download into pages of a [`pool`]; other threads turn those into finished cells; and the
+//! I/O thread uploads the cells. Each waits for the others only when the pool is empty, which is
+//! also what bounds the worker's memory.
 
 mod cell;
 mod cut;

@@ -1,4 +1,5 @@
-//! A fixed amount of memory, lent out in pages. Waiting for a page is what slows a stage that is ahead of the next.
+//! A fixed amount of memory, lent out in pages. Waiting for a page is what slows a stage that is
+//! ahead of the next.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -17,7 +18,8 @@ struct State {
     pages: usize,
     /// How many pages are not lent out.
     free: usize,
-    /// Pages that have come back. They are lent first, the latest first, so that a pool touches little memory.
+    /// Pages that have come back. They are lent first, the latest first, so that a pool touches
+    /// little memory.
     used: Vec<BytesMut>,
     untouched: BytesMut,
     /// Who waits, and for how many pages to be free.
@@ -63,7 +65,8 @@ impl Pool {
         futures::executor::block_on(self.page())
     }
 
-    /// Waits until it can take `count` pages and leave `reserve` free. Those who need fewer go first.
+    /// Waits until it can take `count` pages and leave `reserve` free. Those who need fewer go
+    /// first.
     pub fn blocking_pages(&self, count: usize, reserve: usize) -> Vec<Page> {
         let lend = |state: &mut State| (0..count).map(|_| self.lend(state)).collect();
         futures::executor::block_on(self.when_free(count + reserve, lend))

@@ -40,8 +40,9 @@ pub fn serve_lambda() -> Result<()> {
         .map_err(|error| ErrorKind::Io.error(describe(&*error)))
 }
 
-/// Serves a driver on this machine. It sends its [`aws::Settings`] and then tasks, a line each, and gets a line back
-/// for each task. The process ends with its input, so that no worker outlives the driver.
+/// Serves a driver on this machine. It sends its [`aws::Settings`] and then tasks, a line each, and
+/// gets a line back for each task. The process ends with its input, so that no worker outlives the
+/// driver.
 pub fn serve_stdio() -> Result<()> {
     let (sender, lines) = std::sync::mpsc::channel();
     std::thread::spawn(move || {

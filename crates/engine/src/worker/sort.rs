@@ -1,8 +1,8 @@
 //! The first pass: splits of the input become sorted runs.
 //!
-//! One thread sorts each chunk as it arrives, while it fits the cache. When a run's chunks are all there, another
-//! merges them, and their pages pass to the run as they empty. So a run takes only its own size in memory, and the
-//! download goes on while it is merged and compressed.
+//! One thread sorts each chunk as it arrives, while it fits the cache. When a run's chunks are all
+//! there, another merges them, and their pages pass to the run as they empty. So a run takes only
+//! its own size in memory, and the download goes on while it is merged and compressed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -166,7 +166,8 @@ impl RunMerger {
         )
     }
 
-    /// In a job of one pass, the run is the result. No index carries the input's checksum on, so it is compared here.
+    /// In a job of one pass, the run is the result. No index carries the input's checksum on, so it
+    /// is compared here.
     fn write_part(&self, number: u32, run: Run) -> Result<Cell, Stop> {
         let read = run.totals;
         let cell = write_plain(self.layout, &self.pool, number, self.merge(run)?)?;

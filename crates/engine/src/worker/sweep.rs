@@ -1,4 +1,5 @@
-//! Work that goes over data once and keeps its order: making test data, and reading records to summarize them.
+//! Work that goes over data once and keeps its order: making test data, and reading records to
+//! summarize them.
 
 mod generate;
 mod scan;

@@ -1,7 +1,8 @@
 //! A network link of limited rate, shared fairly by a client's connections.
 //!
-//! Each direction keeps a clock: the time at which everything booked so far will have passed. A connection books one
-//! quantum and waits for it before it books the next, so busy connections take turns.
+//! Each direction keeps a clock: the time at which everything booked so far will have passed. A
+//! connection books one quantum and waits for it before it books the next, so busy connections take
+//! turns.
 
 use std::{sync::Mutex, time::Duration};
 

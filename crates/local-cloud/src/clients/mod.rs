@@ -1,4 +1,5 @@
-//! A front's clients and their connections: who they are, how fast they may go, and the faults in force for them.
+//! A front's clients and their connections: who they are, how fast they may go, and the faults in
+//! force for them.
 
 mod link;
 mod path;

@@ -1,4 +1,5 @@
-//! What holds one connection back: its client's link, the rate of a single stream, and its TCP window.
+//! What holds one connection back: its client's link, the rate of a single stream, and its TCP
+//! window.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +13,8 @@ pub struct Path {
     stream_rate: f64,
     /// Zero if windows do not matter.
     round_trip: Duration,
-    /// The largest that the client has advertised. The current one also shrinks with every byte not yet read.
+    /// The largest that the client has advertised. The current one also shrinks with every byte not
+    /// yet read.
     window_bytes: Option<usize>,
     lanes: [Lane; 2],
 }

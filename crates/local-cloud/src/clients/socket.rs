@@ -1,7 +1,7 @@
 //! A TCP connection that is paced by its client's link, and closed when the client stops reading.
 //!
-//! Pacing sits below HTTP and TLS, so that a link is charged for what the socket moves, and not for what waits in a
-//! buffer above it.
+//! Pacing sits below HTTP and TLS, so that a link is charged for what the socket moves, and not for
+//! what waits in a buffer above it.
 
 use std::{
     io::{self, IoSlice},
@@ -20,7 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::{link::Direction, path::Path, window};
 
-/// What the requests on a connection share with its socket. The path is known only once a request names its client.
+/// What the requests on a connection share with its socket. The path is known only once a request
+/// names its client.
 #[derive(Default)]
 pub struct Line {
     path: OnceLock<Mutex<Path>>,
@@ -40,7 +41,8 @@ impl Line {
         }
     }
 
-    /// Puts the connection on its client's path. Returns the round trips that this request spent on opening it.
+    /// Puts the connection on its client's path. Returns the round trips that this request spent on
+    /// opening it.
     pub fn attach(&self, path: Path) -> u32 {
         let is_first = self.path.set(Mutex::new(path)).is_ok();
         if is_first { self.handshakes } else { 0 }
@@ -113,7 +115,8 @@ impl Socket {
         if sent.is_ready() {
             self.idle.0 = None;
         } else if self.line.path.get().is_some() {
-            // Only clients have links. A fellow member's stream lasts for as long as its own client's does.
+            // Only clients have links. A fellow member's stream lasts for as long as its own
+            // client's does.
             self.idle
                 .0
                 .get_or_insert_with(|| Box::pin(sleep(self.idle_timeout)));
@@ -136,7 +139,8 @@ impl AsyncRead for Socket {
         ready!(Pin::new(&mut this.stream).poll_read(cx, buffer))?;
         this.unbooked_bytes += buffer.filled().len() - before;
         if let Some(mut path) = this.line.limit() {
-            // The size of a read is known only afterwards, so it is the next read, or the reply, that waits.
+            // The size of a read is known only afterwards, so it is the next read, or the reply,
+            // that waits.
             let now = Instant::now();
             let arrival = path.book(
                 Direction::FromClient,

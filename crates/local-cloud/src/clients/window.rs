@@ -8,7 +8,8 @@ use tokio::net::TcpStream;
 pub fn advertised_bytes(stream: &TcpStream) -> Option<usize> {
     use std::os::fd::AsRawFd;
 
-    /// Where `tcpi_snd_wnd` lies in the kernel's `struct tcp_info`, which only ever grows at its end.
+    /// Where `tcpi_snd_wnd` lies in the kernel's `struct tcp_info`, which only ever grows at its
+    /// end.
     const SEND_WINDOW: std::ops::Range<usize> = 228..232;
 
     let mut info = [0_u8; SEND_WINDOW.end];

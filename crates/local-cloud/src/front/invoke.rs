@@ -1,4 +1,5 @@
-//! A Lambda request on its way to the function service and back: its credentials, and the faults of its connection.
+//! A Lambda request on its way to the function service and back: its credentials, and the faults of
+//! its connection.
 
 use std::{future::pending, sync::Arc};
 
@@ -74,8 +75,8 @@ pub async fn handle(
 
 /// Passes an invocation's reply on, unless a fault takes it.
 ///
-/// The dice are rolled once, and held against whichever shares are in force. So a fault that is switched on also
-/// strikes the invocations that are running by then.
+/// The dice are rolled once, and held against whichever shares are in force. So a fault that is
+/// switched on also strikes the invocations that are running by then.
 async fn deliver(
     reply: impl Future<Output = Result<Response<Body>, HangUp>>,
     state: &FrontState,

@@ -1,4 +1,5 @@
-//! The one endpoint: it puts each client on its link, and hands its requests to S3, Lambda or the fleet.
+//! The one endpoint: it puts each client on its link, and hands its requests to S3, Lambda or the
+//! fleet.
 
 mod invoke;
 pub mod server;

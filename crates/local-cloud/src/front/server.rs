@@ -64,7 +64,8 @@ async fn connection(
     let buffer_bytes = clients::buffer_bytes(conditions);
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    // Otherwise the kernel takes megabytes for a stream that nobody reads, and the link is charged for them.
+    // Otherwise the kernel takes megabytes for a stream that nobody reads, and the link is charged
+    // for them.
     #[cfg(target_os = "linux")]
     SockRef::from(&stream).set_tcp_notsent_lowat(buffer_bytes as u32 / 4)?;
     // Members speak plain HTTP to each other on the same port.

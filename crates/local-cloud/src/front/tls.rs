@@ -1,4 +1,5 @@
-//! A certificate authority that lasts as long as the process, and the server certificate that it signs.
+//! A certificate authority that lasts as long as the process, and the server certificate that it
+//! signs.
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -16,8 +17,9 @@ const SEAL_BYTES: usize = 32;
 
 /// Returns the server's side of TLS, and the authority's certificate in PEM for clients to trust.
 ///
-/// A client can read nothing of a record until all of it has come. So a record fits in the `turn_bytes` that a connection
-/// sends at a time, or a stream on a slow link would be silent for several turns of all the others.
+/// A client can read nothing of a record until all of it has come. So a record fits in the
+/// `turn_bytes` that a connection sends at a time, or a stream on a slow link would be silent for
+/// several turns of all the others.
 pub fn self_signed(address: IpAddr, turn_bytes: usize) -> anyhow::Result<(TlsAcceptor, String)> {
     // The default, P-384, takes a large part of a merging worker's CPU in handshakes.
     let new_key = || KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256);

@@ -1,4 +1,5 @@
-//! Whether an invocation may start: the concurrency quota, the warm workers and the scale-up rate. Reads no clock.
+//! Whether an invocation may start: the concurrency quota, the warm workers and the scale-up rate.
+//! Reads no clock.
 
 use std::time::Duration;
 
@@ -19,7 +20,8 @@ pub struct Admission<W> {
     running: usize,
     /// Oldest first.
     idle: Vec<(Instant, W)>,
-    /// Lambda refills its allowance of new workers continuously, and saves up no more than one period's worth.
+    /// Lambda refills its allowance of new workers continuously, and saves up no more than one
+    /// period's worth.
     starts_left: f64,
     starts_per_period: f64,
     refilled_at: Instant,
@@ -43,7 +45,8 @@ impl<W> Admission<W> {
         }
     }
 
-    /// Takes a slot, with the most recently used worker that `fits`, or with leave to start a new one.
+    /// Takes a slot, with the most recently used worker that `fits`, or with leave to start a new
+    /// one.
     pub fn admit(
         &mut self,
         now: Instant,

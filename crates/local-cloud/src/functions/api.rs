@@ -1,4 +1,5 @@
-//! The Lambda API as clients see it: which requests exist, their limits, and the shapes of answers and errors.
+//! The Lambda API as clients see it: which requests exist, their limits, and the shapes of answers
+//! and errors.
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode};

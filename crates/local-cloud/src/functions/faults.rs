@@ -1,8 +1,9 @@
 //! Which faults an invocation suffers, and when.
 //!
-//! Whether an invocation is hit is drawn from the seed and its number, so the share is exact. The moment should be
-//! uniform over its life, whose length nobody knows yet. So the draw is a *fraction* of that life, and [`Lengths`]
-//! guesses the life from invocations that have finished. One that replies before its moment is hit as it replies.
+//! Whether an invocation is hit is drawn from the seed and its number, so the share is exact. The
+//! moment should be uniform over its life, whose length nobody knows yet. So the draw is a
+//! *fraction* of that life, and [`Lengths`] guesses the life from invocations that have finished.
+//! One that replies before its moment is hit as it replies.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -35,7 +36,8 @@ pub struct Draw {
     pub slow: bool,
     pub other_version: bool,
     pub mass_kill: bool,
-    /// Faults that strike at a moment, each with the fraction of the invocation's life at which it does.
+    /// Faults that strike at a moment, each with the fraction of the invocation's life at which it
+    /// does.
     pub timed: Vec<(Fault, f64)>,
     /// Seeds the upload faults of a worker that starts for this invocation.
     pub rng: StdRng,
@@ -49,7 +51,8 @@ impl Draw {
         invocation: u64,
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(hash((seed, launcher, invocation)));
-        // Every option takes its numbers even at 0%, so that adding one fault does not move the others.
+        // Every option takes its numbers even at 0%, so that adding one fault does not move the
+        // others.
         let timed = [
             (Fault::InvokeTwice, conditions.invoke_twice),
             (Fault::Pause, conditions.pause),
@@ -79,7 +82,8 @@ impl Draw {
     }
 }
 
-/// What invocations that do the same sort of work have in common: the words of their payloads, numbers and ids aside.
+/// What invocations that do the same sort of work have in common: the words of their payloads,
+/// numbers and ids aside.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Kind(u64);
 
@@ -112,8 +116,8 @@ impl Lengths {
         self.longest = self.longest.max(Some(length));
     }
 
-    /// The median of the latest invocations of this kind. For a new kind it is the longest of any kind: guessing
-    /// short would strike before any work is at stake, which is the easy case.
+    /// The median of the latest invocations of this kind. For a new kind it is the longest of any
+    /// kind: guessing short would strike before any work is at stake, which is the easy case.
     pub fn guess(&self, kind: Kind) -> Option<Duration> {
         let alike = self.recent.iter().filter(|(other, _)| *other == kind);
         let mut lengths: Vec<_> = alike

@@ -38,7 +38,8 @@ impl Front {
         }
     }
 
-    /// Runs a synchronous invocation. The future must not be dropped early, or its launcher stays counted as busy.
+    /// Runs a synchronous invocation. The future must not be dropped early, or its launcher stays
+    /// counted as busy.
     pub async fn invoke(&self, invoke: Invoke) -> Answer {
         match self.route(&invoke, Trigger::Synchronous).await {
             Some(answer) if answer.status() == VANISHED => std::future::pending().await,
@@ -106,7 +107,8 @@ impl Front {
                 Err(error) if error.kind() == io::ErrorKind::NotConnected => {
                     (Outcome::Unreachable, None)
                 }
-                // It may have run, or be running still, so whether to try again is the caller's decision.
+                // It may have run, or be running still, so whether to try again is the caller's
+                // decision.
                 Err(error) => (
                     Outcome::Unreachable,
                     Some(api::service_error(&format!("Lost the launcher: {error}"))),

@@ -1,4 +1,5 @@
-//! The one function as `deploy` would make it: its name, its versions and aliases, and its configuration.
+//! The one function as `deploy` would make it: its name, its versions and aliases, and its
+//! configuration.
 
 use serde_json::{Value, json};
 use skysort_core::{cost::Architecture, platform::MemorySizes};
@@ -61,7 +62,8 @@ impl Function {
         self.conditions.functions.concurrency
     }
 
-    /// Takes the name, the ARN or the ARN's tail. A version or an alias may follow it, or come as `qualifier`.
+    /// Takes the name, the ARN or the ARN's tail. A version or an alias may follow it, or come as
+    /// `qualifier`.
     pub fn find(&self, name: &str, qualifier: Option<&str>) -> Option<Version> {
         let name = name
             .rsplit_once(":function:")

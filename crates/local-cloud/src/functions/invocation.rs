@@ -1,4 +1,5 @@
-//! The life of one invocation on its worker: hand over the event, enforce the limits, strike, collect the result.
+//! The life of one invocation on its worker: hand over the event, enforce the limits, strike,
+//! collect the result.
 
 use std::time::{Duration, SystemTime};
 

@@ -1,4 +1,5 @@
-//! This machine's workers: admits invocations, finds or starts a worker for each, and keeps survivors warm.
+//! This machine's workers: admits invocations, finds or starts a worker for each, and keeps
+//! survivors warm.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,7 +1,9 @@
-//! The function service: Lambda's Invoke API in front, worker processes under the Runtime API behind.
+//! The function service: Lambda's Invoke API in front, worker processes under the Runtime API
+//! behind.
 //!
-//! A request is parsed by `api`, taken by `front` to a `launcher` with room, and run on a `worker` by `invocation`.
-//! A request chooses only the event that a worker gets: the program is fixed at start-up.
+//! A request is parsed by `api`, taken by `front` to a `launcher` with room, and run on a `worker`
+//! by `invocation`. A request chooses only the event that a worker gets: the program is fixed at
+//! start-up.
 
 mod admission;
 mod api;

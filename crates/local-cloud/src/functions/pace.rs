@@ -1,5 +1,5 @@
-//! When a running worker is frozen: while it is paused, when it is a slow one, and when it has had its share of a
-//! processor. Reads no clock.
+//! When a running worker is frozen: while it is paused, when it is a slow one, and when it has had
+//! its share of a processor. Reads no clock.
 
 use std::time::Duration;
 
@@ -114,7 +114,8 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The processor seconds that a worker gets in ten seconds, if it keeps `threads` busy whenever it may run.
+    /// The processor seconds that a worker gets in ten seconds, if it keeps `threads` busy whenever
+    /// it may run.
     fn cpu_seconds(mut pace: Pace, start: Instant, threads: f64) -> f64 {
         let mut used = Duration::ZERO;
         let mut now = start;

@@ -1,4 +1,5 @@
-//! A worker as the operating system sees it: started, signalled, measured, and sure to die with the stand-in.
+//! A worker as the operating system sees it: started, signalled, measured, and sure to die with the
+//! stand-in.
 
 use std::ffi::OsString;
 use std::io;
@@ -15,14 +16,16 @@ const NICENESS: i32 = 10;
 const FLAGS: usize = 9;
 const USER_TIME: usize = 14;
 const SYSTEM_TIME: usize = 15;
-/// The flag of a process that has not yet replaced its parent's program: the kernel's `PF_FORKNOEXEC`.
+/// The flag of a process that has not yet replaced its parent's program: the kernel's
+/// `PF_FORKNOEXEC`.
 const BEFORE_EXEC: u64 = 0x40;
 
 /// The process group that every worker joins.
 ///
-/// Its leader is a shell that kills the group when its standard input closes. Only the stand-in holds the other end,
-/// so that happens however the stand-in ends, SIGKILL included. A parent-death signal would need code between `fork`
-/// and `exec`, and forking a process that serves gigabytes a second stalls it.
+/// Its leader is a shell that kills the group when its standard input closes. Only the stand-in
+/// holds the other end, so that happens however the stand-in ends, SIGKILL included. A parent-death
+/// signal would need code between `fork` and `exec`, and forking a process that serves gigabytes a
+/// second stalls it.
 pub struct Group {
     id: i32,
     _lifeline: ChildStdin,
@@ -30,7 +33,8 @@ pub struct Group {
 
 impl Group {
     pub fn start() -> io::Result<Self> {
-        // The kernel sends SIGHUP to an orphaned group that has frozen members; the leader must outlive it.
+        // The kernel sends SIGHUP to an orphaned group that has frozen members; the leader must
+        // outlive it.
         let mut leader = Command::new("/bin/sh")
             .args(["-c", "trap '' HUP INT TERM; read line; kill -s KILL 0"])
             .process_group(0)
@@ -87,7 +91,8 @@ impl Process {
                 },
             )?;
         }
-        // A real store has machines of its own. Here thousands of busy workers would starve it of CPU.
+        // A real store has machines of its own. Here thousands of busy workers would starve it of
+        // CPU.
         setpriority_process(pid_of(&child), getpriority_process(None)? + NICENESS)?;
         Ok(Self(child))
     }

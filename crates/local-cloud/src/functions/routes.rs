@@ -1,7 +1,8 @@
 //! Which launcher a front offers an invocation to. Reads no clock.
 //!
-//! Every launcher enforces its own even share of the quota, so the fleet's limits hold with no coordinator and under
-//! any partition. What a front knows here is only a hint that saves it from asking launchers that would refuse.
+//! Every launcher enforces its own even share of the quota, so the fleet's limits hold with no
+//! coordinator and under any partition. What a front knows here is only a hint that saves it from
+//! asking launchers that would refuse.
 
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use tokio::time::Instant;
 
 use super::admission::share_of;
 
-/// How long a launcher that refused is left alone. Without this, each retry of a throttled caller would go round
-/// the whole fleet.
+/// How long a launcher that refused is left alone. Without this, each retry of a throttled caller
+/// would go round the whole fleet.
 const AFTER_REFUSAL: Duration = Duration::from_millis(200);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
 

@@ -1,4 +1,5 @@
-//! The Lambda Runtime API: the private endpoint from which one worker takes events and to which it posts results.
+//! The Lambda Runtime API: the private endpoint from which one worker takes events and to which it
+//! posts results.
 
 use std::convert::Infallible;
 use std::io;
@@ -31,7 +32,8 @@ pub struct Event {
 pub enum Call {
     /// It is idle, and waits for an event.
     Next(oneshot::Sender<Event>),
-    /// It has a result, or with `failed` an error document. The sender says whether that request was its own.
+    /// It has a result, or with `failed` an error document. The sender says whether that request
+    /// was its own.
     Finished {
         request_id: String,
         failed: bool,

@@ -1,4 +1,5 @@
-//! One execution environment: a worker process with its own Runtime API and its own identity at the store.
+//! One execution environment: a worker process with its own Runtime API and its own identity at the
+//! store.
 
 use std::ffi::OsString;
 use std::path::Path;

@@ -8,7 +8,8 @@ use skysort_units::{parse_share, parse_time};
 
 use super::parse::from_arguments;
 
-/// The faults of the store, and of the way to the function. They can be switched while the cloud runs.
+/// The faults of the store, and of the way to the function. They can be switched while the cloud
+/// runs.
 ///
 /// Each share is a fraction from 0 to 1 of the requests that the fault can strike.
 #[derive(Args, Clone, Debug, Deserialize, Serialize)]

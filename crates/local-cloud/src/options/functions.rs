@@ -9,7 +9,8 @@ use skysort_units::{parse_share, parse_size, parse_time};
 
 use super::parse::from_arguments;
 
-/// The function's limits and faults. A share is a probability from 0 to 1, drawn for each invocation.
+/// The function's limits and faults. A share is a probability from 0 to 1, drawn for each
+/// invocation.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Function limits and faults")]
 pub struct FunctionConditions {
@@ -73,7 +74,8 @@ pub struct FunctionConditions {
     #[arg(long, value_name = "SHARE", default_value = "0%", value_parser = parse_share)]
     pub kill_mid_upload: f64,
 
-    /// Share of workers' uploads after which the worker is killed, before it hears that the write landed
+    /// Share of workers' uploads after which the worker is killed, before it hears that the write
+    /// landed
     #[arg(long, value_name = "SHARE", default_value = "0%", value_parser = parse_share)]
     pub kill_after_put: f64,
 

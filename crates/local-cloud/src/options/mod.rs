@@ -45,7 +45,8 @@ pub struct Options {
     /// Serve workers for the process that started this one, which sends orders on standard input
     #[arg(long, hide = true)]
     pub annex: bool,
-    /// File that lists the fleet, one `ADDRESS [store|launcher|both]` a line; --listen must be one of them
+    /// File that lists the fleet, one `ADDRESS [store|launcher|both]` a line; --listen must be one
+    /// of them
     #[arg(
         long,
         value_name = "FILE",

@@ -2,7 +2,8 @@
 
 use clap::{Args, Command, FromArgMatches};
 
-/// Parses a group of options on its own, so that each default is written once, in its `arg` attribute.
+/// Parses a group of options on its own, so that each default is written once, in its `arg`
+/// attribute.
 pub fn from_arguments<'a, T: Args + FromArgMatches>(
     arguments: impl IntoIterator<Item = &'a str>,
 ) -> Result<T, clap::Error> {

@@ -1,4 +1,5 @@
-//! Where a request names its bucket: in the host name, as `BUCKET.s3.localhost` or `BUCKET.localhost`, or in the path.
+//! Where a request names its bucket: in the host name, as `BUCKET.s3.localhost` or
+//! `BUCKET.localhost`, or in the path.
 
 use http::{header, request::Parts};
 use percent_encoding::percent_decode_str;
@@ -40,7 +41,8 @@ pub fn bucket_and_key(head: &Parts) -> (String, String) {
     (bucket.to_owned(), key.to_owned())
 }
 
-/// An object's name in the store. Bucket names never start with a dot, which leaves those to the store's own records.
+/// An object's name in the store. Bucket names never start with a dot, which leaves those to the
+/// store's own records.
 pub fn object_name(bucket: &str, key: &str) -> String {
     format!("{bucket}/{key}")
 }

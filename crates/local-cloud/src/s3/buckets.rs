@@ -96,7 +96,8 @@ impl Buckets {
     pub async fn configure(&self, bucket: &str, edit: impl FnOnce(&mut Settings)) -> Result<()> {
         let mut settings = self.look_up(bucket).await?;
         edit(&mut settings);
-        // An empty record lets fronts learn the defaults from the index, even while the record's shard is down.
+        // An empty record lets fronts learn the defaults from the index, even while the record's
+        // shard is down.
         let body = if settings == Settings::default() {
             Vec::new()
         } else {

@@ -49,7 +49,8 @@ pub fn fields(checksum: Option<&Checksum>) -> dto::Checksum {
     counted_fields(checksum, None)
 }
 
-/// The same, but a composite checksum ends in `-N` for its N parts. Only GetObjectAttributes leaves that out.
+/// The same, but a composite checksum ends in `-N` for its N parts. Only GetObjectAttributes leaves
+/// that out.
 pub fn counted_fields(checksum: Option<&Checksum>, parts: Option<usize>) -> dto::Checksum {
     let Some(checksum) = checksum else {
         return dto::Checksum::default();

@@ -1,4 +1,5 @@
-//! Reading and changing a bucket's settings: versioning, Requester Pays, default encryption and the policy.
+//! Reading and changing a bucket's settings: versioning, Requester Pays, default encryption and the
+//! policy.
 
 use s3s::{S3ErrorCode, dto::*};
 

@@ -16,7 +16,8 @@ pub fn is_control(bucket: &str, key: &str) -> bool {
     bucket == "local-cloud-control" && key == "faults"
 }
 
-/// Puts the fault options in `body` in force on every member. An empty body restores those of the command line.
+/// Puts the fault options in `body` in force on every member. An empty body restores those of the
+/// command line.
 pub async fn set_faults(exchange: &Exchange, body: Option<StreamingBlob>) -> Result<()> {
     exchange.note(|record| record.op = "control".to_owned());
     if exchange.client.worker.is_some() {

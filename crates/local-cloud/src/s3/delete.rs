@@ -85,7 +85,8 @@ pub async fn delete_many(
     })
 }
 
-/// Divides the keys into those that may be deleted, and those that a rate limit or a fault holds back.
+/// Divides the keys into those that may be deleted, and those that a rate limit or a fault holds
+/// back.
 async fn admit_keys(
     exchange: &Exchange,
     bucket: &str,

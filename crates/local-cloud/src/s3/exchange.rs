@@ -1,4 +1,5 @@
-//! One request on its way through the store: its admission, its latency, its faults and its line in the log.
+//! One request on its way through the store: its admission, its latency, its faults and its line in
+//! the log.
 
 use std::{
     sync::{
@@ -99,7 +100,8 @@ impl Exchange {
         edit(&mut self.record.lock().unwrap());
     }
 
-    /// The settings of a bucket whose objects the client may use. No client counts as the owner, who would always pay.
+    /// The settings of a bucket whose objects the client may use. No client counts as the owner,
+    /// who would always pay.
     pub async fn bucket(&self, bucket: &str) -> Result<Arc<Settings>> {
         let settings = self.shared.buckets.require(bucket).await?;
         if settings.requester_pays && !self.offers_to_pay {
@@ -210,7 +212,8 @@ impl Exchange {
         }
     }
 
-    /// Tells the launcher how far a watched worker's upload is. Fails if the launcher kills the worker there.
+    /// Tells the launcher how far a watched worker's upload is. Fails if the launcher kills the
+    /// worker there.
     pub async fn upload_reached(&self, moment: UploadMoment) -> Result<()> {
         if let Some(worker) = self
             .client

@@ -17,7 +17,8 @@ use crate::{
 };
 
 const MAX_PAGE_KEYS: i32 = 1000;
-/// What `encoding-type=url` escapes, less the space: S3 writes that as `+`, which clients must be ready for.
+/// What `encoding-type=url` escapes, less the space: S3 writes that as `+`, which clients must be
+/// ready for.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'-')
     .remove(b'_')

@@ -1,4 +1,5 @@
-//! Multipart uploads. An upload and its parts are records in the store, and completion copies the parts into one.
+//! Multipart uploads. An upload and its parts are records in the store, and completion copies the
+//! parts into one.
 
 use std::sync::Arc;
 

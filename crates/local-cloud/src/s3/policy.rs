@@ -1,4 +1,5 @@
-//! The part of a bucket policy that the stand-in enforces: statements that deny uploads by their encryption headers.
+//! The part of a bucket policy that the stand-in enforces: statements that deny uploads by their
+//! encryption headers.
 
 use std::collections::BTreeMap;
 
@@ -60,7 +61,8 @@ struct Statement {
 }
 
 impl Policy {
-    /// Every client may already do everything, so only `Deny` matters. One that would go unenforced is refused.
+    /// Every client may already do everything, so only `Deny` matters. One that would go unenforced
+    /// is refused.
     pub fn parse(text: String) -> Result<Self> {
         let document: Document = serde_json::from_str(&text)
             .map_err(|error| Refusal::new(S3ErrorCode::MalformedPolicy, error))?;

@@ -1,4 +1,5 @@
-//! ListObjectVersions, which merges the current objects with their noncurrent versions and delete markers.
+//! ListObjectVersions, which merges the current objects with their noncurrent versions and delete
+//! markers.
 
 use s3s::{
     S3ErrorCode,

@@ -1,4 +1,5 @@
-//! PutObject and CopyObject, and what they share with multipart uploads: how a request describes its new object.
+//! PutObject and CopyObject, and what they share with multipart uploads: how a request describes
+//! its new object.
 
 use http::HeaderMap;
 use s3s::{

@@ -156,8 +156,8 @@ impl Blobs {
     }
 }
 
-/// A durable store waits for its disk, so it does that on another thread. Any other works in the page cache, where the
-/// hand-over would cost more than the work.
+/// A durable store waits for its disk, so it does that on another thread. Any other works in the
+/// page cache, where the hand-over would cost more than the work.
 async fn access<T: Send + 'static>(
     durable: bool,
     work: impl FnOnce() -> io::Result<T> + Send + 'static,

@@ -1,7 +1,8 @@
 //! The names of some of the fleet's shards, in order, as those have reported them.
 //!
-//! The first few stores answer listings from their indexes. The names live in memory and are rebuilt from the shards
-//! after a restart. Only each shard's highest version goes to disk, to expose a shard that has lost acknowledged changes.
+//! The first few stores answer listings from their indexes. The names live in memory and are
+//! rebuilt from the shards after a restart. Only each shard's highest version goes to disk, to
+//! expose a shard that has lost acknowledged changes.
 
 use std::{
     collections::BTreeMap,
@@ -114,7 +115,8 @@ impl Index {
         })
     }
 
-    /// Asks for reports until it has them all, since an idle shard does not notice that its index has restarted.
+    /// Asks for reports until it has them all, since an idle shard does not notice that its index
+    /// has restarted.
     pub async fn gather(self: Arc<Self>, fleet: Arc<Fleet>) {
         loop {
             let silent = self.unheard(&self.state.lock().unwrap());

@@ -1,4 +1,5 @@
-//! A shard's record on disk: one JSON line for each batch of changes, folded into one line at each start.
+//! A shard's record on disk: one JSON line for each batch of changes, folded into one line at each
+//! start.
 
 use std::{
     collections::HashMap,
@@ -15,7 +16,8 @@ use crate::entry::Entry;
 
 const FILE_NAME: &str = "journal.jsonl";
 
-/// A shard's place among the stores. It decides which names the shard owns, so it must never change.
+/// A shard's place among the stores. It decides which names the shard owns, so it must never
+/// change.
 #[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
 pub struct Place {
     pub shard: usize,

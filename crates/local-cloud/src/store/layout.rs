@@ -1,4 +1,5 @@
-//! Which store's index lists which shard. Stores and their shards are numbered from 0, in the order of the fleet's list.
+//! Which store's index lists which shard. Stores and their shards are numbered from 0, in the order
+//! of the fleet's list.
 
 #[derive(Clone, Copy)]
 pub struct Layout {
@@ -24,7 +25,8 @@ impl Layout {
         (0..self.shards).filter(move |&shard| self.index_of(shard) == store)
     }
 
-    /// A shard that shares its disk with its index also reports to another store, which would notice a loss of both.
+    /// A shard that shares its disk with its index also reports to another store, which would
+    /// notice a loss of both.
     pub fn witness_of(self, shard: usize) -> Option<usize> {
         (shard < self.indexes && self.shards > 1)
             .then(|| (shard + self.indexes).min(self.shards - 1))

@@ -1,7 +1,8 @@
 //! Request rate limits for each partition, held across the whole fleet.
 //!
-//! A partition's rate is cut into equal slices, each a token bucket on another store. A request draws on one slice,
-//! picked at random. So the total holds exactly, and no process sees every request.
+//! A partition's rate is cut into equal slices, each a token bucket on another store. A request
+//! draws on one slice, picked at random. So the total holds exactly, and no process sees every
+//! request.
 
 use std::{
     collections::HashMap,
@@ -94,9 +95,9 @@ impl RateLimits {
     }
 }
 
-/// Asks one slice after another, so that a store that is down takes its slice with it, but not the requests that
-/// picked it. A late answer still counts: refusing for lateness would bring retries, and an overloaded machine would
-/// never catch up.
+/// Asks one slice after another, so that a store that is down takes its slice with it, but not the
+/// requests that picked it. A late answer still counts: refusing for lateness would bring retries,
+/// and an overloaded machine would never catch up.
 async fn first_answer<E>(
     mut untried: impl Iterator<Item: Future<Output = Result<bool, E>>>,
 ) -> Option<bool> {
@@ -133,7 +134,8 @@ impl Limiter {
         *filled = now.max(*filled);
         let admitted = *tokens >= 1.0;
         if admitted {
-            // A bulk delete may exceed the burst: it goes through, and the requests after it pay the debt.
+            // A bulk delete may exceed the burst: it goes through, and the requests after it pay
+            // the debt.
             *tokens -= charge.requests as f64;
         }
         admitted

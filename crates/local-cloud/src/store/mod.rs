@@ -1,8 +1,9 @@
-//! The store behind the S3 protocol: one flat, ordered space of names, spread over the fleet's shards.
+//! The store behind the S3 protocol: one flat, ordered space of names, spread over the fleet's
+//! shards.
 //!
-//! A name hashes to one [`Shard`], which holds its bytes and decides its conditional writes. Each shard reports its
-//! changes to its [`Index`] before it acknowledges them, so that a listing takes one call for a hundred shards or so.
-//! [`Store`] is how any process of the fleet uses them.
+//! A name hashes to one [`Shard`], which holds its bytes and decides its conditional writes. Each
+//! shard reports its changes to its [`Index`] before it acknowledges them, so that a listing takes
+//! one call for a hundred shards or so. [`Store`] is how any process of the fleet uses them.
 
 mod blobs;
 mod disk;
@@ -145,7 +146,8 @@ impl Store {
         self.blobs.read(blob, range).await
     }
 
-    /// Stores the object once `chunks` has ended well and the condition holds; otherwise nothing changes.
+    /// Stores the object once `chunks` has ended well and the condition holds; otherwise nothing
+    /// changes.
     pub async fn put(&self, put: Put, chunks: Chunks) -> Result<Summary> {
         match self.owner(&put.name) {
             owner if owner == self.fleet.me() => self.put_here(put, chunks).await,

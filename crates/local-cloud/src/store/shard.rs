@@ -1,9 +1,10 @@
 //! The authority on the names that hash to one machine.
 //!
-//! A change applies in memory at once, under one lock, which makes conditional writes atomic. It is *settled* when it
-//! is in the journal and the index has accepted it. No answer reveals a state that is not yet settled: not an
-//! acknowledgement, a 412, a read or a 404. The index remembers each shard's version, so a shard that starts on an
-//! empty or old disk is found out, never settles, and answers only 503.
+//! A change applies in memory at once, under one lock, which makes conditional writes atomic. It is
+//! *settled* when it is in the journal and the index has accepted it. No answer reveals a state
+//! that is not yet settled: not an acknowledgement, a 412, a read or a 404. The index remembers
+//! each shard's version, so a shard that starts on an empty or old disk is found out, never
+//! settles, and answers only 503.
 
 use std::{
     collections::HashMap,
@@ -101,7 +102,8 @@ impl Shard {
         Ok(entry)
     }
 
-    /// Applies each change whose condition holds, and fails if any does not. The shard takes over the blobs.
+    /// Applies each change whose condition holds, and fails if any does not. The shard takes over
+    /// the blobs.
     pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
         if let Err(refusal) = self.started().await {
             self.blobs.discard(changes.iter().filter_map(Change::blob));
@@ -141,7 +143,8 @@ impl Shard {
 
     /// Settles changes in batches, for as long as the shard lives.
     pub async fn settle(self: Arc<Self>, declare_lost: bool) {
-        // The version that the index is known to hold. After any doubt the next report is a complete one.
+        // The version that the index is known to hold. After any doubt the next report is a
+        // complete one.
         let mut reported = None;
         loop {
             let report = self.write_journal(reported).await;
@@ -177,7 +180,8 @@ impl Shard {
         }
     }
 
-    /// Puts the pending changes on disk, and returns what the index needs in order to catch up from `since`.
+    /// Puts the pending changes on disk, and returns what the index needs in order to catch up from
+    /// `since`.
     async fn write_journal(self: &Arc<Self>, since: Option<u64>) -> Report {
         let (batch, replaced, report) = {
             let mut state = self.state.lock().unwrap();

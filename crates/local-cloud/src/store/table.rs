@@ -1,4 +1,5 @@
-//! A shard's entries in memory, and the rules for changing them: conditions, versions and delete markers.
+//! A shard's entries in memory, and the rules for changing them: conditions, versions and delete
+//! markers.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -36,7 +37,8 @@ impl Table {
         self.entries.iter().map(|(name, (_, entry))| (name, entry))
     }
 
-    /// The current entry or the given version, and the table's version from which that answer holds.
+    /// The current entry or the given version, and the table's version from which that answer
+    /// holds.
     pub fn look_up(&self, name: &str, version: Option<&str>) -> (u64, Option<Entry>) {
         match self.entries.get(&self.place_of(name, version)) {
             Some((since, entry)) => (*since, Some(entry.clone())),

@@ -1,6 +1,7 @@
 //! The function service, seen through AWS's own SDK and runtime client.
 //!
-//! This program is also the function, and the stand-in that one test kills; so it has a `main` of its own.
+//! This program is also the function, and the stand-in that one test kills; so it has a `main` of
+//! its own.
 
 mod faults;
 mod harness;

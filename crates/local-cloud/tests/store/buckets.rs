@@ -1,4 +1,5 @@
-//! Storage classes, and what a bucket's settings change: versions, who pays, encryption. Also host-name addressing.
+//! Storage classes, and what a bucket's settings change: versions, who pays, encryption. Also
+//! host-name addressing.
 
 use aws_sdk_s3::types::{
     BucketVersioningStatus, Delete, ObjectIdentifier, Payer, RequestPayer,

@@ -1,4 +1,5 @@
-//! Checksums are reported as S3 reports them. The expected values are computed here, from the bytes.
+//! Checksums are reported as S3 reports them. The expected values are computed here, from the
+//! bytes.
 
 use aws_sdk_s3::{
     operation::{

@@ -1,6 +1,8 @@
-//! What skysort relies on in S3. Each case runs on one machine, on one machine over TLS, and on a fleet.
+//! What skysort relies on in S3. Each case runs on one machine, on one machine over TLS, and on a
+//! fleet.
 //!
-//! With `S3_CONFORMANCE=ENDPOINT,ACCESS_KEY,SECRET_KEY` the `one_machine` cases run against that server instead.
+//! With `S3_CONFORMANCE=ENDPOINT,ACCESS_KEY,SECRET_KEY` the `one_machine` cases run against that
+//! server instead.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +33,8 @@ fn outside_server() -> Option<Bucket> {
     ))
 }
 
-/// MinIO closes a connection on which it refused a PUT early, so the next request needs a client with none pooled.
+/// MinIO closes a connection on which it refused a PUT early, so the next request needs a client
+/// with none pooled.
 fn reconnect(bucket: &Bucket) -> Bucket {
     Bucket::new(&bucket.env, &bucket.name)
 }

@@ -71,7 +71,8 @@ impl Members {
         let arguments = format!(
             "--listen 127.0.0.1:{port} --fleet {root}/fleet --secret-file {root}/secret {common} {extra}"
         );
-        // A child that another test is spawning holds this process's sockets, closed ones too, until it execs.
+        // A child that another test is spawning holds this process's sockets, closed ones too,
+        // until it execs.
         eventually(async || TcpStream::connect(("127.0.0.1", port)).is_err()).await;
         self.clouds[member] = Some(harness::start(&self.dir(member), &arguments).await.unwrap());
     }
@@ -96,7 +97,8 @@ async fn eventually(holds: impl AsyncFn() -> bool) {
         .expect("the fleet recovers");
 }
 
-/// Reads every key, checks the bytes of those that are served, and groups the others under the one code that they get.
+/// Reads every key, checks the bytes of those that are served, and groups the others under the one
+/// code that they get.
 async fn unserved(bucket: &Bucket, keys: &[String], expected: &str) -> Vec<String> {
     let mut unserved = Vec::new();
     for (key, answer) in keys

@@ -1,4 +1,5 @@
-//! Links, latency and rate limits are never more generous than their options. A slow machine cannot fail these.
+//! Links, latency and rate limits are never more generous than their options. A slow machine cannot
+//! fail these.
 
 use std::time::{Duration, Instant};
 
@@ -97,7 +98,8 @@ async fn a_download_moves_one_window_each_round_trip() {
         .unwrap();
     let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
 
-    // The SDK cannot size its sockets, so its request is relayed through one with a window of at most 32 kB.
+    // The SDK cannot size its sockets, so its request is relayed through one with a window of at
+    // most 32 kB.
     let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut env = pass.env.clone();
     let endpoint = format!("http://{}", relay.local_addr().unwrap());

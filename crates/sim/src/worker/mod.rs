@@ -209,7 +209,8 @@ impl Worker<'_> {
         progress(time, bytes, |bytes| self.count_download(bytes)).await;
     }
 
-    /// The scheduler judges a worker by its downloads too, and the engine's `Store` does not see these.
+    /// The scheduler judges a worker by its downloads too, and the engine's `Store` does not see
+    /// these.
     fn count_download(&self, bytes: u64) {
         self.invocation.report().read_bytes += bytes;
     }

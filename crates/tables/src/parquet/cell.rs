@@ -5,9 +5,10 @@
 //! here and none can be lost.
 //!
 //! A cell is one *entry*. For a leaf inside a list it is one or more, each followed by a byte: the
-//! next one's repetition level, or 0 after the last. An entry starts with a varint. If that is below
-//! the leaf's highest definition level, it is the level of a null. Otherwise it is that level plus
-//! the size of the value, which follows. Numbers are little-endian, without their high zero bytes.
+//! next one's repetition level, or 0 after the last. An entry starts with a varint. If that is
+//! below the leaf's highest definition level, it is the level of a null. Otherwise it is that level
+//! plus the size of the value, which follows. Numbers are little-endian, without their high zero
+//! bytes.
 
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
@@ -113,8 +114,8 @@ pub(super) fn number(value: &[u8]) -> u64 {
     (value.iter().rev()).fold(0, |bits, &byte| bits << 8 | u64::from(byte))
 }
 
-/// The [`number`] in the first `size` of `bytes`. Sizes vary, so where there is a whole word to read,
-/// masking it avoids a branch that would often be mispredicted.
+/// The [`number`] in the first `size` of `bytes`. Sizes vary, so where there is a whole word to
+/// read, masking it avoids a branch that would often be mispredicted.
 #[inline(always)]
 pub(super) fn leading_number(bytes: &[u8], size: usize) -> u64 {
     match bytes.first_chunk() {

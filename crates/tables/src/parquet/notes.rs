@@ -1,8 +1,8 @@
 //! The key-value pairs of a footer that say how to understand its columns.
 //!
-//! Arrow's writers note what Parquet has no type for: time zones, durations, categories. Spark notes
-//! its own types and its calendar. Other pairs may describe one file's rows, which would be untrue
-//! of the result, so they are dropped.
+//! Arrow's writers note what Parquet has no type for: time zones, durations, categories. Spark
+//! notes its own types and its calendar. Other pairs may describe one file's rows, which would be
+//! untrue of the result, so they are dropped.
 
 use arrow_schema::{DataType, Field, FieldRef, Fields, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};

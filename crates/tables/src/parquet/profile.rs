@@ -16,7 +16,8 @@ use crate::Error;
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(super) enum Seen {
-    /// The distinct schemas of Parquet files, [as text](Schema::to_text), in the order of the input.
+    /// The distinct schemas of Parquet files, [as text](Schema::to_text), in the order of the
+    /// input.
     Schemas(Vec<String>),
     /// The fields of text records.
     Fields(Fields),

@@ -1,5 +1,6 @@
 //! The decoder and the encoder keep within the memory that they are given. What zstd's C code
-//! allocates is not counted: under 1 MiB for the encoder, and a little for each column of the decoder.
+//! allocates is not counted: under 1 MiB for the encoder, and a little for each column of the
+//! decoder.
 
 use std::io;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! Bad input gets a message with the file, the line and the cause. A failing store is not bad input.
+//! Bad input gets a message with the file, the line and the cause. A failing store is not bad
+//! input.
 
 use std::io::{self, BufReader, Read};
 

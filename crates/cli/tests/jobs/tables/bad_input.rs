@@ -9,7 +9,8 @@ use super::files::{self, compress};
 use super::rows::Shape;
 use crate::world::World;
 
-/// So many rows that the last is beyond what the driver samples, and in another split than the first.
+/// So many rows that the last is beyond what the driver samples, and in another split than the
+/// first.
 const ROWS: usize = 80_000;
 
 /// Sorts the `files`, and checks that this fails with all the `words`.
@@ -50,8 +51,8 @@ fn a_malformed_last_row() {
     }
 }
 
-/// A split that starts among the letters finds the record's end after one that starts among the digits
-/// does, so the ends of the split between them cross.
+/// A split that starts among the letters finds the record's end after one that starts among the
+/// digits does, so the ends of the split between them cross.
 #[test]
 fn a_malformed_record_whose_neighbours_disagree_on_its_end() {
     let [letters, digits] = ["b", "1"].map(|filler| filler.repeat(1_000_000));

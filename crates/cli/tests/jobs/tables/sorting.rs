@@ -1,4 +1,5 @@
-//! The result is the stable sort of the rows, under every format, list of keys, split, plan and fault.
+//! The result is the stable sort of the rows, under every format, list of keys, split, plan and
+//! fault.
 
 use proptest::collection::vec;
 use proptest::option;

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skysort_core::conduct::VANISHED;
 use skysort_core::cost::{Bill, InputReads, Usage};
 use skysort_core::formats::session::{AttemptEntry, Fate, Session};
 use skysort_core::names::DUPLICATE_SUFFIX;
 use skysort_core::report::Report;
+use skysort_core::tuning::VANISHED;
 
 use super::estimate::{Peers, pause_s, reported, silence_s};
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::conduct::{SESSION_PERIOD_S, VANISHED};
 use skysort_core::cost::{Bill, Prices};
 use skysort_core::formats::session::{AttemptEntry, Fate, Launch};
 use skysort_core::report::{Phase, Report};
 use skysort_core::scheduler::Reply;
 use skysort_core::step::Kind;
+use skysort_core::tuning::{SESSION_PERIOD_S, VANISHED};
 
 use super::account::AttemptId;
 use super::estimate::{Peers, Projection, pause_s, reported, shorten_error, silence_s};

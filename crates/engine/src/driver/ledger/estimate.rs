@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skysort_core::conduct::renewal_pause;
 use skysort_core::cost::Requests;
 use skysort_core::formats::session::{AttemptEntry, Fate};
 use skysort_core::report::{Phase, Report};
 use skysort_core::step::Kind;
 use skysort_core::task::Stop;
+use skysort_core::tuning::renewal_pause;
 
 /// Errors are kept for people to read, and a session is rewritten often.
 const LONGEST_ERROR_CHARS: usize = 400;

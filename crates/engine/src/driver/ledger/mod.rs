@@ -23,13 +23,13 @@ use attempts::{Attempts, Running};
 use estimate::Projection;
 pub(super) use history::History;
 use persistence::Persistence;
-use skysort_core::conduct::transfer_s;
 use skysort_core::cost::{Bill, Prices};
 use skysort_core::formats::session::{AttemptEntry, Hold, Launch, Limit, Limits, Reason, Session};
 use skysort_core::platform::Platform;
 use skysort_core::report::Report;
 use skysort_core::scheduler::{PassProgress, Reply, Ticket};
 use skysort_core::step::{Span, Step};
+use skysort_core::tuning::transfer_s;
 use tokio::time::Instant;
 
 use super::{Access, Check, Client, Progress};

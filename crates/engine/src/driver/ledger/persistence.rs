@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use skysort_core::conduct::SESSION_PERIOD_S;
 use skysort_core::formats::session::{JobFiles, Request};
 use skysort_core::names::Generation;
+use skysort_core::tuning::SESSION_PERIOD_S;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
-use skysort_core::conduct::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
 use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
 use skysort_core::report::Report;
 use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
+use skysort_core::tuning::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 

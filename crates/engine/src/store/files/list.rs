@@ -33,7 +33,8 @@ pub(super) fn list(root: &Path, query: &Query) -> io::Result<Page> {
     for entry in walk.into_iter().filter_entry(|entry| matches(entry.path())) {
         let (metadata, entry) = match entry.and_then(|entry| Ok((entry.metadata()?, entry))) {
             Ok(found) => found,
-            // It has gone since its folder was read, or was never there. A link that leads nowhere is still an error.
+            // It has gone since its folder was read, or was never there. A link that leads nowhere
+            // is still an error.
             Err(error) if was_absent(&error) || error.path().is_some_and(is_no_input) => continue,
             Err(error) => {
                 let cause = error
@@ -66,7 +67,8 @@ pub(super) fn list(root: &Path, query: &Query) -> io::Result<Page> {
     Ok(page)
 }
 
-/// It goes by the error and not by a second look, since another driver may have made the path meanwhile.
+/// It goes by the error and not by a second look, since another driver may have made the path
+/// meanwhile.
 fn was_absent(error: &walkdir::Error) -> bool {
     error
         .io_error()

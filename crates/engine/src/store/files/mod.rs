@@ -139,11 +139,13 @@ impl Backend for Files {
     }
 }
 
-/// Reads in place, without a thread to hand each read to: the kernel reads ahead, and the caller has nothing else to do.
+/// Reads in place, without a thread to hand each read to: the kernel reads ahead, and the caller
+/// has nothing else to do.
 struct FileBody {
     file: File,
     range: Range<u64>,
-    /// Checked again after the last read, since a file, unlike an object, can change while it is open.
+    /// Checked again after the last read, since a file, unlike an object, can change while it is
+    /// open.
     etag: Option<String>,
 }
 

@@ -35,15 +35,17 @@ pub(super) fn put(path: &Path, payload: &Payload, condition: &Condition) -> io::
         Condition::Matches(_) => replace(file, path),
         Condition::Any => file.persist(path).map_err(io::Error::from),
     };
-    // The caller relies on the object even if it was there already, and its writer may not have got this far.
+    // The caller relies on the object even if it was there already, and its writer may not have got
+    // this far.
     if payload.durable {
         File::open(folder)?.sync_all()?;
     }
     Ok(etag_of(&stored?.metadata()?))
 }
 
-/// Puts `file` in the place of `path`, unless that has been deleted. Two writers that replace one version can both
-/// succeed, which does no harm: a lease has one writer, and every repair of an object gives it the same bytes.
+/// Puts `file` in the place of `path`, unless that has been deleted. Two writers that replace one
+/// version can both succeed, which does no harm: a lease has one writer, and every repair of an
+/// object gives it the same bytes.
 fn replace(file: NamedTempFile, path: &Path) -> io::Result<File> {
     match renameat_with(CWD, file.path(), CWD, path, RenameFlags::EXCHANGE) {
         // The temporary name now leads to the old version, and is removed.
@@ -77,7 +79,8 @@ fn write_temporary(object: &Path, chunks: &[Bytes], durable: bool) -> io::Result
     Ok(file)
 }
 
-/// A file system that cannot be written, such as one that OUTPUT's is mounted on, has nothing to sync.
+/// A file system that cannot be written, such as one that OUTPUT's is mounted on, has nothing to
+/// sync.
 pub(super) fn sync_folder(folder: &File) -> io::Result<()> {
     let is_moot = |error: &io::Error| {
         matches!(

@@ -90,7 +90,8 @@ impl<'a> Backoff<'a> {
         Ok(())
     }
 
-    /// The request has been served. If the user may have heard of its trouble, the next trouble is news.
+    /// The request has been served. If the user may have heard of its trouble, the next trouble is
+    /// news.
     pub(super) fn succeed(self) {
         if self.waited >= NOTICE_AFTER {
             self.policy.notified.store(false, Relaxed);

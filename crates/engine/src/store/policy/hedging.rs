@@ -10,10 +10,12 @@ use super::{Op, lock};
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
 const EARLIEST: Duration = Duration::from_millis(200);
-/// After a few to begin with, one try in this many may be a hedge, so that a slow store does not get twice the load.
+/// After a few to begin with, one try in this many may be a hedge, so that a slow store does not
+/// get twice the load.
 const TRIES_PER_HEDGE: u64 = 20;
 const FIRST_HEDGES: u64 = 3;
-/// No hedge is made for this long after a refusal. It is twice the longest pause of a request that is being refused.
+/// No hedge is made for this long after a refusal. It is twice the longest pause of a request that
+/// is being refused.
 const QUIET_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]

@@ -19,7 +19,8 @@ pub struct Traffic {
     pub written_bytes: u64,
     /// Writes that were refused with 503. A limit on reads causes none.
     pub refused_writes: u64,
-    /// The time during which the store held up at least one request: by refusing it, failing it or falling silent.
+    /// The time during which the store held up at least one request: by refusing it, failing it or
+    /// falling silent.
     pub held_up: Duration,
 }
 
@@ -37,7 +38,8 @@ struct Counts {
     troubles: BTreeMap<u64, String>,
 }
 
-/// A try that is under way. One that is dropped unanswered is billed, since the store most likely served it.
+/// A try that is under way. One that is dropped unanswered is billed, since the store most likely
+/// served it.
 pub(super) struct Try<'a> {
     meter: &'a Meter,
     op: Option<Op>,

@@ -1,7 +1,8 @@
 //! The request policy: the one place where a single try becomes a request that can be relied on.
 //!
-//! A try is timed and counted here. [`backoff`] repeats those that fail, [`hedging`] allows a second beside a slow one,
-//! [`window`] slows reads while the store refuses them, and [`upload`] watches a write by its progress.
+//! A try is timed and counted here. [`backoff`] repeats those that fail, [`hedging`] allows a
+//! second beside a slow one, [`window`] slows reads while the store refuses them, and [`upload`]
+//! watches a write by its progress.
 
 mod backoff;
 mod hedging;
@@ -34,11 +35,12 @@ use window::{Turn, Window};
 
 use super::{Fault, Result};
 
-/// The patience, within these bounds, is the longest that a try may go without an answer. S3's slowest first bytes
-/// take about 10 s.
+/// The patience, within these bounds, is the longest that a try may go without an answer. S3's
+/// slowest first bytes take about 10 s.
 const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs(30);
-/// The shortest silence after which a download is reopened: TCP repairs a loss in 0.2 s. A merge meets its stalls one
-/// after another, so each tenth of a second here counts several times (`journal/silent-transfers.md`).
+/// The shortest silence after which a download is reopened: TCP repairs a loss in 0.2 s. A merge
+/// meets its stalls one after another, so each tenth of a second here counts several times
+/// (`journal/silent-transfers.md`).
 const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
 /// The same for an upload, a listing or a deletion, whose second try costs more.
 const ANSWER_SILENCE: Duration = Duration::from_millis(500);
@@ -68,7 +70,8 @@ pub(super) struct Policy {
     pub meter: Meter,
     pub download_silence: SilenceLimit,
     upload_silence: SilenceLimit,
-    /// Listings and deletions are answered only when all their keys have crossed the link, which may be slow.
+    /// Listings and deletions are answered only when all their keys have crossed the link, which
+    /// may be slow.
     bulk_silence: SilenceLimit,
     patience: Duration,
     notify: Notify,
@@ -119,7 +122,8 @@ impl Policy {
         self.patience.clamp(TIME_LIMIT.start, TIME_LIMIT.end)
     }
 
-    /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience lasts.
+    /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience
+    /// lasts.
     pub async fn run<'a, T>(
         &self,
         op: Op,
@@ -156,7 +160,8 @@ impl Policy {
                 let limit = self.hedging.delay() * GIVE_UP_FACTOR * (1 << failures.min(4));
                 limit.min(self.time_limit())
             }
-            // These cannot be taken up where they stopped, so on a slow link one limit would cut them off every time.
+            // These cannot be taken up where they stopped, so on a slow link one limit would cut
+            // them off every time.
             Op::List | Op::Put => self.time_limit() * (1 + failures.min(3)),
             _ => self.time_limit(),
         }
@@ -211,7 +216,8 @@ impl Policy {
         self.timed(limit, race).await
     }
 
-    /// One try, whose own time tells what is usual. The time that a hedge waited is no part of that.
+    /// One try, whose own time tells what is usual. The time that a hedge waited is no part of
+    /// that.
     async fn sampled<T>(
         &self,
         op: Op,
@@ -230,7 +236,8 @@ impl Policy {
         result
     }
 
-    /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles the request.
+    /// Makes a second try beside a slow first one. Returns its answer, if it gets one that settles
+    /// the request.
     async fn hedge<'a, T>(
         &self,
         op: Op,

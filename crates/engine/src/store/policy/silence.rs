@@ -12,13 +12,15 @@ use super::lock;
 const MARGIN: u32 = 3;
 /// How fast a long silence is forgotten.
 const HALF_LIFE: Duration = Duration::from_secs(10);
-/// A TLS connection and a request need about six turns of the runtime, and a wait must outlast them.
+/// A TLS connection and a request need about six turns of the runtime, and a wait must outlast
+/// them.
 pub(super) const TICKS: u32 = 8;
 
 /// Waits for `future`, and says about how long that took, unless it takes longer than `limit`.
 ///
-/// Only time in which the process could listen counts. The wait is a series of short sleeps, so when the thread
-/// computes, or the process or the laptop is suspended, one of them runs late and the others still follow.
+/// Only time in which the process could listen counts. The wait is a series of short sleeps, so
+/// when the thread computes, or the process or the laptop is suspended, one of them runs late and
+/// the others still follow.
 pub(in crate::store) async fn within<T>(
     limit: Duration,
     future: impl Future<Output = T>,
@@ -36,14 +38,15 @@ pub(in crate::store) async fn within<T>(
     None
 }
 
-/// Waits for `time`, with part of it still to come after a suspension. Most requests are answered before it first wakes.
+/// Waits for `time`, with part of it still to come after a suspension. Most requests are answered
+/// before it first wakes.
 pub(super) async fn listen(time: Duration) {
     sleep(time * 3 / 4).await;
     sleep(time / 4).await;
 }
 
-/// How long a transfer may be silent before a second one is started. It follows the silences that turn out to be
-/// harmless, which are long when many streams share a slow link.
+/// How long a transfer may be silent before a second one is started. It follows the silences that
+/// turn out to be harmless, which are long when many streams share a slow link.
 #[derive(Debug)]
 pub(in crate::store) struct SilenceLimit {
     shortest: Duration,

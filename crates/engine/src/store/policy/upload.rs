@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use skysort_core::conduct::UPLOADS_AT_ONCE;
+use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::{Instant, sleep};
 
 use super::silence::{TICKS, within};
@@ -12,7 +12,8 @@ use crate::store::{Backend, Condition, Fault, Payload, Progress, Result};
 
 /// About what the buffers between here and the store hold of an upload.
 const BUFFERED_BYTES: u64 = 1 << 20;
-/// Bytes whose progress cannot be seen are given time at this rate, unless the link is known to be faster.
+/// Bytes whose progress cannot be seen are given time at this rate, unless the link is known to be
+/// faster.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
 /// However little patience is left, an upload may be silent this long.
@@ -28,7 +29,8 @@ pub(in crate::store) struct Upload<'a> {
 }
 
 impl Policy {
-    /// Tries `upload` until it succeeds, fails for good, or has failed for as long as patience lasts. Returns the ETag.
+    /// Tries `upload` until it succeeds, fails for good, or has failed for as long as patience
+    /// lasts. Returns the ETag.
     pub(in crate::store) async fn upload(
         &self,
         upload: &Upload<'_>,
@@ -67,7 +69,8 @@ impl Policy {
         }
     }
 
-    /// Whether a create is sure to fail. Some stores refuse one by closing the connection while its body is being sent.
+    /// Whether a create is sure to fail. Some stores refuse one by closing the connection while its
+    /// body is being sent.
     async fn is_taken(&self, upload: &Upload<'_>) -> bool {
         if !matches!(upload.condition, Condition::Absent) {
             return false;
@@ -76,8 +79,8 @@ impl Policy {
         self.timed(self.limit(Op::Get, 0), head).await.0.is_ok()
     }
 
-    /// One try, which fails when it has been silent for `limit`. Long before that a second is started beside it, and
-    /// is dropped if the first moves again.
+    /// One try, which fails when it has been silent for `limit`. Long before that a second is
+    /// started beside it, and is dropped if the first moves again.
     async fn send_watched(
         &self,
         upload: &Upload<'_>,
@@ -108,8 +111,8 @@ impl Policy {
         }
     }
 
-    /// How long an upload that is well may seem to stand still. Its progress shows only as bytes enter buffers, and on
-    /// a slow link those take long to drain.
+    /// How long an upload that is well may seem to stand still. Its progress shows only as bytes
+    /// enter buffers, and on a slow link those take long to drain.
     fn harmless_silence(&self, payload: &Payload) -> Duration {
         let traffic = self.meter.traffic();
         let moved_bytes = traffic.read_bytes.max(traffic.written_bytes) as f64;
@@ -121,7 +124,8 @@ impl Policy {
         self.upload_silence.get() + Duration::from_secs_f64(draining)
     }
 
-    /// Further tries of an upload whose first has been silent for `silence`. It fails after `limit`, unless one is moving.
+    /// Further tries of an upload whose first has been silent for `silence`. It fails after
+    /// `limit`, unless one is moving.
     async fn send_again(
         &self,
         upload: &Upload<'_>,

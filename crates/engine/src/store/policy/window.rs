@@ -1,8 +1,9 @@
 //! A congestion window over one client's reads.
 //!
-//! Reads take turns, oldest first. Each refusal lowers by one the number that may be under way at once, and each read
-//! that is served raises it by a half, so it is steady when a third are refused. A read keeps its turn while it backs
-//! off, so a client whose reads are all refused makes only a few tries a second.
+//! Reads take turns, oldest first. Each refusal lowers by one the number that may be under way at
+//! once, and each read that is served raises it by a half, so it is steady when a third are
+//! refused. A read keeps its turn while it backs off, so a client whose reads are all refused makes
+//! only a few tries a second.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -12,10 +13,12 @@ use tokio::sync::oneshot;
 use super::lock;
 use crate::store::READS_AT_ONCE;
 
-/// Until the first refusal the window doubles each round trip, so this start costs a large merge one round trip.
+/// Until the first refusal the window doubles each round trip, so this start costs a large merge
+/// one round trip.
 const FIRST: f64 = 16.0;
-/// Refusals need not come from load, and then slowing down does not end them. This lets a client make over 20 reads a
-/// second when half are refused at random. To hold back many clients at once is the scheduler's job.
+/// Refusals need not come from load, and then slowing down does not end them. This lets a client
+/// make over 20 reads a second when half are refused at random. To hold back many clients at once
+/// is the scheduler's job.
 const SMALLEST: f64 = 4.0;
 
 #[derive(Debug)]
@@ -98,7 +101,8 @@ impl Window {
 }
 
 impl Turn<'_> {
-    /// Waits until the request may make a try. One that has tried before waits only if the window has shrunk.
+    /// Waits until the request may make a try. One that has tried before waits only if the window
+    /// has shrunk.
     pub async fn wait(&mut self) {
         let admitted = {
             let mut state = lock(&self.window.0);

@@ -9,8 +9,8 @@ use crate::store::{Composite, Crc};
 /// A reply's CRC-64/NVME, CRC-32 and CRC-32C. It has one at most.
 pub(super) type Fields<'a> = [Option<&'a str>; 3];
 
-/// The CRC of a whole object, or else the CRC of its parts' CRCs. The second kind ends with a dash and the number of
-/// parts, which is how a store that gives no `kind` shows it.
+/// The CRC of a whole object, or else the CRC of its parts' CRCs. The second kind ends with a dash
+/// and the number of parts, which is how a store that gives no `kind` shows it.
 pub(super) fn of_object(
     kind: Option<&ChecksumType>,
     fields: Fields,

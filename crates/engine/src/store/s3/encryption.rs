@@ -1,7 +1,8 @@
 //! Buckets whose policy denies a write that names no encryption.
 //!
-//! A write names none at first, and so gets the bucket's default. If it is denied, the next names that default. If
-//! that is S3's own keys, a third names KMS. So no object is ever encrypted more weakly than the default.
+//! A write names none at first, and so gets the bucket's default. If it is denied, the next names
+//! that default. If that is S3's own keys, a third names KMS. So no object is ever encrypted more
+//! weakly than the default.
 
 use aws_sdk_s3::Client;
 use aws_sdk_s3::types::ServerSideEncryption;

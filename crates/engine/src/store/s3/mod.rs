@@ -1,6 +1,7 @@
 //! A prefix in an S3 bucket.
 //!
-//! Every request says that the requester pays. Only a Requester Pays bucket heeds that, and it refuses any other.
+//! Every request says that the requester pays. Only a Requester Pays bucket heeds that, and it
+//! refuses any other.
 
 mod checksum;
 mod encryption;

@@ -12,7 +12,8 @@ use super::fault::{denied, fault, incomplete};
 use super::{LABEL, S3};
 use crate::store::{Condition, Fault, Payload, Version};
 
-/// A body is handed over in pieces of at most this size, so that its progress shows even on a slow link.
+/// A body is handed over in pieces of at most this size, so that its progress shows even on a slow
+/// link.
 const FRAME_BYTES: usize = 128 << 10;
 
 impl S3 {

@@ -1,10 +1,10 @@
 //! Storing what an invocation makes.
 
 use futures::{StreamExt, stream};
-use skysort_core::conduct::UPLOADS_AT_ONCE;
 use skysort_core::facts::SplitFacts;
 use skysort_core::names::Series;
 use skysort_core::task::Stop;
+use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 

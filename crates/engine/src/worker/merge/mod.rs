@@ -1,6 +1,7 @@
 //! The later passes: one range of every source, merged into a span of cells.
 //!
-//! The streams stay open from one cell to the next, so a span costs one request for each source, however long it is.
+//! The streams stay open from one cell to the next, so a span costs one request for each source,
+//! however long it is.
 
 mod source;
 mod spare;

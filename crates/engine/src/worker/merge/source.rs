@@ -182,8 +182,8 @@ impl Download {
         Ok(())
     }
 
-    /// Sends the next block of the object called `name`, or moves on to the next object. After an error, the stream is
-    /// closed and the range is as it was.
+    /// Sends the next block of the object called `name`, or moves on to the next object. After an
+    /// error, the stream is closed and the range is as it was.
     async fn advance(&mut self, name: &str) -> Result<(), StoreError> {
         let mut stream = match self.stream.take() {
             Some(stream) => stream,
@@ -223,7 +223,8 @@ impl Download {
         Ok(stream)
     }
 
-    /// Starts to open the next object, if the `remaining` bytes of this one will soon have been read.
+    /// Starts to open the next object, if the `remaining` bytes of this one will soon have been
+    /// read.
     fn open_ahead(&mut self, remaining: u64) {
         let next = start_of(self.range.start.object + 1);
         let age = self

@@ -36,7 +36,8 @@ use crate::store::{READS_AT_ONCE, StoreError};
 const BYTES_AT_ONCE: u64 = 24 << 20;
 /// However large the files are, this many streams may run: one for each lane, and one to follow it.
 const FEWEST_STREAMS: u64 = 2 * schedule::LANES;
-/// A local file has no wait for a first byte to cover, and memory is slow the first time it is used.
+/// A local file has no wait for a first byte to cover, and memory is slow the first time it is
+/// used.
 const LOCAL_CHUNKS_AHEAD: u64 = 5;
 
 /// The computing thread's end of a download.

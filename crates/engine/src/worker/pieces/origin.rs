@@ -58,8 +58,8 @@ impl Origin {
         self.open(piece, range).await?.read_to_end().await
     }
 
-    /// As [`read`](Self::read), for bytes that nothing else will check. The store has no checksum of
-    /// a range, but two misreads all but never agree.
+    /// As [`read`](Self::read), for bytes that nothing else will check. The store has no checksum
+    /// of a range, but two misreads all but never agree.
     pub async fn read_twice(
         &self,
         piece: &Piece,

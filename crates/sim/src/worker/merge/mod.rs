@@ -30,7 +30,8 @@ use crate::records::Flaws;
 /// Well below the period of sips, so that a stream that is drawn on in each slice needs none.
 const LONGEST_SLICE: Duration = Duration::from_millis(1500);
 
-/// What the store's side of a connection holds. Fitted to the reads of real runs on a busy stand-in.
+/// What the store's side of a connection holds. Fitted to the reads of real runs on a busy
+/// stand-in.
 const QUEUED_BYTES: u64 = 192 << 10;
 
 /// One invocation's merge.

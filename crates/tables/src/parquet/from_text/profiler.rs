@@ -86,7 +86,8 @@ impl Profiler {
             &mut self.spare_fields,
             |name, shape, written, spare| {
                 observe_value(shape, written, 0, spare);
-                // A key must read back as it was, so one that no narrower type holds is text, not JSON.
+                // A key must read back as it was, so one that no narrower type holds is text, not
+                // JSON.
                 if matches!(shape, Shape::Scalar(types) if *types & Types::TEXT == Types::NONE)
                     && is_key(name)
                 {

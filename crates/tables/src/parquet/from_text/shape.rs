@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::scalar::{Scalar, Types};
 
-/// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same line.
+/// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same
+/// line.
 pub(super) const MAX_STRUCT_FIELDS: usize = 200;
 
 /// A column with more leaves than this stays JSON.

@@ -1,5 +1,5 @@
-//! Checking the counts in a page of delta-encoded strings. The library allocates for them unchecked,
-//! and an allocation that fails ends the process.
+//! Checking the counts in a page of delta-encoded strings. The library allocates for them
+//! unchecked, and an allocation that fails ends the process.
 
 use parquet::basic::Encoding;
 

@@ -41,8 +41,8 @@ impl GroupReader<'_> {
         stored <= self.memory_bytes / 4 || at_worst <= self.memory_bytes
     }
 
-    /// How much of `chunk` a second reading asks for at once. Each column has its share of an eighth
-    /// of the memory, so all use theirs up at the same pace.
+    /// How much of `chunk` a second reading asks for at once. Each column has its share of an
+    /// eighth of the memory, so all use theirs up at the same pace.
     fn request_bytes(&self, group: &RowGroup, chunk: &Chunk) -> u64 {
         let share = (chunk.range.end - chunk.range.start) as f64
             / (group.range.end - group.range.start) as f64;
@@ -148,8 +148,8 @@ impl GroupReader<'_> {
         Ok(())
     }
 
-    /// Turns the size of the page that did not fit into the memory that would do for all of `group`,
-    /// if no column has a much larger page or dictionary.
+    /// Turns the size of the page that did not fit into the memory that would do for all of
+    /// `group`, if no column has a much larger page or dictionary.
     fn explain(&self, fault: Fault, group: &RowGroup) -> Fault {
         let Fault::Memory(what, page_bytes) = fault else {
             return fault;

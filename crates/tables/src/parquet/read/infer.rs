@@ -146,8 +146,8 @@ impl<'a> Known<'a> {
         })
     }
 
-    /// About how many bytes of rows the whole file gives. If the sample has its first row group, the
-    /// first few rows are added to `rows`.
+    /// About how many bytes of rows the whole file gives. If the sample has its first row group,
+    /// the first few rows are added to `rows`.
     fn measure(&self, keys: &[Key], rows: &mut Vec<u8>) -> Result<f64> {
         let keys = KeyColumn::all(keys, &self.schema)?;
         let (head, row_count) = (&self.sample.head, self.footer.file.num_rows() as f64);
@@ -192,8 +192,8 @@ impl<'a> Known<'a> {
         Ok(bytes as f64 / count as f64 * row_count)
     }
 
-    /// As [`measure`](Self::measure), from the footer alone. Only the plan depends on the answer, so
-    /// the statistics need not be true.
+    /// As [`measure`](Self::measure), from the footer alone. Only the plan depends on the answer,
+    /// so the statistics need not be true.
     fn estimate(&self, keys: &[KeyColumn]) -> Result<f64> {
         let tail = tail(self.sample);
         let thrift = &tail[tail.len() - footer_bytes(tail)? as usize..];

@@ -27,7 +27,8 @@ use super::profile::{Seen, add_schema};
 use super::schema::Schema;
 use crate::{Error, File, Rows};
 
-/// The most that is spent on a footer where no memory is given: what the largest worker's decoder has.
+/// The most that is spent on a footer where no memory is given: what the largest worker's decoder
+/// has.
 const MAX_FOOTER_MEMORY_BYTES: u64 = 2 << 30;
 
 /// The start of the first row group at or after `offset`, apart from the file's first, or else the

@@ -108,7 +108,8 @@ impl<'a> Pages<'a> {
     }
 
     /// The next page's size when decompressed, and as stored. The library would allocate both
-    /// without asking. They are the second and third fields of the header, in Thrift's compact form.
+    /// without asking. They are the second and third fields of the header, in Thrift's compact
+    /// form.
     fn next_sizes(&self) -> Result<Option<[u64; 2]>> {
         const NEXT_FIELD_IS_I32: u8 = 0x15;
         const THREE_FIELDS_BYTES: usize = 18;

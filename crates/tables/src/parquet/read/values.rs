@@ -1,7 +1,7 @@
 //! The values of one page, as the entries of cells.
 //!
-//! Nearly all pages are plain or refer to a dictionary, and those are copied straight from the page.
-//! The library decodes the rest.
+//! Nearly all pages are plain or refer to a dictionary, and those are copied straight from the
+//! page. The library decodes the rest.
 
 use std::sync::Arc;
 

@@ -216,7 +216,8 @@ impl Chunk {
     }
 }
 
-/// A chunk's pages, which the library reads once from the start. Joining them would hold them twice.
+/// A chunk's pages, which the library reads once from the start. Joining them would hold them
+/// twice.
 #[derive(Clone)]
 struct Joined(VecDeque<Bytes>);
 

@@ -1,8 +1,8 @@
 //! Turning rows into a Parquet file.
 //!
-//! Rows gather in a small batch, which is dealt out column by column to pages. A full page is encoded
-//! and compressed at once, so a row group is held only in its stored size. The library writes the
-//! headers, the indexes and the footer.
+//! Rows gather in a small batch, which is dealt out column by column to pages. A full page is
+//! encoded and compressed at once, so a row group is held only in its stored size. The library
+//! writes the headers, the indexes and the footer.
 
 mod chunk;
 mod codec;

@@ -1,8 +1,8 @@
 //! Where the library writes the file, which lets one thing in its footer be changed.
 //!
-//! The library gives floats and INT96 column orders that were added to the format lately, and has no
-//! setting for it. Readers that do not know an order ignore the column's statistics, as pyarrow does,
-//! so every column is given the original order instead.
+//! The library gives floats and INT96 column orders that were added to the format lately, and has
+//! no setting for it. Readers that do not know an order ignore the column's statistics, as pyarrow
+//! does, so every column is given the original order instead.
 
 use std::io::{self, Write};
 

@@ -1,5 +1,5 @@
-//! The bytes of one range of one object, some of which may be read ahead of need: in sips, so that the store does
-//! not close the connection, and in stripes, where one connection is too slow.
+//! The bytes of one range of one object, some of which may be read ahead of need: in sips, so that
+//! the store does not close the connection, and in stripes, where one connection is too slow.
 
 #[cfg(test)]
 mod tests;
@@ -15,7 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::spare::{Spare, SparePage};
 use crate::store::{Reader, Store, StoreError};
 
-/// In the order of the object, its bytes lie in the backlog, then in the reader, then in the stripes.
+/// In the order of the object, its bytes lie in the backlog, then in the reader, then in the
+/// stripes.
 pub(super) struct Stream {
     store: Store,
     name: String,
@@ -33,8 +34,8 @@ pub(super) struct Stream {
     stripes: VecDeque<Stripe>,
     /// What `fetched` was when the store was last sure to see the reader move.
     moved_at: u64,
-    /// When the next sip is due. After one has been missed the store may have closed the reader, and another sip
-    /// would only open it again too early.
+    /// When the next sip is due. After one has been missed the store may have closed the reader,
+    /// and another sip would only open it again too early.
     sip_due: Option<Instant>,
 }
 
@@ -114,7 +115,8 @@ impl Stream {
         Ok(event.await)
     }
 
-    /// Starts to fetch stripes of about `stripe_bytes`, on every lane that is free, as far as there is memory.
+    /// Starts to fetch stripes of about `stripe_bytes`, on every lane that is free, as far as there
+    /// is memory.
     pub fn stripe(&mut self, stripe_bytes: u64) {
         // Until it comes to the first stripe, the reader is one of the lanes.
         while self.stripes.len() + usize::from(self.reader.is_some()) < LANES as usize {

@@ -67,8 +67,8 @@ impl Backend for Impatient {
     }
 }
 
-/// Reads an object in four parts with a `pause` before each, and returns how many requests that took. It is
-/// striped while its position is in `stripes`.
+/// Reads an object in four parts with a `pause` before each, and returns how many requests that
+/// took. It is striped while its position is in `stripes`.
 async fn requests(pause: Duration, spare_bytes: u64, stripes: Range<u64>) -> u64 {
     let patience = Duration::from_secs(60);
     let stores = Stores::with_backends(|_| Arc::new(Impatient), patience, Box::new(drop), 0);

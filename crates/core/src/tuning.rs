@@ -1,11 +1,12 @@
-//! How workers and the driver treat the store. The engine acts on these numbers, and the simulator models them.
+//! Limits and periods that the driver, the workers and the simulator must agree on.
 
 use std::time::Duration;
 
 use crate::platform::Platform;
 use crate::step::{Span, Step};
 
-/// How many of a client's reads wait for their first byte at once. More would only queue, and take descriptors.
+/// How many of a client's reads wait for their first byte at once. More would only queue, and take
+/// descriptors.
 pub const READS_AT_ONCE: usize = 64;
 /// More than one, so that the wait for an acknowledgement does not leave the link idle.
 pub const UPLOADS_AT_ONCE: usize = 3;
@@ -19,7 +20,8 @@ pub const LEASE_PERIOD: (Duration, Duration) =
 /// A frozen worker cannot be told from one that has vanished, so a silent one holds its slot for
 /// this long.
 pub const VANISHED: Duration = Duration::from_secs(60);
-/// How often the driver saves its session, and so how much of its cost a dead one can fail to count.
+/// How often the driver saves its session, and so how much of its cost a dead one can fail to
+/// count.
 pub const SESSION_PERIOD_S: f64 = 2.0;
 
 /// How long a worker's link needs for `span`.
