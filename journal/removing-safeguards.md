@@ -1,7 +1,41 @@
 # Removing each safeguard
 
-**Problem.** A check that cannot fail proves nothing. So each safeguard was taken out of the real program in turn, to see
-which checks go red. The simulator does the same to its own model of the driver and workers, on every run of its tests.
+**Problem.** A check that cannot fail proves nothing. At 11ae44f the simulator had its own copy of the driver, so removing a
+safeguard from the product could not turn a fault history red. Now the histories run the shipped driver.
+
+## Against the fault histories
+
+**Method.** A build of a083744 with a switch at each safeguard in `core` and `engine`, never committed. For each switch, the 2,000
+histories that CI runs. With no switch on, all pass.
+
+| removed | how | histories that fail | chief failures |
+| --- | --- | --- | --- |
+| create-if-absent | `Store::write` drops the condition | 391 | a committed file is written over; a job ends twice |
+| the same, for cells only | likewise, for `_work/` and parts | 94 | a committed file is written over |
+| for the job record only | likewise | 154 | objects are left behind; the job never finishes |
+| for the outcome only | likewise | 132 | a job ends twice; a committed part is missing; two jobs commit |
+| only the race for the outcome | look, then write with no condition | 66 | the same |
+| If-Match on input | `Store::get` drops the ETag | 65 | **a committed part holds wrong records** |
+| the final proof | `Expected::prove` ignores the totals | 26 | **a committed part holds wrong records** |
+| the last look for missing parts | the tally trusts a receipt | 51 | **a committed part is missing** |
+| the input's CRCs, before a stage | `Evidence::verdict` suspects nobody | 60 | the proof fails a job that should have been repaired |
+| the CRC of small records | `unseal` passes any | 2 | a job fails for good on a flipped bit |
+| holding a silent worker's slot | it is freed at once | 59 | more workers run than were allowed |
+| create-if-absent for stages | the condition is dropped | 0 | |
+| making a run twice before replacing it | no rehearsal | 0 | |
+| only a replacer clears a damaged cell | any report does | 0 | |
+
+The last three are not guarded by CI's histories. Our reading: racing drivers make the same stage from the same facts, and the cut's
+check of each split against its stage repairs what the other two let through, unless the late write comes after the cut.
+
+Block checksums and the cut's own proof are in the computing part of a worker, which the simulator models, so this table cannot
+speak for them. The next one does.
+
+CI keeps one standing test of the histories' checks: on a store that ignores `If-None-Match`, or `If-Match`, a history must fail.
+
+## Against real processes
+
+This was done on the design before stages, and has not been repeated.
 
 **Method.** A scratch copy of 8629b75 with a switch at each safeguard, never committed. For each switch, one run of the Rust
 tests of `core` (29) and `jobs` (50), and of `python3 -m checks --quick` (32 trials). With no switch on, all passed.

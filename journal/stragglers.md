@@ -2,9 +2,11 @@
 
 Figures are simulated unless marked. "Small" is 10 GB on 32 workers at 10 MiB/s, with 5% of invocations killed and 5% slow.
 
+The first sections are of 11ae44f, whose workers sent no heartbeats. [The last](#with-workers-records) is of the present scheduler.
+
 ## The problem
 
-Workers send no heartbeats, so the scheduler lists a span's cells when it should have stored one, and when it should have
+The scheduler listed a span's cells when a worker should have stored one, and when it should have
 ended. It must tell a slow worker from a wrong guess of the link, and from a store that is slow for everyone. A needless
 copy holds a slot for two cells' time. Each rule below answers a failure that a trace showed.
 
@@ -59,3 +61,23 @@ their requests are, it makes no twins and waits 4 s longer.
 These are simulated, and the times are medians of 9 seeds with faults. Counting every reply took a merger's own burst of
 openings for a storm, and so slowed the repair of real faults. The choice still has a price: the worst of ten seeds at
 1 TB went from 71 to 90 s.
+
+## With workers' records
+
+Since 4d11253 a worker reports its progress, so audits by listing are gone, and with them the ranges of speeds and the count of late
+workers. A worker is compared with the median of its peers. These rules were corrected after that:
+
+| what went wrong | rule | effect |
+| --- | --- | --- |
+| The link was 150 times slower than guessed, and 20 of 99 healthy sorters were replaced in the first second (measured). | Nobody is slow beside a guess. The tolerance had been 24 times. | |
+| A record that was written as the sources opened showed 15 MB in no time. The peers' speed became infinite, and 10 GB took 86 to 89 s (measured). | The opening counts towards a worker's time. | 73 s |
+| At 128 KiB/s, 247 mergers were replaced as silent (measured). | The wait for a record follows how late others' have been. | |
+| With 85% of writes refused, a grace of 6 s was too short. | The grace is the time in which 999 of 1,000 writes get through. | 238 replacements to 16 |
+| Limits doubled with every try. After a slow worker, a killed one and another slow one, the limit was 6.4 times, and a fourth at five times was left alone. | The limit on slowness doubles only for slowness. | it had cost one seed of 10 TB 45 s |
+| An owner yielded, its backup became the owner and got a backup, and so on for 10 s. | A backup is not promoted when its owner yields. | |
+| Workers with two cells each left half the slots idle, since no fewer than two cells were stolen. | One is enough, if it gains 2 s. | one job of the sweep, 1.65 to 1.36 of its limit |
+| `verify` took a scan of one large file for a vanished worker, and gave up (measured). | Without records, a reply counts until the function's timeout. | |
+
+**What remains.** If the link is far slower than the planner assumed, each sorter has one cell of a minute or more. A kill late in that
+cell doubles the first pass, and there is nothing to steal. This is the commonest cause among the sweep's late jobs that were looked at.
+The cure is smaller runs, which needs the link to be measured before the plan is made.
