@@ -74,6 +74,8 @@ pub struct Context {
     pub waivers: Waivers,
     /// The memory that the worker may use.
     pub memory_bytes: u64,
+    /// How long a worker may run, if that is limited.
+    pub timeout: Option<Duration>,
     /// How long to keep trying a store that fails.
     pub patience_s: f64,
 }

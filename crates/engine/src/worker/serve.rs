@@ -23,6 +23,9 @@ use crate::error::{ErrorKind, Result, describe};
 use crate::http::Tuning;
 use crate::store::{Location, READS_AT_ONCE, Stores};
 
+/// Lambda gives a process this long to start.
+const LONGEST_START: Duration = Duration::from_secs(10);
+
 /// Serves Lambda's invocations until the process is ended.
 pub fn serve_lambda() -> Result<()> {
     let worker = Worker::default();
@@ -88,10 +91,19 @@ struct Worker {
 
 impl Worker {
     async fn handle(&self, payload: &str, time_left: Duration) -> Report {
-        let started = Instant::now();
+        let received = Instant::now();
         let cpu_before = cpu_time();
         let mut report = match self.prepare(payload).await {
-            Ok(invocation) => invocation.started_at(started).run(time_left, produce).await,
+            Ok(invocation) => {
+                // The deadline tells when the platform began to count, unless the function's
+                // timeout has been lowered since the driver asked for it.
+                let timeout = invocation.task.context.timeout.unwrap_or_default();
+                let waited =
+                    Some(timeout.saturating_sub(time_left)).filter(|&it| it < LONGEST_START);
+                let started = waited.and_then(|waited| received.checked_sub(waited));
+                let invocation = invocation.started_at(started.unwrap_or(received));
+                invocation.run(time_left, produce).await
+            }
             Err(error) => Report {
                 stop: Some(Stop::Retry(error)),
                 ..Report::default()

@@ -68,6 +68,7 @@ impl<'a> EventLoop<'a> {
             generation: run.generation,
             layout: run.layout,
             table: run.table,
+            timeout: Duration::try_from_secs_f64(fleet.platform.timeout_s).ok(),
             waivers: run.waivers,
             memory_bytes: run.memory_bytes,
             patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),
