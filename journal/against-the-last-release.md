@@ -29,8 +29,8 @@ The runs at 0031823 came after those of 11ae44f, and not alternately. The 100 MB
 
 **A speed of infinity** (fixed in 4737a45). A merger of 256 sources downloads 20 MB while it opens them. Its first record showed those
 bytes and no working time, so its peers' median speed became enormous. Healthy workers looked overdue, and the merge took 135 invocations
-for 32 spans. It did not show at 2 or 3 GB, nor in the simulator, which gave 69.6 s: its model downloaded nothing until every
-source was open.
+for 32 spans. It did not show at 2 or 3 GB, nor in the simulator, which gave 69.6 s: its workers' records did not yet
+count downloads.
 
 **Cells that were sized for a fast link** (fixed in a580784). Once cost weighed more, the last pass had 448 cells and not 1,536. Nothing
 overlaps the first cell's download, which at 10 MiB/s took 2.1 s. Here the simulator agreed with the real run, at 101.2 s against 100.7. It gives
