@@ -25,7 +25,7 @@ TEXTS = """
 @pytest.fixture(scope="module")
 def page(tmp_path_factory):
     page = tmp_path_factory.mktemp("report") / "report.html"
-    job = ["--size", "2TB", "--workers", "2000", "--kill", "1%", "--slow", "1%"]
+    job = ["--size", "2TB", "--input-file-size", "2GB", "--workers", "2000", "--kill", "1%", "--slow", "1%"]
     env = {"AWS_EC2_METADATA_DISABLED": "true"}
     subprocess.run([os.environ["SKYSORT"], "simulate", *job, "--report", page], env=env, check=True)
     return page
