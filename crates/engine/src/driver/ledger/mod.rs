@@ -283,8 +283,11 @@ impl Ledger {
             return Ok(());
         };
         let others_pending: f64 = self.others.iter().map(|it| it.pending_dollars).sum();
-        let committed = self.bill().dollars() + self.attempts.pending_dollars() + others_pending;
-        if committed + self.attempts.expected_dollars(next) <= limit.dollars {
+        let pending = self.attempts.pending_dollars() + others_pending;
+        let committed = self.bill().dollars() + pending;
+        // What is still to be spent is only a forecast, and workers cannot be called back.
+        let reserve = (pending + self.attempts.expected_dollars(next)) * FORECAST_MARGIN;
+        if self.bill().dollars() + reserve <= limit.dollars {
             return Ok(());
         }
         tracing::warn!(
@@ -295,7 +298,7 @@ impl Ledger {
         let enough = committed.max(limit.dollars) + limit.forecast_dollars * FORECAST_MARGIN;
         Err(ErrorKind::CostLimit
             .error(format!(
-                "the job was stopped at a cost of ${committed:.4}, because more work would pass its limit of ${}",
+                "the job was stopped at a cost of ${committed:.4}, because more work could pass its limit of ${}",
                 limit.dollars
             ))
             .with_remedy(Remedy::CostLimit(enough)))
