@@ -22,3 +22,68 @@ They took about twice the simulated time, or more, for three reasons:
 - At 300 it was not. Streams that had been opened ahead and left unread stood still for 13 to 28 s when their turn came.
   Loopback had hidden that; see [stalled streams](stand-in-stalled-streams.md).
 - At 1,000, the store that held the fleet's one listing index was full; see [several indexes](stand-in-several-indexes.md).
+
+## Sixteen machines and small files
+
+3 GB in files of 6 MB, at 3 MiB/s, otherwise as above. The links need 89.4 s for the sort and 59.6 s for `verify`. The goal was 1.25
+times that for both. Each row is one measured run, and was verified.
+
+| commit | sort | over its floor | `verify` | over its floor |
+| --- | --- | --- | --- | --- |
+| a760d92 | 126.9 s | 1.42 | 62.4 s | 1.04 |
+| 5b0ffe6 | 101.0 s (simulated: 104.9) | 1.13 | 61.6 s | 1.03 |
+
+The first run showed that the stalled streams were gone, and brought a new fault: in the middle pass, sips from the waiting streams
+took the link from the one that the merge needed. See [idle streams](idle-streams.md). After the second, the one machine that we
+looked at had counted no `TCPRcvQDrop`; in a later run, 99 machines counted 22 between them.
+
+## The ladder again
+
+[The manual](../docs/scale.md#across-machines) has the figures. The goals were 1.25 times the simulated seconds at every size, and at
+1 TB a throughput for each machine of 75% of that on 16. The first was met on 16, 100 and 300 machines (1.00, 1.08 and 1.05), where
+throughput for each machine fell to 90%. **Both were missed on 1,000.**
+
+We chose 4 MiB/s because a core was full at 10, and 1 TB at 3 would have held 1,000 machines for too long. The input was made with
+links of 12 MiB/s and no faults, and the fleet restarted for the sort. The three smaller fleets ran side by side on separate machines.
+
+**The simulator found the first fault before any machine did.** At these slow links, mergers inside the hot key looked slow and
+were replaced, and so were their copies. The model's reports counted no downloads, so sips looked like idleness. And in the product
+too, the link first fills the sockets of sources that are not being read, which the worker cannot see. Simulated, one seed:
+
+| seconds; invocations repeated | 100 GB | 300 GB | 1 TB |
+| --- | --- | --- | --- |
+| at 2d4dffc | 421; 356 | 461; 1,829 | 608; 4,223 |
+| the model counts downloads | 412; 51 | 437; 347 | 551; 1,006 |
+| and the scheduler allows for the sockets | 412; 44 | 437; 217 | 546; 823 |
+
+With both as a patch on 2d4dffc, 100 machines took 409 s. The run in the manual, a few commits later, took 441 s. We do not know
+whether the code or the machines made the difference. In the first of the two, `gen` took 203 s for a floor of 119: a slow worker had
+made its whole span in memory, so it looked finished.
+
+### 1 TB on 1,000 machines
+
+One run, at 1955584. Five simulated seeds take 500 to 527 s, with 1.2 million reads. Making the input took 79 s. The rest is from the
+driver's log and progress lines, because the members' logs were not gathered.
+
+| seconds | what happened |
+| --- | --- |
+| to 160 | The first pass reached 97%, at 6.7 GB/s of the links' 8.4. The median machine was 87% busy, against 50% on 300. |
+| to 337 | The middle pass reached 92%. For part of the time the store's 5,500 reads a second were the limit. |
+| to 478 | Its last 8%, on ever fewer workers. About 130 overdue workers were copied, and one upload had failed for 80 s. |
+| to 505 | The cuts of the last pass. |
+| from about 570 | One machine stopped answering, and about 90 s later another. |
+| 705 | The last pass was at 99%. |
+| 825 | Still at 99%. We stopped it, since the machines' time had run out. Nothing was committed or verified. |
+
+Workers gave up on 190 objects. Of those, 169 hash to the two dead machines and 21 to nine others. A fleet keeps one copy of each
+object, and a result file's name fixes its store, so no retry could have finished the job. Why the two stopped is not known. The first
+did not answer a command either, so we could not see whether the stand-in had brought it down.
+
+Without that loss the job would still have missed: it was already at 1.34 times the simulated seconds when the last pass reached 95%.
+Our reading is that the machines were the limit. On one of them, sampled for 4 s, the two workers used 8% of the core, the stand-in 21%,
+the tunnels 18%, and the host withheld 19%. It held 4,150 connections. With every merger reading
+from hundreds of stores, a few overloaded ones hold up most mergers. Three of the eight indexes were at 100% in the one reading that we
+took, but so were plain stores, so this run does not show whether the indexes are a limit.
+
+What to try next: links of 2 to 3 MiB/s or two cores a machine, and a second copy of each object, so that a run of this length survives
+the loss of a machine.

@@ -27,4 +27,5 @@ Measured once on 64 members of one busy machine, in milliseconds of CPU. The new
 | eight indexes | 15 | 1,249 | 644 |
 
 The price is that each index returns a whole page for every listing, and that listings need all the indexes to be up. The
-default of 128 stores for each keeps smaller fleets as they were. It has not run across machines.
+default of 128 stores for each keeps smaller fleets as they were. On 300 machines, with three indexes, their machines were 51 to 63% busy
+and the median one 50%. The run on [1,000](across-machines.md#1-tb-on-1000-machines) did not settle whether eight are enough.

@@ -40,5 +40,5 @@ drained, and the member's resident size did not grow. It costs a sixth to a thir
 
 ## What is not known
 
-The fix has not run across machines. A worker's own fixed buffer can stall in the same way, but the table suggests that this
+With the fix, [runs across machines](across-machines.md) read at most 1.02 times their bytes. A worker's own fixed buffer can stall in the same way, but the table suggests that this
 is rare at its size; the worker reopens a silent body whatever the cause.

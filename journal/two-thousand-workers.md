@@ -1,6 +1,6 @@
 # What broke with 2,000 live workers
 
-All runs are `benches/two_thousand.py` on one 32-core machine that other work kept at or near full load, so the job often got
+The first runs are `benches/two_thousand.py` on one 32-core machine that other work kept at or near full load, so the job often got
 only 6 to 10 cores. That made it a test of overload as much as of scale.
 
 | product at | what happened | cause | what changed |
@@ -11,7 +11,7 @@ only 6 to 10 cores. That made it a test of overload as much as of scale.
 | 5fa1ce3 | 589 s, verified; 1.03 million requests served and 0.62 million refused | the last 2% took 165 s: a result file was a worker's whole share | the planner now picks small cells here |
 | c411f8a | 571 s, verified; 0.92 million served and 1.24 million refused | | |
 | 62abe9a | **failed** with all 37,240 result files stored at 344 s | listings, below | 1c44d92 |
-| 1c44d92 | both runs verified; [their figures](../docs/scale.md#2000-workers) | | |
+| 1c44d92 | two runs verified, in 306 and 303 s (simulated: 272); 0.73 million served in each, and 0.62 and 0.80 million refused (simulated: 0.06) | | |
 
 **False 503s.** The first guess was the rate limit, but only a sixteenth of it was being served, and no 503 came sooner than
 2.0 s. That was the time limit on a front's call to the rate limiter, whose expiry counted as a refusal. The workers' retries then
@@ -19,12 +19,43 @@ kept the calls late. A late answer now counts, and workers run at a lower priori
 
 **Handshakes.** A merging worker opens a hundred connections or more. P-384 arithmetic was about a third of the CPU samples in the
 workers and a quarter in the store: the stand-in's certificate used that curve, and rustls offered it first. Connections timed
-out, and 957 merge invocations gave up. The certificate is now P-256, and the benchmark keeps TLS for the driver only, where
-the limit of 128 streams needs it. **2,000 workers on TLS have therefore never finished a job**; that run was not repeated.
+out, and 957 merge invocations gave up. The certificate is now P-256, and the later runs of this table kept TLS for the driver only.
 
 **Listings.** The last step before the commit lists the result. It fetched all 38 pages side by side, which at 128 KiB/s takes
 longer than the 30 s that a request may take, so all pages timed out together on every try. The job ended with an explicit
 error. The simulator predicted success in 363 s. Pages are now fetched eight at a time, and a page that timed out is given longer on its next try.
 
-**More than one machine.** Three requests for machines, one for 2 and two for 16, brought none. No rung of 16 to 1,000 machines
-was run, so throughput for each machine is unknown. Fleets of 16 to 300 processes on one machine were run in their place.
+## Every worker on TLS
+
+The goals were at most a million requests, 503s included, and a simulator within 15% of the seconds and a factor of two of the 503s.
+
+**Records that took seconds.** A rehearsal on 100 workers and 500 MB read nearly twice its bytes. The first guess was the kernel
+dropping packets behind small buffers, but it had counted none. A trace of one merger showed the cause. With 54 streams sharing
+128 KiB/s, a TLS record of 16 KiB takes up to 7 s to arrive, and none of it can be read before. So each opening timed out after 2 s,
+and live streams were reopened as stalled. Measured once each, on a busy machine; the simulator gives 176 s and 31,000 reads:
+
+| | seconds | reads | bytes read, over passes × input |
+| --- | --- | --- | --- |
+| plain HTTP | 190 | 34,000 | 1.11 |
+| TLS | 249 | 82,000 | 1.88 |
+| TLS, with records that fit one turn on the link (5f98262) | 209 | 39,000 | 1.19 |
+
+This changed the stand-in and not the worker. The benchmark's link is 600 times slower than Lambda's, where 800 streams would each
+get a full record in 0.17 s. A worker that counted bytes below TLS would not need it; that was not built.
+
+**The whole job**, on an otherwise idle machine with 32 cores, one run each:
+
+| commit | outcome | requests sent | 503s | merge invocations |
+| --- | --- | --- | --- | --- |
+| ef85bf7 | stopped at 750 s, with 99% of the last pass stored | 2.1 million | 273,000 | 14,400 |
+ROW2000
+
+In the first, the scheduler replaced 1,984 workers as slow and 897 as silent, and copied 1,274 as overdue. The processors were full
+whenever a thousand mergers opened their streams. The middle pass was nearly done at 200 s but ended at 567: late groups came one at a
+time, each spread over hundreds of idle workers that all opened every source. Two faults of the scheduler were fixed afterwards.
+Peers' speeds left out their openings (4737a45). And a run on 400 workers showed that a record which is late behind a full link was
+taken for silence, after which the doubled limits hid a slow worker for 92 s.
+
+**A worker that was never out of memory.** In that run of 400, on an overloaded machine, one new worker was ended with a peak of 95 MB
+before it had used any processor time. Our reading is that the peak was the stand-in's own: `spawn` can return just before the child
+lets go of its parent's memory. Readings now wait for the kernel's flag that says the child has done so (4550440). We did not reproduce it.
