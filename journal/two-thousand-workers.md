@@ -48,13 +48,20 @@ get a full record in 0.17 s. A worker that counted bytes below TLS would not nee
 | commit | outcome | requests sent | 503s | merge invocations |
 | --- | --- | --- | --- | --- |
 | ef85bf7 | stopped at 750 s, with 99% of the last pass stored | 2.1 million | 273,000 | 14,400 |
-ROW2000
+| ed519da | committed in 501 s; [its figures](../docs/scale.md#2000-workers-on-one-machine) | 0.80 million | 81 | 4,700 |
 
 In the first, the scheduler replaced 1,984 workers as slow and 897 as silent, and copied 1,274 as overdue. The processors were full
 whenever a thousand mergers opened their streams. The middle pass was nearly done at 200 s but ended at 567: late groups came one at a
 time, each spread over hundreds of idle workers that all opened every source. Two faults of the scheduler were fixed afterwards.
 Peers' speeds left out their openings (4737a45). And a run on 400 workers showed that a record which is late behind a full link was
 taken for silence, after which the doubled limits hid a slow worker for 92 s.
+
+The second run met the request budget and **missed both goals for the simulator**: it took 1.47 times the simulated median, and had a
+thousandth of the 503s. Reads stayed under 3,000 a second, and the middle pass had at most about 1,100 workers running once the first
+had ended. Our reading is that admission's window, not the store, set the pace: on these links a real merger takes longer to open its
+streams than the model's. That was not tested. We ended the benchmark at its time limit, after `verify` and before it printed, so the
+figures are from the logs, and the simulations were run apart. `verify` had reached 100% and the script had gone on, which it does only
+after a success.
 
 **A worker that was never out of memory.** In that run of 400, on an overloaded machine, one new worker was ended with a peak of 95 MB
 before it had used any processor time. Our reading is that the peak was the stand-in's own: `spawn` can return just before the child
