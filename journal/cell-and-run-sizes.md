@@ -1,8 +1,8 @@
 # Cell and run sizes
 
 All figures are simulated, with 1% of invocations killed and 1% slow unless it says otherwise. Sizes are numbers in a plan,
-so both sides of this trade-off run on one commit: `skysort simulate --plan JSON` follows an edited plan. The sweeps below
-were made at ac19171 by overriding the planner's constants, and are means of 5 seeds.
+so both sides of this trade-off run on one commit. The first sweeps were made at ac19171, when every worker had 2 GiB, by
+overriding the planner's constants. They are means of 5 seeds.
 
 ## Runs
 
@@ -43,11 +43,18 @@ the size and the other with the number, so the best size goes as the square root
 A fixed floor of 6 MiB was a mistake. On a link of 512 KiB/s it left one cell a worker and no overlap, and a real run went
 from 102 to 186 s. The floor now scales with the link, and a worker has at least four cells.
 
-## The planner's choice
+## With workers of several sizes
 
-Plans were first ranked by time, taking the cheapest within 2% of the fastest. For 10 TB that gave up about 10 s to save 10
-to 30 cents. They are now ranked by seconds times dollars to the power 0.05.
+A run's size is now mostly a matter of money, since it sets the sorter's memory: see [the planner](planner.md). With scratch
+buckets, reads are cheap, and runs of 250 to 300 MB do best.
 
-The choice is within 5% of the best forced plan at every size in the docs. With medians of 9 seeds, 10 GB came out at
-1.13 times the best. Such short jobs vary by 20% with the seed, so the table uses 41, which gives 1.05. The forecast
-is too low for them (8 s against 11), because it underrates the time to notice a fault.
+The two kinds of cell have different fees (dfcc905). A merged cell costs two reads. A file of the result costs the commit about
+60 µs, or 0.3 ms where the laptop checks the files itself. At 10 TB both are now held to about 140 MB by workers of 512 MiB.
+On mergers of 640 MiB, merged cells of 142 MB in place of 219 took 1.5 s longer, and files of 106 MB in place of 154 made no
+difference.
+
+The search may also enlarge the files for the commit's sake. At 10 GB, 1,600 files took 1.0 s to commit and 550 took 0.5 s. At
+first it could go up to 38 MB. On real workers at 10 MiB/s that gave files of 22 MB, each 2 s of the link, and the job was
+1.5 s slower. The limit is now 9 MB (a580784).
+
+How plans are ranked, and how the forecast was fitted, is in [the planner](planner.md).

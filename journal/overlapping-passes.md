@@ -1,7 +1,9 @@
 # Overlapping the passes
 
 All figures are simulated: 10 TB on a cold bucket, with 1% of invocations killed and 1% slow unless it says otherwise.
-They are means of 5 or 10 seeds with faults, and one seed without.
+They are means of 5 or 10 seeds with faults, and one seed without. This page is of the first scheduler, in which every
+worker had 2 GiB. Its stagger is still in use. [The planner](planner.md) has later attempts to better it, and the pacing that
+the sections on warm buckets and shared quotas describe has given way to [congestion control](../docs/scheduling.md).
 
 ## The problem
 
@@ -59,6 +61,11 @@ to do with sharing moved the worst seed to 950.2, 948 and 943 s, so the goal of 
 alone need 764 s.
 
 A single job beside a heavy reader that is not on its quota has only the weaker signal of late merges to slow it down.
+
+## Stages did not bring the barrier back
+
+Merges are now decided as the job runs, but [one batch at a time](stage-records.md), so a batch is still merged while others
+are sorted. Only the last pass waits for everything before it.
 
 ## Why not 200 s
 

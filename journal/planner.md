@@ -11,7 +11,41 @@ not compress. Three passes need 191 s on the links, so 85 s went elsewhere.
 
 ## The levers, one at a time
 
-LEVERS
+These are means of 2 seeds at e00130b. In each table only the named choice differs, with the sizes that follow from it.
+
+**Each pass's memory.** The link is the same at any size, so a merger needs only enough processor and room for two cells.
+A sorter's memory sets the size of its runs, and so both fan-ins.
+
+| sort, merge, merge (MiB) | runs | seconds | dollars |
+| --- | --- | --- | --- |
+| 2,048, 2,048, 2,048 | 11,880 | 266 | 15.54 |
+| 2,048, 640, 512 | 11,880 | 263 | 9.12 |
+| **1,536, 512, 512** | 15,840 | 264 | 7.51 |
+| 1,024, 512, 512 | 25,740 | 280 | 6.26 |
+| 512, 512, 512 | 49,500 | 325 | 5.36 |
+
+It costs elsewhere: a pass of a new size finds no warm workers, and beyond the first 1,000 it gets 100 a second. One
+bucket's reads are slower than that. With scratch buckets it is about 2.5 s for each change of size.
+
+**The codec**, for clicks. Random records are not compressed, and pay only for the sample.
+
+| codec | workers (MiB) | seconds | dollars |
+| --- | --- | --- | --- |
+| none | 1,536, 512, 512 | 264 | 7.51 |
+| LZ4 | 1,536, 1,280, 512 | 236 | 7.47 |
+| **zstd** | 1,536, 2,048, 512 | 227 | 7.78 |
+| zstd, larger runs | 2,048, 2,048, 512 | 226 | 9.14 |
+| zstd, four passes | 1,024, 2,048, 2,048, 512 | 229 | 8.39 |
+
+Only the middle pass gains, since the first must download plain records and the last must upload them. It is then bound by
+its processor, at 25 s, which is too short to hide its openings. With the earlier costs of zstd, 1.8 and 0.6 s a GB, four
+passes won, at about 220 s for $7.55. Those had been measured on a faster processor than Lambda is likely to have, and were
+replaced by 3.5 and 0.8 s.
+
+**Scratch buckets.** Eight of them alone, with the same plan, took 264 s to 233 s at the same price. A plan made for them has
+smaller sorters and wider merges: 231 s for $5.54, with 1.4 million reads in place of 0.9.
+
+**arm64** alone takes $7.51 to $6.30. The simulator gives it the same processor, which nobody has measured.
 
 ## The ends of passes
 
@@ -80,4 +114,13 @@ times slower now counts, by a power of 0.1. Over 60 jobs of the sweep, the worst
 
 ## Where the time still goes
 
-STILL
+- **Clicks on one bucket** take 227 s where the links and the processor need 155. Both merges wait for the bucket's reads.
+- **1 TB** makes 210,000 reads, which is 38 s of the bucket, and none can be made before the first runs exist at 12 s. Forty
+  random plans gave 62 s at best, and most gave 65 to 70. With eight buckets it is under 50 s.
+- **100 GB** is a sort of 5 s and two merges of 4.5 s, each paced by its openings. The other 7 s are the laptop's round trips,
+  cuts and digests, the commit, and a repair at the end of each pass.
+- **10 GB** is two passes: 0.4 s to start, 2.6 s to sort, 0.7 s for the stage and the cuts, 3.3 s to merge and 0.7 s to commit.
+  A slow worker in the merge adds 1 to 2 s, since it takes a second to notice.
+
+Two designs would remove reads, and neither was built. Mergers could store their spans' indexes together, which would save the
+digests' read of every cell: about 5 s at 10 TB. And sorters that hold their chunks compressed would make [larger runs](codecs.md).
