@@ -90,6 +90,10 @@ staggering the sort otherwise lost more to second spans than it gained, each of 
 Not built: spans that take one split from each of several batches, so that batches complete in waves. On paper that ends the
 shortage. But every batch would then have some 200 workers, and so nearly always a fault.
 
+One more fault of the scheduler showed with scratch buckets. When a new size of worker scaled up, Lambda's refusals passed for
+other jobs on the quota, and spans were cut for fewer slots. Telling the two apart (aee54a2) gained 0.2 to 2.3 s on each of six
+seeds, but nothing on the worst of ten.
+
 ## The forecast
 
 The first model weighed cost by a power of 0.1 and took 0.8 processor seconds to move a GB. It chose workers of 1 GiB and
@@ -114,7 +118,19 @@ times slower now counts, by a power of 0.1. Over 60 jobs of the sweep, the worst
 
 ## Where the time still goes
 
+The aims that were missed, as the worst of 10 seeds (3 for four jobs):
+
+| job | aim | reached |
+| --- | --- | --- |
+| 10 TB of clicks | 220 s | 234 s, and usually 227 |
+| the same with 8 scratch buckets | 190 s | 196 s, and usually 190 |
+| 1 TB | 55 s | 65 s |
+| 100 GB | 17 s | 23 s |
+| 10 GB | 7 s | 11 s, and usually 8.8 |
+| four 10 TB jobs at once | 900 s | 930 s |
+
 - **Clicks on one bucket** take 227 s where the links and the processor need 155. Both merges wait for the bucket's reads.
+- **Four jobs** reach their last barriers at about the same time, and a quarter to a half of the slots idle for 100 s.
 - **1 TB** makes 210,000 reads, which is 38 s of the bucket, and none can be made before the first runs exist at 12 s. Forty
   random plans gave 62 s at best, and most gave 65 to 70. With eight buckets it is under 50 s.
 - **100 GB** is a sort of 5 s and two merges of 4.5 s, each paced by its openings. The other 7 s are the laptop's round trips,
