@@ -75,3 +75,22 @@ share itself and 1.067 with its square.
 At a tenth of the rate that a small job uses, there are still two to three refusals for each read served. The first pass starts
 before anyone knows the rate, and a worker keeps at least four reads in flight ([one client's window](read-window.md)).
 
+## The outcome
+
+At d42d35d, the worst of ten seeds of 10 TB:
+
+| | 11ae44f | aim | now |
+| --- | --- | --- | --- |
+| calm | 271 s | no slower | 267 s |
+| 4,000 reads a second | 395 s | 330 s | 301 s |
+| 2,500 | fails | 450 s | 375 s |
+| 1,000 | fails | 900 s | 709 s |
+| a million files | 1,873 s | 450 s | 430 s |
+| `--latency 100ms` | 350 s | 1.15 × calm | 1.07 |
+| `--idle-timeout 5s --keys few` | 404 s | 1.15 × calm | 1.00 |
+| `--vanish 1%`; `--pause 1%` | 331 s; 313 s | 1.12 × calm | 1.07; 1.06 |
+| 100 TB on a shared link, one seed | no answer | 1.25 × its floor | 1.08 |
+
+The sweep's aim, that no job is late, was missed. At c6bf885 all 500 jobs finished and 27 were late, the worst by 65%. At d42d35d only
+seeds 0 to 99 and 350 to 499 were run to the end: 4 of those 250 were late, by at most 5%. An unfinished run of seeds 100 to 199 showed
+4 more, by at most 9%.
