@@ -41,8 +41,20 @@ once, the running ones take none of it, and the last four got 15, 14, 15 and 12 
 running spans' share took the simulated job from 98.0 to 96.1 s. But 10 TB went from 265, 264, 266, 266 and 266 s to 315, 268, 267, 269 and 272, so
 the change was not committed. The 315 was a separate fault, in how long a slow copy was tolerated.
 
+## After the first two fixes
+
+1f058d3, with seeds 811 to 813 on the same kind of machine, an hour after the runs of 11ae44f above:
+
+| | seconds | against 11ae44f |
+| --- | --- | --- |
+| three passes | 98.0, 97.8, 98.8 | +2.5%, −0.7%, −0.5% |
+| clicks | 74.3, 75.6, 76.1 | 0.831, 0.846 and 0.851 of the floor of three plain passes |
+| two passes, without faults and with | 70.7, 78.8 | +1.5%, −5.2% |
+| local files | 3.2, 3.3, 3.4 | within its range |
+| 100 MB | 2.3, 1.7 | still slower |
+
 ## Open
 
-A hot key took 99 to 117 s on a loaded machine, where 11ae44f had taken 99.7 on a quiet one. The slow workers were those whose range was
-that one key, so that they read one source at a time. Each has a socket buffer of 16 KiB at 128 MiB of memory, which makes one
-connection's rate depend on how soon both ends are scheduled. That is a guess at the cause. At 2 GB the two builds were within 4%.
+A hot key took 99 to 117 s on a loaded machine, and 98.0 s on a quiet one. In the one slow run that was traced, the late workers had neighbouring
+ranges, probably those of that key, where they read one source at a time. Each has a socket buffer of 16 KiB at 128 MiB of memory, which makes one
+connection's rate depend on how soon both ends are scheduled. That is a guess at the cause.
