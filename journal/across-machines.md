@@ -62,7 +62,7 @@ made its whole span in memory, so it looked finished.
 
 ### 1 TB on 1,000 machines
 
-One run, at 1955584. Five simulated seeds take 500 to 527 s, with 1.2 million reads. Making the input took 79 s. The rest is from the
+One run, at 429349f. Five simulated seeds take 500 to 527 s, with 1.2 million reads. Making the input took 79 s. The rest is from the
 driver's log and progress lines, because the members' logs were not gathered.
 
 | seconds | what happened |
