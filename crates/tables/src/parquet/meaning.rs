@@ -116,8 +116,9 @@ pub(super) fn sign_extended(bits: u64, bytes: usize) -> i64 {
     (bits << unused) as i64 >> unused
 }
 
-/// The nanoseconds since 1970 of an INT96 `value`.
-pub(super) fn int96_nanos(value: &[u8]) -> i128 {
+/// The nanoseconds since 1970 of an INT96 `value`: the nanoseconds into a day, and then the day's
+/// Julian number.
+pub(crate) fn int96_nanos(value: &[u8]) -> i128 {
     let (nanos, day) = value.split_first_chunk().expect("an INT96 has 12 bytes");
     let day = i32::from_le_bytes(day.try_into().expect("an INT96 has 12 bytes"));
     (i128::from(day) - EPOCH_DAY) * DAY_NANOS + i128::from(i64::from_le_bytes(*nanos))

@@ -8,6 +8,8 @@ use arrow_schema::{ArrowError, DataType, FieldRef, TimeUnit};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use skysort_core::table::{Key, KeyType, key};
 
+use crate::parquet::int96_nanos;
+
 /// The field id that marks 12 bytes as an INT96. Real ones are not negative.
 pub(super) const INT96_ID: i32 = -96;
 
@@ -90,14 +92,6 @@ fn is_int96(field: &FieldRef) -> bool {
         DataType::Struct(entry) => entry.last().is_some_and(is_int96),
         _ => field.metadata().get(PARQUET_FIELD_ID_META_KEY) == Some(&INT96_ID.to_string()),
     }
-}
-
-/// An INT96 is the nanoseconds into a day, and then the day's Julian number.
-fn int96_nanos(value: &[u8]) -> i128 {
-    const EPOCH_DAY: i128 = 2_440_588;
-    let (time, day) = value.split_first_chunk().expect("it has 12 bytes");
-    let day = i32::from_le_bytes(day.try_into().expect("it has 12 bytes"));
-    (i128::from(day) - EPOCH_DAY) * 86_400_000_000_000 + i128::from(i64::from_le_bytes(*time))
 }
 
 fn nanos(unit: TimeUnit) -> i128 {
