@@ -19,7 +19,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import boto3
 import duckdb
 import numpy as np
 import pyarrow as pa
@@ -166,13 +165,7 @@ def check(s3: Any, expected: Counter[str]) -> None:
 
 
 def run(client: Skysort, case: Case, gigabytes: float, seed: int) -> Json:
-    s3 = boto3.client(
-        "s3",
-        endpoint_url=client.env["AWS_ENDPOINT_URL"],
-        region_name=client.env["AWS_REGION"],
-        aws_access_key_id=client.env["AWS_ACCESS_KEY_ID"],
-        aws_secret_access_key=client.env["AWS_SECRET_ACCESS_KEY"],
-    )
+    s3 = client.s3()
     sizes = []
 
     def store(number: int) -> Counter[str]:

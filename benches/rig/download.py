@@ -12,8 +12,6 @@ THREADS = 10
 
 def against_boto3(skysort: Skysort, seed: int, size: str, file_size: str) -> Json:
     """boto3 neither checks the files nor keeps their order, and its start-up is not counted."""
-    import boto3
-
     with skysort.cloud(f"--client-round-trip 80ms --link unlimited --seed {seed}") as client:
         client.run(f"gen s3://bench/in/ --size {size} --seed {seed} {QUICKLY}")
         client.run(f"sort s3://bench/in/ s3://bench/out/ --file-size {file_size}")
@@ -22,13 +20,7 @@ def against_boto3(skysort: Skysort, seed: int, size: str, file_size: str) -> Jso
         subprocess.run([client.binary, "cat", "s3://bench/out/"], env=client.env, stdout=subprocess.DEVNULL, check=True)
         cat_s = time.time() - start
 
-        s3 = boto3.client(
-            "s3",
-            endpoint_url=client.env["AWS_ENDPOINT_URL"],
-            region_name=client.env["AWS_REGION"],
-            aws_access_key_id=client.env["AWS_ACCESS_KEY_ID"],
-            aws_secret_access_key=client.env["AWS_SECRET_ACCESS_KEY"],
-        )
+        s3 = client.s3()
 
         def get(name: str) -> bytes:
             body: bytes = s3.get_object(Bucket="bench", Key=f"out/{name}")["Body"].read()

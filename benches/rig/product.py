@@ -49,6 +49,18 @@ class Skysort:
             finally:
                 server.terminate()
 
+    def s3(self) -> Any:
+        """A boto3 client of the stand-in that `cloud` started."""
+        import boto3
+
+        return boto3.client(
+            "s3",
+            endpoint_url=self.env["AWS_ENDPOINT_URL"],
+            region_name=self.env["AWS_REGION"],
+            aws_access_key_id=self.env["AWS_ACCESS_KEY_ID"],
+            aws_secret_access_key=self.env["AWS_SECRET_ACCESS_KEY"],
+        )
+
     def invocations(self, since: float) -> list[Json]:
         """The cloud's invocations that began after `since` and have ended."""
         lines = (self.scratch / "invocations.jsonl").read_text().splitlines()
