@@ -5,7 +5,7 @@ use std::fmt::Display;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::session::Request;
 use skysort_core::records::Layout;
-use skysort_core::table::Key;
+use skysort_core::table::{Format, Key, Separator};
 use skysort_engine::{Location, State, Status};
 
 use crate::human;
@@ -119,6 +119,14 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
     if let Some(table) = &job.table {
         flag("--by", &Key::list(&table.keys));
         flag("--format", &table.format);
+        if let Some(dialect) = &table.dialect {
+            if dialect.header.is_none() || !matches!(dialect.separator, ',' | '\t') {
+                flag("--separator", &Separator(dialect.separator as u8));
+            }
+            if dialect.quote.is_some() || table.format == Format::Tsv && !table.guesses.no_quoting {
+                flag("--quote", &table.quote());
+            }
+        }
         if table.output != table.format {
             flag("--to", &table.output);
         }

@@ -20,15 +20,15 @@ pub fn clicks_table(format: Format, compression: Compression) -> Table {
         _ => None,
     };
     Table {
-        format: text_format,
         dialect: separator.map(|separator| Dialect {
             separator,
+            quote: None,
             header: Some(Generator::CLICK_COLUMNS.join(&separator.to_string())),
             names: Generator::CLICK_COLUMNS.map(str::to_owned).into(),
         }),
-        keys: Vec::new(),
         output: format,
         compression,
+        ..Table::new(text_format)
     }
 }
 

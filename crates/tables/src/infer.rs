@@ -60,11 +60,21 @@ pub struct Inferred {
 pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());
-    match (request.format, parquet, other) {
+    let inferred = match (request.format, parquet, other) {
         (Some(Format::Parquet), ..) | (None, Some(_), None) => parquet::infer(request, samples),
         (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
         _ => infer_text(request, samples),
+    }?;
+    let Table {
+        format, dialect, ..
+    } = &inferred.table;
+    if dialect.is_none() && (request.separator.is_some() || request.quote.is_some()) {
+        return Err(Error::Input(format!(
+            "--separator and --quote are for CSV and TSV, and the input is {format}. Leave them \
+             out, or pass --format csv"
+        )));
     }
+    Ok(inferred)
 }
 
 fn infer_text(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {

@@ -2,7 +2,7 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
-use skysort_core::table::{Compression, Format, KeyRequest, Request};
+use skysort_core::table::{Compression, Format, KeyRequest, Quote, Request, Separator};
 use skysort_engine::{Error, ErrorKind};
 
 use super::LayoutFlags;
@@ -38,6 +38,10 @@ pub fn compression() -> impl TypedValueParser<Value = Compression> {
     PossibleValuesParser::new(["none", "gzip", "zstd"]).try_map(|name| name.parse())
 }
 
+fn quote() -> impl TypedValueParser<Value = Quote> {
+    PossibleValuesParser::new(["standard", "backslash", "none"]).try_map(|name| name.parse())
+}
+
 /// How a table is read, ordered and written.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Tables")]
@@ -48,6 +52,13 @@ pub struct TableFlags {
     /// What the input is [default: with --by, what its names and first bytes show; else fixed]
     #[arg(long)]
     format: Option<FormatName>,
+    /// What lies between the fields of delimited text, such as '|', '\t' or '\x01' [default: what
+    /// its first lines show]
+    #[arg(long, value_name = "CHAR", requires = "by")]
+    separator: Option<Separator>,
+    /// How those fields hold a quote: doubled, after a backslash, or as any other character
+    #[arg(long, value_name = "STYLE", requires = "by", value_parser = quote())]
+    quote: Option<Quote>,
     /// Convert the result to this format [default: the input's]
     #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
     to: Option<String>,
@@ -86,6 +97,8 @@ impl TableFlags {
                     keys: self.by.clone(),
                     to_parquet: self.to.is_some(),
                     compression: self.compress,
+                    separator: self.separator,
+                    quote: self.quote,
                 }))
             }
         }

@@ -74,7 +74,7 @@ impl Job {
         input: &str,
     ) -> Option<String> {
         match (&self.table, table) {
-            (Some(own), Some(other)) if own == other => {}
+            (Some(own), Some(other)) if own.is_same_sort(other) => {}
             (Some(own), Some(other)) => return Some(format!("it sorts {own}, not {other}")),
             _ if self.layout == *layout => {}
             _ => return Some(format!("its layout is {}, not {layout}", self.layout)),

@@ -4,10 +4,13 @@
 //! a job pins. Only the first pass and the last know either. Between them a record is a
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
+mod dialect;
 pub mod key;
 mod words;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::dialect::{Dialect, Quote, Separator};
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,9 +18,9 @@ use serde::{Deserialize, Serialize};
 pub enum Format {
     /// Each line is a row, and its own key.
     Lines,
-    /// RFC 4180, with a comma, a semicolon or a bar between fields.
+    /// RFC 4180, with any separator.
     Csv,
-    /// Fields between tabs, with no quoting.
+    /// Fields between tabs, usually with no quoting.
     Tsv,
     /// JSON objects, one a line or back to back.
     Jsonl,
@@ -71,6 +74,10 @@ pub struct Request {
     pub to_parquet: bool,
     /// The result's compression.
     pub compression: Option<Compression>,
+    /// What lies between two fields of delimited text.
+    pub separator: Option<Separator>,
+    /// How those fields are quoted.
+    pub quote: Option<Quote>,
 }
 
 /// A column to sort by, as the input has it.
@@ -83,17 +90,6 @@ pub struct Key {
     pub key_type: KeyType,
     /// Whether larger values come first.
     pub descending: bool,
-}
-
-/// The fields of CSV or TSV.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dialect {
-    /// What lies between two fields.
-    pub separator: char,
-    /// The header's line as it was written, if the files have one.
-    pub header: Option<String>,
-    /// The name of each column. Without a header that is its number, from 1.
-    pub names: Vec<String>,
 }
 
 /// How the rows of one input are read and ordered, and how its result is written.
@@ -109,6 +105,34 @@ pub struct Table {
     pub output: Format,
     /// The result's compression.
     pub compression: Compression,
+    /// What a sample suggested, and the user did not say.
+    #[serde(default, skip_serializing_if = "Guesses::is_empty")]
+    pub guesses: Guesses,
+    /// Whether the files are [a result](Self::of_result). Its rows were accepted when they were
+    /// sorted, so none is refused for looking like a mistake.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_result: bool,
+}
+
+/// What a sample of text suggested. A row that casts doubt on it fails the job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Guesses {
+    /// The names of the keys whose types were guessed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub key_types: Vec<String>,
+    /// Whether fields are taken to have no quoting only because the sample showed none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_quoting: bool,
+    /// The start of each different line that was taken for a title, and so is left out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub titles: Vec<String>,
+}
+
+impl Guesses {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// One column of a result, for those who read its manifest.
@@ -213,11 +237,42 @@ impl Request {
 }
 
 impl Table {
+    /// Plain files of `format` that have no keys, and whose result is like them.
+    pub fn new(format: Format) -> Self {
+        Self {
+            format,
+            dialect: None,
+            keys: Vec::new(),
+            output: format,
+            compression: Compression::None,
+            guesses: Guesses::default(),
+            is_result: false,
+        }
+    }
+
+    /// Whether `other` gives the same result, whichever of its parts were guessed.
+    pub fn is_same_sort(&self, other: &Self) -> bool {
+        let guesses = self.guesses.clone();
+        *self
+            == Self {
+                guesses,
+                ..other.clone()
+            }
+    }
+
+    /// How the input's fields are quoted.
+    pub fn quote(&self) -> Quote {
+        let own = self.dialect.as_ref().and_then(|dialect| dialect.quote);
+        own.unwrap_or(Quote::usual(self.format))
+    }
+
     /// The table that this one's result is.
     pub fn of_result(&self) -> Self {
         Self {
             format: self.output,
             dialect: self.dialect.clone().filter(|_| self.output == self.format),
+            guesses: Guesses::default(),
+            is_result: true,
             ..self.clone()
         }
     }

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use super::{Compression, Format, Key, KeyRequest, KeyType, Table};
+use super::{Compression, Format, Key, KeyRequest, KeyType, Quote, Table};
 
 /// Makes each variant of an enum show as its word, and parse from that or an alias, in any case.
 macro_rules! words {
@@ -35,6 +35,7 @@ macro_rules! words {
 words!(Format, "a format":
     Csv = "csv", Tsv = "tsv", Jsonl = "jsonl" | "json" | "ndjson", Parquet = "parquet", Lines = "lines");
 words!(Compression, "a compression": None = "none", Gzip = "gzip" | "gz", Zstd = "zstd" | "zst");
+words!(Quote, "a way to quote": Standard = "standard", Backslash = "backslash", None = "none");
 words!(KeyType, "a key's type": Text = "text", Number = "number", Timestamp = "timestamp");
 
 impl KeyType {
@@ -115,7 +116,13 @@ impl Key {
 /// Like `csv by user_id:number,ts:timestamp:desc, to zstd parquet`.
 impl Display for Table {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} by {}", self.format, Key::list(&self.keys))?;
+        write!(f, "{}", self.format)?;
+        match self.dialect.as_ref().and_then(|dialect| dialect.quote) {
+            Some(Quote::None) => f.write_str(" with no quotes")?,
+            Some(quote) => write!(f, " with {quote} quotes")?,
+            None => {}
+        }
+        write!(f, " by {}", Key::list(&self.keys))?;
         match self.compression {
             Compression::None if self.output == self.format => Ok(()),
             Compression::None => write!(f, ", to {}", self.output),

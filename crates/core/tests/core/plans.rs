@@ -137,11 +137,9 @@ proptest! {
 
 fn json_to_parquet() -> Table {
     Table {
-        format: Format::Jsonl,
-        dialect: None,
-        keys: Vec::new(),
         output: Format::Parquet,
         compression: Compression::Zstd,
+        ..Table::new(Format::Jsonl)
     }
 }
 

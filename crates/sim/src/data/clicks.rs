@@ -69,6 +69,7 @@ impl Clicks {
             keys: vec![key("user_id"), key("ts")],
             to_parquet: self.to_parquet,
             compression: None,
+            ..Request::default()
         }
     }
 

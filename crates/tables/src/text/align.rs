@@ -52,7 +52,7 @@ fn prove(table: &Table, mut ahead: Lookahead<'_>) -> io::Result<Option<u64>> {
         return Ok(ahead.is_last().then(|| ahead.file.bytes()));
     }
     match Syntax::of(table).zip(table.dialect.as_ref()) {
-        Some((syntax, dialect)) if syntax.quoting => {
+        Some((syntax, dialect)) if syntax.has_quotes() => {
             csv::boundary::prove(ahead, syntax, &dialect.names)
         }
         _ => Ok(Some(ahead.offset + 1)),

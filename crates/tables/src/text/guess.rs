@@ -158,7 +158,7 @@ fn observe<'a>(
         }
         for (index, Column(seen)) in columns.iter_mut() {
             let written = record.values().nth(*index).unwrap_or_default();
-            let value = Value::new(written, table.format, KeyType::Number);
+            let value = Value::new(written, table, KeyType::Number);
             if !seen.contains_key(&Kind::Text)
                 && let Some(kind) = Kind::of(&value, may_be_header, &mut scratch)
             {

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use skysort_core::table::{Compression, Format, Table};
 
+use super::csv::{Syntax, header};
 use super::decoder::{after_bom, rows_start};
-use super::fault::Stop;
+use super::fault::{Stop, excerpt};
 use super::scanner::{Scanner, Visit};
 use super::source::{self, Source};
 use crate::{Error, MAX_RECORD_BYTES, Sample};
@@ -103,6 +104,16 @@ impl<'a> Head<'a> {
             return Err(self.locate(Stop::lone_return(0)));
         }
         Ok(())
+    }
+
+    /// The start of each line that `table` leaves out as its title.
+    pub fn title(&self, table: &Table) -> Vec<String> {
+        let text = self.text();
+        let top = |(syntax, dialect)| header::top(text, 0, self.is_last, syntax, dialect).ok()?;
+        let top = Syntax::of(table).zip(table.dialect.as_ref()).and_then(top);
+        let title = &text[..top.map_or(0, |top| top.title_end)];
+        let lines = header::line_starts(title, 0);
+        lines.map(|at| excerpt(&title[at..])).collect()
     }
 
     /// Visits its whole records as those of `table`, and returns where the last one ends.

@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 
 use skysort_core::table::{
-    Compression, Dialect, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
+    Compression, Format, Key, KeyRequest, KeyType, Quote, Request, Separator, Table, find_columns,
     is_same_name,
 };
 
-use super::csv::Syntax;
 use super::csv::dialect::Detector;
+use super::csv::{Syntax, quoting};
 use super::fault::list;
 use super::guess::guess_types;
 use super::head::Head;
@@ -36,21 +36,14 @@ pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<In
     for head in heads.iter().filter(|_| format != Format::Jsonl) {
         head.check_line_endings()?;
     }
-    let (format, dialect) = match format {
-        Format::Csv | Format::Tsv => detect_dialect(request, heads)?,
-        _ => (format, None),
+    let mut table = match format {
+        Format::Csv | Format::Tsv => delimited_table(request, heads)?,
+        _ => Table::new(format),
     };
-    let mut table = Table {
-        format,
-        dialect,
-        keys: Vec::new(),
-        output: if request.to_parquet {
-            Format::Parquet
-        } else {
-            format
-        },
-        compression: request.compression.or(usual).unwrap_or(Compression::None),
-    };
+    if request.to_parquet {
+        table.output = Format::Parquet;
+    }
+    table.compression = request.compression.or(usual).unwrap_or(Compression::None);
     table.keys = name_keys(&table, &asked, heads)?;
     guess_types(&mut table, &asked, heads)?;
     let (rows, expansion) = sample_rows(&table, heads)?;
@@ -63,51 +56,76 @@ pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<In
     })
 }
 
-/// Whether the first file that is not blank is CSV or TSV, and its dialect, or else whether the
-/// user means its lines.
-fn detect_dialect(
-    request: &Request,
-    heads: &[Head<'_>],
-) -> Result<(Format, Option<Dialect>), Error> {
+/// The table, without its keys, of files that are CSV or TSV, unless the user means their lines.
+/// The first file that is not blank tells its separator and its header.
+fn delimited_table(request: &Request, heads: &[Head<'_>]) -> Result<Table, Error> {
     let Some(head) = heads.iter().find(|head| !head.is_blank()) else {
         let what = "the files that were sampled are empty, so the columns are unknown";
         return Err(Error::Input(format!("{what}. Leave empty files out")));
     };
     let named = request.format.or(head.named_format());
-    let [comma, semicolon, bar, quoted_tab] = b",;|\t".map(|separator| Syntax {
-        separator,
-        quoting: true,
-    });
-    let tab = Syntax {
-        quoting: false,
-        ..quoted_tab
-    };
-    let syntaxes = match (request.format, named) {
-        (Some(Format::Tsv), _) => &[tab][..],
-        (_, Some(Format::Tsv)) => &[tab, quoted_tab, comma, semicolon, bar],
-        (_, Some(Format::Csv)) => &[comma, semicolon, bar, quoted_tab],
-        _ => &[comma, semicolon, bar, tab, quoted_tab],
-    };
-    let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
     let detector = Detector {
         text: head.text(),
         is_last: head.is_last,
-        syntaxes,
+        syntaxes: &syntaxes(request, named, head.text()),
     };
-    match detector.detect(&request.keys) {
-        Ok((syntax, dialect)) => Ok((
-            if syntax.quoting {
-                Format::Csv
-            } else {
-                Format::Tsv
-            },
-            Some(dialect),
-        )),
+    let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
+    let (syntax, dialect) = match detector.detect(&request.keys) {
+        Ok(found) => found,
         Err(_) if named.is_none() && request.keys.iter().all(means_lines) => {
-            Ok((Format::Lines, None))
+            return Ok(Table::new(Format::Lines));
         }
-        Err(stop) => Err(stop.in_file(head.name(), 0, head.text())),
+        Err(stop) => return Err(stop.in_file(head.name(), 0, head.text())),
+    };
+    let format = match (syntax.separator, named) {
+        (b'\t', Some(named)) => named,
+        (b'\t', None) if !syntax.has_quotes() || request.quote.is_some() => Format::Tsv,
+        _ => Format::Csv,
+    };
+    let mut table = Table {
+        dialect: Some(dialect),
+        ..Table::new(request.format.unwrap_or(format))
+    };
+    quoting::set(&mut table, syntax.quote);
+    if request.quote.is_none() && !syntax.has_quotes() {
+        quoting::guess(&mut table, heads);
     }
+    for line in heads
+        .iter()
+        .flat_map(|head| head.title(&table))
+        .collect::<Vec<_>>()
+    {
+        if !table.guesses.titles.contains(&line) {
+            table.guesses.titles.push(line);
+        }
+    }
+    Ok(table)
+}
+
+/// The syntaxes that `text` may have, the likeliest first, if it is `named` as of some format.
+fn syntaxes(request: &Request, named: Option<Format>, text: &[u8]) -> Vec<Syntax> {
+    // Hive writes 0x01, and ASCII has separators of its own.
+    let first_line = text.trim_ascii_start().iter().take_while(|&&b| b != b'\n');
+    let control = first_line
+        .copied()
+        .find(|b| matches!(b, 0x01..=0x06 | 0x1c..=0x1f));
+    let separators = match (request.separator, request.format, named) {
+        (Some(Separator(separator)), ..) => vec![separator],
+        (_, Some(Format::Tsv), _) => vec![b'\t'],
+        (.., Some(Format::Tsv)) => b"\t,;|".iter().copied().chain(control).collect(),
+        _ => control.into_iter().chain(*b",;|\t").collect(),
+    };
+    let quotes = |separator: u8| match (request.quote, separator) {
+        (Some(quote), _) => vec![quote],
+        (None, b'\t') if named == Some(Format::Csv) => vec![Quote::Standard],
+        _ if separator.is_ascii_control() => vec![Quote::None, Quote::Standard],
+        _ => vec![Quote::Standard],
+    };
+    let with_quotes = |separator| {
+        let quotes = quotes(separator).into_iter();
+        quotes.map(move |quote| Syntax { separator, quote })
+    };
+    separators.into_iter().flat_map(with_quotes).collect()
 }
 
 /// The keys that were `asked` for, spelt as in the input. One without a type is text for now.

@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Key, KeyType, Table, key};
+use skysort_core::table::{Format, Key, KeyType, Quote, Table, key};
 
-use super::csv::Field;
 use super::csv::header::repeats_header;
+use super::csv::{Field, quoting};
 use super::fault::{Stop, excerpt};
 use super::json::unescape;
 use super::scanner::Record;
@@ -24,15 +24,16 @@ pub enum Value<'a> {
 }
 
 impl<'a> Value<'a> {
-    /// The value that is `written` so in `format`, for a key of `key_type`.
+    /// The value that is `written` so in a record of `table`, for a key of `key_type`.
     #[inline(always)]
-    pub fn new(written: &'a [u8], format: Format, key_type: KeyType) -> Self {
-        match (format, written) {
+    pub fn new(written: &'a [u8], table: &Table, key_type: KeyType) -> Self {
+        match (table.format, written) {
             (Format::Lines, _) if key_type == KeyType::Text => Self::Untyped(written.into()),
-            (_, []) | (Format::Csv, b"\"\"") | (Format::Jsonl, [b'n', ..]) => Self::Null,
+            (_, []) | (Format::Jsonl, [b'n', ..]) => Self::Null,
             (Format::Jsonl, [b'"', ..]) => Self::String(unescape(written)),
             (Format::Jsonl, [b'{' | b'[', ..]) => Self::Nested,
-            _ => Self::Untyped(Field::new(written, format == Format::Csv).text),
+            (_, b"\"\"") if table.quote() != Quote::None => Self::Null,
+            _ => Self::Untyped(Field::new(written, table.quote()).text),
         }
     }
 
@@ -78,14 +79,20 @@ impl RowMaker {
     #[inline(always)]
     pub fn row<'a>(&'a mut self, record: &Record<'a>) -> Result<Row<'a>, Stop> {
         let payload = record.bytes();
-        if repeats_header(&self.table, payload) {
+        if !self.table.is_result && repeats_header(&self.table, payload) {
             let what =
                 "the header is repeated. Remove it, or keep the files that were joined apart";
             return Err(Stop::fault(record.start(), what.to_owned()));
         }
+        if self.table.guesses.no_quoting
+            && memchr::memchr(b'"', payload).is_some()
+            && let Some(what) = quoting::doubt(&self.table, payload)
+        {
+            return Err(Stop::fault(record.start(), what));
+        }
         self.key.clear();
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
-            if !Value::new(written, self.table.format, key.key_type).encode(key, &mut self.key) {
+            if !Value::new(written, &self.table, key.key_type).encode(key, &mut self.key) {
                 return Err(Stop::fault(record.start(), self.misfit(index, written)));
             }
             if Row::HEADER_BYTES + self.key.len() + payload.len() > Row::MAX_BYTES {
@@ -104,7 +111,7 @@ impl RowMaker {
     #[cold]
     fn misfit(&self, index: usize, written: &[u8]) -> String {
         let Key { name, key_type, .. } = &self.table.keys[index];
-        let value = Value::new(written, self.table.format, *key_type);
+        let value = Value::new(written, &self.table, *key_type);
         let shown = excerpt(written);
         let fault = match value {
             Value::Nested => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use skysort_core::records::Row;
-use skysort_core::table::{Compression, Dialect, Format, Key, Request, Table};
+use skysort_core::table::{Dialect, Format, Key, Request, Table};
 use skysort_tables::{Decoder, Encoder, Error, File, Inferred, Rows, Sample, align, infer};
 
 /// The least that a decoder or an encoder is given.
@@ -37,15 +37,14 @@ pub fn table(format: Format, by: &str) -> Table {
         descending: key.descending,
     });
     Table {
-        format,
         dialect: separator.map(|separator| Dialect {
             separator,
+            quote: None,
             header: Some(names.join(&separator.to_string())),
             names: names.to_vec(),
         }),
         keys: keys.collect(),
-        output: format,
-        compression: Compression::None,
+        ..Table::new(format)
     }
 }
 

@@ -8,7 +8,7 @@ use super::scalar::Types;
 use super::shape::{Fields, MAX_STRUCT_FIELDS, Shape, position};
 use super::{MAX_LEAVES, add_keys, least_fields, too_many_columns};
 use crate::parquet::profile::Seen;
-use crate::text::csv::{self, Syntax};
+use crate::text::csv::Syntax;
 use crate::text::json;
 
 /// Objects and arrays below this many others stay JSON.
@@ -56,8 +56,8 @@ impl Profiler {
         };
         match (self.table.format, Syntax::of(&self.table)) {
             (Format::Jsonl, _) => return self.observe_json(record),
-            (_, Some(Syntax { separator, quoting })) => {
-                let fields = csv::fields(record, separator, quoting);
+            (_, Some(syntax)) => {
+                let fields = syntax.fields(record);
                 shapes.zip(fields.map(|field| field.text)).for_each(observe);
             }
             _ => shapes

@@ -9,7 +9,7 @@ use super::scalar::Scalar;
 use super::shape::{Fields, Shape, position};
 use crate::parquet::cell::{ID_BYTES, Leaf};
 use crate::parquet::schema::Schema;
-use crate::text::csv::{self, Syntax};
+use crate::text::csv::Syntax;
 use crate::text::json;
 
 /// Its methods give nothing for a record that the profile did not foresee.
@@ -101,7 +101,7 @@ impl Shredder {
         match &mut self.records {
             Records::Line(column) => column.put(record, true, out),
             Records::Separated(syntax, columns) => {
-                let mut fields = csv::fields(record, syntax.separator, syntax.quoting);
+                let mut fields = syntax.fields(record);
                 columns.iter().try_for_each(|column| {
                     let field = fields.next()?;
                     // An empty key sorts as a null, quoted or not, so it must read back as one.

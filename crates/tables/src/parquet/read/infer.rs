@@ -79,11 +79,9 @@ pub(crate) fn infer(request: &Request, samples: &[Sample]) -> std::result::Resul
     let file_bytes: u64 = samples.iter().map(|sample| sample.file_bytes).sum();
     Ok(Inferred {
         table: Table {
-            format: Format::Parquet,
-            dialect: None,
             keys,
-            output: Format::Parquet,
             compression: request.compression.unwrap_or(Compression::Zstd),
+            ..Table::new(Format::Parquet)
         },
         rows,
         // Files that are mostly footer say little of the others.

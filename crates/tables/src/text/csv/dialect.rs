@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use skysort_core::table::{Dialect, KeyRequest, find_columns};
+use skysort_core::table::{Dialect, KeyRequest, Separator, find_columns};
 
-use super::header::{Candidate, line_starts, resembles_row};
-use super::{Scanner, Syntax};
-use crate::text::fault::{Stop, excerpt, list};
+use super::header::{Candidate, line_starts};
+use super::{Scanner, Syntax, title};
+use crate::text::fault::{Stop, list};
 use crate::text::scanner::{Record, not_utf8_at};
 
 /// How many of the records after a header are compared with it.
@@ -73,26 +73,34 @@ impl<'a> Detector<'a> {
         records.min_by_key(|record| Reverse((self.starts_columns(record), record.width())))
     }
 
+    /// The first record in `syntax`, after any comments if it has several fields.
+    fn first_record(&self, syntax: Syntax) -> Option<Candidate<'a>> {
+        let start = title::comments_end(self.text, 0, true, syntax)?;
+        let record = self.candidates(syntax).find(|record| record.start >= start);
+        (record.filter(|record| record.width() > 1)).or_else(|| self.candidates(syntax).next())
+    }
+
     /// The first record, if it can be a row of at least `width` fields.
     fn first_row(&self, width: usize) -> Result<Option<Candidate<'a>>, Stop> {
         let rows = || {
             let rows = self
                 .syntaxes
                 .iter()
-                .filter_map(|&syntax| self.candidates(syntax).next());
+                .filter_map(|&syntax| self.first_record(syntax));
             rows.filter(|row| row.width() >= width)
         };
         let mut even = rows().filter(|row| self.starts_columns(row));
         let Some(row) = even.next() else {
             return Ok(self.likeliest(rows()));
         };
-        // Tabs come first only if the file is said to be TSV.
+        // Tabs come first only if the file is said to be TSV, and prose has no other control
+        // characters.
         match even.find(|other| other.syntax.separator != row.syntax.separator) {
-            Some(other) if row.syntax.quoting => {
-                let [one, other] = [row.syntax, other.syntax].map(|s| excerpt(&[s.separator]));
+            Some(other) if !row.syntax.separator.is_ascii_control() => {
+                let [one, other] = [row.syntax, other.syntax].map(|s| Separator(s.separator));
                 let what = format!(
-                    "either {one} or {other} could be the separator. Add a header and name the \
-                     columns in --by, or for tabs pass --format tsv"
+                    "either `{one}` or `{other}` could be the separator. Pass --separator '{one}' \
+                     or --separator '{other}'"
                 );
                 Err(Stop::fault(row.start, what))
             }
@@ -120,17 +128,7 @@ impl<'a> Detector<'a> {
         scanner.scan(&text[..header.next], start, true, &mut |_: Record<'_>| {
             Ok(())
         })?;
-        let is_row =
-            |&at: &usize| resembles_row(text, at, self.is_last, header.syntax, names.len());
-        if let Some(at) = line_starts(text, 0)
-            .take_while(|&at| at < start)
-            .find(is_row)
-        {
-            let (row, header) = (excerpt(&text[at..]), excerpt(header.bytes));
-            let what =
-                format!("{row} looks like a row, but stands above the header {header}. Remove it");
-            return Err(Stop::fault(at, what));
-        }
+        title::check(text, 0, header)?;
         str::from_utf8(header.bytes)
             .map_err(|error| not_utf8_at(text, start, start + error.valid_up_to()))
     }
@@ -158,8 +156,13 @@ impl<'a> Detector<'a> {
                 format!("the first {} bytes have no header", self.text.len()),
             );
         };
-        let advice = if !header.syntax.quoting && header.bytes.starts_with(b"\"") {
-            "TSV has no quoting: if this file has, pass --format csv"
+        let advice = if !header.syntax.has_quotes() && header.bytes.starts_with(b"\"") {
+            "If fields may be in quotes, pass --quote standard"
+        } else if keys.iter().all(|key| key.name.parse::<usize>().is_ok()) {
+            "Without a header, the first line must be a row, and columns count from 1. If it is \
+             divided wrongly, pass --separator"
+        } else if header.width() == 1 {
+            "If that is several columns, pass --separator. If it is a row, give --by 1"
         } else {
             "If that is a row and there is no header, give --by the columns' numbers, from 1"
         };
@@ -190,6 +193,7 @@ fn dialect(syntax: Syntax, header: Option<String>, names: Vec<String>) -> (Synta
         syntax,
         Dialect {
             separator,
+            quote: None,
             header,
             names,
         },

@@ -1,8 +1,8 @@
-//! The header of a file, and the title that may stand above it.
+//! The header of a file, and where its rows begin.
 
 use skysort_core::table::{Dialect, Table};
 
-use super::{Field, Syntax, fields};
+use super::{Field, Syntax, title};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::lines::without_ending;
 use crate::text::scanner::MAX_REST_BYTES;
@@ -49,7 +49,7 @@ impl<'a> Candidate<'a> {
     }
 
     fn fields(&self) -> impl Iterator<Item = Field<'a>> {
-        fields(self.bytes, self.syntax.separator, self.syntax.quoting)
+        self.syntax.fields(self.bytes)
     }
 
     /// Its fields, without spaces around them, as names of columns.
@@ -59,35 +59,32 @@ impl<'a> Candidate<'a> {
     }
 }
 
-/// Whether the line at `start` in `text` could be a row of `width` fields. A spreadsheet pads a
-/// title with empty fields. A title's quotes need not be paired, so they do not extend the line.
-pub fn resembles_row(
-    text: &[u8],
-    start: usize,
-    is_last: bool,
-    syntax: Syntax,
-    width: usize,
-) -> bool {
-    let unquoted = Syntax {
-        quoting: false,
-        ..syntax
-    };
-    Candidate::at(text, start, is_last, unquoted).is_some_and(|line| {
-        let line = Candidate { syntax, ..line };
-        line.width() == width && line.filled_fields() >= width.min(2)
-    })
-}
-
-/// Whether `record` is the header of `table` once more, as it is in files that were joined. In a
-/// single column, it may as well be a value.
+/// Whether `record` has the header's names, as it does in files that were joined, however they are
+/// quoted or spelt in case. In a single column, it may as well be a value.
 #[inline]
 pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
-    let dialect = table
-        .dialect
-        .as_ref()
-        .filter(|dialect| dialect.names.len() > 1);
-    let header = dialect.and_then(|dialect| dialect.header.as_ref());
-    header.is_some_and(|header| record.strip_prefix(BOM).unwrap_or(record) == header.as_bytes())
+    let Some((dialect, syntax)) = table.dialect.as_ref().zip(Syntax::of(table)) else {
+        return false;
+    };
+    if dialect.header.is_none() || dialect.names.len() < 2 {
+        return false;
+    }
+    let record = record.strip_prefix(BOM).unwrap_or(record);
+    // Nearly every row is told from the header by its first letter or digit.
+    let initial = |text: &[u8]| {
+        let initial = text.iter().find(|&&byte| byte != b'"' && byte != b' ');
+        initial
+            .map(u8::to_ascii_lowercase)
+            .filter(u8::is_ascii_alphanumeric)
+    };
+    let wanted = initial(dialect.names[0].as_bytes());
+    (wanted.is_none() || initial(record) == wanted)
+        && (syntax.fields(record).zip(&dialect.names)).all(|(field, name)| {
+            field
+                .text
+                .trim_ascii()
+                .eq_ignore_ascii_case(name.as_bytes())
+        })
 }
 
 /// Where the first lines of `text` from `next` that are not blank start.
@@ -102,8 +99,65 @@ pub fn line_starts(text: &[u8], mut next: usize) -> impl Iterator<Item = usize> 
     lines.take(SEARCHED_LINES)
 }
 
-/// Where the rows begin in `text`, whose first line is at `start`, or nothing if more is needed to
-/// tell. What stands above the header is passed over only if it cannot be a row.
+/// What stands above the rows of a file.
+pub struct Top {
+    /// Where the title ends.
+    pub title_end: usize,
+    /// Where the rows begin.
+    pub rows_start: usize,
+}
+
+/// The top of `text`, whose first line is at `start`, or nothing if more is needed to tell. A line
+/// is taken for a title only if it cannot be a row.
+pub fn top(
+    text: &[u8],
+    start: usize,
+    is_last: bool,
+    syntax: Syntax,
+    dialect: &Dialect,
+) -> Result<Option<Top>, Stop> {
+    let may_go_on = !is_last && text.len() <= MAX_REST_BYTES;
+    let without_header = |at| Top {
+        title_end: at,
+        rows_start: at,
+    };
+    let Some(header) = &dialect.header else {
+        let end = match dialect.names.len() {
+            1 => Some(start),
+            _ => title::comments_end(text, start, !may_go_on, syntax),
+        };
+        return Ok(end.map(without_header));
+    };
+    let mut other = None;
+    for at in line_starts(text, start) {
+        if let Some(record) = Candidate::at(text, at, is_last, syntax)
+            && record.names().eq(dialect.names.iter().cloned())
+        {
+            title::check(text, start, &record)?;
+            return Ok(Some(Top {
+                title_end: at,
+                rows_start: record.next,
+            }));
+        }
+        if title::resembles_row(text, at, is_last, syntax, dialect.names.len()) {
+            other = Some(at);
+            break;
+        }
+    }
+    if other.is_none() && may_go_on {
+        return Ok(None);
+    }
+    match other.or(line_starts(text, start).next()) {
+        Some(start) => Err(Stop::fault(start, differs(&text[start..], header))),
+        None if is_last => Ok(Some(without_header(text.len()))),
+        None => Err(Stop::fault(
+            0,
+            "the file starts with megabytes of blank lines",
+        )),
+    }
+}
+
+/// Where the rows begin in `text`, as its [`top`] says.
 pub fn skip(
     text: &[u8],
     start: usize,
@@ -111,32 +165,7 @@ pub fn skip(
     syntax: Syntax,
     dialect: &Dialect,
 ) -> Result<Option<usize>, Stop> {
-    let Some(header) = &dialect.header else {
-        return Ok(Some(start));
-    };
-    let mut other = None;
-    for at in line_starts(text, start) {
-        if let Some(record) = Candidate::at(text, at, is_last, syntax)
-            && record.names().eq(dialect.names.iter().cloned())
-        {
-            return Ok(Some(record.next));
-        }
-        if resembles_row(text, at, is_last, syntax, dialect.names.len()) {
-            other = Some(at);
-            break;
-        }
-    }
-    if other.is_none() && !is_last && text.len() <= MAX_REST_BYTES {
-        return Ok(None);
-    }
-    match other.or(line_starts(text, start).next()) {
-        Some(start) => Err(Stop::fault(start, differs(&text[start..], header))),
-        None if is_last => Ok(Some(text.len())),
-        None => Err(Stop::fault(
-            0,
-            "the file starts with megabytes of blank lines",
-        )),
-    }
+    Ok(top(text, start, is_last, syntax, dialect)?.map(|top| top.rows_start))
 }
 
 /// Shows the line that `text` starts with beside the `header` that it should be.

@@ -1,13 +1,15 @@
-//! CSV as RFC 4180 has it, with any separator, and TSV, which is the same without quoting.
+//! Delimited text: CSV as RFC 4180 has it, and the same with any separator or way to quote.
 
 pub(super) mod boundary;
 pub(super) mod dialect;
 pub(super) mod header;
+pub(super) mod quoting;
 mod scanner;
+pub(super) mod title;
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Format, Table};
+use skysort_core::table::{Quote, Table};
 use wide::u8x16;
 
 pub(super) use scanner::Scanner;
@@ -17,8 +19,8 @@ pub(super) use scanner::Scanner;
 pub struct Syntax {
     /// What lies between two fields.
     pub separator: u8,
-    /// Whether a field may be in quotes.
-    pub quoting: bool,
+    /// How a field may be in quotes.
+    pub quote: Quote,
 }
 
 impl Syntax {
@@ -26,7 +28,25 @@ impl Syntax {
     pub fn of(table: &Table) -> Option<Self> {
         Some(Self {
             separator: table.dialect.as_ref()?.separator as u8,
-            quoting: table.format == Format::Csv,
+            quote: table.quote(),
+        })
+    }
+
+    /// Whether a field may be in quotes.
+    #[inline(always)]
+    pub fn has_quotes(self) -> bool {
+        self.quote != Quote::None
+    }
+
+    /// The fields of a well-formed `record`.
+    #[inline]
+    pub fn fields(self, record: &[u8]) -> impl Iterator<Item = Field<'_>> {
+        let mut rest = Some(record);
+        std::iter::from_fn(move || {
+            let text = rest?;
+            let end = self.find(self.separator, text).unwrap_or(text.len());
+            rest = text.get(end + 1..);
+            Some(Field::new(&text[..end], self.quote))
         })
     }
 
@@ -37,13 +57,23 @@ impl Syntax {
         loop {
             at += find_either(wanted, b'"', &text[at..])?;
             if text[at] != wanted {
-                is_inside ^= self.quoting;
+                is_inside ^= match self.quote {
+                    Quote::Standard => true,
+                    Quote::Backslash => !is_escaped(text, at),
+                    Quote::None => false,
+                };
             } else if !is_inside {
                 return Some(at);
             }
             at += 1;
         }
     }
+}
+
+/// Whether an odd number of backslashes precede the byte `at` in `text`.
+fn is_escaped(text: &[u8], at: usize) -> bool {
+    let backslashes = text[..at].iter().rev().take_while(|&&byte| byte == b'\\');
+    backslashes.count() % 2 == 1
 }
 
 /// As `memchr2`, whose call costs more than searching a usual field does.
@@ -72,36 +102,27 @@ pub struct Field<'a> {
 impl<'a> Field<'a> {
     /// The field that is `written` so.
     #[inline]
-    pub fn new(written: &'a [u8], quoting: bool) -> Self {
-        let (text, is_quoted) = match written {
-            [b'"', inner @ .., b'"'] if quoting => (undouble_quotes(inner), true),
+    pub fn new(written: &'a [u8], quote: Quote) -> Self {
+        let (text, is_quoted) = match (written, quote) {
+            ([b'"', inner @ .., b'"'], Quote::Standard) => (unescape(inner, b'"'), true),
+            ([b'"', inner @ .., b'"'], Quote::Backslash) => (unescape(inner, b'\\'), true),
             _ => (Cow::Borrowed(written), false),
         };
         Self { text, is_quoted }
     }
 }
 
-fn undouble_quotes(inner: &[u8]) -> Cow<'_, [u8]> {
-    if memchr::memchr(b'"', inner).is_none() {
+/// The value that is written as `inner` between quotes, where a quote or an `escape` stands for
+/// itself if one of the two precedes it.
+fn unescape(inner: &[u8], escape: u8) -> Cow<'_, [u8]> {
+    if memchr::memchr2(b'"', escape, inner).is_none() {
         return Cow::Borrowed(inner);
     }
-    let mut is_first = false;
-    let is_kept = |&byte: &u8| {
-        is_first ^= byte == b'"';
-        byte != b'"' || is_first
+    let is_special = |byte: &u8| *byte == b'"' || *byte == escape;
+    let mut bytes = inner.iter().copied().peekable();
+    let next = || match bytes.next()? {
+        byte if is_special(&byte) => bytes.next_if(is_special).or(Some(byte)),
+        byte => Some(byte),
     };
-    inner.iter().copied().filter(is_kept).collect()
-}
-
-/// The fields of a well-formed `record`.
-#[inline]
-pub fn fields(record: &[u8], separator: u8, quoting: bool) -> impl Iterator<Item = Field<'_>> {
-    let syntax = Syntax { separator, quoting };
-    let mut rest = Some(record);
-    std::iter::from_fn(move || {
-        let text = rest?;
-        let end = syntax.find(separator, text).unwrap_or(text.len());
-        rest = text.get(end + 1..);
-        Some(Field::new(&text[..end], quoting))
-    })
+    std::iter::from_fn(next).collect()
 }

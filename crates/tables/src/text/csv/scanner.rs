@@ -6,13 +6,14 @@
 
 use std::ops::Range;
 
-use skysort_core::table::Key;
+use skysort_core::table::{Key, Quote};
 use wide::u8x64;
 
-use super::Syntax;
+use super::{Syntax, is_escaped};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::lines::without_ending;
 use crate::text::scanner::{Record, Visit};
+use crate::text::source::BOM;
 
 const BLOCK_BYTES: usize = 64;
 
@@ -71,7 +72,11 @@ impl Scanner {
         self.starts[0] = start;
         for base in (start..text.len()).step_by(BLOCK_BYTES) {
             let mut block = Block::at(&text[base..], self.syntax);
-            let stray = quotes.apply(&mut block, &text[base..]);
+            let escaped = match self.syntax.quote {
+                Quote::Backslash => block.take_escaped(text, base),
+                _ => 0,
+            };
+            let stray = quotes.apply(&mut block, escaped, &text[base..]);
             let mut endings = block.endings & below_lowest(stray);
             while endings != 0 {
                 let before = below_lowest(endings);
@@ -84,7 +89,7 @@ impl Scanner {
             }
             if stray != 0 {
                 let at = base + stray.trailing_zeros() as usize;
-                return Err(stray_quote(text, self.starts[0], at));
+                return Err(stray_quote(text, self.starts[0], at, self.syntax.quote));
             }
             fields = self.add_fields(fields, base, block.separators);
         }
@@ -144,9 +149,9 @@ impl Scanner {
 
     #[cold]
     fn wrong_width(&self, record: &[u8], fields: usize) -> Stop {
-        let advice = if !self.syntax.quoting && record.contains(&b'"') {
-            "TSV has no quoting: if this file has, pass --format csv"
-        } else if fields > self.width && self.syntax.quoting {
+        let advice = if !self.syntax.has_quotes() && record.contains(&b'"') {
+            "If fields may be in quotes, pass --quote standard"
+        } else if fields > self.width && self.syntax.has_quotes() {
             "Put quotes around a field that holds the separator"
         } else {
             "Correct the record, or remove it"
@@ -184,8 +189,20 @@ impl Block {
         Self {
             separators: find(syntax.separator),
             endings: find(b'\n'),
-            quotes: if syntax.quoting { find(b'"') } else { 0 },
+            quotes: if syntax.has_quotes() { find(b'"') } else { 0 },
         }
+    }
+
+    /// Removes and returns the quotes that a backslash escapes. The block is at `base` in `text`.
+    fn take_escaped(&mut self, text: &[u8], base: usize) -> u64 {
+        let (mut escaped, mut rest) = (0, self.quotes);
+        while rest != 0 {
+            let at = rest.trailing_zeros();
+            escaped |= u64::from(is_escaped(text, base + at as usize)) << at;
+            rest &= rest - 1;
+        }
+        self.quotes &= !escaped;
+        escaped
     }
 }
 
@@ -200,13 +217,14 @@ struct Quotes {
 
 impl Quotes {
     /// Removes from `block`, which `text` starts with, whatever is in quotes. Returns the quotes
-    /// that neither start a field, nor end one, nor are doubled.
+    /// that neither start a field, nor end one, nor are doubled, and the `escaped` ones that are
+    /// outside quotes.
     #[inline(always)]
-    fn apply(&mut self, block: &mut Block, text: &[u8]) -> u64 {
+    fn apply(&mut self, block: &mut Block, escaped: u64, text: &[u8]) -> u64 {
         let special = block.separators | block.endings | block.quotes;
         let may_open = special << 1 | std::mem::replace(&mut self.may_open, special >> 63);
         if block.quotes | self.inside == 0 {
-            return 0;
+            return escaped;
         }
         let parity = [1, 2, 4, 8, 16, 32]
             .iter()
@@ -216,7 +234,7 @@ impl Quotes {
         block.separators &= !inside;
         block.endings &= !inside;
 
-        let mut stray = block.quotes & inside & !may_open;
+        let mut stray = block.quotes & inside & !may_open | escaped & !inside;
         // These may yet be followed by CRLF, by the end of the text, or by the next block.
         let mut doubtful = block.quotes & !inside & !(special >> 1);
         while doubtful != 0 {
@@ -237,12 +255,19 @@ impl Quotes {
 
 /// The fault of the quote `at` in `text`, in the record that begins at `start`.
 #[cold]
-fn stray_quote(text: &[u8], start: usize, at: usize) -> Stop {
+fn stray_quote(text: &[u8], start: usize, at: usize, quote: Quote) -> Stop {
     let line_start = memchr::memrchr(b'\n', &text[start..at]).map(|ending| start + ending + 1);
-    let (record, rule) = (
-        excerpt(&text[start..]),
-        "A field that holds a quote must be in quotes, with that one doubled",
-    );
+    let record = excerpt(&text[start..]);
+    let rule = if text[start..].starts_with(BOM) {
+        "A byte order mark precedes it, so files were joined here. Keep them apart"
+    } else if quote == Quote::Backslash {
+        "A field that holds a quote must be in quotes, with a backslash before that one"
+    } else if text[start..=at].windows(2).any(|pair| pair == br#"\""#) {
+        "If a backslash escapes quotes, as Spark writes them by default, pass --quote backslash"
+    } else {
+        "A field that holds a quote must be in quotes, with that one doubled. If no field is ever \
+         in quotes, pass --quote none"
+    };
     let what = match line_start.map(|line_start| excerpt(&text[line_start..])) {
         None => format!("{record} has a quote in the middle of a field. {rule}"),
         Some(line) => format!(

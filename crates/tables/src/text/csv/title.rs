@@ -1,0 +1,80 @@
+//! Telling a title, which is left out, from rows, which never are.
+
+use skysort_core::table::Quote;
+
+use super::Syntax;
+use super::header::{Candidate, line_starts};
+use crate::text::fault::{Stop, excerpt};
+
+/// The line at `start` in `text`. A title's quotes need not be paired, so they do not extend it.
+fn line(text: &[u8], start: usize, is_last: bool, syntax: Syntax) -> Option<Candidate<'_>> {
+    let unquoted = Syntax {
+        quote: Quote::None,
+        ..syntax
+    };
+    Candidate::at(text, start, is_last, unquoted).map(|line| Candidate { syntax, ..line })
+}
+
+/// Whether the line at `start` in `text` could be a row of `width` fields. A spreadsheet pads a
+/// title with empty fields.
+pub fn resembles_row(
+    text: &[u8],
+    start: usize,
+    is_last: bool,
+    syntax: Syntax,
+    width: usize,
+) -> bool {
+    line(text, start, is_last, syntax)
+        .is_some_and(|line| line.width() == width && line.filled_fields() >= width.min(2))
+}
+
+/// Refuses the lines of `text` from `start` to the `header` if they look like rows: of its table,
+/// or of one with other columns.
+pub fn check(text: &[u8], start: usize, header: &Candidate<'_>) -> Result<(), Stop> {
+    let (syntax, title) = (header.syntax, &text[..header.start]);
+    let lines: Vec<_> = line_starts(title, start)
+        .filter_map(|at| line(title, at, true, syntax))
+        .collect();
+    let own_row = lines
+        .iter()
+        .find(|line| resembles_row(title, line.start, true, syntax, header.width()));
+    let is_tabular = |line: &Candidate<'_>| line.filled_fields() > 1 && !is_remark(line, header);
+    let other_rows = lines
+        .windows(2)
+        .find(|pair| pair[0].width() == pair[1].width() && pair.iter().all(is_tabular));
+    let Some(row) = own_row.or(other_rows.map(|pair| &pair[0])) else {
+        return Ok(());
+    };
+    let (shown, header) = (excerpt(row.bytes), excerpt(header.bytes));
+    let what = format!(
+        "{shown} looks like a row, but stands above the header {header}. Remove the lines above \
+         the header, or give each table a file of its own"
+    );
+    Err(Stop::fault(row.start, what))
+}
+
+/// Whether `line` is a comment, a label such as `Period:,2026`, or prose, which has a space after
+/// a comma where the `header` has none.
+fn is_remark(line: &Candidate<'_>, header: &Candidate<'_>) -> bool {
+    let spaced = [line.syntax.separator, b' '];
+    let is_spaced = |line: &Candidate<'_>| line.bytes.windows(2).any(|pair| pair == spaced);
+    line.bytes.starts_with(b"#")
+        || line
+            .names()
+            .next()
+            .is_some_and(|first| first.ends_with(':'))
+        || is_spaced(line) && !is_spaced(header)
+}
+
+/// Where the comments end that `text` has from `start`, or nothing if more is needed to tell. A
+/// comment starts with `#` and has no separator, so it is no row of several columns.
+pub fn comments_end(text: &[u8], start: usize, is_last: bool, syntax: Syntax) -> Option<usize> {
+    let mut end = start;
+    for at in line_starts(text, start).take_while(|&at| text[at] == b'#') {
+        match line(text, at, is_last, syntax)? {
+            comment if comment.bytes.contains(&syntax.separator) => return Some(end),
+            comment => end = comment.next,
+        }
+    }
+    (is_last || !text[end..].trim_ascii_start().is_empty()).then_some(end)
+}
