@@ -37,6 +37,11 @@ pub struct Labels {
     pub metadata: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub encryption: Option<Encryption>,
+    /// Whether a replication rule covers it. The stand-in makes no copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replicated: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock_mode: Option<String>,
 }
 
 /// How an object is said to be encrypted. The stand-in only remembers it.

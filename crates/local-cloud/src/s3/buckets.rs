@@ -31,6 +31,11 @@ pub struct Settings {
     pub requester_pays: bool,
     pub encryption: Option<Encryption>,
     pub policy: Option<Policy>,
+    /// The prefixes of the replication rules that are enabled.
+    #[serde(default)]
+    pub replicated: Vec<String>,
+    /// The mode of Object Lock's default retention, which never runs out here.
+    pub lock_mode: Option<String>,
 }
 
 impl Settings {

@@ -1,5 +1,5 @@
-//! Reading and changing a bucket's settings: versioning, Requester Pays, default encryption and the
-//! policy.
+//! Reading and changing a bucket's settings: versioning, Requester Pays, default encryption, the
+//! policy, replication and Object Lock.
 
 use s3s::{S3ErrorCode, dto::*};
 
@@ -134,4 +134,43 @@ pub async fn put_policy(exchange: &Exchange, bucket: &str, text: Option<String>)
         settings.policy = policy
     })
     .await
+}
+
+pub async fn put_replication(exchange: &Exchange, input: PutBucketReplicationInput) -> Result<()> {
+    require_versioning(exchange, &input.bucket).await?;
+    let rules = input.replication_configuration.rules.into_iter();
+    let prefixes = rules
+        .filter(|rule| rule.status.as_str() == ReplicationRuleStatus::ENABLED)
+        .map(|rule| rule.filter.and_then(|it| it.prefix).or(rule.prefix))
+        .map(Option::unwrap_or_default);
+    change(
+        exchange,
+        &input.bucket,
+        "put-bucket-replication",
+        |settings| settings.replicated = prefixes.collect(),
+    )
+    .await
+}
+
+pub async fn put_object_lock(
+    exchange: &Exchange,
+    input: PutObjectLockConfigurationInput,
+) -> Result<()> {
+    require_versioning(exchange, &input.bucket).await?;
+    let configuration = input.object_lock_configuration;
+    let mode = configuration.and_then(|it| it.rule?.default_retention?.mode);
+    change(exchange, &input.bucket, "put-object-lock", |settings| {
+        settings.lock_mode = mode.map(|mode| mode.as_str().to_owned())
+    })
+    .await
+}
+
+async fn require_versioning(exchange: &Exchange, bucket: &str) -> Result<()> {
+    match exchange.shared.buckets.require(bucket).await?.versioned {
+        true => Ok(()),
+        false => Err(Refusal::new(
+            S3ErrorCode::InvalidRequest,
+            "Enable versioning on the bucket first.",
+        )),
+    }
 }

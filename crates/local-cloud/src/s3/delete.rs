@@ -19,17 +19,22 @@ use crate::{
 };
 
 const MAX_KEYS: usize = 1000;
+const LOCKED: &str = "Object Lock protects this version.";
 
 pub async fn delete_one(
     exchange: &Exchange,
     input: DeleteObjectInput,
 ) -> Result<DeleteObjectOutput> {
     exchange.begin("delete", Access::Write).await?;
+    let settings = exchange.bucket(&input.bucket).await?;
+    if settings.lock_mode.is_some() && input.version_id.is_some() {
+        return Err(Refusal::new(S3ErrorCode::AccessDenied, LOCKED));
+    }
     let change = Change {
         name: object_name(&input.bucket, &input.key),
         condition: write::condition(input.if_match, None)?,
         action: action(input.version_id),
-        versioned: exchange.bucket(&input.bucket).await?.versioned,
+        versioned: settings.versioned,
     };
     let changed = exchange.shared.store.change(vec![change]).await?.remove(0);
     Ok(DeleteObjectOutput {
@@ -56,8 +61,15 @@ pub async fn delete_many(
     });
     exchange.delay().await;
     exchange.screen("delete", Access::Write)?;
-    let versioned = exchange.bucket(&bucket).await?.versioned;
-    let (doomed, errors) = admit_keys(exchange, &bucket, delete.objects).await?;
+    let settings = exchange.bucket(&bucket).await?;
+    let (mut doomed, mut errors) = admit_keys(exchange, &bucket, delete.objects).await?;
+    if settings.lock_mode.is_some() {
+        let locked = doomed.extract_if(.., |object| object.version_id.is_some());
+        errors.extend(locked.map(|object| Error {
+            message: Some(LOCKED.to_owned()),
+            ..failure(object, "AccessDenied")
+        }));
+    }
     exchange.note(|record| {
         record.keys = Some(doomed.iter().map(|object| object.key.clone()).collect())
     });
@@ -66,7 +78,7 @@ pub async fn delete_many(
         name: object_name(&bucket, &object.key),
         condition: Condition::Always,
         action: action(object.version_id.clone()),
-        versioned,
+        versioned: settings.versioned,
     });
     let changed = exchange.shared.store.change(changes.collect()).await?;
     let deleted = doomed

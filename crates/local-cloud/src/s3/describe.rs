@@ -2,7 +2,8 @@
 
 use s3s::dto::{
     ETag, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts,
-    GetObjectOutput, HeadObjectOutput, ObjectAttributes, ObjectPart, StorageClass, StreamingBlob,
+    GetObjectOutput, HeadObjectOutput, ObjectAttributes, ObjectPart, ReplicationStatus,
+    StorageClass, StreamingBlob,
 };
 
 use super::{
@@ -41,6 +42,10 @@ pub fn headers(found: Found, with_checksum: bool) -> HeadObjectOutput {
             e_tag: Some(ETag::Strong(summary.etag)),
             last_modified: Some(summary.modified.into()),
             metadata: Some(labels.metadata.into_iter().collect()),
+            object_lock_mode: labels.lock_mode.map(Into::into),
+            replication_status: labels
+                .is_replicated
+                .then(|| ReplicationStatus::from_static(ReplicationStatus::PENDING)),
             parts_count: parts.filter(|_| found.is_part).map(|parts| parts as i32),
             server_side_encryption: encryption
                 .as_ref()
@@ -70,7 +75,9 @@ pub fn with_body(headers: HeadObjectOutput, body: StreamingBlob) -> GetObjectOut
         e_tag: headers.e_tag,
         last_modified: headers.last_modified,
         metadata: headers.metadata,
+        object_lock_mode: headers.object_lock_mode,
         parts_count: headers.parts_count,
+        replication_status: headers.replication_status,
         server_side_encryption: headers.server_side_encryption,
         ssekms_key_id: headers.ssekms_key_id,
         storage_class: headers.storage_class,

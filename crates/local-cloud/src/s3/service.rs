@@ -171,6 +171,22 @@ impl S3 for Service {
         reply(Default::default())
     }
 
+    async fn put_bucket_replication(
+        &self,
+        request: S3Request<PutBucketReplicationInput>,
+    ) -> Reply<PutBucketReplicationOutput> {
+        configuration::put_replication(&exchange(&request), request.input).await?;
+        reply(Default::default())
+    }
+
+    async fn put_object_lock_configuration(
+        &self,
+        request: S3Request<PutObjectLockConfigurationInput>,
+    ) -> Reply<PutObjectLockConfigurationOutput> {
+        configuration::put_object_lock(&exchange(&request), request.input).await?;
+        reply(Default::default())
+    }
+
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         reply(listing::list_v1(&exchange(&request), request.input).await?)
     }

@@ -58,6 +58,7 @@ macro_rules! new_object {
                         kms_key: $input.ssekms_key_id,
                     }
                 }),
+                ..Default::default()
             },
             storage_class: $input.storage_class,
         }
@@ -87,6 +88,8 @@ impl NewObject {
         self.labels
             .encryption
             .get_or_insert_with(|| settings.default_encryption());
+        self.labels.is_replicated = (settings.replicated.iter()).any(|it| self.key.starts_with(it));
+        self.labels.lock_mode = settings.lock_mode.clone();
         let class = self
             .storage_class
             .as_ref()
