@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -242,6 +243,65 @@ def test_scratch_buckets_are_private_expiring_encrypted_and_removed(deploy, skys
     s3.put_bucket_tagging(Bucket=scratch[1], Tagging={"TagSet": [{"Key": "managed-by", "Value": "skysort"}]})
     skysort(moto, "undeploy")
     assert buckets(moto) == ["data"]
+
+
+def test_adding_a_location_from_another_build_changes_only_the_policy(deploy, worker, moto, tmp_path):
+    functions = client("lambda", moto)
+    deploy(*LOCATIONS, "--memory", "512MiB")
+    first = sizes(moto)
+    rebuilt = tmp_path / "worker"
+    rebuilt.write_bytes(Path(worker).read_bytes() + b"\0")
+
+    with refusing(moto, lambda exchange: exchange.command != "GET") as url:
+        done = deploy("--output", "s3://data/new/", binary=rebuilt, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url})
+    assert "keeps its worker" in done.stderr
+    assert allowed(moto, "s3:PutObject") == {"data/sorted/*", "data/new/*"}
+
+    functions.update_function_configuration(FunctionName="skysort", Description="Workers of skysort 0.0.1.")
+    deploy(*LOCATIONS, binary=rebuilt)
+    assert sizes(moto) != first, "the worker of another version is replaced"
+
+
+def test_a_buckets_own_key_is_found_or_asked_for(deploy, moto):
+    arn = "arn:aws:kms:us-east-1:123456789012:key/"
+
+    def encrypt(bucket, key):
+        default = {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": key}
+        s3 = client("s3", moto)
+        s3.create_bucket(Bucket=bucket)
+        rules = {"Rules": [{"ApplyServerSideEncryptionByDefault": default}]}
+        s3.put_bucket_encryption(Bucket=bucket, ServerSideEncryptionConfiguration=rules)
+
+    def keys(*arguments):
+        printed = deploy("--output", "s3://data/sorted/", "--dry-run", *arguments).stdout
+        return set(re.findall(f'"{arn}(.+)"', printed))
+
+    encrypt("data", f"{arn}for-output")
+    encrypt("by-id", "for-input")
+    encrypt("managed", "alias/aws/s3")
+    encrypt("by-alias", "alias/lake")
+    assert keys("--input", "s3://by-id/", "--input", "s3://managed/") == {"for-output", "for-input"}
+    assert "pass --kms-key" in deploy(*LOCATIONS, "--input", "s3://by-alias/", status=1).stderr
+    assert keys("--input", "s3://by-alias/", "--kms-key", f"{arn}given") == {"for-output", "given"}
+
+
+def s3_error(code):
+    return f"<Error><Code>{code}</Code><Message>no</Message></Error>".encode()
+
+
+def test_a_change_to_a_busy_bucket_is_repeated(deploy, moto):
+    refused = set()
+
+    def refuse_each_change_once(exchange):
+        if exchange.command != "PUT" or exchange.path in refused:
+            return exchange.forward(moto["AWS_ENDPOINT_URL"])
+        refused.add(exchange.path)
+        return exchange.reply(409, s3_error("OperationAborted"))
+
+    with serving(refuse_each_change_once) as url:
+        deploy(*LOCATIONS, "--scratch-buckets", 1, env=moto | {"AWS_ENDPOINT_URL_S3": url})
+    assert len(refused) >= 4
+    assert buckets(moto) == ["data", variables(moto)["SKYSORT_SCRATCH"]]
 
 
 def test_an_endpoint_that_is_not_aws_is_named_as_such(deploy, moto):

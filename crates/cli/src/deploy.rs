@@ -30,7 +30,7 @@ pub struct Deploy {
     /// Prefix or bucket that the workers may read, write and delete in; repeat for more
     #[arg(long = "output", value_name = "S3_PATH")]
     outputs: Vec<Location>,
-    /// KMS key that one of the buckets encrypts with; repeat for more
+    /// KMS key that the workers need, besides the buckets' default keys; repeat for more
     #[arg(long = "kms-key", value_name = "ARN", value_parser = parse_arn)]
     kms_keys: Vec<String>,
     /// Withdraw the locations and keys of earlier deploys, instead of adding to them
@@ -100,11 +100,7 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         Some(Policy::Kept(policy)) if dry_run => println!("The role's policy:\n{policy}"),
         _ => {}
     }
-    if plan.is_denied_sizes {
-        eprintln!(
-            "These credentials lack lambda:ListAliases, so the function gets one memory size. Jobs cost less with several."
-        );
-    }
+    plan.notes.iter().for_each(|note| eprintln!("{note}"));
     carry_out(&deployer, plan, dry_run, "is up to date").await
 }
 

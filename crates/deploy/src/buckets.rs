@@ -20,6 +20,7 @@ use skysort_engine::aws;
 use skysort_engine::http::Tuning;
 
 use crate::error::if_exists;
+use crate::retry::patiently;
 use crate::{Error, FunctionName, OWNER_TAG};
 
 /// Long enough to resume a job after a weekend. Until then the 20 TB that a 10 TB job can leave
@@ -125,6 +126,13 @@ impl Buckets {
         Ok(buckets)
     }
 
+    /// The KMS key that a bucket encrypts with by default, as its settings name it.
+    pub async fn kms_key(&self, bucket: &str) -> Result<Option<String>, Error> {
+        let rule = self.encryption(bucket).await?;
+        let default = rule.and_then(|rule| rule.apply_server_side_encryption_by_default);
+        Ok(default.and_then(|default| default.kms_master_key_id))
+    }
+
     /// The encryption that is at least as strong as that of each of the `outputs`.
     pub async fn encryption_for(
         &self,
@@ -168,11 +176,11 @@ impl Buckets {
             .create_bucket()
             .bucket(name)
             .set_create_bucket_configuration(place);
-        request
-            .send()
-            .await
-            .map(drop)
-            .map_err(Error::of("s3:CreateBucket"))
+        match patiently("s3:CreateBucket", || request.clone().send()).await {
+            // An earlier try made it.
+            Err(error) if error.code() == Some("BucketAlreadyOwnedByYou") => Ok(()),
+            created => created.map(drop),
+        }
     }
 
     /// Makes a bucket private, expiring and encrypted, and then tags it.
@@ -187,15 +195,12 @@ impl Buckets {
             .ignore_public_acls(true)
             .restrict_public_buckets(true);
         let request = self.s3.put_public_access_block().bucket(name);
-        let blocked = request
-            .public_access_block_configuration(private.build())
-            .send()
-            .await;
-        blocked.map_err(Error::of("s3:PutBucketPublicAccessBlock"))?;
+        let request = request.public_access_block_configuration(private.build());
+        patiently("s3:PutBucketPublicAccessBlock", || request.clone().send()).await?;
 
         let request = self.s3.put_bucket_lifecycle_configuration().bucket(name);
-        let expiring = request.lifecycle_configuration(expiry()).send().await;
-        expiring.map_err(Error::of("s3:PutLifecycleConfiguration"))?;
+        let request = request.lifecycle_configuration(expiry());
+        patiently("s3:PutLifecycleConfiguration", || request.clone().send()).await?;
 
         if let Some(rule) = encryption {
             let rules = ServerSideEncryptionConfiguration::builder()
@@ -206,10 +211,7 @@ impl Buckets {
                 .put_bucket_encryption()
                 .bucket(name)
                 .server_side_encryption_configuration(rules.expect(COMPLETE));
-            request
-                .send()
-                .await
-                .map_err(Error::of("s3:PutEncryptionConfiguration"))?;
+            patiently("s3:PutEncryptionConfiguration", || request.clone().send()).await?;
         }
 
         let tag = Tag::builder().key(OWNER_TAG.0).value(OWNER_TAG.1).build();
@@ -219,11 +221,8 @@ impl Buckets {
             .put_bucket_tagging()
             .bucket(name)
             .tagging(tags.expect(COMPLETE));
-        request
-            .send()
-            .await
-            .map(drop)
-            .map_err(Error::of("s3:PutBucketTagging"))
+        patiently("s3:PutBucketTagging", || request.clone().send()).await?;
+        Ok(())
     }
 
     /// S3 deletes only an empty bucket.
@@ -251,8 +250,9 @@ impl Buckets {
                 });
             }
         }
-        let deleted = self.s3.delete_bucket().bucket(name).send().await;
-        deleted.map(drop).map_err(Error::of("s3:DeleteBucket"))
+        let request = self.s3.delete_bucket().bucket(name);
+        patiently("s3:DeleteBucket", || request.clone().send()).await?;
+        Ok(())
     }
 
     /// The first page of a bucket's keys.

@@ -16,7 +16,7 @@ use crate::package::Package;
 use crate::plan::Change;
 use crate::role::Role;
 use crate::worker::Source;
-use crate::{Access, Error, FunctionName, Plan, Policy, Request, Step};
+use crate::{Access, Error, FunctionName, Note, Plan, Policy, Request, Step};
 
 const DEFAULT_MEMORY_MIB: i32 = 2048;
 /// IAM is eventually consistent and has no call that says when a change has spread.
@@ -76,8 +76,12 @@ impl Deployer {
         if request.scratch_buckets.is_some() || had_scratch > 0 {
             surplus = self.plan_buckets(&mut plan, &scratch, &access).await?;
         }
+        let is_new = deployed.is_none();
         self.plan_function(&mut plan, request, deployed, scratch)
             .await?;
+        if is_new || !self.function.events_are_limited().await? {
+            plan.add(Change::LimitEvents);
+        }
         // Only once the function has stopped offering them.
         surplus.into_iter().for_each(|change| plan.add(change));
         Ok(plan)
@@ -100,18 +104,19 @@ impl Deployer {
             .map(|function| &function.role_arn)
             .filter(|arn| !self.role.has_arn(arn));
         if let Some(arn) = request.role_arn.as_ref().or(earlier_role) {
-            if !request.access.is_empty() {
-                plan.policy = Some(Policy::Needed(request.access.policy(&grant)?));
+            let access = self.extend(plan, &Access::default(), request).await?;
+            if !access.is_empty() {
+                plan.policy = Some(Policy::Needed(access.policy(&grant)?));
             }
             plan.role_arn = Some(arn.clone());
-            return Ok(request.access.clone());
+            return Ok(access);
         }
 
         let existing = self.role.describe().await?;
         let policy = existing.as_ref().and_then(|role| role.policy.as_ref());
         let earlier = policy.filter(|_| !request.replace_access);
         let earlier = earlier.map(Access::from_policy).unwrap_or_default();
-        let access = earlier.with(&request.access);
+        let access = self.extend(plan, &earlier, request).await?;
         let document = access.policy(&grant)?;
         if existing.is_none() {
             plan.add(Change::CreateRole {
@@ -127,6 +132,49 @@ impl Deployer {
         plan.policy = Some(Policy::Kept(document));
         plan.role_arn = existing.map(|role| role.arn);
         Ok(access)
+    }
+
+    /// Adds the request's access to the `earlier`, with the KMS keys of the buckets that it names.
+    async fn extend(
+        &self,
+        plan: &mut Plan,
+        earlier: &Access,
+        request: &Request,
+    ) -> Result<Access, Error> {
+        let mut access = earlier.with(&request.access);
+        for bucket in request.access.buckets() {
+            let was_given = !request.access.kms_keys.is_empty()
+                || !earlier.kms_keys.is_empty() && earlier.buckets().contains(bucket);
+            match self.key_arn(bucket).await {
+                Err(Error::Denied { .. } | Error::KeyAlias { .. }) if was_given => {}
+                Err(Error::Denied { .. }) => plan.notes.push(Note::UnknownKey(bucket.to_owned())),
+                arn => access.kms_keys.extend(arn?),
+            }
+        }
+        Ok(access)
+    }
+
+    /// The ARN of the key that `bucket` encrypts with, if workers need a permission for it.
+    async fn key_arn(&self, bucket: &str) -> Result<Option<String>, Error> {
+        let Self {
+            partition,
+            region,
+            account,
+            ..
+        } = self;
+        match self.buckets.kms_key(bucket).await? {
+            None => Ok(None),
+            // The key that AWS manages for S3 admits the whole account.
+            Some(key) if key.ends_with("alias/aws/s3") => Ok(None),
+            Some(alias) if alias.contains("alias/") => Err(Error::KeyAlias {
+                bucket: bucket.to_owned(),
+                alias,
+            }),
+            Some(arn) if arn.starts_with("arn:") => Ok(Some(arn)),
+            Some(id) => Ok(Some(format!(
+                "arn:{partition}:kms:{region}:{account}:key/{id}"
+            ))),
+        }
     }
 
     /// Plans the buckets of `scratch`, and returns the deletions of any others.
@@ -173,12 +221,28 @@ impl Deployer {
         scratch: Scratch,
     ) -> Result<(), Error> {
         let architecture = deployed.as_ref().map(|function| function.architecture);
-        let worker = match &request.worker_binary {
-            Some(path) => Source::Ready(Package::read(path, request.architecture)?),
+        let given = request.worker_binary.as_ref();
+        let given = given.map(|path| Package::read(path, request.architecture));
+        let given = given.transpose()?;
+        let unchanged = deployed.as_ref().filter(|function| {
+            function.settings.offer.scratch == scratch
+                && function.runs_as(plan.role_arn.as_deref())
+                && only_adds_access(request, function)
+        });
+        if let Some(function) = unchanged {
+            if given.is_some_and(|worker| worker.sha256() != function.code_sha256) {
+                plan.notes.push(Note::WorkerKept);
+            }
+            return Ok(());
+        }
+        let worker = match given {
+            Some(package) => Source::Ready(package),
             None => Source::find(request.architecture.or(architecture))?,
         };
         let published = self.function.published_sizes().await?;
-        plan.is_denied_sizes = published.is_none();
+        if published.is_none() {
+            plan.notes.push(Note::OneSize);
+        }
 
         let earlier = deployed.as_ref().map(|function| &function.settings);
         let memory_mib = request
@@ -214,7 +278,7 @@ impl Deployer {
             Some(function) if function.runs_as(plan.role_arn.as_deref()) => {
                 // A size is offered only while its version is as the function is.
                 up_to_date = &mib(function.settings.offer.sizes) & &published;
-                has_settings = !function.is_unfinished && function.settings == settings;
+                has_settings = function.is_current && function.settings == settings;
             }
             Some(_) => {}
         }
@@ -231,9 +295,6 @@ impl Deployer {
         }
         for &mib in published.difference(&mib(sizes)) {
             plan.add(Change::WithdrawSize { mib });
-        }
-        if deployed.is_none() || !self.function.events_are_limited().await? {
-            plan.add(Change::LimitEvents);
         }
         Ok(())
     }
@@ -341,6 +402,16 @@ impl Deployer {
         }
         Ok(())
     }
+}
+
+/// Whether `request` names locations or keys, and asks nothing of `function` that it lacks. Such a
+/// request leaves the worker alone: two builds of one version differ, and replacing one with the
+/// other would change the function under running jobs.
+fn only_adds_access(request: &Request, function: &Existing) -> bool {
+    !request.access.is_empty()
+        && function.is_current
+        && (request.memory_mib).is_none_or(|mib| mib == function.settings.memory_mib)
+        && (request.architecture).is_none_or(|it| it == function.architecture)
 }
 
 fn mib(sizes: MemorySizes) -> BTreeSet<i32> {

@@ -71,6 +71,11 @@ pub enum Error {
         "the output buckets {0} and {1} are encrypted with different KMS keys, and scratch buckets can have only one; use a --function for each"
     )]
     MixedEncryption(String, String),
+    #[error(
+        "the bucket {bucket} encrypts with the KMS key {alias}, and a policy cannot name a key by its alias; \
+         pass --kms-key with the ARN that `aws kms describe-key --key-id {alias}` gives"
+    )]
+    KeyAlias { bucket: String, alias: String },
     #[error("{} cannot be the worker: {reason}", path.display())]
     BadWorker { path: PathBuf, reason: String },
     #[error("{0}; use the release archive, which holds the workers, or pass --worker-binary")]

@@ -20,6 +20,12 @@ use crate::retry::{PATIENCE, POLL_INTERVAL, patiently};
 use crate::{Architecture, Error, OWNER_TAG};
 
 const RUNTIME: Runtime = Runtime::Providedal2023;
+/// A later deploy tells by this whether the function has a worker of its own version.
+const DESCRIPTION: &str = concat!(
+    "Workers of skysort ",
+    env!("CARGO_PKG_VERSION"),
+    ". Remove with: skysort undeploy"
+);
 const TIMEOUT_SECONDS: i32 = 900;
 /// The least that Lambda allows.
 const MAX_EVENT_AGE_SECONDS: i32 = 60;
@@ -66,8 +72,8 @@ pub(crate) struct Settings {
 pub(crate) struct Existing {
     pub role_arn: String,
     pub settings: Settings,
-    /// Whether an update was begun and not finished.
-    pub is_unfinished: bool,
+    /// Whether this version of skysort made the last update, and finished it.
+    pub is_current: bool,
     pub architecture: Architecture,
     pub code_sha256: String,
     has_runtime_and_timeout: bool,
@@ -106,7 +112,7 @@ impl Existing {
                 offer,
                 other_variables: variables,
             },
-            is_unfinished: meant_mib.is_some(),
+            is_current: meant_mib.is_none() && function.description() == Some(DESCRIPTION),
             has_runtime_and_timeout: function.runtime == Some(RUNTIME)
                 && function.timeout == Some(TIMEOUT_SECONDS),
             architecture: match function.architectures() {
@@ -179,7 +185,7 @@ impl Function {
             .lambda
             .create_function()
             .function_name(&self.name)
-            .description("Workers of skysort. Remove with: skysort undeploy")
+            .description(DESCRIPTION)
             .tags(OWNER_TAG.0, OWNER_TAG.1)
             .runtime(RUNTIME)
             .handler("bootstrap")
@@ -230,6 +236,7 @@ impl Function {
             .lambda
             .update_function_configuration()
             .function_name(&self.name)
+            .description(DESCRIPTION)
             .runtime(RUNTIME)
             .role(role_arn)
             .memory_size(memory_mib)

@@ -23,7 +23,7 @@ pub use crate::deployer::Deployer;
 pub use crate::error::Error;
 pub use crate::function::FunctionName;
 pub use crate::package::Architecture;
-pub use crate::plan::{Plan, Policy, Request, Step};
+pub use crate::plan::{Note, Plan, Policy, Request, Step};
 
 /// The key and value that mark a function, a role or a bucket as made here.
 const OWNER_TAG: (&str, &str) = ("managed-by", "skysort");

@@ -35,11 +35,31 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// The workers' permissions.
     pub policy: Option<Policy>,
-    /// Whether the function will have only one memory size, for lack of the permission to manage
-    /// its aliases.
-    pub is_denied_sizes: bool,
+    /// What the plan leaves undone.
+    pub notes: Vec<Note>,
     /// The function's role, where it exists already.
     pub(crate) role_arn: Option<String>,
+}
+
+/// Something that a deploy goes on without.
+#[derive(Debug, thiserror::Error)]
+#[allow(
+    missing_docs,
+    reason = "each message says what its variant and fields mean"
+)]
+pub enum Note {
+    #[error(
+        "These credentials lack lambda:ListAliases, so the function gets one memory size. Jobs cost less with several."
+    )]
+    OneSize,
+    #[error(
+        "These credentials may not see how the bucket {0} is encrypted. If it has a KMS key of its own, pass --kms-key."
+    )]
+    UnknownKey(String),
+    #[error(
+        "The function keeps its worker, which is of this version. To replace it, deploy with no --input or --output."
+    )]
+    WorkerKept,
 }
 
 /// An IAM policy document for the workers' role.

@@ -1,4 +1,4 @@
-//! Repeating a request to Lambda while a new role spreads, or an earlier change is being made.
+//! Repeating a request while a new role spreads, or an earlier change is being made.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::Error;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Sends a request that needs `action`, and again while Lambda refuses it for a reason that passes.
+/// Sends a request that needs `action`, and again while it is refused for a reason that passes.
 pub(crate) async fn patiently<T, E, F>(
     action: &'static str,
     send: impl Fn() -> F,
@@ -52,6 +52,8 @@ fn is_transient(error: &Error) -> bool {
         // An earlier change is still being made. On creation, though, it means that the name is
         // taken.
         "ResourceConflictException" => *action != "lambda:CreateFunction",
+        // S3 is still making an earlier change to the bucket.
+        "OperationAborted" => true,
         _ => false,
     }
 }
