@@ -35,7 +35,9 @@ impl Converter {
         let seen = Seen::of(table, profile)?;
         let result = seen.schema()?;
         let source = match &seen {
-            Seen::Fields(fields) if table.format != Format::Parquet => {
+            Seen::Fields(fields) | Seen::Renamed { fields, .. }
+                if table.format != Format::Parquet =>
+            {
                 Source::Text(Box::new(Shredder::new(table, fields, &result)))
             }
             _ => {

@@ -11,6 +11,7 @@ mod hybrid;
 mod keys;
 mod meaning;
 mod notes;
+mod pandas;
 mod profile;
 mod read;
 mod schema;

@@ -1,8 +1,10 @@
 //! The key-value pairs of a footer that say how to understand its columns.
 //!
 //! Arrow's writers note what Parquet has no type for: time zones, durations, categories. Spark
-//! notes its own types and its calendar. Other pairs may describe one file's rows, which would be
+//! and [pandas] note their own types. Other pairs may describe one file's rows, which would be
 //! untrue of the result, so they are dropped.
+
+use std::collections::HashMap;
 
 use arrow_schema::{DataType, Field, FieldRef, Fields, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -12,22 +14,83 @@ use parquet::file::metadata::KeyValue;
 use parquet::schema::types::TypePtr;
 
 use super::fault::{Fault, Result, guarded};
+use super::pandas;
 use super::schema::{Schema, repetition};
 use super::union::differ_only_in_nulls;
 
 const SPARK_PREFIX: &str = "org.apache.spark.";
 
 /// Those of the `pairs` of a file with these `columns` that are worth keeping.
-pub(super) fn worth_keeping(pairs: Option<&Vec<KeyValue>>, columns: &[TypePtr]) -> Vec<KeyValue> {
+pub(super) fn worth_keeping(
+    pairs: Option<&Vec<KeyValue>>,
+    columns: &[TypePtr],
+) -> Result<Vec<KeyValue>> {
     let pairs = pairs.map_or(&[][..], Vec::as_slice);
-    let mut kept = spark_notes(pairs);
-    let arrow = noted_fields(pairs).filter(|fields| {
+    let arrow = noted_fields(pairs);
+    if arrow.is_none() {
+        check_types_are_known(pairs)?;
+    }
+    let arrow = arrow.filter(|fields| {
         let names = fields.iter().map(|field| field.name().as_str());
         names.eq(columns.iter().map(|column| column.name()))
     });
-    // Encoding the fields again drops the Arrow schema's own pairs, such as pandas's row count.
-    kept.extend(arrow.map(|fields| arrow_note(fields.iter().map(for_any_rows).collect())));
-    kept
+    let arrow = arrow.map(|fields| fields.iter().map(for_any_rows).collect());
+    let pandas = pandas::Note::find(pairs).map(pandas::Note::for_any_rows);
+    Ok(notes(spark_notes(pairs), arrow, pandas.transpose()?))
+}
+
+/// The pairs of a footer with these notes.
+fn notes(
+    spark: Vec<KeyValue>,
+    arrow: Option<Fields>,
+    pandas: Option<pandas::Note>,
+) -> Vec<KeyValue> {
+    let pandas = pandas.map(|note| (pandas::KEY.to_owned(), note.to_text()));
+    // Where there is an Arrow schema, pyarrow looks for pandas's note only inside it.
+    let arrow = arrow.map(|fields| {
+        let schema =
+            arrow_schema::Schema::new(fields).with_metadata(HashMap::from_iter(pandas.clone()));
+        (
+            ARROW_SCHEMA_META_KEY.to_owned(),
+            encode_arrow_schema(&schema),
+        )
+    });
+    let others = pandas.into_iter().chain(arrow);
+    let others = others.map(|(key, value)| KeyValue::new(key, value));
+    spark.into_iter().chain(others).collect()
+}
+
+/// Refuses a file whose Arrow schema is well formed but has a type that Arrow does not define.
+/// Without that note its values would be sorted, and then read, as whatever they are stored as.
+fn check_types_are_known(pairs: &[KeyValue]) -> Result<()> {
+    let bytes = arrow_bytes(pairs).unwrap_or_default();
+    // The message follows its length, and in newer files a marker before that.
+    let message = bytes.strip_prefix(&[0xff; 4]).unwrap_or(&bytes).get(4..);
+    let message = message.and_then(|bytes| arrow_ipc::root_as_message(bytes).ok());
+    let Some(schema) = message.and_then(|message| message.header_as_schema()) else {
+        return Ok(());
+    };
+    let Err(error) = arrow_ipc::convert::try_fb_to_schema(schema) else {
+        return Ok(());
+    };
+    let wide = schema.fields().into_iter().flatten().find(has_wide_integer);
+    Err(Fault::Refused(match wide.and_then(|field| field.name()) {
+        Some(name) => format!(
+            "column `{name}` has 128-bit integers, which Parquet does not define, so they would \
+             come out as plain bytes. Cast it to a decimal or a string, and write the file again"
+        ),
+        None => format!(
+            "its Arrow schema has a type that would be lost ({error}). Write the file again with \
+             standard types"
+        ),
+    }))
+}
+
+/// Whether `field` has Polars's `Int128` or `UInt128`, at any depth.
+fn has_wide_integer(field: &arrow_ipc::Field<'_>) -> bool {
+    let mut children = field.children().into_iter().flatten();
+    field.type_as_int().is_some_and(|int| int.bitWidth() > 64)
+        || children.any(|child| has_wide_integer(&child))
 }
 
 /// `field` without what holds only of the rows as its file has them. Readers take a category's
@@ -58,10 +121,11 @@ fn for_any_rows(field: &FieldRef) -> FieldRef {
 
 /// The notes that are true of `union`, which has the rows of all the `schemas`.
 pub(super) fn of_union(union: &Schema, schemas: &[Schema]) -> Result<Vec<KeyValue>> {
-    let mut notes = spark_notes(&schemas[0].notes);
-    notes.retain(|note| schemas.iter().all(|schema| schema.notes.contains(note)));
+    let mut spark = spark_notes(&schemas[0].notes);
+    spark.retain(|note| schemas.iter().all(|schema| schema.notes.contains(note)));
+    let pandas = pandas::Note::of_union(union, schemas);
     if schemas.iter().all(|s| noted_fields(&s.notes).is_none()) {
-        return Ok(notes);
+        return Ok(notes(spark, None, pandas));
     }
     let known = schemas.iter().map(|s| Ok((s.columns(), arrow_fields(s)?)));
     let known = known.collect::<Result<Vec<_>>>()?;
@@ -73,8 +137,7 @@ pub(super) fn of_union(union: &Schema, schemas: &[Schema]) -> Result<Vec<KeyValu
         });
         fields.push(common_field(column, plain, &versions.collect::<Vec<_>>())?);
     }
-    notes.push(arrow_note(fields.into()));
-    Ok(notes)
+    Ok(notes(spark, Some(fields.into()), pandas))
 }
 
 /// The Arrow field for a `column` of the union: that of its `versions` in the files, if those that
@@ -134,16 +197,15 @@ fn spark_notes(pairs: &[KeyValue]) -> Vec<KeyValue> {
     notes.cloned().collect()
 }
 
-fn noted_fields(pairs: &[KeyValue]) -> Option<Fields> {
+fn arrow_bytes(pairs: &[KeyValue]) -> Option<Vec<u8>> {
     let note = pairs
         .iter()
         .find(|pair| pair.key == ARROW_SCHEMA_META_KEY)?;
-    let bytes = BASE64_STANDARD.decode(note.value.as_ref()?).ok()?;
-    let schema = guarded(|| Ok(arrow_ipc::convert::try_schema_from_ipc_buffer(&bytes)?));
-    Some(schema.ok()?.fields)
+    BASE64_STANDARD.decode(note.value.as_ref()?).ok()
 }
 
-fn arrow_note(fields: Fields) -> KeyValue {
-    let schema = encode_arrow_schema(&arrow_schema::Schema::new(fields));
-    KeyValue::new(ARROW_SCHEMA_META_KEY.to_owned(), schema)
+fn noted_fields(pairs: &[KeyValue]) -> Option<Fields> {
+    let bytes = arrow_bytes(pairs)?;
+    let schema = guarded(|| Ok(arrow_ipc::convert::try_schema_from_ipc_buffer(&bytes)?));
+    Some(schema.ok()?.fields)
 }

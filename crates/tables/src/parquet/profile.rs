@@ -21,6 +21,8 @@ pub(super) enum Seen {
     Schemas(Vec<String>),
     /// The fields of text records.
     Fields(Fields),
+    /// Those of records in which two names differ only in case, and the names of their columns.
+    Renamed { fields: Fields, names: Vec<String> },
 }
 
 impl Seen {
@@ -55,6 +57,7 @@ impl Seen {
         match self {
             Self::Schemas(_) => union(&self.schemas()?),
             Self::Fields(fields) => from_text::schema(fields),
+            Self::Renamed { fields, names } => from_text::schema(&fields.renamed(names)),
         }
         .map_err(of_input)
     }
@@ -80,7 +83,11 @@ pub(super) fn add_schema(schemas: &mut Vec<String>, schema: &str) {
 pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, Error> {
     let mut merged = None;
     for profile in profiles {
-        match (&mut merged, Seen::parse(profile)?) {
+        let seen = Seen::parse(profile)?.map(|seen| match seen {
+            Seen::Renamed { fields, .. } => Seen::Fields(fields),
+            other => other,
+        });
+        match (&mut merged, seen) {
             (_, None) => {}
             (None, seen) => merged = seen,
             (Some(Seen::Schemas(all)), Some(Seen::Schemas(more))) => {
@@ -90,6 +97,13 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
             _ => return Err(io::Error::other("profiles of Parquet and of text are mixed").into()),
         }
     }
+    let merged = merged.map(|seen| match seen {
+        Seen::Fields(mut fields) => match fields.settle_twins(&table.keys) {
+            Some(names) => Seen::Renamed { fields, names },
+            None => Seen::Fields(fields),
+        },
+        other => other,
+    });
     let merged = merged.map(Seen::into_profile).unwrap_or_default();
     // Files that disagree are reported now, and not when the last pass begins.
     Seen::of(table, &merged)?.schema()?;

@@ -46,7 +46,7 @@ impl Schema {
             Type::GroupType { fields, .. } => fields.clone(),
             Type::PrimitiveType { .. } => Vec::new(),
         };
-        let notes = notes::worth_keeping(file.key_value_metadata(), &columns);
+        let notes = notes::worth_keeping(file.key_value_metadata(), &columns)?;
         Self::new(columns, notes)
     }
 

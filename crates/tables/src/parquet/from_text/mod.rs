@@ -3,12 +3,11 @@
 //! In the first pass a [`Profiler`] sees every record, and narrows down the types that each column
 //! could have. In the last, a [`Shredder`] parses each record as the types that were left.
 
+mod names;
 mod profiler;
 mod scalar;
 mod shape;
 mod shredder;
-
-use std::collections::HashSet;
 
 use skysort_core::table::{Format, KeyType, Request, Table};
 
@@ -26,7 +25,7 @@ const MAX_LEAVES: usize = 10_000;
 /// The columns that the result of `table` has before any record is seen.
 pub(super) fn least_fields(table: &Table) -> Fields {
     let names = match &table.dialect {
-        Some(dialect) => distinct(&dialect.names),
+        Some(dialect) => names::distinct(&dialect.names, &table.keys),
         None if table.format == Format::Lines => vec![Request::LINE.to_owned()],
         None => Vec::new(),
     };
@@ -43,24 +42,6 @@ fn add_keys(table: &Table, fields: &mut Fields) {
             fields.0[index].1 = Shape::Scalar(Types::TEXT);
         }
     }
-}
-
-/// A header's `names`, with the column's number added to one that is empty or was used before.
-fn distinct(names: &[String]) -> Vec<String> {
-    let mut taken: HashSet<String> = names.iter().cloned().collect();
-    let mut used = HashSet::from([""]);
-    let renamed = names.iter().zip(1..).map(|(name, number)| {
-        if used.insert(name) {
-            return name.clone();
-        }
-        let stem = if name.is_empty() { "column" } else { name };
-        let mut new = format!("{stem}_{number}");
-        while !taken.insert(new.clone()) {
-            new.push('_');
-        }
-        new
-    });
-    renamed.collect()
 }
 
 /// The schema of a result with these `fields`.

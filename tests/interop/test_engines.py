@@ -1,0 +1,96 @@
+"""DuckDB, pyarrow, pandas and Polars find in a result what they find in its input."""
+
+import json
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from subprocess import CompletedProcess
+from typing import Any
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow.parquet as pq
+import pytest
+
+Run = Callable[..., CompletedProcess[str]]
+
+
+class Job:
+    """Sorts the files in `raw` into a new folder."""
+
+    def __init__(self, skysort: Run, env: dict[str, str], folder: Path) -> None:
+        self.run: Run = lambda *arguments, **options: skysort(env, *arguments, **options)
+        self.raw = folder / "raw"
+        self.raw.mkdir()
+        self.said = ""
+
+    def sort(self, *options: str) -> Path:
+        """Verifies the result, and returns its one file."""
+        output = self.raw.parent / uuid.uuid4().hex
+        self.said = self.run("sort", self.raw, output, *options).stderr
+        self.run("verify", output, "--input", self.raw)
+        (file,) = json.loads((output / "_manifest.json").read_text())["files"]
+        return output / str(file["path"])
+
+    def refusal(self, *options: str) -> str:
+        return self.run("sort", self.raw, self.raw.parent / uuid.uuid4().hex, *options, status=1).stderr
+
+
+@pytest.fixture
+def job(skysort: Run, isolated: dict[str, str], tmp_path: Path) -> Job:
+    return Job(skysort, isolated, tmp_path)
+
+
+def test_pandas_keeps_its_types_and_its_index(job: Job) -> None:
+    frame = pd.DataFrame(
+        {
+            "id": [3, 1, 2, 0],
+            "user": pd.array([2**60 + 1, None, 2**60 + 2, 5], "Int64"),
+            "paid": pd.array([True, None, False, True], "boolean"),
+            "kind": pd.Categorical(["a", "b", "a", "b"]),
+            "at": pd.to_datetime(["2026-01-05"] * 4).tz_localize("Europe/Paris"),
+        },
+        index=pd.Index(["w", "x", "y", "z"], name="label"),
+    )
+    frame.iloc[:3].to_parquet(job.raw / "a.parquet")
+    # Without a null, pandas has no need of its own type.
+    frame.iloc[3:].astype({"user": "int64"}).to_parquet(job.raw / "0.parquet")
+    found = pd.read_parquet(job.sort("--by", "id"))
+    pd.testing.assert_frame_equal(found, frame.sort_values("id"), check_categorical=False)
+
+
+def test_pandas_numbers_the_rows_of_a_result_afresh(job: Job) -> None:
+    frame = pd.DataFrame({"id": [2, 1], "user": pd.array([2**60 + 1, None], "Int64")}, index=pd.RangeIndex(5, 7))
+    frame.to_parquet(job.raw / "a.parquet")
+    found = pd.read_parquet(job.sort("--by", "id"))
+    pd.testing.assert_frame_equal(found, frame.sort_values("id", ignore_index=True))
+
+
+def test_an_index_that_only_pandas_note_holds_is_not_lost(job: Job) -> None:
+    frame = pd.DataFrame({"id": [2, 1]}, index=pd.RangeIndex(5, 7, name="order"))
+    frame.to_parquet(job.raw / "a.parquet")
+    assert "index=True" in job.refusal("--by", "id")
+    frame.to_parquet(job.raw / "a.parquet", index=True)
+    assert pd.read_parquet(job.sort("--by", "id")).index.to_list() == [6, 5]
+
+
+@pytest.mark.parametrize("wide", [pl.Series([7, -5], dtype=pl.Int128), pl.Series([[7], []], dtype=pl.List(pl.UInt128))])
+def test_integers_that_only_polars_knows_are_refused_by_name(job: Job, wide: pl.Series) -> None:
+    pl.DataFrame({"id": [2, 1], "wide": wide}).write_parquet(job.raw / "a.parquet")
+    assert "column `wide` has 128-bit integers" in job.refusal("--by", "id")
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected"),
+    [
+        ("a.csv", "ID,id,Url,url\nx,1,a,b\n", {"ID_1": "x", "id": 1, "Url": "a", "url_4": "b"}),
+        ("a.jsonl", '{"ID":"x","id":1,"Url":"a","url":"b"}', {"ID_1": "x", "id": 1, "Url": "a", "url_4": "b"}),
+        ("a.jsonl", '{"id":1,"sent":{"Host":"a","host":"b"}}', {"id": 1, "sent": '{"Host":"a","host":"b"}'}),
+    ],
+)
+def test_names_differ_in_more_than_case(job: Job, name: str, text: str, expected: dict[str, Any]) -> None:
+    (job.raw / name).write_text(text)
+    file = job.sort("--by", "id", "--to", "parquet")
+    assert pq.read_table(file).to_pylist() == [expected]
+    assert duckdb.sql(f"FROM '{file}'").columns == list(expected)
