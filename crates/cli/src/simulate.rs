@@ -9,6 +9,7 @@ use skysort_core::cost::{InputReads, Prices};
 use skysort_core::plan::Plan;
 use skysort_core::planner::Prefer;
 use skysort_core::records::Keys;
+use skysort_core::scheduler::Tuning;
 use skysort_core::table::{Compression, Format};
 use skysort_engine::{Error, ErrorKind};
 use skysort_local_cloud::Conditions;
@@ -72,6 +73,9 @@ pub struct Simulate {
     /// Give each worker a whole core, as the stand-in does, and not Lambda's share for its memory
     #[arg(long)]
     whole_cores: bool,
+    /// Change one of the scheduler's settings; a time is in seconds. May be repeated
+    #[arg(long, value_name = "NAME=NUMBER", value_parser = parse_setting)]
+    tune: Vec<(String, f64)>,
     /// Write the job's report to this file, as `skysort report` would
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -101,6 +105,12 @@ impl Simulate {
     pub fn run(self) -> anyhow::Result<()> {
         let layout = self.layout.layout()?;
         let table = self.table()?;
+        let mut tuning = Tuning::DEFAULT;
+        for (name, value) in &self.tune {
+            tuning
+                .set(name, *value)
+                .map_err(|error| ErrorKind::Usage.error(format!("--tune {name}: {error}")))?;
+        }
         let prices = Prices::lambda(self.conditions.functions.arch.unwrap_or_default());
         let run = skysort_sim::simulate(&Scenario {
             input_file_bytes: self.input_file_size,
@@ -115,6 +125,7 @@ impl Simulate {
             asks_status: self.report.is_some(),
             worker_link: self.worker_link,
             whole_cores: self.whole_cores,
+            tuning,
             ..Scenario::new(self.size, self.conditions)
         })?;
         let (plan, seconds, bill) = (
@@ -181,6 +192,13 @@ impl Simulate {
             to_parquet: self.to.is_some(),
         }))
     }
+}
+
+fn parse_setting(text: &str) -> Result<(String, f64), &'static str> {
+    let setting = text
+        .split_once('=')
+        .and_then(|(name, value)| Some((name.to_owned(), value.parse().ok()?)));
+    setting.ok_or("expected a name and a number, such as round=2.5")
 }
 
 fn timeline(

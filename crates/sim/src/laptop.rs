@@ -10,7 +10,7 @@ use skysort_core::names::Scratch;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::{MemorySizes, Platform};
-use skysort_core::scheduler::Reply;
+use skysort_core::scheduler::{Reply, Tuning};
 use skysort_core::task::Stop;
 use skysort_engine::invoker::Invoker;
 use skysort_engine::store::{Notify, Stores};
@@ -170,6 +170,10 @@ impl Environment for Laptop {
 
     fn random(&self) -> u64 {
         self.machine.world().dice().random()
+    }
+
+    fn tuning(&self) -> Tuning {
+        self.machine.world().scenario.tuning
     }
 }
 

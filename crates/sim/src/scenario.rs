@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use skysort_core::cost::Usage;
 use skysort_core::planner::Prefer;
 use skysort_core::records::{Generator, Keys, Layout};
+use skysort_core::scheduler::Tuning;
 use skysort_engine::Sorted;
 use skysort_local_cloud::Conditions;
 
@@ -47,6 +48,8 @@ pub struct Scenario {
     pub whole_cores: bool,
     /// Whether to ask for the first job's status afterwards.
     pub asks_status: bool,
+    /// The scheduler's settings.
+    pub tuning: Tuning,
     /// The cloud.
     pub conditions: Conditions,
 }
@@ -82,6 +85,7 @@ impl Scenario {
             worker_link: None,
             whole_cores: false,
             asks_status: false,
+            tuning: Tuning::DEFAULT,
             conditions,
         }
     }

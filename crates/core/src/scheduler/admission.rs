@@ -10,44 +10,13 @@
 
 use std::time::Duration;
 
+use super::Tuning;
 use super::attempt::Attempt;
-use super::congestion::{Congestion, Load, OVERLOADED};
+use super::congestion::{Congestion, Load};
 use super::refusals::{Outcomes, requests_between};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::Step;
-
-/// How far ahead of the pace an attempt may start: about half the burst that a rested partition
-/// serves. Work that holds up other work may start further ahead.
-const BURST: Duration = Duration::from_millis(120);
-const URGENT_BURST: Duration = Duration::from_millis(300);
-/// Fewer opening reads than this are not worth a wait, or the read that would acknowledge them.
-pub(super) const LEAST_PACED: u32 = 8;
-/// With more than this share of requests refused at random, every worker is held up.
-const HIGH_BACKGROUND: f64 = 0.1;
-/// The window, in round trips at the pace. Acknowledgements are read a little late.
-const WINDOW_ROUND_TRIPS: f64 = 2.0;
-/// The window until a read has been refused. On a slow link an opening takes this long by itself.
-const UNREFUSED_WINDOW: Duration = Duration::from_secs(2);
-/// The first window after that, in reads: about what a partition serves in one round trip. As
-/// in TCP's slow start it grows by each read that is served, less one for each that is refused.
-const FIRST_WINDOW: f64 = 3000.0;
-/// A laptop reads 36 acknowledgements at once, in about 125 ms each. More would only queue.
-const MOST_ACKS_PER_S: f64 = 200.0;
-/// The share of the rate that running attempts may take. The rest is for openings and checks.
-const MOST_STEADY_SHARE: f64 = 0.9;
-/// Two records must be this far apart to show a rate.
-const LEAST_INTERVAL: Duration = Duration::from_millis(400);
-/// How many of the latest reads an overload is judged by.
-const RECENT_READS: f64 = 300.0;
-/// The weight of a new opening time in the moving averages, as in TCP's smoothed round trip.
-const SMOOTHING: f64 = 1.0 / 8.0;
-/// A first guess of an opening, in first bytes: the cuts, then a few rounds of sources.
-const OPENING_LATENCIES: f64 = 8.0;
-/// After a cut, the reads that were refused take about this long to get through.
-const ROUND_TRIPS_TO_DRAIN: u32 = 4;
-/// The store counts as the limit for this long after it last refused too much.
-const RECENTLY: Duration = Duration::from_secs(10);
 
 /// What an attempt asks of the store.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +31,7 @@ pub(super) struct Demand {
 
 #[derive(Debug)]
 pub(super) struct Admission {
+    tuning: Tuning,
     congestion: Congestion,
     /// The sum over the running attempts. Openings leave it when they are acknowledged.
     demand: Demand,
@@ -90,13 +60,14 @@ struct Backlog {
 }
 
 impl Admission {
-    pub fn new(platform: &Platform) -> Self {
+    pub fn new(platform: &Platform, tuning: Tuning) -> Self {
         let buckets = f64::from(platform.scratch_buckets.max(1));
-        let opening_time = Duration::from_secs_f64(OPENING_LATENCIES * platform.latency_s);
+        let opening_time = Duration::from_secs_f64(tuning.opening_latencies * platform.latency_s);
         Self {
-            congestion: Congestion::new(platform.reads_per_s * buckets),
+            tuning,
+            congestion: Congestion::new(platform.reads_per_s * buckets, tuning),
             demand: Demand::default(),
-            proven_window: FIRST_WINDOW * buckets,
+            proven_window: tuning.first_window * buckets,
             has_been_refused: false,
             served_by: Duration::ZERO,
             backlog: None,
@@ -110,17 +81,22 @@ impl Admission {
 
     /// Whether an attempt at `step` may start. If not, the store is taken to be holding work back.
     pub fn admits(&mut self, now: Duration, step: &Step, is_urgent: bool) -> bool {
-        let burst = if is_urgent { URGENT_BURST } else { BURST };
+        let burst = if is_urgent {
+            self.tuning.urgent_burst
+        } else {
+            self.tuning.burst
+        };
         let urgent_share = if is_urgent {
-            1.0 - MOST_STEADY_SHARE
+            1.0 - self.tuning.most_steady_share
         } else {
             0.0
         };
-        let can_open = step.opens < LEAST_PACED || self.can_open(now, burst, step.opens);
+        let can_open =
+            step.opens < self.tuning.least_paced || self.can_open(now, burst, step.opens);
         // A merge that should need no more reads may still have to reopen streams.
         let reads_on = step.cell_reads > 0.0 || step.kind.is_bulk() && self.is_overloaded();
-        let admits =
-            can_open && (!reads_on || self.steady_share() < MOST_STEADY_SHARE + urgent_share);
+        let admits = can_open
+            && (!reads_on || self.steady_share() < self.tuning.most_steady_share + urgent_share);
         if !admits {
             let since = self.backlog(now).map_or(now, |backlog| backlog.since);
             self.backlog = Some(Backlog { since, until: now });
@@ -130,20 +106,23 @@ impl Admission {
 
     /// Whether the store has reads to spare, for work that may turn out to be needless.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.can_open(now, BURST / 2, 0) && self.steady_share() < 0.5 && !self.is_refusing(now)
+        self.can_open(now, self.tuning.burst / 2, 0)
+            && self.steady_share() < 0.5
+            && !self.is_refusing(now)
     }
 
     /// Whether the store is refusing many requests just now, for whatever cause.
     pub fn is_refusing(&self, now: Duration) -> bool {
         let cut = self.congestion.last_cut();
-        cut.is_some_and(|cut| now <= cut + ROUND_TRIPS_TO_DRAIN * self.round_trip())
-            || self.background() > HIGH_BACKGROUND
+        cut.is_some_and(|cut| now <= cut + self.tuning.round_trips_to_drain * self.round_trip())
+            || self.background() > self.tuning.high_background
     }
 
     /// Whether work is being held back because of the store's refusals.
     pub fn is_limiting(&self, now: Duration) -> bool {
         let cut = self.congestion.last_cut();
-        cut.is_some_and(|cut| now <= cut + RECENTLY) && self.backlog(now).is_some()
+        cut.is_some_and(|cut| now <= cut + self.tuning.limiting_period)
+            && self.backlog(now).is_some()
     }
 
     /// The share of requests that the store refuses whatever the load.
@@ -185,7 +164,7 @@ impl Admission {
     /// with TCP's delayed acknowledgements, one in a few stands for those before it.
     pub fn acknowledged_by(&mut self, opens: u32) -> f64 {
         self.unassigned += f64::from(opens);
-        match self.unassigned >= self.reads_per_s() / MOST_ACKS_PER_S {
+        match self.unassigned >= self.reads_per_s() / self.tuning.most_acks_per_s {
             true => std::mem::take(&mut self.unassigned),
             false => 0.0,
         }
@@ -194,7 +173,7 @@ impl Admission {
     /// Takes in that an attempt starts, with `reads` at once and then its `demand`.
     pub fn on_start(&mut self, now: Duration, reads: f64, demand: Demand) {
         let rate = self.reads_per_s();
-        let pace = rate * (1.0 - self.steady_share().min(MOST_STEADY_SHARE));
+        let pace = rate * (1.0 - self.steady_share().min(self.tuning.most_steady_share));
         self.served_by = self.served_by.max(now) + Duration::from_secs_f64(reads / pace);
         self.demand.opening += demand.opening;
         self.demand.per_s += demand.per_s;
@@ -210,7 +189,7 @@ impl Admission {
         if was_opening {
             self.acknowledge(&mut attempt.demand, reads, report);
         }
-        if !was_opening && attempt.owns() && interval >= LEAST_INTERVAL {
+        if !was_opening && attempt.owns() && interval >= self.tuning.least_interval {
             let openings = if attempt.is_heard() { 0 } else { opens };
             let per_s = (reads.served - f64::from(openings)).max(0.0) / interval.as_secs_f64();
             self.demand.per_s += per_s - attempt.demand.per_s;
@@ -219,7 +198,7 @@ impl Admission {
         }
         // A fleet that starts together is refused for a moment, which is no overload.
         if attempt.is_heard() {
-            self.recent.add_keeping(RECENT_READS, reads);
+            self.recent.add_keeping(self.tuning.recent_reads, reads);
         }
         if !was_opening && !self.shows_present_load(attempt) {
             reads = Outcomes::default();
@@ -255,7 +234,7 @@ impl Admission {
         let refused = self
             .congestion
             .beyond_background(self.recent.refused_share());
-        self.recent.total() >= RECENT_READS / 2.0 && refused > OVERLOADED
+        self.recent.total() >= self.tuning.recent_reads / 2.0 && refused > self.tuning.overloaded
     }
 
     /// Takes an opener's new `reads` out of its `demand`, or all that is left once it is open.
@@ -271,10 +250,11 @@ impl Admission {
         let refused = self.congestion.beyond_background(reads.refused_share());
         self.proven_window += served * (1.0 - 2.0 * refused).clamp(0.0, 1.0);
         if is_open {
+            let weight = self.tuning.opening_smoothing;
             let took = report.opened_after.unwrap_or(report.elapsed);
-            smooth(&mut self.opening_time, took);
-            if report.usage.throttled == 0 || self.background() > HIGH_BACKGROUND {
-                smooth(&mut self.base_opening_time, took);
+            smooth(&mut self.opening_time, took, weight);
+            if report.usage.throttled == 0 || self.background() > self.tuning.high_background {
+                smooth(&mut self.base_opening_time, took, weight);
             }
         }
     }
@@ -285,8 +265,8 @@ impl Admission {
         let round_trip = (self.base_opening_time + self.overhead).as_secs_f64();
         let rate = self.reads_per_s();
         let window = match self.has_been_refused {
-            true => (WINDOW_ROUND_TRIPS * rate * round_trip).min(self.proven_window),
-            false => UNREFUSED_WINDOW.as_secs_f64() * rate,
+            true => (self.tuning.window_round_trips * rate * round_trip).min(self.proven_window),
+            false => self.tuning.unrefused_window.as_secs_f64() * rate,
         };
         self.served_by <= now + burst && self.demand.opening <= window.max(opens.into())
     }
@@ -297,6 +277,6 @@ impl Admission {
     }
 }
 
-fn smooth(average: &mut Duration, sample: Duration) {
-    *average = average.mul_f64(1.0 - SMOOTHING) + sample.mul_f64(SMOOTHING);
+fn smooth(average: &mut Duration, sample: Duration, weight: f64) {
+    *average = average.mul_f64(1.0 - weight) + sample.mul_f64(weight);
 }

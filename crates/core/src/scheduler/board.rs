@@ -15,9 +15,6 @@ use super::Reason;
 use crate::names::Series;
 use crate::step::{PassOutlook, Span, Step, StepId};
 
-/// How far a span may differ from the length wanted, for the sake of dividing its step evenly.
-const EVEN_TOLERANCE: f64 = 0.03;
-
 /// How far one pass has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct PassProgress {
@@ -199,8 +196,9 @@ impl Board {
         self.repairs.get(&(step, cell)) == Some(&None)
     }
 
-    /// Hands out about `wanted` cells of a ready step, from its first open stretch.
-    pub fn claim(&mut self, step: StepId, wanted: f64) -> Claim {
+    /// Hands out about `wanted` cells of a ready step, from its first open stretch. The span may
+    /// differ from that by the share `tolerance`, for the sake of dividing the stretch evenly.
+    pub fn claim(&mut self, step: StepId, wanted: f64, tolerance: f64) -> Claim {
         let start = self.cells[step]
             .states
             .iter()
@@ -211,7 +209,7 @@ impl Board {
         // only a little.
         let spans = (f64::from(sound) / wanted.max(1.0)).round().max(1.0);
         let even = f64::from(sound) / spans;
-        let len = if (even - wanted).abs() <= wanted * EVEN_TOLERANCE {
+        let len = if (even - wanted).abs() <= wanted * tolerance {
             even
         } else {
             wanted

@@ -3,12 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::Ticket;
-
-/// The most acknowledgements that are read at once, and the most other records. Together they
-/// leave room in the driver's 64 reads for its listings.
-const MOST_ACK_CHECKS: usize = 36;
-const MOST_ROUTINE_CHECKS: usize = 24;
+use super::{Ticket, Tuning};
 
 /// When each attempt's record is next read. Acknowledgements never wait behind routine checks.
 #[derive(Debug, Default)]
@@ -36,10 +31,10 @@ impl Checks {
     }
 
     /// Begins a check that is due, if there is room for it.
-    pub fn begin(&mut self, now: Duration) -> Option<Ticket> {
+    pub fn begin(&mut self, now: Duration, tuning: &Tuning) -> Option<Ticket> {
         self.acks
-            .begin(now, MOST_ACK_CHECKS)
-            .or_else(|| self.routine.begin(now, MOST_ROUTINE_CHECKS))
+            .begin(now, tuning.most_ack_checks)
+            .or_else(|| self.routine.begin(now, tuning.most_routine_checks))
     }
 
     /// Ends a check, and returns when it began.

@@ -9,17 +9,12 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::Tuning;
 use crate::platform::Platform;
-
-/// How long the limit stays put after a refusal or a probe: a few round trips to the functions.
-const PROBE_PERIOD: Duration = Duration::from_millis(250);
-/// The first probe after a refusal is this small a part of the quota. Each one doubles the last.
-const PROBE_PARTS: u32 = 256;
-/// How long a job takes to count the whole quota as its own again.
-const RECLAIM: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
 pub(super) struct Concurrency {
+    tuning: Tuning,
     platform: Platform,
     /// The least of the quota and the user's limit.
     most: u32,
@@ -35,9 +30,10 @@ pub(super) struct Concurrency {
 }
 
 impl Concurrency {
-    pub fn new(platform: &Platform, workers: u32) -> Self {
+    pub fn new(platform: &Platform, workers: u32, tuning: Tuning) -> Self {
         let most = workers.min(platform.concurrency).max(1);
         Self {
+            tuning,
             platform: *platform,
             most,
             limit: most,
@@ -63,7 +59,7 @@ impl Concurrency {
     /// This job's part of the quota. Slots that others leave free for a moment do not count.
     pub fn share(&self, now: Duration) -> f64 {
         self.crowded.map_or(1.0, |(at, running)| {
-            let reclaimed = now.saturating_sub(at).div_duration_f64(RECLAIM);
+            let reclaimed = now.saturating_sub(at).div_duration_f64(self.tuning.reclaim);
             (f64::from(running) / f64::from(self.most) + reclaimed).min(1.0)
         })
     }
@@ -71,7 +67,7 @@ impl Concurrency {
     /// Whether others hold slots that this job wants.
     pub fn is_limiting(&self, now: Duration) -> bool {
         self.crowded
-            .is_some_and(|(at, _)| now < at + 8 * PROBE_PERIOD)
+            .is_some_and(|(at, _)| now < at + 8 * self.tuning.probe_period)
     }
 
     /// When the function will have scaled up to `count` workers.
@@ -85,7 +81,7 @@ impl Concurrency {
         if running >= self.limit && now >= self.next_probe {
             self.limit = self.limit.saturating_add(self.probe).min(self.most);
             self.probe = self.probe.saturating_mul(2);
-            self.next_probe = now + PROBE_PERIOD;
+            self.next_probe = now + self.tuning.probe_period;
         }
         running < self.limit && now >= self.paused_until.max(self.scaled_up_at(running + 1))
     }
@@ -114,22 +110,23 @@ impl Concurrency {
             debug!(running, "the concurrency quota is used up");
         }
         self.limit = self.limit.min(running);
-        self.probe = (self.most / PROBE_PARTS).max(1);
-        self.next_probe = now + PROBE_PERIOD;
+        self.probe = (self.most / self.tuning.probe_parts).max(1);
+        self.next_probe = now + self.tuning.probe_period;
     }
 
     /// Takes in that the functions did not answer. Asking again at once would only spin.
     pub fn on_failure(&mut self, now: Duration) {
-        self.paused_until = now + PROBE_PERIOD;
+        self.paused_until = now + self.tuning.probe_period;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::testing::TUNING;
     use super::*;
 
     fn concurrency(quota: u32, workers: u32) -> Concurrency {
-        Concurrency::new(&Platform::lambda(quota, 2 << 30, 900.0), workers)
+        Concurrency::new(&Platform::lambda(quota, 2 << 30, 900.0), workers, TUNING)
     }
 
     /// How many workers it lets start at `now`.
@@ -173,9 +170,9 @@ mod tests {
         concurrency.on_refusal(refused, 25);
         assert!(concurrency.is_limiting(refused));
         assert_eq!(concurrency.share(refused), 0.25);
-        let limits =
-            [0, 1, 2, 3].map(|probes| filled(&mut concurrency, refused + PROBE_PERIOD * probes));
+        let limits = [0, 1, 2, 3]
+            .map(|probes| filled(&mut concurrency, refused + TUNING.probe_period * probes));
         assert_eq!(limits, [25, 26, 28, 32]);
-        assert_eq!(concurrency.share(refused + RECLAIM), 1.0);
+        assert_eq!(concurrency.share(refused + TUNING.reclaim), 1.0);
     }
 }

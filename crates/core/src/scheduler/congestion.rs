@@ -7,41 +7,13 @@
 //! Stores also refuse requests at random, and slowing down does nothing for those. Such
 //! *background* refusals are known by two signs: they hit writes too, which have a limit of their
 //! own, and they stay when the load falls.
-//!
-//! `journal/control-laws.md` has the measurements behind the constants.
 
 use std::time::Duration;
 
 use tracing::debug;
 
-use super::refusals::{LEAST_SAMPLE, Outcomes, Writes};
-
-/// The least rate, in reads a second.
-const LEAST_RATE: f64 = 10.0;
-/// The least length of a round. Workers that met no refusal report first, so a short one flatters.
-const ROUND: Duration = Duration::from_millis(1500);
-/// The share of reads that may be refused. Some must be, if the store is never to be idle.
-const TOLERATED: f64 = 0.1;
-/// The first rise after a cut, as a share of the rate. It doubles with each round in which fewer
-/// than `CLEAN` of the reads are refused, and otherwise halves. So, as in CUBIC, the rate stays
-/// near the limit that it met, and yet finds a much higher one in a few rounds.
-const FIRST_RISE: f64 = 0.04;
-const MOST_RISE: f64 = 0.5;
-const CLEAN: f64 = 0.02;
-/// How far below what was delivered the rate falls if all reads are refused. The refused ones come
-/// back by themselves, so deeper cuts only leave the store idle.
-const DEEPEST_CUT: f64 = 0.1;
-/// The store has kept up if it delivered this share of the rate.
-const KEPT_UP: f64 = 0.8;
-/// Workers back off after refusals, and leave the store idle for a moment. So as in BBR, its rate
-/// is the most that it delivered in this many rounds.
-const REMEMBERED_ROUNDS: usize = 3;
-/// The rate that spans are planned with is an average over about a minute.
-const AVERAGED_ROUNDS: f64 = 40.0;
-/// With more than this share of reads refused, the store is serving all that it can.
-pub(super) const OVERLOADED: f64 = 0.75;
-/// Refusals that stay while the load falls to this share are not caused by the load.
-const LIGHT_LOAD: f64 = 0.3;
+use super::Tuning;
+use super::refusals::{Outcomes, Writes};
 
 /// What the job is asking of the store.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +29,7 @@ pub(super) struct Load {
 /// A rate that rises while the store keeps up, and falls with its refusals.
 #[derive(Debug)]
 pub(super) struct Congestion {
+    tuning: Tuning,
     rate: f64,
     /// What the store was believed to have at the start.
     assumed_rate: f64,
@@ -66,7 +39,7 @@ pub(super) struct Congestion {
     round: Round,
     previous: Round,
     /// The reads a second that the latest rounds delivered.
-    deliveries: [f64; REMEMBERED_ROUNDS],
+    deliveries: Vec<f64>,
     writes: Writes,
     /// The share of reads that were refused even at a light load.
     at_light_load: f64,
@@ -85,15 +58,16 @@ struct Round {
 
 impl Congestion {
     /// Starts at the `rate` that the store is believed to have.
-    pub fn new(rate: f64) -> Self {
+    pub fn new(rate: f64, tuning: Tuning) -> Self {
         Self {
+            tuning,
             rate,
             assumed_rate: rate,
-            rise: 4.0 * FIRST_RISE,
+            rise: 4.0 * tuning.first_rise,
             average: None,
             round: Round::default(),
             previous: Round::default(),
-            deliveries: [0.0; REMEMBERED_ROUNDS],
+            deliveries: vec![0.0; tuning.remembered_rounds],
             writes: Writes::default(),
             at_light_load: 0.0,
             first_refusals: None,
@@ -109,7 +83,7 @@ impl Congestion {
     /// The rate to plan with. Spans that are too short cost only a few more openings, but one that
     /// is too long holds up its pass, so a dip is taken to be passing.
     pub fn expected_rate(&self) -> f64 {
-        let recent = self.deliveries.iter().sum::<f64>() / REMEMBERED_ROUNDS as f64;
+        let recent = self.deliveries.iter().sum::<f64>() / self.tuning.remembered_rounds as f64;
         self.average
             .map_or(self.rate, |(average, _)| average.max(recent.min(self.rate)))
     }
@@ -147,9 +121,11 @@ impl Congestion {
 
     /// Takes in the requests that a worker has made since its last report.
     pub fn on_requests(&mut self, now: Duration, reads: Outcomes, writes: Outcomes, load: Load) {
-        self.writes.add(now, writes);
+        self.writes.add(now, writes, &self.tuning);
         self.round.reads.add_keeping(f64::INFINITY, reads);
-        if self.round.reads.total() >= LEAST_SAMPLE && now >= self.round.started + ROUND {
+        if self.round.reads.total() >= self.tuning.least_sample
+            && now >= self.round.started + self.tuning.round
+        {
             self.end_round(now, load);
         }
     }
@@ -159,27 +135,27 @@ impl Congestion {
         let delivered = self.delivery_rate(now) + load.steady - refused * load.expected;
         self.deliveries.rotate_left(1);
         self.deliveries[0] = delivered;
-        let has_kept_up = delivered >= KEPT_UP * self.rate;
+        let has_kept_up = delivered >= self.tuning.kept_up * self.rate;
         let excess = self.excess(refused, delivered, has_kept_up);
         // What was delivered shows the store's rate only if there was more to ask of it.
         let was_saturated = load
             .backlog_since
             .is_some_and(|since| since <= self.previous.started);
         // Both shares are noisy, and more so the larger they are.
-        if excess > TOLERATED + self.background() / 2.0 {
+        if excess > self.tuning.tolerated + self.background() / 2.0 {
             self.cut(excess, was_saturated);
             self.last_cut = Some(now);
         } else {
             self.first_refusals = None;
             // Deliveries trail a rising rate, so they are waited for only beyond what was assumed.
-            let is_recovering = excess < CLEAN && self.rate < self.assumed_rate;
+            let is_recovering = excess < self.tuning.clean && self.rate < self.assumed_rate;
             if (has_kept_up || is_recovering) && load.backlog_since.is_some() {
                 self.raise(excess, load.steady);
             }
         }
         if was_saturated {
             let (average, rounds) = self.average.get_or_insert_default();
-            *rounds = (*rounds + 1.0).min(AVERAGED_ROUNDS);
+            *rounds = (*rounds + 1.0).min(self.tuning.averaged_rounds);
             *average += (delivered - *average) / *rounds;
         }
         debug!(
@@ -199,19 +175,19 @@ impl Congestion {
     /// Lowers the rate, after the load has caused an `excess` share of reads to be refused.
     fn cut(&mut self, excess: f64, was_saturated: bool) {
         let best = self.deliveries.iter().copied().fold(0.0, f64::max);
-        let ceiling = if was_saturated || excess > OVERLOADED {
+        let ceiling = if was_saturated || excess > self.tuning.overloaded {
             best.min(self.rate)
         } else {
             self.rate
         };
         // Deliveries are heard of late, so few refusals never mean a much lower rate.
         let least = self.rate * (1.0 - excess) / 2.0;
-        let rate = ceiling * (1.0 - DEEPEST_CUT * excess);
+        let rate = ceiling * (1.0 - self.tuning.deepest_cut * excess);
         // Attempts under way cannot be slowed. Cutting far below what they take would only leave
         // the store idle once they end.
-        let taken = (KEPT_UP * self.deliveries[0]).min(self.rate);
-        self.rate = rate.max(least).max(taken).max(LEAST_RATE);
-        self.rise = FIRST_RISE;
+        let taken = (self.tuning.kept_up * self.deliveries[0]).min(self.rate);
+        self.rate = rate.max(least).max(taken).max(self.tuning.least_rate);
+        self.rise = self.tuning.first_rise;
     }
 
     /// Raises the rate. `steady` reads cannot be called back, so their part rises more slowly.
@@ -220,12 +196,14 @@ impl Congestion {
         if self.rate < self.assumed_rate && raised >= self.assumed_rate {
             // A rival has left, and the next limit is likely to be here.
             self.rate = self.assumed_rate;
-            self.rise = FIRST_RISE;
+            self.rise = self.tuning.first_rise;
             return;
         }
         self.rate = raised;
-        let factor = if excess < CLEAN { 2.0 } else { 0.5 };
-        self.rise = (self.rise * factor).clamp(FIRST_RISE, MOST_RISE);
+        let factor = if excess < self.tuning.clean { 2.0 } else { 0.5 };
+        self.rise = (self.rise * factor)
+            .max(self.tuning.first_rise)
+            .min(self.tuning.most_rise);
     }
 
     /// Opening reads a second. Acknowledgements come in clumps, so this takes two rounds.
@@ -242,7 +220,8 @@ impl Congestion {
         let has_persisted = self
             .first_refusals
             .is_some_and(|(first_delivered, first_refused)| {
-                delivered <= LIGHT_LOAD * first_delivered && refused > 0.9 * first_refused
+                delivered <= self.tuning.light_load * first_delivered
+                    && refused > 0.9 * first_refused
             });
         if has_persisted || refused < self.at_light_load {
             self.at_light_load = refused;
@@ -253,6 +232,7 @@ impl Congestion {
 
 #[cfg(test)]
 mod tests {
+    use super::super::testing::TUNING;
     use super::*;
 
     /// A store with a rate, and a job that always wants more of it.
@@ -264,7 +244,7 @@ mod tests {
     impl Path {
         fn new() -> Self {
             Self {
-                congestion: Congestion::new(5000.0),
+                congestion: Congestion::new(5000.0, TUNING),
                 now: Duration::ZERO,
             }
         }
@@ -284,8 +264,9 @@ mod tests {
                     expected: 0.0,
                     backlog_since: Some(Duration::ZERO),
                 };
-                self.now += ROUND;
-                self.congestion.on_opened(delivered * ROUND.as_secs_f64());
+                self.now += TUNING.round;
+                self.congestion
+                    .on_opened(delivered * TUNING.round.as_secs_f64());
                 self.congestion.on_requests(
                     self.now,
                     outcomes(served),
@@ -319,7 +300,7 @@ mod tests {
             expected: 0.0,
             backlog_since: Some(Duration::ZERO),
         };
-        (path.congestion).on_requests(ROUND, reads, Outcomes::default(), load);
+        (path.congestion).on_requests(TUNING.round, reads, Outcomes::default(), load);
         assert_eq!(path.congestion.rate(), 2000.0);
     }
 
@@ -342,7 +323,7 @@ mod tests {
 
     #[test]
     fn refusals_that_stay_because_the_load_does_are_not_taken_for_background() {
-        let mut congestion = Congestion::new(5000.0);
+        let mut congestion = Congestion::new(5000.0, TUNING);
         let reads = Outcomes {
             served: 200.0,
             refused: 800.0,
@@ -355,16 +336,16 @@ mod tests {
                 expected,
                 backlog_since: Some(Duration::ZERO),
             };
-            congestion.on_requests(ROUND * round, reads, Outcomes::default(), load);
+            congestion.on_requests(TUNING.round * round, reads, Outcomes::default(), load);
         }
         assert_eq!((congestion.rate(), congestion.background()), (800.0, 0.0));
     }
 
     #[test]
     fn it_does_not_rise_while_it_holds_nothing_back() {
-        let mut congestion = Congestion::new(5000.0);
+        let mut congestion = Congestion::new(5000.0, TUNING);
         congestion.end_round(
-            ROUND,
+            TUNING.round,
             Load {
                 steady: 5000.0,
                 expected: 0.0,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::admission::{Demand, LEAST_PACED};
+use super::admission::Demand;
 use super::attempt::{Attempt, Role};
 use super::board::Claim;
 use super::sizing::Inputs;
@@ -12,16 +12,6 @@ use super::{Action, Assignment, Scheduler};
 use crate::report::{Phase, Report};
 use crate::step::{Step, StepId};
 use crate::tuning::LEASE_PERIOD;
-
-/// How many times a worker rewrites its record in a span. Each costs a write and a read.
-const RENEWALS: u32 = 6;
-/// The most records a second that all workers together write. A laptop's uplink carries about
-/// 1,500 requests a second, and invocations need it too.
-const FLEET_RENEWALS_PER_S: f64 = 400.0;
-/// A worker that takes this many times the usual writes a record, however short its span is.
-const LATE: f64 = 1.3;
-/// About the most reads a second that one worker can make: 64 at once, in about 130 ms.
-const MOST_READS_PER_S: f64 = 500.0;
 
 impl Scheduler {
     /// Starts the most urgent work that has a slot and that the store can take.
@@ -52,7 +42,7 @@ impl Scheduler {
             speeds: &self.speeds,
         };
         let cells = self.sizing.span_cells(self.now, step, &inputs);
-        let claim = self.board.claim(step, cells);
+        let claim = self.board.claim(step, cells, self.tuning.even_tolerance);
         self.start(claim, Role::Owner { has_backup: false })
     }
 
@@ -68,7 +58,7 @@ impl Scheduler {
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);
-        let is_acknowledged = self.config.has_records && step.opens >= LEAST_PACED;
+        let is_acknowledged = self.config.has_records && step.opens >= self.tuning.least_paced;
         let per_s = self.steady_reads_per_s(step);
         let demand = Demand {
             opening: match is_acknowledged {
@@ -80,8 +70,9 @@ impl Scheduler {
         };
         let rate = self.admission.reads_per_s();
         // The window lets two attempts open at once, however slow the store is.
-        let reads_per_s =
-            (step.opens >= LEAST_PACED && rate < MOST_READS_PER_S).then_some(rate / 2.0);
+        let reads_per_s = (step.opens >= self.tuning.least_paced
+            && rate < self.tuning.most_worker_reads_per_s)
+            .then_some(rate / 2.0);
         debug!(
             ticket = ticket.0,
             kind = ?step.kind,
@@ -128,13 +119,13 @@ impl Scheduler {
     }
 
     fn lease_period(&self, usual: Duration) -> Duration {
-        let fleet = f64::from(self.concurrency.usable()) / FLEET_RENEWALS_PER_S;
-        let period = (usual / RENEWALS).max(Duration::from_secs_f64(fleet));
+        let fleet = f64::from(self.concurrency.usable()) / self.tuning.fleet_renewals_per_s;
+        let period = (usual / self.tuning.renewals).max(Duration::from_secs_f64(fleet));
         // Records must not crowd out cells. The square did better than the share itself in the
         // sweep.
         let served_share = (1.0 - self.admission.worst_for_writes()).max(0.1);
         period
-            .min(usual.mul_f64(LATE))
+            .min(usual.mul_f64(self.tuning.late))
             .div_f64(served_share.powi(2))
             .clamp(LEASE_PERIOD.0, LEASE_PERIOD.1)
     }
@@ -146,6 +137,6 @@ impl Scheduler {
             cell_time = cell_time.min(self.speeds.guessed_cell_time(step));
         }
         let per_s = step.cell_reads / cell_time.as_secs_f64().max(1e-6);
-        per_s.min(MOST_READS_PER_S)
+        per_s.min(self.tuning.most_worker_reads_per_s)
     }
 }

@@ -3,8 +3,6 @@
 //! A pass ends with its last worker. So when slots and the store are idle, they are spent on
 //! whichever running attempt is likely to hold up the rest.
 
-use std::time::Duration;
-
 use tracing::{debug, info};
 
 use super::attempt::{Attempt, Role};
@@ -13,13 +11,6 @@ use super::speeds::Basis;
 use super::{Action, Reason, Scheduler, Ticket};
 use crate::report::Phase;
 use crate::step::Span;
-
-/// The longest span that is worth a backup.
-const MOST_BACKUP_CELLS: u32 = 4;
-/// The least time that is worth another invocation.
-const LEAST_GAIN: Duration = Duration::from_secs(2);
-/// How often all the running attempts are searched.
-const SEARCH_PERIOD: Duration = Duration::from_millis(100);
 
 impl Scheduler {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
@@ -35,7 +26,7 @@ impl Scheduler {
         self.copy_overdue();
         let theft = self.steal();
         if theft.is_none() {
-            self.next_search = self.now + SEARCH_PERIOD;
+            self.next_search = self.now + self.tuning.search_period;
         }
         theft
     }
@@ -51,7 +42,7 @@ impl Scheduler {
         let owner = young.find(|attempt| {
             (self.has_faults || self.board.steps()[attempt.span.step].is_backed_up)
                 && attempt.role == Role::Owner { has_backup: false }
-                && attempt.span.count() <= MOST_BACKUP_CELLS
+                && attempt.span.count() <= self.tuning.most_backup_cells
                 && !attempt.replace
         })?;
         owner.role = Role::Owner { has_backup: true };
@@ -112,7 +103,7 @@ impl Scheduler {
         let cell = self.speeds.cell_time(step);
         let cells = ((shared / 2).div_duration_f64(cell).round() as u32).min(unstarted(victim));
         let stolen_time = cell * cells;
-        if stolen_time.min(shared.saturating_sub(stolen_time)) < LEAST_GAIN {
+        if stolen_time.min(shared.saturating_sub(stolen_time)) < self.tuning.least_gain {
             return None;
         }
         let span = &mut self.attempts.get_mut(&ticket)?.span;

@@ -24,6 +24,8 @@
 //! | Should a running one be replaced? | `speculation` |
 //! | Is it time to give up? | `patience` |
 //!
+//! Their numbers are all in [`Tuning`].
+//!
 //! Four modules put them together, in the order of an attempt's life: `dispatch` starts it,
 //! `monitor` follows its record, `idle` gives it help when slots are free, and `recovery` deals
 //! with what it leaves undone. An attempt has cells, a worker and a slot, and loses them thus:
@@ -55,6 +57,7 @@ mod speeds;
 mod testing;
 #[cfg(test)]
 mod tests;
+mod tuning;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -71,6 +74,7 @@ use recovery::Listing;
 use sizing::Sizing;
 use speculation::Speculation;
 use speeds::Speeds;
+pub use tuning::{Tuning, TuningError};
 
 pub use crate::formats::session::{Limit, Reason};
 use crate::platform::Platform;
@@ -79,8 +83,6 @@ use crate::task::Stop;
 
 /// The longest that a caller may go without polling.
 pub const TICK: Duration = Duration::from_millis(50);
-/// A longer gap means that the laptop slept, which says nothing of the services or the workers.
-const LONGEST_TICK: Duration = Duration::from_secs(5);
 
 /// What a run is allowed.
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +101,7 @@ pub struct Config {
 #[derive(Debug)]
 pub struct Scheduler {
     config: Config,
+    tuning: Tuning,
     board: Board,
     concurrency: Concurrency,
     admission: Admission,
@@ -131,20 +134,26 @@ impl Scheduler {
         stored: impl IntoIterator<Item = (StepId, u32)>,
         platform: &Platform,
         config: Config,
+        tuning: Tuning,
     ) -> Self {
-        let concurrency = Concurrency::new(platform, config.workers);
+        let concurrency = Concurrency::new(platform, config.workers, tuning);
         let longest_span = Duration::from_secs_f64(platform.longest_span_s());
-        let mut sizing = Sizing::new(concurrency.usable(), longest_span);
+        let mut sizing = Sizing::new(concurrency.usable(), longest_span, tuning);
         sizing.replan(&steps, &[]);
         Self {
             config,
+            tuning,
             board: Board::new(steps, stored),
             concurrency,
-            admission: Admission::new(platform),
+            admission: Admission::new(platform, tuning),
             sizing,
-            speeds: Speeds::new(platform),
-            speculation: Speculation::new(platform, config.workers),
-            patience: Patience::new(config.patience, Duration::from_secs_f64(platform.timeout_s)),
+            speeds: Speeds::new(platform, tuning),
+            speculation: Speculation::new(platform, config.workers, tuning),
+            patience: Patience::new(
+                config.patience,
+                Duration::from_secs_f64(platform.timeout_s),
+                tuning,
+            ),
             attempts: BTreeMap::new(),
             orphans: 0,
             unanswered: BTreeSet::new(),
@@ -237,7 +246,7 @@ impl Scheduler {
 
     fn advance(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.now);
-        if passed < LONGEST_TICK {
+        if passed < self.tuning.longest_tick {
             self.patience.on_tick(passed);
         } else {
             self.attempts

@@ -13,17 +13,6 @@ use crate::report::{Phase, Report};
 use crate::task::Stop;
 use crate::tuning::{LEASE_PERIOD, VANISHED};
 
-/// The share of the store's reads that routine checks may take.
-const CHECK_SHARE: f64 = 0.05;
-/// The least time between two looks at a record.
-const LEAST_GAP: Duration = Duration::from_millis(50);
-/// A check that takes longer met a store in trouble, which may have held up the worker too.
-const SLOW_CHECK: Duration = Duration::from_secs(1);
-/// A worker that has been copied may still win the race for this many cells.
-const RACED_CELLS: u32 = 2;
-/// How long a worker may run on after its last record.
-const EXIT: Duration = Duration::from_secs(1);
-
 impl Scheduler {
     /// Takes in the end of an invocation.
     pub fn handle_reply(&mut self, now: Duration, ticket: Ticket, reply: Reply) {
@@ -79,7 +68,7 @@ impl Scheduler {
             }
             None => {
                 attempt.missed = asked;
-                if now > asked + SLOW_CHECK {
+                if now > asked + self.tuning.slow_check {
                     attempt.heard = (attempt.heard + (now - asked)).min(now);
                 }
                 self.handle_silence(ticket, asked);
@@ -90,7 +79,7 @@ impl Scheduler {
 
     /// Starts the checks that are due.
     pub(super) fn start_checks(&mut self) {
-        while let Some(ticket) = self.checks.begin(self.now) {
+        while let Some(ticket) = self.checks.begin(self.now, &self.tuning) {
             match self.attempts.get(&ticket) {
                 Some(attempt) if attempt.has_ended() => {
                     self.checks.end(ticket);
@@ -108,7 +97,7 @@ impl Scheduler {
             return;
         };
         let due = if attempt.has_ended() {
-            self.now + EXIT
+            self.now + self.tuning.exit
         } else if attempt.demand.opening > 0.0 {
             let age = self.now.saturating_sub(attempt.started);
             let pause = (age / 4).min(LEASE_PERIOD.1);
@@ -125,12 +114,16 @@ impl Scheduler {
             }
         };
         let is_ack = attempt.demand.opening > 0.0;
-        (self.checks).add(ticket, due.max(self.now + LEAST_GAP), is_ack);
+        (self.checks).add(
+            ticket,
+            due.max(self.now + self.tuning.least_check_gap),
+            is_ack,
+        );
     }
 
     /// Checks take the store's reads too, so on a busy store some records are skipped.
     fn next_routine_check(&self, attempt: &Attempt) -> Duration {
-        let checks_per_s = CHECK_SHARE * self.admission.reads_per_s();
+        let checks_per_s = self.tuning.check_share * self.admission.reads_per_s();
         let turn =
             attempt.heard + Duration::from_secs_f64(f64::from(self.running()) / checks_per_s);
         turn.min(attempt.estimated_end(&self.board.steps()[attempt.span.step], &self.speeds))
@@ -175,7 +168,7 @@ impl Scheduler {
         let step = &self.board.steps()[attempt.span.step];
         let is_refusing = self.admission.is_refusing(self.now);
         let left = attempt.span.count() - self.board.count_done(&attempt.span);
-        if attempt.role == Role::Dismissed && (1..=RACED_CELLS).contains(&left) {
+        if attempt.role == Role::Dismissed && (1..=self.tuning.raced_cells).contains(&left) {
             return;
         }
         if attempt.role == Role::Dismissed || left == 0 {
@@ -187,7 +180,7 @@ impl Scheduler {
         {
             info!(ticket = ticket.0, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
             self.has_faults = true;
-            if left <= RACED_CELLS {
+            if left <= self.tuning.raced_cells {
                 self.dismiss(ticket, Reason::Speculation, None);
             } else {
                 self.revoke(ticket, Reason::Speculation);

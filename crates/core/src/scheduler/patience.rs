@@ -3,21 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Tuning;
 use crate::step::StepId;
 use crate::task::Stop;
 
-/// How many attempts may fail at one cell. With half of all invocations killed, fewer than one
-/// cell in 60,000 would meet this many.
-const MAX_FAILURES: u32 = 16;
-/// How many may run out of time in one file. Each of them costs a worker's whole life.
-const MAX_TIMEOUTS: u32 = 3;
-/// How many times one object is made again.
-const MAX_REPAIRS: u32 = 5;
-/// A quota that other jobs are using up is worth this many times the wait for a service.
-const QUOTA_PATIENCE: u32 = 6;
-
 #[derive(Debug)]
 pub(super) struct Patience {
+    tuning: Tuning,
     patience: Duration,
     /// Other jobs' workers cannot be cancelled, so they can hold the whole quota for this long.
     function_timeout: Duration,
@@ -39,8 +31,9 @@ struct Outage {
 }
 
 impl Patience {
-    pub fn new(patience: Duration, function_timeout: Duration) -> Self {
+    pub fn new(patience: Duration, function_timeout: Duration, tuning: Tuning) -> Self {
         Self {
+            tuning,
             patience,
             function_timeout,
             outage: None,
@@ -105,7 +98,7 @@ impl Patience {
 
     /// Takes in that the quota is used up although this job has no worker.
     pub fn on_starved(&mut self) -> Result<(), Stop> {
-        let limit = self.function_timeout + QUOTA_PATIENCE * self.patience;
+        let limit = self.function_timeout + self.tuning.quota_patience * self.patience;
         if self.outage.get_or_insert_default().lasted < limit {
             return Ok(());
         }
@@ -115,29 +108,31 @@ impl Patience {
 
     /// Takes in that an attempt failed at a cell.
     pub fn on_failure(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
-        if count(&mut self.failures, step, cell) < MAX_FAILURES {
+        if count(&mut self.failures, step, cell) < self.tuning.most_failures {
             return Ok(());
         }
         Err(Stop::Retry(format!(
-            "{MAX_FAILURES} workers failed at the same piece of work; the last error: {error}"
+            "{} workers failed at the same piece of work; the last error: {error}",
+            self.tuning.most_failures
         )))
     }
 
     /// Takes in that a cell has outlasted an attempt that had all its time for it.
     pub fn on_timeout(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
-        match count(&mut self.timeouts, step, cell) {
-            ..MAX_TIMEOUTS => Ok(()),
-            _ => Err(Stop::Abort(error.to_owned())),
+        if count(&mut self.timeouts, step, cell) < self.tuning.most_timeouts {
+            return Ok(());
         }
+        Err(Stop::Abort(error.to_owned()))
     }
 
     /// Takes in that a stored cell must be made again.
     pub fn on_damage(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
-        if count(&mut self.repairs, step, cell) <= MAX_REPAIRS {
+        if count(&mut self.repairs, step, cell) <= self.tuning.most_repairs {
             return Ok(());
         }
         Err(Stop::Retry(format!(
-            "an intermediate was made again {MAX_REPAIRS} times and is still damaged: {error}"
+            "an intermediate was made again {} times and is still damaged: {error}",
+            self.tuning.most_repairs
         )))
     }
 }
@@ -155,12 +150,13 @@ fn count(counts: &mut BTreeMap<(StepId, u32), u32>, step: StepId, cell: u32) -> 
 
 #[cfg(test)]
 mod tests {
+    use super::super::testing::TUNING;
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
 
     fn patience() -> Patience {
-        Patience::new(10 * SECOND, 60 * SECOND)
+        Patience::new(10 * SECOND, 60 * SECOND, TUNING)
     }
 
     fn wait(patience: &mut Patience, seconds: u32) {
@@ -230,6 +226,6 @@ mod tests {
             assert_eq!(patience.on_failure(0, cell, "killed"), Ok(()));
         }
         let last = (2..).find(|_| patience.on_failure(0, 7, "killed").is_err());
-        assert_eq!(last, Some(MAX_FAILURES));
+        assert_eq!(last, Some(TUNING.most_failures));
     }
 }

@@ -2,16 +2,8 @@
 
 use std::time::Duration;
 
+use super::Tuning;
 use crate::report::Report;
-
-/// Fewer requests than this say too little about the share that is refused.
-pub(super) const LEAST_SAMPLE: f64 = 48.0;
-/// How many of the latest writes their refused share is taken from.
-const RECENT_WRITES: f64 = 200.0;
-/// A job that is ending makes few writes, so old ones must also lose their weight with time.
-const WRITES_HALF_LIFE: Duration = Duration::from_millis(1500);
-/// The worst share is remembered from one pass to the next.
-const WORST_HALF_LIFE: Duration = Duration::from_secs(80);
 
 /// Requests of one kind.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,13 +42,13 @@ impl Outcomes {
 }
 
 impl Writes {
-    pub fn add(&mut self, now: Duration, writes: Outcomes) {
+    pub fn add(&mut self, now: Duration, writes: Outcomes, tuning: &Tuning) {
         let age = now.saturating_sub(std::mem::replace(&mut self.updated, now));
         let weight = |half_life| 0.5_f64.powf(age.div_duration_f64(half_life));
-        let kept = self.recent.total().min(RECENT_WRITES) * weight(WRITES_HALF_LIFE);
+        let kept = self.recent.total().min(tuning.recent_writes) * weight(tuning.writes_half_life);
         self.recent.add_keeping(kept, writes);
-        self.worst_share *= weight(WORST_HALF_LIFE);
-        if self.recent.total() >= LEAST_SAMPLE {
+        self.worst_share *= weight(tuning.worst_half_life);
+        if self.recent.total() >= tuning.least_sample {
             self.worst_share = self.worst_share.max(self.refused_share());
         }
     }
@@ -88,15 +80,16 @@ pub(super) fn requests_between(earlier: &Report, later: &Report) -> (Outcomes, O
 
 #[cfg(test)]
 mod tests {
+    use super::super::testing::TUNING;
     use super::*;
 
     #[test]
     fn a_few_clean_writes_end_a_storm_but_its_worst_is_remembered() {
         let outcomes = |served, refused| Outcomes { served, refused };
         let mut writes = Writes::default();
-        writes.add(Duration::ZERO, outcomes(200.0, 800.0));
+        writes.add(Duration::ZERO, outcomes(200.0, 800.0), &TUNING);
         assert_eq!(writes.refused_share(), 0.8);
-        writes.add(Duration::from_secs(15), outcomes(3.0, 0.0));
+        writes.add(Duration::from_secs(15), outcomes(3.0, 0.0), &TUNING);
         assert!(writes.refused_share() < 0.1);
         assert!(writes.worst_share() > 0.7);
     }

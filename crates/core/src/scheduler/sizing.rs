@@ -14,32 +14,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Ticket;
 use super::admission::Admission;
 use super::attempt::{Attempt, Role};
 use super::board::Board;
 use super::concurrency::Concurrency;
 use super::speeds::Speeds;
+use super::{Ticket, Tuning};
 use crate::step::{Kind, PassOutlook, Step, StepId};
-
-/// How long a horizon is used before it is worked out again.
-const FRESH: Duration = Duration::from_millis(250);
-/// No span is longer than this many even shares, so that a job with part of a shared quota can
-/// grow into the rest.
-const MOST_SHARES: f64 = 1.6;
-/// The shortest span of a job that has little of the quota, in even shares. Slots that it leaves
-/// free go to other jobs, so short spans would only cost openings.
-const CROWDED_SHARES: f64 = 0.4;
-/// Openings are taken to get at least the rest of the store's reads.
-const MOST_READING_SHARE: f64 = 0.6;
-/// The share of groups that are cut short. See `journal/overlapping-passes.md`.
-const SHORT_SHARE: f64 = 0.6;
-/// About the share of a pass's work that faults make it do again. These three are from the
-/// simulator: see `journal/planner.md`.
-const FAULT_MARGIN: f64 = 0.005;
-/// The shortest span that a paced pass means to start, in spans of one cell.
-const LEAST_PACED_SPAN: f64 = 2.0;
-const MOST_MARGIN: f64 = 0.15;
 
 /// What a horizon is worked out from.
 pub(super) struct Inputs<'a> {
@@ -52,6 +33,7 @@ pub(super) struct Inputs<'a> {
 
 #[derive(Debug)]
 pub(super) struct Sizing {
+    tuning: Tuning,
     passes: Vec<Pass>,
     /// For each step, the bytes of its pass that come before its middle.
     places: Vec<f64>,
@@ -67,14 +49,16 @@ struct Pass {
     /// The reads that its groups set off as they end.
     reads_after: f64,
     horizon: Duration,
-    /// Until when the horizon holds, and for how many more spans. Each moves it, being rounded.
+    /// Until when the horizon holds, and for how many more spans. Spans are rounded to whole cells,
+    /// so each one that starts leaves a little more or less work than the horizon allowed for.
     fresh_until: Duration,
     fresh_for: usize,
 }
 
 impl Sizing {
-    pub fn new(workers: u32, longest_span: Duration) -> Self {
+    pub fn new(workers: u32, longest_span: Duration, tuning: Tuning) -> Self {
         Self {
+            tuning,
             passes: Vec::new(),
             places: Vec::new(),
             workers: workers.into(),
@@ -163,13 +147,13 @@ impl Sizing {
         let spread = (admission.time_for(pass.reads_after).min(share)).div_f64(waves);
         let place = (waves * self.places[id] / pass.bytes).min(1.0);
         (horizon.min(self.longest_span) + spread.mul_f64(place))
-            .saturating_sub(spread.mul_f64(SHORT_SHARE))
+            .saturating_sub(spread.mul_f64(self.tuning.short_share))
             .min(self.longest_span)
     }
 
     /// The shortest span of a job that has `quota_share` of the quota.
     fn shortest(&self, share: Duration, quota_share: f64) -> Duration {
-        share.mul_f64((1.0 - quota_share) * CROWDED_SHARES / self.waves(share))
+        share.mul_f64((1.0 - quota_share) * self.tuning.crowded_shares / self.waves(share))
     }
 
     /// The longest span of `step`: a little more than its pass takes, whether the links, the
@@ -185,7 +169,10 @@ impl Sizing {
         let opening_s = admission.time_for(step.opens.into()).as_secs_f64();
         let paced = Duration::from_secs_f64((2.0 * work_s * opening_s).sqrt());
         let reading = admission.time_for(step.cell_reads * pass_cells);
-        share.max(paced).max(reading).mul_f64(MOST_SHARES)
+        share
+            .max(paced)
+            .max(reading)
+            .mul_f64(self.tuning.most_shares)
     }
 
     /// The horizon of `step`'s pass. Working it out sorts all the slots, so it is kept for a while:
@@ -198,11 +185,11 @@ impl Sizing {
             .sum();
         let pass = &mut self.passes[number];
         if now >= pass.fresh_until || pass.fresh_for == 0 {
-            pass.horizon = level(now, step, unplanned, inputs);
+            pass.horizon = level(now, step, unplanned, inputs, &self.tuning);
             // While the horizon is further than any span reaches, its exact place does not matter.
             let beyond = pass.horizon.saturating_sub(now + 2 * self.longest_span) / 4;
             let free = (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
-            pass.fresh_until = now + beyond.max(FRESH);
+            pass.fresh_until = now + beyond.max(self.tuning.horizon_life);
             pass.fresh_for = 1 + free / 16 + beyond.as_secs() as usize;
         }
         pass.fresh_for -= 1;
@@ -211,7 +198,13 @@ impl Sizing {
 }
 
 /// When all slots would have taken in the work of `step`'s pass, and of those before it.
-fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) -> Duration {
+fn level(
+    now: Duration,
+    step: &Step,
+    unplanned_bytes: u64,
+    inputs: &Inputs<'_>,
+    tuning: &Tuning,
+) -> Duration {
     let Inputs {
         board,
         attempts,
@@ -242,12 +235,12 @@ fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) 
     // The reads that the cells themselves need leave less of the store for openings.
     let reading = inputs.admission.time_for(reads);
     let taken = reading.div_duration_f64(level - now) + inputs.admission.steady_share();
-    let opening = opening.div_f64(1.0 - taken.min(MOST_READING_SHARE));
+    let opening = opening.div_f64(1.0 - taken.min(tuning.most_reading_share));
     if step.kind == Kind::Merge {
         let free_slots = free_at.partition_point(|&free| free + least < level) as u32;
         let is_paced = opening * free_slots > level - now;
         let shortest = speeds.span_time(step, 1).div_duration_f64(level - now);
-        work += (work + work_under_way).mul_f64(margin(is_paced, shortest));
+        work += (work + work_under_way).mul_f64(margin(is_paced, shortest, tuning));
     }
     water_fill(&free_at, work, opening, least).max(now + reading)
 }
@@ -258,12 +251,13 @@ fn level(now: Duration, step: &Step, unplanned_bytes: u64, inputs: &Inputs<'_>) 
 /// If the store paces the starts, spans get ever shorter as the horizon nears. Leaving out those
 /// under some share of the time to it loses only the square of that share. A span of one cell
 /// takes the `shortest` share.
-fn margin(is_paced: bool, shortest: f64) -> f64 {
+fn margin(is_paced: bool, shortest: f64, tuning: &Tuning) -> f64 {
     match is_paced {
-        true => (LEAST_PACED_SPAN * shortest)
+        true => (tuning.least_paced_span * shortest)
             .powi(2)
-            .clamp(FAULT_MARGIN, MOST_MARGIN),
-        false => FAULT_MARGIN,
+            .min(tuning.most_margin)
+            .max(tuning.fault_margin),
+        false => tuning.fault_margin,
     }
 }
 
@@ -301,6 +295,7 @@ fn water_fill(
 
 #[cfg(test)]
 mod tests {
+    use super::super::testing::TUNING;
     use super::*;
 
     fn level(free_s: &[u64], work_s: u64, opening_ms: u64) -> f64 {
@@ -323,9 +318,9 @@ mod tests {
 
     #[test]
     fn only_a_paced_pass_has_a_wide_margin_and_less_so_the_longer_it_is() {
-        assert_eq!(margin(false, 0.5), FAULT_MARGIN);
-        assert_eq!(margin(true, 0.5), MOST_MARGIN);
-        assert!((margin(true, 0.1) - 0.04).abs() < 1e-9);
+        assert_eq!(margin(false, 0.5, &TUNING), TUNING.fault_margin);
+        assert_eq!(margin(true, 0.5, &TUNING), TUNING.most_margin);
+        assert!((margin(true, 0.1, &TUNING) - 0.04).abs() < 1e-9);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::Tuning;
 use super::attempt::Attempt;
 use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
 use crate::platform::Platform;
@@ -13,36 +14,9 @@ use crate::report::Phase;
 use crate::step::{Kind, Step};
 use crate::tuning::VANISHED;
 
-/// How many times the usual time a worker may take, by what that time rests on. A link that both
-/// directions share makes healthy peers differ by up to 1.5. A guess can be any number of times too
-/// fast, so it counts only against workers that keep no records.
-const TOLERANCE_OF_PEERS: f64 = 1.6;
-const TOLERANCE_OF_OTHERS: f64 = 4.0;
-const TOLERANCE_OF_GUESS: f64 = 24.0;
-/// A delay that any worker can meet: a cold start, or a request that is hedged.
-const JITTER: Duration = Duration::from_millis(500);
-/// The most that the socket of one source holds. Together they hold a cell at most.
-const SOCKET_BYTES: u64 = 256 << 10;
-/// A record is waited for until all but this share would have got past the store's refusals.
-const UNLUCKY: f64 = 1e-3;
-/// This bounds that wait, at 40 s.
-const MOST_REFUSED: f64 = 0.85;
-/// A worker's first tries follow each other closely, and later ones this far apart at most.
-const QUICK_TRIES: f64 = 4.0;
-const BACKOFF: Duration = Duration::from_secs(1);
-/// A full link or a busy host makes everyone's records late now and then. As with TCP's
-/// retransmission timer, the wait for a record therefore follows the delays that have been seen.
-/// Most are none, so it is many times their average. A longer one than the last was a pause.
-const LATENESS_SMOOTHING: f64 = 1.0 / 32.0;
-const LATENESS_FACTOR: u32 = 32;
-const MOST_LATENESS: Duration = Duration::from_secs(15);
-/// At most one worker in this many is replaced in a `BUDGET_PERIOD`, or `LEAST_BUDGET` of them.
-const WORKERS_PER_COPY: f64 = 8.0;
-const LEAST_BUDGET: f64 = 4.0;
-const BUDGET_PERIOD: Duration = Duration::from_secs(10);
-
 #[derive(Debug)]
 pub(super) struct Speculation {
+    tuning: Tuning,
     leniency: f64,
     /// A token bucket of replacements.
     budget: f64,
@@ -53,9 +27,10 @@ pub(super) struct Speculation {
 }
 
 impl Speculation {
-    pub fn new(platform: &Platform, workers: u32) -> Self {
-        let budget = (f64::from(workers) / WORKERS_PER_COPY).max(LEAST_BUDGET);
+    pub fn new(platform: &Platform, workers: u32, tuning: Tuning) -> Self {
+        let budget = (f64::from(workers) / tuning.workers_per_copy).max(tuning.least_budget);
         Self {
+            tuning,
             leniency: platform.leniency,
             budget,
             most_budget: budget,
@@ -81,7 +56,7 @@ impl Speculation {
         let all_bytes = work_bytes(step, cells);
         let done_bytes = most_bytes_done(step, cells, report);
         // Its link has also filled the sockets of sources that it is not reading yet.
-        let unseen_bytes = (u64::from(step.opens) * SOCKET_BYTES).min(step.cell_bytes);
+        let unseen_bytes = (u64::from(step.opens) * self.tuning.socket_bytes).min(step.cell_bytes);
         let mut usual = speeds.time_for(step, done_bytes + unseen_bytes);
         if report.phase == Phase::Opening {
             usual += speeds.lead_time(step);
@@ -92,7 +67,7 @@ impl Speculation {
             Duration::ZERO
         };
         let taken = report.working_time().saturating_sub(excused);
-        let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
+        let allowed = usual.mul_f64(self.tolerance(speeds.basis(step))) + self.tuning.jitter;
         if is_refusing && report.trouble.is_some()
             || taken <= self.extended(allowed, attempt.slow_tries)
         {
@@ -117,15 +92,15 @@ impl Speculation {
         let end = attempt.estimated_end(step, speeds);
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
-        let slack = JITTER + speeds.span_time(step, 1) / 2 + unseen / 8;
+        let slack = self.tuning.jitter + speeds.span_time(step, 1) / 2 + unseen / 8;
         now > end + self.extended(slack, attempt.slow_tries)
     }
 
     /// Takes in that a record has come, with this `lateness`.
     pub fn on_record(&mut self, lateness: Duration) {
-        if lateness < MOST_LATENESS {
-            self.lateness = self.lateness.mul_f64(1.0 - LATENESS_SMOOTHING)
-                + lateness.mul_f64(LATENESS_SMOOTHING);
+        if lateness < self.tuning.most_lateness {
+            self.lateness = self.lateness.mul_f64(1.0 - self.tuning.lateness_smoothing)
+                + lateness.mul_f64(self.tuning.lateness_smoothing);
         }
     }
 
@@ -137,10 +112,17 @@ impl Speculation {
             Some(_) => refused_share.max(0.5),
             None => refused_share,
         };
-        let tries = UNLUCKY.ln() / refused_share.clamp(1e-9, MOST_REFUSED).ln();
-        let retries = BACKOFF.mul_f64((tries - QUICK_TRIES).max(0.0));
-        let usual = (self.lateness * LATENESS_FACTOR).min(MOST_LATENESS);
-        let grace = self.extended(JITTER.max(pause / 4), attempt.tries - attempt.slow_tries);
+        let tries =
+            self.tuning.unlucky.ln() / refused_share.max(1e-9).min(self.tuning.most_refused).ln();
+        let retries = self
+            .tuning
+            .backoff
+            .mul_f64((tries - self.tuning.quick_tries).max(0.0));
+        let usual = (self.lateness * self.tuning.lateness_factor).min(self.tuning.most_lateness);
+        let grace = self.extended(
+            self.tuning.jitter.max(pause / 4),
+            attempt.tries - attempt.slow_tries,
+        );
         let grace = grace.max(usual).min(VANISHED);
         attempt.heard + pause + grace + retries
     }
@@ -148,7 +130,7 @@ impl Speculation {
     /// When `attempt` should have replied, in a run whose workers keep no records.
     pub fn reply_due_at(&self, attempt: &Attempt, step: &Step, speeds: &Speeds) -> Duration {
         let usual = speeds.span_time(step, attempt.span.count());
-        let allowed = usual.mul_f64(tolerance(speeds.basis(step))) + JITTER;
+        let allowed = usual.mul_f64(self.tolerance(speeds.basis(step))) + self.tuning.jitter;
         // How long a listing takes cannot be known beforehand.
         let least = if step.kind == Kind::List {
             VANISHED / 2
@@ -165,7 +147,7 @@ impl Speculation {
     pub fn take_budget(&mut self, now: Duration) -> bool {
         let periods = now
             .saturating_sub(self.refilled)
-            .div_duration_f64(BUDGET_PERIOD);
+            .div_duration_f64(self.tuning.budget_period);
         self.budget = (self.budget + periods * self.most_budget).min(self.most_budget);
         self.refilled = now;
         let is_left = self.budget >= 1.0;
@@ -181,27 +163,28 @@ impl Speculation {
         let doublings = tries.saturating_sub(1).min(8);
         limit.mul_f64(self.leniency) * 2_u32.pow(doublings)
     }
-}
 
-fn tolerance(basis: Basis) -> f64 {
-    match basis {
-        Basis::Peers => TOLERANCE_OF_PEERS,
-        Basis::Others => TOLERANCE_OF_OTHERS,
-        Basis::Guess => TOLERANCE_OF_GUESS,
+    /// How many times the usual time a worker may take, by what that time rests on.
+    fn tolerance(&self, basis: Basis) -> f64 {
+        match basis {
+            Basis::Peers => self.tuning.tolerance_of_peers,
+            Basis::Others => self.tuning.tolerance_of_others,
+            Basis::Guess => self.tuning.tolerance_of_guess,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::super::Ticket;
-    use super::super::testing::{attempt, merge, platform, working};
+    use super::super::testing::{TUNING, attempt, merge, platform, working};
     use super::*;
     use crate::report::Report;
 
     /// Whether a worker with 10 cells and this `report` is slow, among peers that take a second a
     /// cell. Three workers have failed at its cells, besides those that were slow.
     fn is_slow(report: Report, slow_tries: u32) -> bool {
-        let mut speeds = Speeds::new(&platform());
+        let mut speeds = Speeds::new(&platform(), TUNING);
         let attempt = Attempt {
             report,
             tries: slow_tries + 3,
@@ -216,7 +199,7 @@ mod tests {
                 &working(2.0, 2.0),
             );
         }
-        Speculation::new(&platform(), 32).is_slow(&attempt, &merge(10), &speeds, true)
+        Speculation::new(&platform(), 32, TUNING).is_slow(&attempt, &merge(10), &speeds, true)
     }
 
     #[test]
@@ -243,13 +226,18 @@ mod tests {
             report: working(0.01, 10.0),
             ..attempt(0..10)
         };
-        let speeds = Speeds::new(&platform());
-        assert!(!Speculation::new(&platform(), 32).is_slow(&attempt, &merge(10), &speeds, false));
+        let speeds = Speeds::new(&platform(), TUNING);
+        assert!(!Speculation::new(&platform(), 32, TUNING).is_slow(
+            &attempt,
+            &merge(10),
+            &speeds,
+            false
+        ));
     }
 
     #[test]
     fn the_more_writes_are_refused_the_longer_a_record_may_take() {
-        let speculation = Speculation::new(&platform(), 32);
+        let speculation = Speculation::new(&platform(), 32, TUNING);
         let silent_s = |share| speculation.silent_at(&attempt(0..10), share).as_secs();
         assert_eq!([0.0, 0.1, 0.5, 0.8].map(silent_s), [1, 1, 7, 28]);
     }
@@ -260,12 +248,12 @@ mod tests {
             tries: 15,
             ..attempt(0..10)
         };
-        assert!(Speculation::new(&platform(), 32).silent_at(&attempt, 1.0) < 2 * VANISHED);
+        assert!(Speculation::new(&platform(), 32, TUNING).silent_at(&attempt, 1.0) < 2 * VANISHED);
     }
 
     #[test]
     fn late_records_lengthen_the_wait_for_others_until_they_come_on_time() {
-        let mut speculation = Speculation::new(&platform(), 32);
+        let mut speculation = Speculation::new(&platform(), 32, TUNING);
         let mut silent_s = |records, late_s| {
             (0..records).for_each(|_| speculation.on_record(Duration::from_secs(late_s)));
             speculation.silent_at(&attempt(0..10), 0.0).as_secs()
@@ -308,9 +296,9 @@ mod tests {
 
     #[test]
     fn copies_are_capped() {
-        let mut speculation = Speculation::new(&platform(), 80);
+        let mut speculation = Speculation::new(&platform(), 80, TUNING);
         let mut taken = |now| (0..100).filter(|_| speculation.take_budget(now)).count();
         assert_eq!(taken(Duration::ZERO), 10);
-        assert_eq!(taken(BUDGET_PERIOD / 2), 5);
+        assert_eq!(taken(TUNING.budget_period / 2), 5);
     }
 }

@@ -7,17 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::Ticket;
+use super::{Ticket, Tuning};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Span, Step};
 use crate::tuning::UPLOADS_AT_ONCE;
-
-/// How many peers a median is taken from, at most and at least.
-const MOST_PEERS: usize = 63;
-const LEAST_PEERS: usize = 3;
-/// A worker's speed counts once it has done this share of a cell. Before that it is mostly noise.
-const LEAST_PROGRESS: f64 = 0.5;
 
 /// What an estimate rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +25,7 @@ pub(super) enum Basis {
 
 #[derive(Debug)]
 pub(super) struct Speeds {
+    tuning: Tuning,
     platform: Platform,
     peers: BTreeMap<(u8, Kind), Peers>,
     /// The lowest median of any workers that move records. Compression can make one pass several
@@ -53,10 +48,10 @@ struct Sample {
 }
 
 impl Peers {
-    fn add(&mut self, sample: Sample) {
+    fn add(&mut self, sample: Sample, most: usize) {
         self.recent.retain(|other| other.ticket != sample.ticket);
         self.recent.push_back(sample);
-        if self.recent.len() > MOST_PEERS {
+        if self.recent.len() > most {
             self.recent.pop_front();
         }
         // Weighted by bytes, since a worker's first cells say little about the rest.
@@ -75,8 +70,9 @@ impl Peers {
 }
 
 impl Speeds {
-    pub fn new(platform: &Platform) -> Self {
+    pub fn new(platform: &Platform, tuning: Tuning) -> Self {
         Self {
+            tuning,
             platform: *platform,
             peers: BTreeMap::new(),
             slowest: None,
@@ -121,21 +117,24 @@ impl Speeds {
 
     /// Takes in the `report` of the attempt `ticket`, which was given `span`.
     pub fn on_report(&mut self, ticket: Ticket, step: &Step, span: &Span, report: &Report) {
-        let Some(bytes) = settled_bytes(step, span.count(), report) else {
+        let Some(bytes) = settled_bytes(step, span.count(), report, &self.tuning) else {
             return;
         };
         // The first streams download while the last are opened, so that time counts too.
         let time = report.elapsed.saturating_sub(report.held_up_opening);
         let bytes_per_s = bytes as f64 / time.as_secs_f64().max(1e-6);
         let peers = self.peers.entry((step.pass, step.kind)).or_default();
-        peers.add(Sample {
-            ticket,
-            bytes,
-            bytes_per_s,
-        });
+        peers.add(
+            Sample {
+                ticket,
+                bytes,
+                bytes_per_s,
+            },
+            self.tuning.most_peers,
+        );
         let is_alone = self.peers.len() == 1;
         let bulk = self.peers.iter().filter(|((_, kind), peers)| {
-            kind.is_bulk() && (is_alone || peers.recent.len() >= LEAST_PEERS)
+            kind.is_bulk() && (is_alone || peers.recent.len() >= self.tuning.least_peers)
         });
         self.slowest = bulk
             .map(|(_, peers)| peers.median)
@@ -145,7 +144,7 @@ impl Speeds {
 
     fn measured(&self, step: &Step) -> Option<f64> {
         let peers = self.peers.get(&(step.pass, step.kind))?;
-        (peers.recent.len() >= LEAST_PEERS).then_some(peers.median)
+        (peers.recent.len() >= self.tuning.least_peers).then_some(peers.median)
     }
 }
 
@@ -157,9 +156,10 @@ pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
 }
 
 /// How much of its [`work_bytes`] a worker has behind it, if that shows its speed.
-fn settled_bytes(step: &Step, cells: u32, report: &Report) -> Option<u64> {
+fn settled_bytes(step: &Step, cells: u32, report: &Report, tuning: &Tuning) -> Option<u64> {
     let read = read_bytes(step, report);
-    let has_begun = read >= step.overread_bytes + (LEAST_PROGRESS * step.cell_bytes as f64) as u64;
+    let has_begun =
+        read >= step.overread_bytes + (tuning.least_progress * step.cell_bytes as f64) as u64;
     // Usually one cell is on its way up and one on its way down. But if uploads are the limit,
     // reads run ahead until memory is full, and the next upload is on average half done.
     let stored = work_bytes(step, report.done.len() as u32 + 1);
@@ -204,7 +204,7 @@ fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::super::testing::{CELL_BYTES, merge, platform, working};
+    use super::super::testing::{CELL_BYTES, TUNING, merge, platform, working};
     use super::*;
 
     fn hear(speeds: &mut Speeds, ticket: u64, cells_read: f64, seconds: f64) {
@@ -222,7 +222,7 @@ mod tests {
 
     #[test]
     fn the_guess_gives_way_to_the_median_of_the_peers() {
-        let mut speeds = Speeds::new(&platform());
+        let mut speeds = Speeds::new(&platform(), TUNING);
         assert_eq!(speeds.basis(&merge(10)), Basis::Guess);
         for (ticket, seconds) in [(0, 8.0), (1, 40.0), (2, 8.0)] {
             hear(&mut speeds, ticket, 2.0, seconds);
@@ -237,7 +237,7 @@ mod tests {
 
     #[test]
     fn reading_far_ahead_of_the_uploads_is_not_speed() {
-        let mut speeds = Speeds::new(&platform());
+        let mut speeds = Speeds::new(&platform(), TUNING);
         let span = Span {
             step: 0,
             cells: 0..10,
@@ -252,7 +252,7 @@ mod tests {
 
     #[test]
     fn what_was_read_while_opening_took_time() {
-        let mut speeds = Speeds::new(&platform());
+        let mut speeds = Speeds::new(&platform(), TUNING);
         let span = Span {
             step: 0,
             cells: 0..10,
@@ -267,7 +267,7 @@ mod tests {
 
     #[test]
     fn a_slow_worker_counts_once_however_often_it_reports() {
-        let mut speeds = Speeds::new(&platform());
+        let mut speeds = Speeds::new(&platform(), TUNING);
         (0..3).for_each(|ticket| hear(&mut speeds, ticket, 4.0, 4.0));
         (1..9).for_each(|cells| hear(&mut speeds, 9, cells.into(), 5.0 * f64::from(cells)));
         assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 1);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::Tuning;
 use super::admission::Demand;
 use super::attempt::{Attempt, Role};
 use crate::names::Series;
@@ -12,6 +13,7 @@ use crate::step::{Kind, Span, Step};
 
 /// What the link of [`platform`] moves in a second.
 pub const CELL_BYTES: u64 = 75 << 20;
+pub const TUNING: Tuning = Tuning::DEFAULT;
 
 pub fn platform() -> Platform {
     Platform::lambda(1000, 2 << 30, 900.0)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::testing::{merge, platform, working};
+use super::testing::{TUNING, merge, platform, working};
 use super::*;
 use crate::report::{Phase, Report};
 
@@ -27,7 +27,7 @@ impl Rig {
             first_ticket: Ticket(0),
         };
         Self {
-            scheduler: Scheduler::new(vec![merge(cells)], [], &platform(), config),
+            scheduler: Scheduler::new(vec![merge(cells)], [], &platform(), config, TUNING),
             now: Duration::ZERO,
             records: BTreeMap::new(),
             invoked: Vec::new(),
@@ -94,7 +94,7 @@ fn a_worker_whose_reply_is_lost_keeps_its_cells_and_its_slot() {
 #[test]
 fn a_silent_worker_loses_its_cells_soon_but_its_slot_only_after_a_minute() {
     let mut rig = Rig::new(4, 1);
-    rig.scheduler.patience = Patience::new(10 * PATIENCE, Duration::ZERO);
+    rig.scheduler.patience = Patience::new(10 * PATIENCE, Duration::ZERO, TUNING);
     rig.run(5.0);
     assert_eq!(rig.revoked, [Ticket(0)]);
     rig.run(55.0);

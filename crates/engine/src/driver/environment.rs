@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
+use skysort_core::scheduler;
 use tokio::sync::OnceCell;
 
 use super::Settings;
@@ -41,6 +42,11 @@ pub trait Environment: Send + Sync {
 
     /// A random number, from which jobs and sessions are named.
     fn random(&self) -> u64;
+
+    /// The scheduler's settings, which only an experiment changes.
+    fn tuning(&self) -> scheduler::Tuning {
+        scheduler::Tuning::DEFAULT
+    }
 }
 
 /// The workers of one command.

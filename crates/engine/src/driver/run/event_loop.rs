@@ -85,7 +85,8 @@ impl<'a> EventLoop<'a> {
             has_records: session.is_some(),
             first_ticket: Ticket(ledger.next_ticket()),
         };
-        let mut scheduler = Scheduler::new(run.steps.to_vec(), run.stored, &fleet.platform, config);
+        let (steps, tuning) = (run.steps.to_vec(), client.environment.tuning());
+        let mut scheduler = Scheduler::new(steps, run.stored, &fleet.platform, config, tuning);
         for (series, cell) in run.damaged {
             if let Some(step) = run
                 .steps

@@ -1,0 +1,333 @@
+//! Every number that the scheduler's rules depend on.
+//!
+//! A sort always uses [`Tuning::DEFAULT`]. The simulator can override any of them by name, as in
+//! `skysort simulate --tune round=3`. `journal/control-laws.md` has the measurements behind them.
+
+use std::time::Duration;
+
+/// A number between 0 and 1.
+type Share = f64;
+
+/// Declares [`Tuning`], so that each setting's name, meaning and default are written once.
+macro_rules! tuning {
+    ($($(#[$doc:meta])+ $name:ident: $kind:ident = $default:expr,)+) => {
+        /// The scheduler's settings.
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        pub struct Tuning {
+            $($(#[$doc])+ pub $name: $kind,)+
+        }
+
+        impl Tuning {
+            /// What every sort uses.
+            pub const DEFAULT: Self = Self { $($name: $default,)+ };
+
+            /// The names of the settings.
+            pub const NAMES: &[&str] = &[$(stringify!($name),)+];
+
+            /// Changes the setting called `name`. A time is given in seconds.
+            pub fn set(&mut self, name: &str, value: f64) -> Result<(), TuningError> {
+                match name {
+                    $(stringify!($name) => self.$name = checked!($kind, value),)+
+                    _ => return Err(TuningError::Unknown(name.to_owned())),
+                }
+                Ok(())
+            }
+        }
+    };
+}
+
+/// Converts a number to a setting of one `kind`, or returns why it cannot be one.
+macro_rules! checked {
+    (Share, $value:expr) => {
+        require(
+            (1e-6..1.0).contains(&$value),
+            $value,
+            "a share from 0.000001 to under 1",
+        )?
+    };
+    (f64, $value:expr) => {
+        require(
+            (1e-3..=1e6).contains(&$value),
+            $value,
+            "a number from 0.001 to 1,000,000",
+        )?
+    };
+    (Duration, $value:expr) => {
+        Duration::from_secs_f64(checked!(f64, $value))
+    };
+    ($integer:ident, $value:expr) => {
+        require(
+            $value.fract() == 0.0 && (1.0..=1e6).contains(&$value),
+            $value,
+            "a whole number from 1 to 1,000,000",
+        )? as $integer
+    };
+}
+
+tuning! {
+    // Concurrency
+
+    /// How long the limit on workers stays put after a refusal or a probe: a few round trips to the
+    /// functions.
+    probe_period: Duration = Duration::from_millis(250),
+    /// The first probe after a refusal adds one part in this many of the quota. Each one doubles
+    /// the last.
+    probe_parts: u32 = 256,
+    /// How long a job that met others takes to count the whole quota as its own again.
+    reclaim: Duration = Duration::from_secs(300),
+
+    // Admission
+
+    /// How far ahead of the pace an attempt may start: about half the burst that a rested partition
+    /// serves.
+    burst: Duration = Duration::from_millis(120),
+    /// The same for work that holds up other work.
+    urgent_burst: Duration = Duration::from_millis(300),
+    /// An attempt with fewer opening reads than this is not worth a wait, or the read that would
+    /// acknowledge them.
+    least_paced: u32 = 8,
+    /// With more than this share of requests refused at random, every worker counts as held up.
+    high_background: Share = 0.1,
+    /// The window of unacknowledged openings, in round trips at the pace. It is more than one
+    /// because acknowledgements are read a little late.
+    window_round_trips: f64 = 2.0,
+    /// The window until a read has been refused. On a slow link an opening takes this long by
+    /// itself.
+    unrefused_window: Duration = Duration::from_secs(2),
+    /// The first window after a refusal, in reads: about what a partition serves in one round trip.
+    /// As in TCP's slow start it grows by each read that is served, less one for each that is
+    /// refused.
+    first_window: f64 = 3000.0,
+    /// The most acknowledgements to ask for. A laptop reads 36 at once, in about 125 ms each.
+    most_acks_per_s: f64 = 200.0,
+    /// The share of the read rate that running attempts may take. The rest is for openings and
+    /// checks.
+    most_steady_share: Share = 0.9,
+    /// Two records of a worker must be this far apart to show its rate of reads.
+    least_interval: Duration = Duration::from_millis(400),
+    /// How many of the latest reads an overload is judged by.
+    recent_reads: f64 = 300.0,
+    /// The weight of a new opening time in its moving average, as in TCP's smoothed round trip.
+    opening_smoothing: Share = 1.0 / 8.0,
+    /// A first guess of an opening, in waits for a first byte: the cuts, then a few rounds of
+    /// sources.
+    opening_latencies: f64 = 8.0,
+    /// After the rate is cut, the reads that were refused take this many round trips to get
+    /// through.
+    round_trips_to_drain: u32 = 4,
+    /// The store is shown as the limit for this long after it last refused too much.
+    limiting_period: Duration = Duration::from_secs(10),
+    /// About the most reads that one worker can make: 64 at once, in about 130 ms.
+    most_worker_reads_per_s: f64 = 500.0,
+
+    // Congestion control
+
+    /// The least rate, in reads a second.
+    least_rate: f64 = 10.0,
+    /// The least time between two settings of the rate. Workers that met no refusal report first,
+    /// so a short round counts too few refusals.
+    round: Duration = Duration::from_millis(1500),
+    /// The share of reads that may be refused. Some must be, if the store is never to be idle.
+    tolerated: Share = 0.1,
+    /// The first rise after a cut, as a share of the rate. It doubles with each clean round, and
+    /// otherwise halves. So, as in CUBIC, the rate stays near the limit that it met, and yet finds
+    /// a much higher one in a few rounds.
+    first_rise: Share = 0.04,
+    /// The largest rise in one round.
+    most_rise: Share = 0.5,
+    /// A round is clean if less than this share of its reads were refused.
+    clean: Share = 0.02,
+    /// How far below what was delivered the rate falls if all reads are refused. The refused ones
+    /// come back by themselves, so deeper cuts only leave the store idle.
+    deepest_cut: Share = 0.1,
+    /// The store has kept up if it delivered this share of the rate.
+    kept_up: Share = 0.8,
+    /// The store's rate is the most that it delivered in this many rounds, as in BBR, since workers
+    /// that back off leave it idle for a moment.
+    remembered_rounds: usize = 3,
+    /// The rate that spans are planned with is an average over this many rounds.
+    averaged_rounds: f64 = 40.0,
+    /// With more than this share of reads refused, the store is serving all that it can.
+    overloaded: Share = 0.75,
+    /// Refusals that stay while the load falls to this share are not caused by the load.
+    light_load: Share = 0.3,
+    /// Fewer requests than this say too little about the share that is refused.
+    least_sample: f64 = 48.0,
+    /// How many of the latest writes their refused share is taken from.
+    recent_writes: f64 = 200.0,
+    /// How fast old writes lose their weight in that share, since a job that is ending makes few
+    /// new ones.
+    writes_half_life: Duration = Duration::from_millis(1500),
+    /// How fast the worst share of refused writes is forgotten. It lasts from one pass to the next.
+    worst_half_life: Duration = Duration::from_secs(80),
+
+    // Span sizing
+
+    /// How long a horizon is used before it is worked out again.
+    horizon_life: Duration = Duration::from_millis(250),
+    /// No span is longer than this many even shares of its pass, so that a job with part of a
+    /// shared quota can grow into the rest.
+    most_shares: f64 = 1.6,
+    /// The shortest span of a job that has little of the quota, in even shares. Slots that it
+    /// leaves free go to other jobs, so short spans would only cost openings.
+    crowded_shares: f64 = 0.4,
+    /// The most of the store's rate that cells' own reads are expected to take from openings.
+    most_reading_share: Share = 0.6,
+    /// The share of a pass's groups whose spans end before the horizon.
+    short_share: Share = 0.6,
+    /// About the share of a merge that faults make it do again.
+    fault_margin: Share = 0.005,
+    /// The shortest span that a pass means to start when the store paces it, in spans of one cell.
+    least_paced_span: f64 = 2.0,
+    /// The most that spans are lengthened to avoid shorter ones than that.
+    most_margin: Share = 0.15,
+    /// How far a span may differ from the length wanted, for the sake of dividing its step evenly.
+    even_tolerance: Share = 0.03,
+
+    // Workers' records
+
+    /// How many times a worker rewrites its record in a span. Each costs a write and a read.
+    renewals: u32 = 6,
+    /// The most records that all workers together write. A laptop's uplink carries about 1,500
+    /// requests a second, and invocations need it too.
+    fleet_renewals_per_s: f64 = 400.0,
+    /// A worker that takes this many times the usual writes a record, however short its span is.
+    late: f64 = 1.3,
+    /// The share of the store's reads that routine checks of records may take.
+    check_share: Share = 0.05,
+    /// The least time between two checks of one record.
+    least_check_gap: Duration = Duration::from_millis(50),
+    /// A check that takes longer met a store in trouble, which may have held up the worker too.
+    slow_check: Duration = Duration::from_secs(1),
+    /// How long a worker may run on after its last record.
+    exit: Duration = Duration::from_secs(1),
+    /// The most acknowledgements that are read at once.
+    most_ack_checks: usize = 36,
+    /// The most other records that are read at once. The two leave room in the driver's 64 reads
+    /// for its listings.
+    most_routine_checks: usize = 24,
+
+    // Speculation
+
+    /// How many of the latest peers the usual speed is the median of.
+    most_peers: usize = 63,
+    /// With fewer peers than this, their median does not count.
+    least_peers: usize = 3,
+    /// A worker's speed counts once it has done this share of a cell. Before that it is mostly
+    /// noise.
+    least_progress: Share = 0.5,
+    /// How many times its peers' time a worker may take. A link that both directions share makes
+    /// healthy peers differ by up to 1.5.
+    tolerance_of_peers: f64 = 1.6,
+    /// The same, if only workers with other work have been measured.
+    tolerance_of_others: f64 = 4.0,
+    /// The same, if none has. A guess can be any number of times too fast, so this counts only
+    /// against workers that keep no records.
+    tolerance_of_guess: f64 = 24.0,
+    /// A delay that any worker can meet: a cold start, or a request that is hedged.
+    jitter: Duration = Duration::from_millis(500),
+    /// The most that the socket of one source holds, which a worker has downloaded but cannot
+    /// report.
+    socket_bytes: u64 = 256 << 10,
+    /// A record is waited for until all but this share would have got past the store's refusals.
+    unlucky: Share = 1e-3,
+    /// The largest share of refusals that the wait for a record allows for, which bounds it at 40
+    /// s.
+    most_refused: Share = 0.85,
+    /// How many of a worker's tries at a write follow each other closely.
+    quick_tries: f64 = 4.0,
+    /// How far apart its later tries are, at most.
+    backoff: Duration = Duration::from_secs(1),
+    /// The weight of one record in the moving average of how late records come. As with TCP's
+    /// retransmission timer, the wait for a record follows that average.
+    lateness_smoothing: Share = 1.0 / 32.0,
+    /// How many times that average a record is waited for. It is large because most are not late at
+    /// all.
+    lateness_factor: u32 = 32,
+    /// A record that is later than this came from a worker that was paused, and says nothing of the
+    /// others.
+    most_lateness: Duration = Duration::from_secs(15),
+    /// At most one worker in this many is replaced in a `budget_period`.
+    workers_per_copy: f64 = 8.0,
+    /// In a small job, this many may be.
+    least_budget: f64 = 4.0,
+    /// The time in which the budget of replacements fills again.
+    budget_period: Duration = Duration::from_secs(10),
+    /// A worker that has been copied races its copy if it has at most this many cells left.
+    raced_cells: u32 = 2,
+
+    // Idle slots
+
+    /// The longest span that is worth a backup.
+    most_backup_cells: u32 = 4,
+    /// The least time that splitting a running span must save.
+    least_gain: Duration = Duration::from_secs(2),
+    /// How often all the running attempts are searched for one to help.
+    search_period: Duration = Duration::from_millis(100),
+
+    // Patience
+
+    /// How many attempts may fail at one cell. With half of all invocations killed, fewer than one
+    /// cell in 60,000 would meet this many.
+    most_failures: u32 = 16,
+    /// How many attempts may run out of time at one cell. Each of them costs a worker's whole life.
+    most_timeouts: u32 = 3,
+    /// How many times one damaged object is made again.
+    most_repairs: u32 = 5,
+    /// A quota that other jobs are using up is waited for this many times as long as a service.
+    quota_patience: u32 = 6,
+    /// A longer gap between polls means that the laptop slept, which says nothing of the services
+    /// or the workers.
+    longest_tick: Duration = Duration::from_secs(5),
+}
+
+/// Why a setting cannot be changed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TuningError {
+    /// No setting has this name.
+    #[error("the scheduler has no setting `{0}`; it has {names}", names = Tuning::NAMES.join(", "))]
+    Unknown(String),
+    /// The value is not of this kind.
+    #[error("the value must be {0}")]
+    OutOfRange(&'static str),
+}
+
+fn require(is_valid: bool, value: f64, kind: &'static str) -> Result<f64, TuningError> {
+    is_valid
+        .then_some(value)
+        .ok_or(TuningError::OutOfRange(kind))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_setting_is_changed_by_its_name() {
+        let mut tuning = Tuning::DEFAULT;
+        tuning.set("round", 0.25).unwrap();
+        tuning.set("renewals", 3.0).unwrap();
+        let expected = Tuning {
+            round: Duration::from_millis(250),
+            renewals: 3,
+            ..Tuning::DEFAULT
+        };
+        assert_eq!(tuning, expected);
+    }
+
+    #[test]
+    fn a_value_of_the_wrong_kind_changes_nothing() {
+        let mut tuning = Tuning::DEFAULT;
+        for (name, value) in [
+            ("renewals", 2.5),
+            ("renewals", 0.0),
+            ("tolerated", 1.0),
+            ("round", -1.0),
+            ("late", f64::NAN),
+            ("no_such_setting", 1.0),
+        ] {
+            assert!(tuning.set(name, value).is_err(), "{name}={value}");
+        }
+        assert_eq!(tuning, Tuning::DEFAULT);
+    }
+}
