@@ -1,7 +1,8 @@
 //! Following running attempts, by their replies and by the records that they keep in the store.
 //!
 //! A reply is only the fast path: a final record says the same. An attempt holds its slot until one
-//! of them comes, or until it has been silent for so long that it must have vanished.
+//! of them comes, until it has been silent for so long that it must have vanished, or until the
+//! function's timeout.
 
 use std::time::Duration;
 
@@ -110,7 +111,10 @@ impl Scheduler {
             match (self.now < renewed, self.now < silent) {
                 (true, _) => renewed,
                 (false, true) => silent.min(self.now + attempt.renewal_pause()),
-                (false, false) => self.now + attempt.renewal_pause().max((self.now - silent) / 4),
+                (false, false) => {
+                    let pause = attempt.renewal_pause().max((self.now - silent) / 4);
+                    (self.now + pause).min(self.timed_out_at(attempt))
+                }
             }
         };
         let is_ack = attempt.demand.opening > 0.0;
@@ -197,7 +201,7 @@ impl Scheduler {
         let has_vanished = silence >= VANISHED;
         // Without records, a worker whose cell is far larger than the others is silent too.
         let is_gone = match self.config.has_records {
-            true => has_vanished,
+            true => has_vanished || asked >= self.timed_out_at(attempt),
             false => asked >= attempt.started + self.patience.function_timeout(),
         };
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
@@ -217,6 +221,13 @@ impl Scheduler {
         } else if has_vanished {
             self.unanswered.insert(ticket);
         }
+    }
+
+    /// When the function's timeout has ended the worker of `attempt`. An invocation can be
+    /// delivered late, so this counts from the start that its record shows.
+    fn timed_out_at(&self, attempt: &Attempt) -> Duration {
+        let started = attempt.heard.saturating_sub(attempt.report.elapsed);
+        started + self.patience.function_timeout() + self.tuning.exit
     }
 
     fn silent_at(&self, attempt: &Attempt) -> Duration {

@@ -94,13 +94,23 @@ fn a_worker_whose_reply_is_lost_keeps_its_cells_and_its_slot() {
 #[test]
 fn a_silent_worker_loses_its_cells_soon_but_its_slot_only_after_a_minute() {
     let mut rig = Rig::new(4, 1);
-    rig.scheduler.patience = Patience::new(10 * PATIENCE, Duration::ZERO, TUNING);
+    rig.scheduler.patience = Patience::new(10 * PATIENCE, Duration::from_secs(900), TUNING);
     rig.run(5.0);
     assert_eq!(rig.revoked, [Ticket(0)]);
     rig.run(55.0);
     assert_eq!(rig.invoked.len(), 1);
     rig.run(20.0);
     assert_eq!(rig.invoked[1].reason, Reason::Retry);
+}
+
+#[test]
+fn a_vanished_worker_holds_no_slot_past_the_functions_timeout() {
+    let mut rig = Rig::new(4, 1);
+    rig.scheduler.patience = Patience::new(10 * PATIENCE, Duration::from_secs(10), TUNING);
+    rig.run(10.0);
+    assert_eq!(rig.invoked.len(), 1);
+    rig.run(2.0);
+    assert_eq!(rig.invoked.len(), 2);
 }
 
 #[test]

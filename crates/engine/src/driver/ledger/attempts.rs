@@ -220,11 +220,12 @@ impl Attempts {
 
     /// How many workers of earlier runs may still be running.
     pub fn stragglers(&self) -> u32 {
-        let unheard_s = |it: &Running| self.age_s(it) - f64::from(it.known.billed_s);
+        let may_run = |it: &&Running| {
+            let age_s = self.age_s(it);
+            age_s < self.timeout_s && age_s - f64::from(it.known.billed_s) < VANISHED.as_secs_f64()
+        };
         let earlier = self.running.values().filter(|it| it.was_silent.is_some());
-        earlier
-            .filter(|it| unheard_s(it) < VANISHED.as_secs_f64())
-            .count() as u32
+        earlier.filter(may_run).count() as u32
     }
 
     /// The running attempts, with what they have probably used so far.
@@ -387,6 +388,19 @@ mod tests {
         stay_awake_until(&mut attempts, 5);
         (0..count).for_each(|ticket| attempts.record(ticket, &report(Phase::Working, 4, 1, 9)));
         attempts
+    }
+
+    #[test]
+    fn a_worker_of_an_earlier_run_holds_no_slot_past_the_functions_timeout() {
+        let mut attempts = Attempts {
+            timeout_s: 60.0,
+            ..at_work(1)
+        };
+        attempts.stop_listening();
+        stay_awake_until(&mut attempts, 60);
+        assert_eq!(attempts.stragglers(), 1);
+        stay_awake_until(&mut attempts, 62);
+        assert_eq!(attempts.stragglers(), 0);
     }
 
     #[test]
