@@ -38,3 +38,19 @@ a second read.
 JSON without line endings was first let through if every record started with the same byte, on the idea that it must then be
 padded. The end-to-end test's values had 10 bytes, which divides 100, and were sorted ten at a time. Now each record must
 parse as one value.
+
+## Keys repeat
+
+The odds above took every byte for an independent draw. A file of clicks from two sessions has 20 random bytes in its head, and the rest
+is text. Two random keys have no control character but a line feed in about one file in 90 (arithmetic), and such a file failed its job.
+
+| rule | why not (reasoned, not built) |
+| --- | --- |
+| pass if every record ends in a line feed | passes lines of 50 bytes, and still refuses records that have no ending |
+| ignore line feeds in keys | passes all text when the key is the whole record |
+| count distinct keys | a session's id with a counter after it makes every key distinct |
+| **count each byte once in each column of the key** | chosen |
+
+Line feeds in keys are excused unless the keys have enough such bytes to be text by themselves. Lines of one length are never excused,
+since they are the sign of a wrong `--record-size`. A repeated binary field outside the key is excused only where every record ends in a
+line feed. Without endings it cannot be told from text in a legacy encoding, and needs `--format fixed`.

@@ -1,5 +1,6 @@
 //! Recognising files that are not fixed-width records, by their first bytes.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::de::IgnoredAny;
@@ -16,6 +17,13 @@ const FEWEST_TEXT_BYTES: usize = 64;
 /// Likewise for text in any other encoding, where all that counts is the lack of control
 /// characters.
 const FEWEST_LEGACY_TEXT_BYTES: usize = 512;
+/// Keys repeat, so they are text only if this many of their bytes are new in their column. Random
+/// ones pass for that less than once in 10^12 times.
+const FEWEST_TEXT_KEY_BYTES: usize = 32;
+/// Likewise for keys that are not UTF-8.
+const FEWEST_LEGACY_TEXT_KEY_BYTES: usize = 256;
+/// Lines of about a record's length end with this many records in a row once in 10^12 times.
+const FEWEST_ENDED_RECORDS: usize = 6;
 
 /// What a file is, if it is not records of the job's layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +50,7 @@ impl Foreign {
     pub fn find(layout: &Layout, name: &str, head: &[u8], tail: &[u8]) -> Option<Self> {
         let head = &head[..head.len().min(HEAD_BYTES)];
         if is_text(name, head) {
-            return Self::text(layout, head);
+            return Self::text(layout, name, head);
         }
         signature::find(name, head, tail).map(|signature| Self {
             description: signature.description.to_owned(),
@@ -51,9 +59,9 @@ impl Foreign {
         })
     }
 
-    /// Text is records if each line is one, or if it has no lines and is not JSON whose values
-    /// cross records.
-    fn text(layout: &Layout, head: &[u8]) -> Option<Self> {
+    /// Text is records if each line is one, if binary fields account for its other line feeds, or
+    /// if it has no lines and is not JSON whose values cross records.
+    fn text(layout: &Layout, name: &str, head: &[u8]) -> Option<Self> {
         let size = layout.record_size();
         let what = if starts_as_json(head) {
             "JSON text"
@@ -75,12 +83,15 @@ impl Foreign {
             });
         };
         let odd = lines.iter().position(|line| line.len() != size)?;
+        let is_even = lines.len() > 1 && lines.iter().all(|line| line.len() == first.len());
+        if !is_even && (has_binary_keys(layout, name, head) || has_binary_field(layout, head)) {
+            return None;
+        }
         let mut description = format!(
             "{what} whose line {} has {} bytes and not the record size, {size}",
             odd + 1,
             lines[odd].len()
         );
-        let is_even = lines.len() > 1 && lines.iter().all(|line| line.len() == first.len());
         if is_even {
             let ending = if first.ends_with(b"\r\n") {
                 "CRLF"
@@ -114,11 +125,46 @@ fn is_text(name: &str, head: &[u8]) -> bool {
     {
         return false;
     }
-    // The head may end within a character.
-    let is_utf8 = str::from_utf8(head).map_or_else(|error| error.error_len().is_none(), |_| true);
     has_extension(name, TEXT_EXTENSIONS)
         || head.len() >= FEWEST_LEGACY_TEXT_BYTES
-        || head.len() >= FEWEST_TEXT_BYTES && is_utf8
+        || head.len() >= FEWEST_TEXT_BYTES && is_utf8(head)
+}
+
+/// The head may end within a character.
+fn is_utf8(head: &[u8]) -> bool {
+    str::from_utf8(head).map_or_else(|error| error.error_len().is_none(), |_| true)
+}
+
+/// Whether the line feeds in `head` may be bytes of binary keys. Outside the keys, one ends every
+/// record or there is none, and the keys are too few to show that they are text.
+fn has_binary_keys(layout: &Layout, name: &str, head: &[u8]) -> bool {
+    let size = layout.record_size();
+    let key = layout.key_offset()..layout.key_offset() + layout.key_size();
+    let are_lines = ends_every_record(layout, head);
+    let mut key_bytes = BTreeSet::new();
+    for (column, &byte) in (0..size).cycle().zip(head) {
+        if key.contains(&column) {
+            key_bytes.insert((column, byte));
+        } else if byte == b'\n' && !(are_lines && column == size - 1) {
+            return false;
+        }
+    }
+    match is_utf8(head) {
+        true => key_bytes.len() < FEWEST_TEXT_KEY_BYTES && !has_extension(name, TEXT_EXTENSIONS),
+        false => key_bytes.len() < FEWEST_LEGACY_TEXT_KEY_BYTES,
+    }
+}
+
+/// Whether `head` is records that end with a line feed, and have binary bytes somewhere within.
+fn has_binary_field(layout: &Layout, head: &[u8]) -> bool {
+    head.len() >= FEWEST_ENDED_RECORDS * layout.record_size()
+        && ends_every_record(layout, head)
+        && !is_utf8(head)
+}
+
+fn ends_every_record(layout: &Layout, head: &[u8]) -> bool {
+    head.chunks_exact(layout.record_size())
+        .all(|record| record.ends_with(b"\n"))
 }
 
 /// Whether `head` starts with a JSON value, or the start of one, that has a named field.

@@ -4,6 +4,7 @@
 mod cuts;
 mod damage;
 mod data;
+mod foreign;
 mod golden;
 mod input;
 mod kernels;
