@@ -3,6 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::HumanCount;
+use skysort_core::input::Share;
 use skysort_units::digits;
 pub use skysort_units::{bytes, memory};
 
@@ -73,6 +74,19 @@ pub fn printable(text: &str) -> String {
         }
     };
     text.chars().map(spell).collect()
+}
+
+/// A line for each of several INPUTs: `raw/: 2 files, 600 B`. One INPUT's figures are the job's.
+pub fn shares(shares: &[Share]) -> Vec<String> {
+    let line = |share: &Share| {
+        let files = count(share.files, "file");
+        let input = printable(&share.input);
+        format!("{input}: {files}, {}", bytes(share.bytes))
+    };
+    match shares {
+        [_] => Vec::new(),
+        _ => shares.iter().map(line).collect(),
+    }
 }
 
 #[cfg(test)]

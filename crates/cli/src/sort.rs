@@ -3,7 +3,7 @@
 use anstream::{eprintln, println};
 use clap::{Args, ValueHint};
 use serde::Serialize;
-use skysort_core::input::Waivers;
+use skysort_core::input::{Share, Waivers};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::{Checksum, Ties, Totals};
@@ -196,6 +196,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     struct Json<'a> {
         #[serde(flatten)]
         figures: Figures,
+        inputs: &'a [Share],
         input_files: u64,
         output_files: u32,
         skipped: &'a [String],
@@ -216,6 +217,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
                 seconds: preview.forecast.seconds,
                 bill,
             },
+            inputs: &preview.shares,
             input_files: preview.files,
             output_files: preview.parts,
             skipped: &preview.skipped,
@@ -233,6 +235,9 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         "Input   {about}{data} in {}",
         human::count(preview.files, "file")
     );
+    for share in human::shares(&preview.shares) {
+        println!("          {share}");
+    }
     for (label, text) in figures::reading(preview.layout, preview.table.as_ref(), &preview.keys) {
         println!("{label:8}{text}");
     }

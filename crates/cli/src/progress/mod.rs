@@ -72,6 +72,7 @@ impl Display {
                 plan,
                 forecast,
                 bill,
+                shares,
                 layout,
                 keys,
             } => {
@@ -79,6 +80,9 @@ impl Display {
                 let time = human::seconds(forecast.seconds);
                 let plan = figures::plan_headline(&plan);
                 TERMINAL.suspend(|| {
+                    for share in human::shares(&shares) {
+                        eprintln!("Input: {share}");
+                    }
                     for (label, text) in figures::reading(layout, table.as_deref(), &keys) {
                         eprintln!("{label}: {text}");
                     }

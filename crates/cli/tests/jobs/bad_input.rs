@@ -270,17 +270,3 @@ fn a_table_or_its_result_without_columns_to_sort_by() {
     world.run("sort out again").fails(1, &["gzip", "--by"]);
     world.run("sort out again --by page").ok();
 }
-
-#[test]
-fn a_table_whose_log_says_which_files_are_current() {
-    let world = World::local();
-    world.put("in/dt=1/a.csv", b"id\n2\n");
-    world.put("in/dt=2/a.csv", b"id\n1\n");
-    world.put("in/_delta_log/0.json", b"{}");
-    let words = ["in/_delta_log/0.json", "Delta Lake", "--exclude"];
-    assert_refused(&world, "sort in out --by id", 1, &words);
-    assert_refused(&world, "sort in out --by id --include *.csv", 1, &words);
-    let sorted = world.run("sort in out --by id --exclude *_delta_log/*").ok();
-    assert!(sorted.err.contains("dt=VALUE"), "{}", sorted.err);
-    assert_eq!(world.run("cat out").ok().out, b"id\n1\n2\n");
-}

@@ -92,3 +92,23 @@ fn the_driver_lists_them_itself_if_no_reply_arrives() {
         .fails(0, &["listed from here"]);
     world.assert_result("out", &expected);
 }
+
+#[test]
+fn the_list_is_written_again_only_if_it_is_damaged() {
+    let mut world = World::cloud("");
+    let expected = many_files(&world);
+    world.run_until_upload(SORT, "/runs-");
+    let list = &world.names(".list")[0];
+    world.edit(list, |bytes| bytes[100] ^= 1);
+    world.run_until_upload(SORT, "/part-");
+
+    let writes = || {
+        let mut requests = world.requests();
+        requests.retain(|request| request["op"] == "put" && request["key"] == **list);
+        requests.len()
+    };
+    let before = writes();
+    world.run(SORT).fails(0, &["resuming"]);
+    assert_eq!(writes(), before);
+    world.assert_result("out", &expected);
+}

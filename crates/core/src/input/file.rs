@@ -84,6 +84,12 @@ pub fn is_hidden(path: &str) -> bool {
     path.split('/').any(|name| name.starts_with(['_', '.']))
 }
 
+/// The folders that `path` is in, from the outermost, which has the empty path.
+pub(super) fn folders(path: &str) -> impl Iterator<Item = &str> {
+    let inner = path.match_indices('/').map(|(slash, _)| &path[..=slash]);
+    [""].into_iter().chain(inner)
+}
+
 /// Some whole records of one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {

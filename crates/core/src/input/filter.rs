@@ -1,7 +1,7 @@
 //! Choosing files by their paths.
 
 pub use globset::Glob;
-use globset::{GlobSet, GlobSetBuilder};
+use globset::GlobSet;
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
@@ -16,40 +16,87 @@ pub struct Filter {
     pub exclude: Vec<Glob>,
 }
 
-/// A [`Filter`], ready for many paths.
+/// A [`Filter`] at work on the INPUTs of one job. It keeps track of what each pattern has matched.
 #[derive(Debug)]
 pub struct Matcher {
-    include: GlobSet,
-    exclude: GlobSet,
+    /// The patterns that include, and then those that exclude.
+    patterns: Vec<Pattern>,
+    set: GlobSet,
+    /// How many of them include.
+    includes: usize,
+}
+
+#[derive(Debug)]
+struct Pattern {
+    text: String,
+    has_matched: bool,
+    /// An INPUT that is a result, of whose files it matches only some.
+    divides: Option<String>,
 }
 
 impl Filter {
     /// Fails only for patterns too large to compile.
     pub fn matcher(&self) -> Result<Matcher, Refusal> {
-        let compile = |globs: &[Glob]| {
-            let mut set = GlobSetBuilder::new();
-            for glob in globs {
-                set.add(glob.clone());
-            }
-            set.build()
-                .map_err(|error| Refusal::Pattern(error.to_string()))
+        let globs = || self.include.iter().chain(&self.exclude);
+        let pattern = |glob: &Glob| Pattern {
+            text: glob.to_string(),
+            has_matched: false,
+            divides: None,
         };
         Ok(Matcher {
-            include: compile(&self.include)?,
-            exclude: compile(&self.exclude)?,
+            patterns: globs().map(pattern).collect(),
+            set: GlobSet::new(globs()).map_err(|error| Refusal::Pattern(error.to_string()))?,
+            includes: self.include.len(),
         })
     }
 }
 
 impl Matcher {
-    /// Whether the file at `path` counts.
+    /// Whether a file at `path` would count.
     pub fn selects(&self, path: &str) -> bool {
-        (self.include.is_empty() || self.include.is_match(path)) && !self.excludes(path)
+        self.is_selection(&self.set.matches(path))
     }
 
-    /// Whether the file at `path` is left out by name, and not just for want of being included.
-    pub(super) fn excludes(&self, path: &str) -> bool {
-        self.exclude.is_match(path)
+    /// Whether the file at `path` counts. The patterns that match it have then been of use.
+    pub fn offer(&mut self, path: &str) -> bool {
+        let matches = self.set.matches(path);
+        for &at in &matches {
+            self.patterns[at].has_matched = true;
+        }
+        self.is_selection(&matches)
+    }
+
+    /// Takes note of the `parts` of the INPUT at `url`, which is a result and so is taken whole.
+    pub(super) fn pass_over(&mut self, url: &str, parts: &[&str]) {
+        let mut counts = vec![0; self.patterns.len()];
+        for at in parts.iter().flat_map(|part| self.set.matches(part)) {
+            counts[at] += 1;
+        }
+        for (pattern, count) in self.patterns.iter_mut().zip(counts) {
+            if count == parts.len() {
+                pattern.has_matched |= count > 0;
+            } else if count > 0 {
+                pattern.divides = Some(url.to_owned());
+            }
+        }
+    }
+
+    /// Once all files have been offered, refuses a pattern that has not done what it was meant to:
+    /// it includes nothing, or all that it matches is some of a result.
+    pub fn finish(self) -> Result<(), Refusal> {
+        for (at, pattern) in self.patterns.into_iter().enumerate() {
+            match pattern.divides {
+                _ if pattern.has_matched => {}
+                Some(result) => return Err(Refusal::PartOfResult(result)),
+                None if at < self.includes => return Err(Refusal::Unmatched(pattern.text)),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn is_selection(&self, matches: &[usize]) -> bool {
+        (self.includes == 0 || !matches.is_empty()) && matches.iter().all(|&at| at < self.includes)
     }
 }
 

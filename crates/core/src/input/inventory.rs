@@ -1,7 +1,8 @@
 //! Deciding what becomes of each file under an INPUT: it is sorted, skipped, or the reason for a
 //! refusal.
 //!
-//! - A file that the user's patterns leave out does not count at all.
+//! - A file that the user's patterns leave out does not count at all. They take all of a result or
+//!   none of it, and do not apply to the parts of an INPUT that is itself a result.
 //! - A file is skipped if a name in its path starts with `_` or `.`, or if it is a folder marker.
 //! - A folder at any depth that holds a result must hold exactly the parts that its manifest lists.
 //!   The manifest and the job's records are skysort's own, and are not reported as skipped.
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::file::folders;
 use super::{InputFile, Matcher, Refusal, Roster, StorageClass, is_hidden};
 use crate::formats::manifest::Manifest;
 use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK, without_extension};
@@ -47,7 +49,7 @@ pub struct Inventory<'a> {
     folder: String,
     /// In bytewise order.
     all: Vec<InputFile>,
-    matcher: &'a Matcher,
+    matcher: &'a mut Matcher,
     /// The folders whose manifests have been checked.
     results: BTreeSet<String>,
 }
@@ -65,7 +67,7 @@ pub struct Traces {
 
 impl<'a> Inventory<'a> {
     /// `all` the files under `folder`, in bytewise order.
-    pub fn new(folder: String, all: Vec<InputFile>, matcher: &'a Matcher) -> Self {
+    pub fn new(folder: String, all: Vec<InputFile>, matcher: &'a mut Matcher) -> Self {
         Self {
             folder,
             all,
@@ -74,8 +76,8 @@ impl<'a> Inventory<'a> {
         }
     }
 
-    /// The folders, at any depth, that have a manifest or the record of a job, unless the patterns
-    /// leave out all their parts.
+    /// The folders that have a manifest or the record of a job: the INPUT itself, and those at any
+    /// depth below it unless the patterns leave out all their parts.
     pub fn possible_results(&self) -> BTreeMap<String, Traces> {
         let mut found = BTreeMap::<&str, Traces>::new();
         let mut wanted = BTreeSet::new();
@@ -97,14 +99,16 @@ impl<'a> Inventory<'a> {
             .filter(|(folder, traces)| (traces.manifest || traces.job) && !is_hidden(folder))
             // Its parts may be the very thing that is missing.
             .filter(|(folder, _)| {
-                wanted.contains(folder) || self.matcher.selects(&format!("{folder}{ANY_PART}"))
+                folder.is_empty()
+                    || wanted.contains(folder)
+                    || self.matcher.selects(&format!("{folder}{ANY_PART}"))
             })
             .map(|(folder, traces)| (folder.to_owned(), traces))
             .collect()
     }
 
     /// Checks that `folder` holds the parts of its `manifest` and no others, as records of
-    /// `layout`'s size.
+    /// `layout`'s size, and that the patterns do not divide them.
     pub fn add_result(
         &mut self,
         folder: &str,
@@ -120,7 +124,8 @@ impl<'a> Inventory<'a> {
                 wanted: layout.record_size(),
             });
         }
-        listed_parts(&self.folder, folder, manifest, &self.all)?;
+        let parts = listed_parts(&self.folder, folder, manifest, &self.all)?;
+        let parts: Vec<_> = parts.iter().map(|part| part.path.as_str()).collect();
         let prefix = format!("{folder}{PART}");
         let start = self.all.partition_point(|file| file.path < prefix);
         let stray = self.all[start..]
@@ -139,30 +144,49 @@ impl<'a> Inventory<'a> {
                 name: name.to_owned(),
             });
         }
+        let selects = |part: &&str| self.matcher.selects(part);
+        if folder.is_empty() {
+            self.matcher.pass_over(&url, &parts);
+        } else if parts.iter().any(selects) && !parts.iter().all(selects) {
+            return Err(Refusal::PartOfResult(url));
+        }
         self.results.insert(folder.to_owned());
         Ok(())
     }
 
+    /// Whether the INPUT is itself a result. Every result must have been added.
+    pub fn is_result(&self) -> bool {
+        self.results.contains("")
+    }
+
     /// The files to sort, in order, and the others. Every result must have been added.
     pub fn divide(self) -> Result<Roster, Refusal> {
-        let mut files = self.all;
-        let listed = files.len();
-        files.retain(|file| self.matcher.selects(&file.path));
-        let is_filtered = files.len() < listed;
+        let is_result = self.is_result();
         let mut skipped = Skipped::default();
+        let mut is_filtered = false;
         let mut example = None;
+        let mut files = self.all;
         files.retain(|file| {
-            let is_input = !split_name(&file.path).1.is_empty() && !is_hidden(&file.path);
-            if !is_input {
-                example.get_or_insert_with(|| format!("{}{}", self.folder, file.path));
-                if file.bytes > 0 && !is_record_of_result(&self.results, &file.path) {
-                    skipped.add(file.path.clone());
+            let path = &file.path;
+            if split_name(path).1.is_empty() || is_hidden(path) {
+                example.get_or_insert_with(|| format!("{}{path}", self.folder));
+                if file.bytes > 0
+                    && self.matcher.selects(path)
+                    && !is_record_of_result(&self.results, path)
+                {
+                    skipped.add(path.clone());
                 }
+                return false;
             }
-            is_input
+            let counts = is_result && is_part(path) || self.matcher.offer(path);
+            is_filtered |= !counts;
+            counts
         });
+        if files.is_empty() && is_filtered && !is_result {
+            return Err(Refusal::Emptied(self.folder));
+        }
         // The result of an empty input has no files, and is an empty input itself.
-        if files.is_empty() && self.results.is_empty() && !is_filtered {
+        if files.is_empty() && self.results.is_empty() {
             return Err(match example {
                 Some(example) => Refusal::OnlySkipped {
                     folder: self.folder,
@@ -226,7 +250,7 @@ fn split_name(path: &str) -> (&str, &str) {
 
 /// Whether `name` has the form that [`Series::Parts`](crate::names::Series::Parts) gives, for any
 /// job.
-fn is_part(name: &str) -> bool {
+pub fn is_part(name: &str) -> bool {
     let fields = name
         .strip_prefix(PART)
         .and_then(|rest| without_extension(rest)?.split_once('-'));
@@ -248,9 +272,8 @@ fn job_folder(path: &str) -> Option<&str> {
 
 /// Whether `path` is something that a job keeps beside its parts, in one of the `results`.
 fn is_record_of_result(results: &BTreeSet<String>, path: &str) -> bool {
-    let starts = path.match_indices('/').map(|(slash, _)| slash + 1);
-    [0].into_iter().chain(starts).any(|start| {
-        let (folder, name) = path.split_at(start);
+    folders(path).any(|folder| {
+        let name = &path[folder.len()..];
         results.contains(folder)
             && (name == MANIFEST || name.starts_with(RECORDS) || name.starts_with(WORK))
     })

@@ -1,28 +1,6 @@
 //! What a data lake keeps outside its files, and a sort of those files therefore does not see.
 
-use super::{InputFile, Matcher, Refusal};
-
-/// The folders in which table formats log which of their files are current, and those formats.
-const LOG_FOLDERS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Hudi")];
-
-/// Refuses `all` the files under `folder` if they include the log of a table, unless the patterns
-/// exclude that log. Such a table keeps the files that it has replaced, so a sort of its folder
-/// would bring deleted rows back.
-pub fn check_no_log(folder: &str, all: &[InputFile], matcher: &Matcher) -> Result<(), Refusal> {
-    for InputFile { path, .. } in all {
-        let is_inside = |log| path.rsplit('/').skip(1).any(|name| name == log);
-        if let Some((log, format)) = LOG_FOLDERS.into_iter().find(|(log, _)| is_inside(*log))
-            && !matcher.excludes(path)
-        {
-            return Err(Refusal::LoggedTable {
-                file: format!("{folder}{path}"),
-                format: format.to_owned(),
-                log: log.to_owned(),
-            });
-        }
-    }
-    Ok(())
-}
+use super::InputFile;
 
 /// The names of the partition columns of `files`: those of folders called `NAME=VALUE`, if the
 /// files do not all have one value.

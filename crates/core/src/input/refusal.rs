@@ -15,8 +15,16 @@ pub enum Refusal {
         "{folder} holds no input: folder markers and names that start with _ or . do not count, such as {example}"
     )]
     OnlySkipped { folder: String, example: String },
-    #[error("the patterns leave none of the files under {0}")]
-    NoMatch(String),
+    #[error(
+        "the patterns leave none of the files of the input {0}; change them, or do not name it"
+    )]
+    Emptied(String),
+    #[error(
+        "no file matches the pattern `{0}`, which is compared with whole paths below each INPUT"
+    )]
+    Unmatched(String),
+    #[error("the patterns match only some of the files of the result in {0}; take all or none")]
+    PartOfResult(String),
     #[error("the patterns cannot be used: {0}")]
     Pattern(String),
     #[error("{0} is named twice, by two INPUTs")]
@@ -42,10 +50,10 @@ pub enum Refusal {
     #[error("{folder}{name} was never committed: the manifest beside it does not list it")]
     Uncommitted { folder: String, name: String },
     #[error(
-        "{file} is in the log of a {format} table, whose folder also holds files of deleted and replaced rows"
+        "{folder} holds a table of {format}, as {log} shows. Its files include deleted and replaced rows, so export its current rows to another folder, and sort those"
     )]
     LoggedTable {
-        file: String,
+        folder: String,
         format: String,
         log: String,
     },

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::{InputFile, Refusal, Skipped};
 
 /// The files to sort, in order, and those beside them that are not.
@@ -15,7 +17,27 @@ pub struct Roster {
     pub skipped: Skipped,
 }
 
+/// What one INPUT adds to a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// Its URL.
+    pub input: String,
+    /// How many of its files are sorted.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+}
+
 impl Roster {
+    /// Its totals, as those of the INPUT at the URL `input`.
+    pub fn share(&self, input: String) -> Share {
+        Share {
+            input,
+            files: self.files.len() as u64,
+            bytes: self.files.iter().map(|file| file.bytes).sum(),
+        }
+    }
+
     /// The files of each of `rosters` in turn, relative to the deepest folder that holds them all.
     pub fn join(rosters: Vec<Self>) -> Result<Self, Refusal> {
         let mut rosters = match <[Self; 1]>::try_from(rosters) {

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Files, Filter, Refusal, Skipped, StoredList};
+use super::{Files, Filter, Refusal, Share, Skipped, StoredList};
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
 use crate::records::{Fixed, Layout, Sorter};
@@ -48,6 +48,8 @@ pub struct Survey {
     pub files: Files,
     /// How they differ from those that a job has pinned.
     pub difference: Option<String>,
+    /// How much of it comes from each INPUT, in their order.
+    pub shares: Vec<Share>,
     /// The files beside them.
     pub skipped: Skipped,
     /// If it is a table, the columns that its folders are partitioned by.

@@ -304,7 +304,6 @@ impl From<Refusal> for Error {
                     .flatten()
                     .fold(error, Error::with_remedy)
             }
-            Refusal::LoggedTable { log, .. } => error.with_remedy(Remedy::ExportOrExclude(log)),
             Refusal::Unchecked(_) => error.with_remedy(Remedy::AllowUnchecked),
             _ => error,
         }

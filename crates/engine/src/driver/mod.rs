@@ -37,6 +37,7 @@ pub use manage::{JobHandle, State, Status};
 use output::Output;
 use skysort_core::cost::Bill;
 use skysort_core::formats::session::Limit;
+use skysort_core::input::Share;
 use skysort_core::names::JobId;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
@@ -116,6 +117,8 @@ pub enum Event {
         forecast: Forecast,
         /// What that is expected to cost.
         bill: Bill,
+        /// The files and bytes of each INPUT.
+        shares: Vec<Share>,
         /// How the input is taken to divide into records.
         layout: Layout,
         /// The table that it is, if it is one.

@@ -6,7 +6,7 @@ use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Request;
-use skysort_core::input::{Input, Waivers};
+use skysort_core::input::{Input, Share, Waivers};
 use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Prefer};
@@ -83,6 +83,8 @@ pub struct Preview {
     pub bytes: u64,
     /// The input's number of files.
     pub files: u64,
+    /// The files and bytes of each INPUT.
+    pub shares: Vec<Share>,
     /// The result's number of files.
     pub parts: u32,
     /// How it divides into records.
@@ -150,6 +152,7 @@ impl Client {
             skipped: job.skipped.clone(),
             bytes: job.bytes(),
             files: job.files.count(),
+            shares: open.input.survey.shares.clone(),
             parts: Shape::new(job.layout, Input::from(&job.files), &job.plan).parts(),
         })
     }
@@ -284,6 +287,7 @@ impl Client {
                 plan,
                 forecast,
                 bill,
+                shares: open.input.survey.shares.clone(),
                 layout: job.layout,
                 table: job.table.clone().map(Box::new),
                 keys: open.input.survey.sample.keys.clone(),

@@ -52,6 +52,14 @@ impl Location {
         (!file.is_empty()).then(|| (self.with_name(folder.to_owned()), file))
     }
 
+    /// The folder that holds this file or folder, unless it is the root of a bucket or of the file
+    /// system.
+    pub(crate) fn parent(&self) -> Option<Self> {
+        let (last, _) = self.name().char_indices().last()?;
+        let end = self.name()[..last].rfind('/').map_or(0, |slash| slash + 1);
+        (end > 0 || self.is_s3()).then(|| self.with_name(self.name()[..end].to_owned()))
+    }
+
     /// Whether `other` is this folder, or is inside it.
     pub(crate) fn contains(&self, other: &Self) -> bool {
         other

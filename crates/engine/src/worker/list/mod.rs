@@ -5,6 +5,7 @@
 //! times as fast as a laptop's and much nearer to the store.
 
 mod names;
+mod parents;
 mod roster;
 mod sample;
 mod table;
@@ -14,8 +15,8 @@ mod tests;
 pub(crate) use names::Capacity;
 pub use roster::Inputs;
 use skysort_core::input::{
-    Files, Finding, Refusal, Roster, Sample, Survey, SurveyTask, Waivers, check_readable,
-    difference, partition_columns,
+    Files, Finding, Refusal, Roster, Sample, Share, StoredList, Survey, SurveyTask, Waivers,
+    check_readable, difference, partition_columns,
 };
 use skysort_core::records::Layout;
 use skysort_core::task::Stop;
@@ -38,6 +39,7 @@ pub(crate) enum SurveyError {
 /// The files to sort, before a job pins them.
 pub(crate) struct Examined {
     pub roster: Roster,
+    shares: Vec<Share>,
     sample: Sample,
 }
 
@@ -89,7 +91,7 @@ impl Examined {
         waivers: Waivers,
         capacity: Capacity,
     ) -> Result<Option<Self>, SurveyError> {
-        let Some(roster) = inputs.roster(stores, layout, capacity).await? else {
+        let Some((roster, shares)) = inputs.roster(stores, layout, capacity).await? else {
             return Ok(None);
         };
         check_readable(&roster.folder, &roster.files)?;
@@ -106,7 +108,11 @@ impl Examined {
             files = roster.files.len(),
             sample.lz4_ratio, sample.zstd_ratio, "examined the input"
         );
-        Ok(Some(Self { roster, sample }))
+        Ok(Some(Self {
+            roster,
+            shares,
+            sample,
+        }))
     }
 
     /// Compares the files with those that the job at `output` has `pinned`. If they need a stored
@@ -141,14 +147,13 @@ impl Examined {
             list = None;
         }
         if let (Files::Stored(stored), Some(bytes), true) = (&files, list, keep) {
-            output
-                .put(&stored.name, &bytes.into(), &Condition::Any)
-                .await?;
+            keep_list(output, stored, bytes).await?;
         }
         Ok(Survey {
             folder,
             files,
             difference: differs,
+            shares: self.shares,
             skipped,
             partition_columns: match self.sample.table {
                 Some(_) => partition_columns(&found),
@@ -157,4 +162,21 @@ impl Examined {
             sample: self.sample,
         })
     }
+}
+
+/// Stores the `bytes` of `list`, unless they are there and whole. Whoever wins a race for its name
+/// writes the same bytes.
+async fn keep_list(output: &Store, list: &StoredList, bytes: Vec<u8>) -> Result<(), StoreError> {
+    let condition = match output.head(&list.name).await? {
+        None => Condition::Absent,
+        Some(head) => {
+            let is_whole = |stored: &[u8]| Ok(stored == bytes);
+            if output.fetch(&list.name, 0..END, is_whole).await? {
+                return Ok(());
+            }
+            Condition::Matches(head.etag)
+        }
+    };
+    output.put(&list.name, &bytes.into(), &condition).await?;
+    Ok(())
 }

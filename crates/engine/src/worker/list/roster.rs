@@ -3,14 +3,14 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
-    Filter, InputFile, Inventory, Matcher, Refusal, Roster, Traces, check_no_log,
+    Filter, InputFile, Inventory, Matcher, Refusal, Roster, Share, TableLogs, Traces,
 };
 use skysort_core::names::MANIFEST;
 use skysort_core::records::Layout;
 use skysort_core::table;
 
-use super::SurveyError;
 use super::names::{Capacity, Listed, list_all};
+use super::{SurveyError, parents};
 use crate::store::{END, Location, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// A manifest can take many megabytes, so only a few are held at once.
@@ -38,21 +38,21 @@ impl From<Location> for Inputs {
 }
 
 impl Inputs {
-    /// The files that they stand for, unless those exceed the `capacity`.
+    /// The files that they stand for and the share of each, unless the files exceed the `capacity`.
     pub(super) async fn roster(
         &self,
         stores: &Stores,
         layout: &Layout,
         capacity: Capacity,
-    ) -> Result<Option<Roster>, SurveyError> {
+    ) -> Result<Option<(Roster, Vec<Share>)>, SurveyError> {
         if self.locations.len() > capacity.files {
             return Ok(None);
         }
-        let matcher = self.filter.matcher()?;
+        let mut matcher = self.filter.matcher()?;
         let lookups: Vec<_> = self
             .locations
             .iter()
-            .map(|location| file(stores, location, &matcher))
+            .map(|location| file(stores, location))
             .collect();
         let files: Vec<_> = stream::iter(lookups)
             .buffered(READS_AT_ONCE)
@@ -70,27 +70,35 @@ impl Inputs {
         };
         let mut listings = folders.iter().zip(listings);
         let mut rosters = Vec::new();
-        for file in files {
-            if let Some(file) = file {
-                rosters.push(file);
-            } else if let Some((store, all)) = listings.next() {
-                rosters.push(folder(store, all, &matcher, layout).await?);
+        let mut non_results = Vec::new();
+        for (location, file) in self.locations.iter().zip(files) {
+            let (roster, is_result) = match file {
+                Some(file) if matcher.offer(&file.files[0].path) => (file, false),
+                Some(_) => return Err(Refusal::Emptied(location.to_string()).into()),
+                None => {
+                    let (store, all) = listings.next().expect("each folder was listed");
+                    folder(store, all, &mut matcher, layout).await?
+                }
+            };
+            rosters.push(roster);
+            // A result's own manifest says which files are current, wherever it lies.
+            if !is_result {
+                non_results.push(location);
             }
         }
-        let roster = Roster::join(rosters)?;
-        if roster.files.is_empty() && self.filter != Filter::default() {
-            return Err(Refusal::NoMatch(roster.folder).into());
+        matcher.finish()?;
+        if !layout.is_fixed() {
+            parents::check(stores, &non_results).await?;
         }
-        Ok(Some(roster))
+        let shares = (rosters.iter().zip(&self.locations))
+            .map(|(roster, location)| roster.share(location.to_string()))
+            .collect();
+        Ok(Some((Roster::join(rosters)?, shares)))
     }
 }
 
 /// The file at `location`, if that is not a folder. It is input even if its name is hidden.
-async fn file(
-    stores: &Stores,
-    location: &Location,
-    matcher: &Matcher,
-) -> Result<Option<Roster>, StoreError> {
+async fn file(stores: &Stores, location: &Location) -> Result<Option<Roster>, StoreError> {
     let Some((folder, name)) = location.as_file() else {
         return Ok(None);
     };
@@ -106,21 +114,20 @@ async fn file(
     };
     Ok(Some(Roster {
         folder: store.url(""),
-        files: Vec::from_iter(matcher.selects(name).then_some(file)),
+        files: vec![file],
         ..Roster::default()
     }))
 }
 
-/// Picks the input out of `all` the files in a folder.
+/// Picks the input out of `all` the files in a folder, and says whether that folder is a result.
 async fn folder(
     store: &Store,
     all: Listed,
-    matcher: &Matcher,
+    matcher: &mut Matcher,
     layout: &Layout,
-) -> Result<Roster, SurveyError> {
-    if !layout.is_fixed() {
-        check_no_log(&store.url(""), &all.files, matcher)?;
-    }
+) -> Result<(Roster, bool), SurveyError> {
+    let paths = all.files.iter().map(|file| file.path.as_str());
+    let logs = TableLogs::find(store.url(""), paths);
     let mut inventory = Inventory::new(store.url(""), all.files, matcher);
     let reads: Vec<_> = inventory
         .possible_results()
@@ -133,7 +140,11 @@ async fn folder(
             inventory.add_result(&folder, &manifest, layout)?;
         }
     }
+    let is_result = inventory.is_result();
     let roster = inventory.divide()?;
+    if !layout.is_fixed() {
+        logs.check_files(&roster.files)?;
+    }
     // To make it readable changes its ETag, so a job that had pinned it could never finish.
     let is_input = |path: &&String| {
         roster
@@ -143,7 +154,7 @@ async fn folder(
     };
     match all.unreadable.iter().find(is_input) {
         Some(path) => Err(Refusal::Unreadable(store.url(path)).into()),
-        None => Ok(roster),
+        None => Ok((roster, is_result)),
     }
 }
 

@@ -25,6 +25,8 @@ struct Folder {
     /// Whether a listing that starts in `a/` ends there at once, as MinIO's can if there is an
     /// `a-b/`.
     loses_its_place: bool,
+    /// Whether the credentials may not list it.
+    is_denied: bool,
     pages: AtomicUsize,
 }
 
@@ -41,6 +43,9 @@ impl Backend for Folder {
     }
 
     async fn list(&self, query: &Query, token: Option<&str>) -> Result<Page, Fault> {
+        if self.is_denied {
+            return Err(Fault::Refused("access is denied".to_owned()));
+        }
         if self.loses_its_place
             && query
                 .after
@@ -168,4 +173,23 @@ async fn input_without_a_checksum_needs_a_protected_connection_or_a_waiver() {
         ..Waivers::default()
     };
     assert!(find(1, false, waivers, Capacity::FEW).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_parent_that_may_not_be_listed_neither_stops_a_sort_nor_hides_another() {
+    for (file, is_table) in [("notes/a", false), ("_delta_log/0.json", true)] {
+        let backends = move |location: &Location| -> Arc<dyn Backend> {
+            Arc::new(Folder {
+                sizes: [(file.to_owned(), 1)].into(),
+                is_denied: location.to_string() != "s3://bucket/team/",
+                ..Folder::default()
+            })
+        };
+        let stores = Stores::with_backends(backends, Duration::from_secs(1), Box::new(drop), 0);
+        let input = "s3://bucket/team/a/b/".parse().unwrap();
+        match parents::check(&stores, &[&input]).await {
+            Ok(()) => assert!(!is_table),
+            Err(error) => assert!(is_table && error.to_string().contains("Delta"), "{error}"),
+        }
+    }
 }

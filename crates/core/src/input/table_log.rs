@@ -1,0 +1,87 @@
+//! Recognising tables of Delta Lake, Hudi and Iceberg.
+//!
+//! Such a table keeps the files that it has replaced, and only its log says which files and rows
+//! are current. So a sort of any files under it would bring deleted rows back.
+
+use std::collections::BTreeMap;
+
+use super::file::folders;
+use super::{InputFile, Refusal};
+
+const DELTA: &str = "_delta_log/";
+const HUDI: &str = ".hoodie/";
+const ICEBERG: &str = "metadata/";
+
+/// The folders, directly in a table's, that may hold its log.
+pub const LOG_FOLDERS: [&str; 3] = [DELTA, HUDI, ICEBERG];
+
+/// The tables that have been found under one folder.
+#[derive(Debug)]
+pub struct TableLogs {
+    /// The URL of that folder.
+    folder: String,
+    /// The format of each table and the path of a file of its log, by the path of its folder.
+    tables: BTreeMap<String, (&'static str, String)>,
+}
+
+impl TableLogs {
+    /// The tables whose logs are among the `paths` under the URL `folder`.
+    pub fn find<'a>(folder: String, paths: impl IntoIterator<Item = &'a str>) -> Self {
+        let mut tables = BTreeMap::new();
+        for path in paths {
+            if let Some((table, format)) =
+                folders(path).find_map(|table| Some((table, format_of_log(&path[table.len()..])?)))
+                && !tables.contains_key(table)
+            {
+                tables.insert(table.to_owned(), (format, path.to_owned()));
+            }
+        }
+        Self { folder, tables }
+    }
+
+    /// Refuses `files`, which are under the same folder, if any is in a table.
+    pub fn check_files(&self, files: &[InputFile]) -> Result<(), Refusal> {
+        files.iter().try_for_each(|file| self.check(&file.path))
+    }
+
+    /// Refuses `path` if it is in a table. The empty path is the folder itself.
+    pub fn check(&self, path: &str) -> Result<(), Refusal> {
+        match folders(path).find_map(|table| self.tables.get_key_value(table)) {
+            None => Ok(()),
+            Some((table, (format, log))) => Err(Refusal::LoggedTable {
+                folder: format!("{}{table}", self.folder),
+                format: (*format).to_owned(),
+                log: format!("{}{log}", self.folder),
+            }),
+        }
+    }
+}
+
+/// The format in whose tables `path` is a file of the log.
+fn format_of_log(path: &str) -> Option<&'static str> {
+    let (folder, name) = path.split_at(path.find('/')? + 1);
+    match folder {
+        _ if name.is_empty() => None,
+        DELTA => Some("Delta Lake"),
+        HUDI => Some("Hudi"),
+        ICEBERG if is_iceberg_metadata(name) => Some("Iceberg"),
+        _ => None,
+    }
+}
+
+/// Any folder may be called `metadata`, so the names in it decide: `00001-UUID.metadata.json` or
+/// `v1.metadata.json`, a manifest list `snap-ID.avro`, or a manifest `UUID-m0.avro`.
+fn is_iceberg_metadata(name: &str) -> bool {
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    // Hadoop keeps a `.NAME.crc` beside each, and those are listed first.
+    let name = name.trim_start_matches('.').trim_end_matches(".crc");
+    if let Some(stem) = name.strip_suffix(".avro") {
+        let manifest = stem.rsplit_once("-m");
+        return stem.starts_with("snap-") || manifest.is_some_and(|(_, number)| is_number(number));
+    }
+    let version = match name.strip_prefix('v') {
+        Some(rest) => rest.split_once('.'),
+        None => name.split_once('-'),
+    };
+    name.contains(".metadata.json") && version.is_some_and(|(number, _)| is_number(number))
+}

@@ -1,0 +1,59 @@
+//! Looking above the INPUTs for the log of a table that they are in.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::input::{LOG_FOLDERS, TableLogs};
+use tracing::info;
+
+use super::SurveyError;
+use crate::store::{Location, Query, READS_AT_ONCE, Store, StoreError, Stores};
+
+/// How many names of a folder show whether it is a log. Nearly every name in a log does.
+const NAMES: u32 = 20;
+
+/// Refuses `inputs` if a folder above any of them holds a table with a log.
+pub(super) async fn check(stores: &Stores, inputs: &[&Location]) -> Result<(), SurveyError> {
+    let parents: BTreeMap<_, _> = inputs
+        .iter()
+        .flat_map(|input| successors(input.parent(), Location::parent))
+        .map(|parent| (parent.to_string(), parent))
+        .collect();
+    let checks: Vec<_> = parents
+        .values()
+        .flat_map(|parent| LOG_FOLDERS.map(|log| check_log(stores.open(parent), log)))
+        .collect();
+    stream::iter(checks)
+        .buffered(READS_AT_ONCE)
+        .try_collect()
+        .await
+}
+
+async fn check_log(parent: Store, log: &str) -> Result<(), SurveyError> {
+    let query = Query {
+        prefix: log.to_owned(),
+        limit: Some(NAMES),
+        delimited: true,
+        ..Query::default()
+    };
+    let mut names = Vec::new();
+    let mut token = None;
+    loop {
+        let page = match parent.list_page(&query, token.as_deref()).await {
+            // The right to read an INPUT is all that a sort may ask for.
+            Err(StoreError::Refused(url, cause)) => {
+                info!(url, cause, "could not look for the log of a table");
+                return Ok(());
+            }
+            page => page?,
+        };
+        names.extend(page.objects.into_iter().map(|object| object.path));
+        names.extend(page.folders);
+        token = page.next;
+        if token.is_none() || names.len() >= NAMES as usize {
+            let logs = TableLogs::find(parent.url(""), names.iter().map(String::as_str));
+            return Ok(logs.check("")?);
+        }
+    }
+}
