@@ -18,7 +18,8 @@ use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::progress::TERMINAL;
 
-const VARIABLE: &str = "SKYSORT_LOG";
+/// The variable that asks for a log.
+pub const VARIABLE: &str = "SKYSORT_LOG";
 /// The start of the name of each of our crates. Libraries stay silent unless they are named,
 /// since the AWS SDK's events are many, and hold request headers.
 const OWN_TARGETS: &str = "skysort";
@@ -58,8 +59,7 @@ enum Setting {
 impl LogFlags {
     /// Starts the log, if the flag or the variable asks for one.
     pub fn start(self, clock: Clock) -> anyhow::Result<()> {
-        let setting = std::env::var_os(VARIABLE).filter(|value| !value.is_empty());
-        let (filter, file) = match setting.map(Setting::parse) {
+        let (filter, file) = match Setting::from_environment() {
             None if self.log.is_none() => return Ok(()),
             None => (None, self.log),
             Some(Setting::Filter(filter)) => (Some(filter), self.log),
@@ -91,7 +91,20 @@ impl LogFlags {
     }
 }
 
+/// The file that [`VARIABLE`] names, if it names one.
+pub fn file_from_environment() -> Option<PathBuf> {
+    match Setting::from_environment()? {
+        Setting::File(file) => Some(file),
+        Setting::Filter(_) => None,
+    }
+}
+
 impl Setting {
+    fn from_environment() -> Option<Self> {
+        let value = std::env::var_os(VARIABLE).filter(|value| !value.is_empty());
+        value.map(Self::parse)
+    }
+
     fn parse(value: OsString) -> Self {
         match value.to_str().and_then(parse_filter) {
             Some(filter) => Self::Filter(filter),

@@ -17,6 +17,7 @@ mod local_cloud;
 mod log;
 mod progress;
 mod report;
+mod side_files;
 mod simulate;
 mod sort;
 mod state;
@@ -42,7 +43,8 @@ fn main() -> ExitCode {
     let (cli, matches) = parsed.unwrap_or_else(|error| exit::refuse(&error));
     let (_, arguments) = matches.subcommand().expect("a subcommand is required");
     let adviser = Adviser::new(arguments);
-    match cli.run(&adviser) {
+    let checked = side_files::check(arguments).map_err(anyhow::Error::from);
+    match checked.and_then(|()| cli.run(&adviser)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::fail(error, &adviser),
     }

@@ -1,0 +1,181 @@
+//! Keeping logs and reports off the files of jobs and of their inputs.
+//!
+//! Every file that an option names for writing is checked here, before the command begins.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use clap::ArgMatches;
+use skysort_core::formats::job::Job;
+use skysort_core::formats::sealed::unseal;
+use skysort_core::input::{Files, Filter, Glob, InputFile, is_hidden, is_part};
+use skysort_core::names::{Generation, MANIFEST, RECORDS, WORK};
+use skysort_engine::{Error, ErrorKind};
+use walkdir::WalkDir;
+
+use crate::log;
+
+/// The options, of all commands, that name a file to write.
+const WRITTEN: [&str; 5] = ["log", "out", "report", "request_log", "invocation_log"];
+/// The arguments that name a file or a folder to read.
+const READ: [&str; 5] = [
+    "input",
+    "worker_binary",
+    "other_worker",
+    "fleet",
+    "secret_file",
+];
+
+/// Refuses the `arguments` of a command if it would write a log or a report to a file of any job,
+/// or of its own input.
+pub fn check(arguments: &ArgMatches) -> Result<(), Error> {
+    let mut written: Vec<_> = WRITTEN
+        .iter()
+        .flat_map(|id| paths(arguments, id).map(move |path| (format!("--{id}"), path)))
+        .map(|(option, path)| (option.replace('_', "-"), path))
+        .collect();
+    if paths(arguments, "log").next().is_none() {
+        written.extend(log::file_from_environment().map(|path| (log::VARIABLE.to_owned(), path)));
+    }
+    for (option, path) in written {
+        if let Some(owner) = Data::named_by(arguments).owner(&resolve(&path)) {
+            let path = path.display();
+            let message = format!("{option} {path} would write to {owner}; choose another file");
+            return Err(ErrorKind::Usage.error(message));
+        }
+    }
+    Ok(())
+}
+
+/// The data that a command works on. Whatever is in S3, or cannot be read, holds no file here.
+struct Data {
+    inputs: Vec<PathBuf>,
+    filter: Filter,
+    output: Option<PathBuf>,
+}
+
+impl Data {
+    fn named_by(arguments: &ArgMatches) -> Self {
+        let globs = |id| {
+            let globs = arguments.try_get_many::<Glob>(id).ok().flatten();
+            globs.into_iter().flatten().cloned().collect()
+        };
+        // In `sort`, all but the last of the paths under `output` are INPUTs.
+        let ids = READ.into_iter().chain(["output"]);
+        let mut inputs: Vec<_> = ids.flat_map(|id| paths(arguments, id)).collect();
+        let output = paths(arguments, "output").next().and_then(|_| inputs.pop());
+        Self {
+            inputs,
+            filter: Filter {
+                include: globs("include"),
+                exclude: globs("exclude"),
+            },
+            output,
+        }
+    }
+
+    /// Whose file `path` is, or would be once it is written.
+    fn owner(&self, path: &Path) -> Option<&'static str> {
+        let matcher = self.filter.matcher().ok()?;
+        let is_input_of = |input: &Path, file: &Path| {
+            let name = file.strip_prefix(input).map(Path::to_string_lossy);
+            name.is_ok_and(|name| name.is_empty() || !is_hidden(&name) && matcher.selects(&name))
+        };
+        // Links give a file other names, so one that exists is also sought by what it is.
+        let target = identity(path);
+        let is_target = |file: &Path| target.is_some() && identity(file) == target;
+        let aliases = |folder| files_under(folder).filter(|file| is_target(file));
+        let has_alias = |folder, counts: &dyn Fn(&Path) -> bool| {
+            target.is_some() && aliases(folder).any(|file| counts(&file))
+        };
+
+        let output = self.output.as_deref();
+        if is_of_job(path) || output.is_some_and(|output| has_alias(output, &is_of_job)) {
+            return Some("a file of a job");
+        }
+        let is_input = self.inputs.iter().any(|input| {
+            is_input_of(&resolve(input), path) || has_alias(input, &|file| is_input_of(input, file))
+        });
+        let mut pinned = output.into_iter().flat_map(pinned_input);
+        (is_input || pinned.any(|file| is_target(&file))).then_some("a file of the input")
+    }
+}
+
+/// The values of the argument `id`, if the command has it.
+fn paths<'a>(arguments: &'a ArgMatches, id: &str) -> impl Iterator<Item = PathBuf> + use<'a> {
+    let values = arguments.try_get_raw(id).ok().flatten();
+    values.into_iter().flatten().map(PathBuf::from)
+}
+
+/// `path` with no links or dots, if it or its folder exists.
+fn resolve(path: &Path) -> PathBuf {
+    let in_folder = || {
+        let path = std::path::absolute(path).ok()?;
+        Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+    };
+    let resolved = path.canonicalize().ok().or_else(in_folder);
+    resolved.unwrap_or_else(|| path.to_owned())
+}
+
+/// What all the names of a regular file have in common.
+fn identity(path: &Path) -> Option<(u64, u64)> {
+    let file = path.metadata().ok().filter(fs::Metadata::is_file)?;
+    Some((file.dev(), file.ino()))
+}
+
+fn files_under(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = WalkDir::new(folder).follow_links(true).into_iter();
+    entries.flatten().map(walkdir::DirEntry::into_path)
+}
+
+/// Whether `path` is one that a job writes. Other programs have folders called `_work` too.
+fn is_of_job(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_in_job = |output: &Path| {
+        let is_in = |folder| path.starts_with(output.join(folder));
+        (is_in(RECORDS) || is_in(WORK)) && output.join(RECORDS).is_dir()
+    };
+    name == MANIFEST || is_part(&name) || path.ancestors().any(is_in_job)
+}
+
+/// The input files that the jobs in `output` have recorded.
+fn pinned_input(output: &Path) -> impl Iterator<Item = PathBuf> {
+    let of_record = move |record: PathBuf| {
+        Generation::of_job(record.strip_prefix(output).ok()?.to_str()?)?;
+        let job: Job = unseal(&fs::read(record).ok()?).ok()?;
+        let files = match job.files {
+            Files::Inline(files) => files,
+            Files::Stored(list) => list.decode(&fs::read(output.join(&list.name)).ok()?).ok()?,
+        };
+        let path = move |file: InputFile| Path::new(&job.input).join(file.path);
+        Some(files.into_iter().map(path))
+    };
+    files_under(&output.join(RECORDS))
+        .filter_map(of_record)
+        .flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Command, CommandFactory, ValueHint};
+
+    use super::*;
+    use crate::command::Cli;
+
+    #[test]
+    fn every_option_that_names_a_file_is_known_here() {
+        let cli = Cli::command();
+        let commands = cli.get_subcommands().chain([&cli]);
+        for argument in commands.flat_map(Command::get_arguments) {
+            let id = argument.get_id().as_str();
+            let hint = argument.get_value_hint();
+            let names_file = matches!(hint, ValueHint::AnyPath | ValueHint::FilePath)
+                || argument.get_value_names() == Some(&["FILE".into()]);
+            let is_known = [&WRITTEN[..], &READ, &["output", "dir"]]
+                .concat()
+                .contains(&id);
+            assert!(is_known || !names_file, "{id}");
+        }
+    }
+}
