@@ -4,6 +4,7 @@
 mod dialects;
 mod faults;
 mod golden;
+mod gzip;
 mod inference;
 mod keys;
 mod limits;
