@@ -11,6 +11,7 @@
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
+pub mod allowance;
 pub mod budget;
 pub mod commit;
 pub mod cost;

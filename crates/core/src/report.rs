@@ -51,6 +51,9 @@ pub struct Report {
     pub commit: Option<Finding>,
     /// Why the worker left cells undone.
     pub stop: Option<Stop>,
+    /// Whether it yielded because its [`Allowance`](crate::allowance::Allowance) ran out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_spent: bool,
     /// Its requests.
     pub usage: Usage,
     /// How many of those that the store refused were writes.

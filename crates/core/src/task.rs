@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::allowance::Allowance;
 use crate::commit::CommitTask;
 use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
@@ -36,6 +37,9 @@ pub struct Task {
     /// How fast it may start reads, if the store is known to be busy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_per_s: Option<f64>,
+    /// What it may cost, if the job's cost is limited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowance: Option<Allowance>,
     /// What the cells are.
     pub work: Work,
 }
@@ -158,7 +162,8 @@ impl Work {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "lowercase")]
 pub enum Stop {
-    /// Another worker is ahead of it, or its time is nearly up. Hand out what is left.
+    /// Another worker is ahead of it, or its time or its allowance is nearly up. Hand out what is
+    /// left.
     #[error("the worker ran out of time, or another was ahead of it")]
     Yield,
     /// Its time ran out inside one stretch of a file that cannot be divided. Try again, in case the

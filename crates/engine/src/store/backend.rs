@@ -127,6 +127,8 @@ pub enum Fault {
     Doubtful(String),
     /// No further try can succeed.
     Refused(String),
+    /// The try was not made, because the client may spend no more.
+    Unaffordable,
 }
 
 /// A read that the store has begun to serve.

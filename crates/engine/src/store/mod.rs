@@ -14,6 +14,8 @@ mod object;
 mod policy;
 mod reader;
 mod s3;
+#[cfg(test)]
+pub(crate) mod scripted;
 mod stores;
 mod stripes;
 

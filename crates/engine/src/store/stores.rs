@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use skysort_core::cost::Usage;
+use skysort_core::cost::{Requests, Usage};
 
 use super::files::Files;
 use super::location::Address;
@@ -74,6 +74,17 @@ impl Stores {
     /// limit.
     pub fn pace_reads(&self, reads_per_s: f64) {
         self.policy.pacer.set_rate(reads_per_s);
+    }
+
+    /// Sends a request only if `affords` agrees. It is given all the client's requests, with that
+    /// one and those under way, and the bytes that it has read.
+    pub fn limit_spending(&self, affords: impl Fn(Requests, u64) -> bool + Send + Sync + 'static) {
+        self.policy.meter.limit(Box::new(affords));
+    }
+
+    /// The requests made so far, and those under way.
+    pub fn committed(&self) -> Requests {
+        self.policy.meter.committed()
     }
 
     /// The folder of this name.

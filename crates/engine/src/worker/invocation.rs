@@ -1,7 +1,10 @@
 //! The life of one invocation: storing its cells, stopping early, and leaving nothing behind a
 //! job that has ended.
 
+mod purse;
 mod rehearsal;
+#[cfg(test)]
+mod tests;
 mod uploads;
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -19,6 +22,7 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::purse::{Purse, WATCH_PERIOD};
 use super::lease::{LeaseHolder, Renewal};
 use super::outbox::{Meter, Outbox, Upload};
 use crate::store::{END, Location, Store, Stores, optional};
@@ -48,6 +52,8 @@ pub struct Invocation {
     /// Whether the job had an outcome when this invocation began.
     had_ended: OnceCell<bool>,
     halted: CancellationToken,
+    /// Its allowance, once it runs, if it has one.
+    purse: Option<Arc<Purse>>,
 }
 
 impl Invocation {
@@ -72,6 +78,7 @@ impl Invocation {
             rehearsed: OnceLock::new(),
             had_ended: OnceCell::new(),
             halted: CancellationToken::new(),
+            purse: None,
         }
     }
 
@@ -83,10 +90,29 @@ impl Invocation {
 
     /// Stores the cells that `produce` makes, until it ends or there is a reason to stop.
     pub async fn run(
-        self,
+        mut self,
         time_left: Duration,
         produce: impl AsyncFn(&Self, Outbox) -> Result<(), Stop>,
     ) -> Report {
+        if let Some(allowance) = self.task.allowance {
+            let purse = Arc::new(Purse::new(allowance, self.started, self.halted.clone()));
+            self.purse = Some(purse.clone());
+            (self.stores).limit_spending(move |requests, bytes| purse.affords(requests, bytes));
+        }
+        tokio::select! {
+            biased;
+            () = self.work_and_close(time_left, produce) => {}
+            // The store has kept it from closing in good order, so it ends as if it were killed.
+            () = self.watch_allowance() => {}
+        }
+        self.snapshot(true)
+    }
+
+    async fn work_and_close(
+        &self,
+        time_left: Duration,
+        produce: impl AsyncFn(&Self, Outbox) -> Result<(), Stop>,
+    ) {
         let name = self.task.lease.as_ref().map(|lease| lease.name.clone());
         let mut holder = name.map(|name| LeaseHolder::new(self.output.clone(), name));
         let finished = CancellationToken::new();
@@ -99,8 +125,11 @@ impl Invocation {
             _ = futures::future::join(work, self.keep_lease(holder.as_mut(), &finished)) => {}
             () = self.watch(time_left) => {}
         }
-        if self.report().done.len() == self.task.cells.len() {
+        if self.is_complete() {
             self.report().stop = None;
+        }
+        if let Some(purse) = &self.purse {
+            purse.close();
         }
         if let Some(holder) = &mut holder {
             let mut last = self.snapshot(true);
@@ -110,7 +139,10 @@ impl Invocation {
             let _ = timeout(CLOSING_PATIENCE, holder.close(&last)).await;
         }
         self.remove_late_writes(holder.as_ref()).await;
-        self.snapshot(true)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.report().done.len() == self.task.cells.len()
     }
 
     /// The name of an object of this job.
@@ -131,7 +163,11 @@ impl Invocation {
     fn snapshot(&self, has_ended: bool) -> Report {
         let report = self.report().clone();
         let traffic = self.stores.traffic();
+        let is_cut_short = self.is_spent() && !self.is_complete();
+        let stop = report.stop.or(is_cut_short.then_some(Stop::Yield));
         Report {
+            is_spent: is_cut_short && stop == Some(Stop::Yield),
+            stop,
             launch: self.task.lease.as_ref().and_then(|lease| lease.launch),
             phase: match report.opened_after {
                 _ if has_ended => Phase::Ended,
@@ -175,7 +211,7 @@ impl Invocation {
         let produce = async {
             if let Some(Err(stop)) = self.halted.run_until_cancelled(produce).await {
                 // Cells that were finished before it failed are still worth storing.
-                self.report().stop.get_or_insert(stop);
+                self.note_stop(stop);
             }
         };
         futures::future::join(produce, consume(queue)).await;
@@ -198,6 +234,21 @@ impl Invocation {
         };
         futures::future::join(ended, late).await;
         std::future::pending().await
+    }
+
+    /// Halts the work when its part of the allowance is spent, and returns when all of it is.
+    async fn watch_allowance(&self) {
+        let Some(purse) = &self.purse else {
+            return std::future::pending().await;
+        };
+        loop {
+            let requests = self.stores.committed();
+            let read_bytes = self.report().read_bytes + self.stores.traffic().read_bytes;
+            if !purse.affords(requests, read_bytes) && purse.is_empty(requests, read_bytes) {
+                return;
+            }
+            sleep(WATCH_PERIOD).await;
+        }
     }
 
     /// Stores a report when the sources are open, and after each period of the lease.
@@ -229,8 +280,18 @@ impl Invocation {
         report.held_up_opening = self.stores.traffic().held_up;
     }
 
-    fn halt(&self, stop: Stop) {
+    fn is_spent(&self) -> bool {
+        self.purse.as_ref().is_some_and(|purse| purse.is_spent())
+    }
+
+    /// Keeps the first reason to stop. Once the allowance is spent, requests fail because of that.
+    fn note_stop(&self, stop: Stop) {
+        let stop = if self.is_spent() { Stop::Yield } else { stop };
         self.report().stop.get_or_insert(stop);
+    }
+
+    fn halt(&self, stop: Stop) {
+        self.note_stop(stop);
         self.halted.cancel();
     }
 

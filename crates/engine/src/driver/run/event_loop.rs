@@ -197,6 +197,7 @@ impl<'a> EventLoop<'a> {
         let damaged = self.damaged_etags.range(span.cells.clone());
         let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
+            allowance: None,
             reads_per_s,
             damaged: damaged.map(|(&cell, etag)| (cell, etag.clone())).collect(),
             context: Context {

@@ -113,6 +113,10 @@ impl<'a> Backoff<'a> {
             Fault::Condition => Err(StoreError::Changed(url())),
             Fault::Range => Err(StoreError::too_short(url())),
             Fault::Refused(cause) => Err(StoreError::Refused(url(), cause)),
+            Fault::Unaffordable => Err(StoreError::Unavailable(format!(
+                "{}: the worker has spent its allowance",
+                url()
+            ))),
             Fault::Doubtful(cause) if self.doubts >= DOUBTFUL_TRIES => {
                 Err(StoreError::Refused(url(), cause))
             }

@@ -1,10 +1,10 @@
 //! What a client has asked of the store, and what is holding it up.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use skysort_core::cost::Usage;
+use skysort_core::cost::{Requests, Usage};
 use tokio::time::Instant;
 
 use super::{Op, lock};
@@ -24,12 +24,20 @@ pub struct Traffic {
     pub held_up: Duration,
 }
 
-#[derive(Debug, Default)]
-pub(in crate::store) struct Meter(Mutex<Counts>);
+/// Whether a client can afford these requests and so many downloaded bytes, in all.
+type Affords = dyn Fn(Requests, u64) -> bool + Send + Sync;
+
+#[derive(Default)]
+pub(in crate::store) struct Meter {
+    counts: Mutex<Counts>,
+    affords: OnceLock<Box<Affords>>,
+}
 
 #[derive(Debug, Default)]
 struct Counts {
     usage: Usage,
+    /// The requests of `usage`, and the tries that are under way.
+    committed: Requests,
     traffic: Traffic,
     /// How many requests are held up, and since when there have been any.
     holdups: u32,
@@ -42,7 +50,8 @@ struct Counts {
 /// served it.
 pub(super) struct Try<'a> {
     meter: &'a Meter,
-    op: Option<Op>,
+    op: Op,
+    is_billed: bool,
 }
 
 /// A request that the store is holding up, until this is dropped.
@@ -53,11 +62,11 @@ pub(in crate::store) struct Holdup<'a> {
 
 impl Meter {
     pub fn usage(&self) -> Usage {
-        lock(&self.0).usage
+        lock(&self.counts).usage
     }
 
     pub fn traffic(&self) -> Traffic {
-        let counts = lock(&self.0);
+        let counts = lock(&self.counts);
         let ongoing = counts.held_up_since.map(|since| since.elapsed());
         Traffic {
             held_up: counts.traffic.held_up + ongoing.unwrap_or_default(),
@@ -67,26 +76,44 @@ impl Meter {
 
     /// The last failure of the oldest request that is in trouble.
     pub fn trouble(&self) -> Option<String> {
-        lock(&self.0).troubles.values().next().cloned()
+        lock(&self.counts).troubles.values().next().cloned()
     }
 
     pub fn add_read(&self, bytes: u64) {
-        lock(&self.0).traffic.read_bytes += bytes;
+        lock(&self.counts).traffic.read_bytes += bytes;
     }
 
     pub fn add_written(&self, bytes: u64) {
-        lock(&self.0).traffic.written_bytes += bytes;
+        lock(&self.counts).traffic.written_bytes += bytes;
     }
 
-    pub(super) fn start(&self, op: Op) -> Try<'_> {
-        Try {
-            meter: self,
-            op: Some(op),
+    /// The requests that will have been billed if every try that is under way is served.
+    pub fn committed(&self) -> Requests {
+        lock(&self.counts).committed
+    }
+
+    pub fn limit(&self, affords: Box<Affords>) {
+        assert!(self.affords.set(affords).is_ok(), "a client has one limit");
+    }
+
+    pub(super) fn start(&self, op: Op) -> Result<Try<'_>, Fault> {
+        let mut counts = lock(&self.counts);
+        let mut committed = counts.committed;
+        tally(&mut committed, op, u64::saturating_add);
+        let read_bytes = counts.traffic.read_bytes;
+        if (self.affords.get()).is_some_and(|affords| !affords(committed, read_bytes)) {
+            return Err(Fault::Unaffordable);
         }
+        counts.committed = committed;
+        Ok(Try {
+            meter: self,
+            op,
+            is_billed: true,
+        })
     }
 
     pub(super) fn hold_up(&self, request: u64) -> Holdup<'_> {
-        let mut counts = lock(&self.0);
+        let mut counts = lock(&self.counts);
         counts.holdups += 1;
         counts.held_up_since.get_or_insert_with(Instant::now);
         Holdup {
@@ -101,12 +128,12 @@ impl Try<'_> {
     pub fn end(mut self, fault: Option<&Fault>) {
         match fault {
             Some(Fault::Throttled) => {
-                let mut counts = lock(&self.meter.0);
+                let mut counts = lock(&self.meter.counts);
                 counts.usage.throttled += 1;
-                counts.traffic.refused_writes += u64::from(self.op == Some(Op::Put));
-                self.op = None;
+                counts.traffic.refused_writes += u64::from(self.op == Op::Put);
+                self.is_billed = false;
             }
-            Some(Fault::Transient(_)) => self.op = None,
+            Some(Fault::Transient(_)) => self.is_billed = false,
             _ => {}
         }
     }
@@ -114,26 +141,35 @@ impl Try<'_> {
 
 impl Drop for Try<'_> {
     fn drop(&mut self) {
-        let requests = &mut lock(&self.meter.0).usage.requests;
-        match self.op {
-            Some(Op::Get) => requests.get += 1,
-            Some(Op::List) => requests.list += 1,
-            Some(Op::Put) => requests.put += 1,
-            Some(Op::Delete { keys }) => requests.delete += keys,
-            Some(Op::Chore) | None => {}
+        let mut counts = lock(&self.meter.counts);
+        match self.is_billed {
+            true => tally(&mut counts.usage.requests, self.op, u64::saturating_add),
+            false => tally(&mut counts.committed, self.op, u64::saturating_sub),
         }
     }
 }
 
+/// Applies `change` to the count that `op` is billed in.
+fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
+    let (count, units) = match op {
+        Op::Get => (&mut requests.get, 1),
+        Op::List => (&mut requests.list, 1),
+        Op::Put => (&mut requests.put, 1),
+        Op::Delete { keys } => (&mut requests.delete, keys),
+        Op::Chore => return,
+    };
+    *count = change(*count, units);
+}
+
 impl Holdup<'_> {
     pub(super) fn report(&self, trouble: String) {
-        lock(&self.meter.0).troubles.insert(self.request, trouble);
+        lock(&self.meter.counts).troubles.insert(self.request, trouble);
     }
 }
 
 impl Drop for Holdup<'_> {
     fn drop(&mut self) {
-        let mut counts = lock(&self.meter.0);
+        let mut counts = lock(&self.meter.counts);
         counts.troubles.remove(&self.request);
         counts.holdups -= 1;
         if counts.holdups == 0

@@ -270,7 +270,7 @@ impl Policy {
         op: Op,
         attempt: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Fault> {
-        let counted = self.meter.start(op);
+        let counted = self.meter.start(op)?;
         let result = attempt.await;
         self.hedging
             .note_try(op, matches!(result, Err(Fault::Throttled)));

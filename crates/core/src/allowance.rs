@@ -1,0 +1,57 @@
+//! What one invocation may cost. Nothing can cancel a worker, so it keeps to this by itself.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cost::{InputReads, Prices, Requests, Usage};
+
+/// A worker stops its work this long before its allowance would end.
+const CLOSING_TIME: Duration = Duration::from_secs(2);
+/// Its last record and its last look at the outcome, each with a second try.
+const CLOSING_REQUESTS: Requests = Requests {
+    get: 4,
+    put: 2,
+    list: 0,
+    delete: 0,
+};
+/// The input that can arrive between two looks at what has been spent.
+const CLOSING_INPUT_BYTES: u64 = 16 << 20;
+
+/// The most that an invocation may cost, from its fee to its last record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// The limit. Only the time for which a worker is frozen can pass it.
+    pub dollars: f64,
+    /// The prices that it is reckoned in.
+    pub prices: Prices,
+    /// The memory that the worker is billed for.
+    pub billed_bytes: u64,
+    /// Whether its reads are of the input, and so may carry a retrieval fee.
+    pub reads_input: bool,
+}
+
+impl Allowance {
+    /// The cost of an invocation that has run for `time`, made `requests` and read `read_bytes`.
+    pub fn cost(&self, time: Duration, requests: Requests, read_bytes: u64) -> f64 {
+        let mut usage = Usage {
+            requests,
+            invocations: 1,
+            ..Usage::default()
+        };
+        usage.add_time(self.billed_bytes, time.as_secs_f64());
+        let input = match self.reads_input {
+            true => InputReads {
+                bytes: read_bytes,
+                requests: requests.get,
+            },
+            false => InputReads::default(),
+        };
+        self.prices.bill(usage, input).dollars()
+    }
+
+    /// The part that a worker keeps back from its work, so as to end in good order.
+    pub fn closing_dollars(&self) -> f64 {
+        self.cost(CLOSING_TIME, CLOSING_REQUESTS, CLOSING_INPUT_BYTES)
+    }
+}

@@ -1,0 +1,124 @@
+//! An invocation against a scripted store, in virtual time.
+
+use skysort_core::allowance::Allowance;
+use skysort_core::cost::{Architecture, Prices};
+use skysort_core::input::{StorageClass, Waivers};
+use skysort_core::names::{JobId, Scratch};
+use skysort_core::records::{Generator, Keys};
+use skysort_core::task::{Context, Lease, Work};
+
+use super::*;
+use crate::store::Fault;
+use crate::store::scripted::{FOR_EVER, Fate, SECOND, Scripted};
+use crate::worker::{Cell, store_stop};
+
+const CELLS: u32 = 100;
+const TIMEOUT: Duration = Duration::from_secs(900);
+
+fn allowance(dollars: f64) -> Allowance {
+    Allowance {
+        dollars,
+        prices: Prices::lambda(Architecture::X86_64),
+        billed_bytes: 1 << 30,
+        reads_input: false,
+    }
+}
+
+fn invocation(allowance: Allowance, store: Fate) -> Invocation {
+    let task = Task {
+        context: Context {
+            engine: String::new(),
+            output: "s3://bucket/".to_owned(),
+            scratch: Scratch::default(),
+            job: JobId([0; 6]),
+            generation: None,
+            layout: Layout::default(),
+            table: None,
+            waivers: Waivers::default(),
+            memory_bytes: allowance.billed_bytes,
+            timeout: None,
+            patience_s: 75.0,
+        },
+        cells: 0..CELLS,
+        replace: false,
+        damaged: [].into(),
+        lease: Some(Lease {
+            name: "record".to_owned(),
+            period: 10 * SECOND,
+            launch: None,
+        }),
+        reads_per_s: None,
+        allowance: Some(allowance),
+        work: Work::Generate {
+            generator: Generator { keys: Keys::Clickstream, seed: 0, records: CELLS.into() },
+            files: CELLS,
+        },
+    };
+    let output = task.context.output.parse().unwrap();
+    Invocation::new(task, Scripted::new([], store).client(0).0, &output)
+}
+
+/// Makes each cell from so many `reads` side by side, and so much `time`.
+async fn run(allowance: Allowance, store: Fate, reads: usize, time: Duration) -> Report {
+    let produce = async |invocation: &Invocation, outbox: Outbox| {
+        for number in 0..CELLS {
+            let reads = (0..reads).map(|_| invocation.output.open("input", 0..1, None));
+            let opened = futures::future::try_join_all(reads).await;
+            opened.map_err(store_stop)?;
+            sleep(time).await;
+            outbox.send(Cell {
+                number,
+                object: Some(vec![0].into()),
+                summary: None,
+            })?;
+        }
+        Ok(())
+    };
+    invocation(allowance, store).run(TIMEOUT, produce).await
+}
+
+#[track_caller]
+fn assert_spent(allowance: Allowance, report: &Report) {
+    let cost = allowance.cost(report.elapsed, report.usage.requests, report.read_bytes);
+    let least = allowance.dollars - allowance.closing_dollars() - 0.000_01;
+    assert!((least..=allowance.dollars).contains(&cost), "${cost}");
+    assert_eq!((&report.stop, report.is_spent), (&Some(Stop::Yield), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_is_slow_or_reads_much_stops_at_its_allowance_and_keeps_its_cells() {
+    let allowance = allowance(0.001);
+    for (reads, time) in [(0, 5 * SECOND), (500, Duration::ZERO)] {
+        let report = run(allowance, Fate::Served, reads, time).await;
+        assert_spent(allowance, &report);
+        assert!(report.done.len() >= 4, "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_store_can_make_a_worker_pass_its_allowance() {
+    let stores = [
+        Fate::AnswersAfter(FOR_EVER),
+        Fate::Trickles(FOR_EVER),
+        Fate::Fails(|| Fault::Unanswered(String::new())),
+        Fate::Fails(|| Fault::Throttled),
+    ];
+    let allowance = allowance(0.0003);
+    for (store, reads) in stores.into_iter().flat_map(|it| [(it, 0), (it, 100)]) {
+        assert_spent(allowance, &run(allowance, store, reads, SECOND).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retrieval_fees_count_against_the_allowance() {
+    let standard = allowance(0.01);
+    let report = run(standard, Fate::Served, 20, SECOND).await;
+    assert_eq!((report.done.len() as u32, report.is_spent), (CELLS, false));
+
+    let glacier = Allowance {
+        prices: (standard.prices).with_input([(StorageClass::GlacierInstant, 1)]),
+        reads_input: true,
+        ..standard
+    };
+    assert_spent(glacier, &run(glacier, Fate::Served, 20, SECOND).await);
+}
