@@ -118,9 +118,12 @@ impl Reader {
     async fn receive(&mut self, sink: &mut Sink<'_>) -> Result<u64> {
         let policy = self.store.stores.policy.clone();
         let mut limit = policy.download_silence.get();
-        let mut backoff = None;
+        let mut backoff: Option<Backoff<'_>> = None;
         loop {
             limit = limit.min(policy.time_limit());
+            if let Some(backoff) = &backoff {
+                limit = backoff.within_patience(limit);
+            }
             let started = Instant::now();
             let wait = self.wait(sink, limit).await?;
             let cause = match &wait {

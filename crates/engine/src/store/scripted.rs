@@ -108,6 +108,9 @@ impl Backend for Scripted {
     }
 
     async fn head(&self, _: &str) -> Result<Head, Fault> {
+        if let Fate::AnswersAfter(time) = self.rest {
+            sleep(time).await;
+        }
         Err(Fault::Missing)
     }
 

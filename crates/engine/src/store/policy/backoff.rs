@@ -16,6 +16,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How long a request fails before a worker's report names it, and before the user hears of it.
 const TROUBLE_AFTER: Duration = Duration::from_secs(2);
 const NOTICE_AFTER: Duration = Duration::from_secs(5);
+/// However little patience is left, a try has this long.
+const SHORTEST_TRY: Duration = Duration::from_secs(1);
 /// However short the patience.
 const FEWEST_TRIES: u32 = 2;
 const DOUBTFUL_TRIES: u32 = 5;
@@ -43,8 +45,19 @@ impl<'a> Backoff<'a> {
         }
     }
 
-    pub(super) fn patience_left(&self) -> Duration {
-        self.policy.patience.saturating_sub(self.waited)
+    /// The `limit` of the next try, cut short where the patience ends. The first try has all of it,
+    /// since nothing has gone wrong yet.
+    pub fn within_patience(&self, limit: Duration) -> Duration {
+        let left = self.policy.patience.saturating_sub(self.waited);
+        match self.failures {
+            0 => limit,
+            _ => limit.min(left.max(SHORTEST_TRY)),
+        }
+    }
+
+    /// Counts `time` against the patience, which was lost on a request made for this one's sake.
+    pub(super) fn lose(&mut self, time: Duration) {
+        self.waited += time;
     }
 
     /// Counts the request as held up by the store, from now to its end.

@@ -35,8 +35,8 @@ use window::{Turn, Window};
 
 use super::{Fault, Result};
 
-/// The patience, within these bounds, is the longest that a try may go without an answer. S3's
-/// slowest first bytes take about 10 s.
+/// A third of the patience, within these bounds, is the longest that a try may go without an
+/// answer. S3's slowest first bytes take about 10 s.
 const TIME_LIMIT: Range<Duration> = Duration::from_secs(12)..Duration::from_secs(30);
 /// The shortest silence after which a download is reopened: TCP repairs a loss in 0.2 s. A merge
 /// meets its stalls one after another, so each tenth of a second here counts several times
@@ -119,7 +119,7 @@ impl Policy {
 
     /// The longest that a try may go without an answer, or a body without a byte.
     pub fn time_limit(&self) -> Duration {
-        self.patience.clamp(TIME_LIMIT.start, TIME_LIMIT.end)
+        (self.patience / 3).clamp(TIME_LIMIT.start, TIME_LIMIT.end)
     }
 
     /// Calls `attempt` until it succeeds, fails for good, or has failed for as long as patience
@@ -133,7 +133,7 @@ impl Policy {
         let mut backoff = Backoff::new(self);
         let mut turn = self.window.turn(backoff.request);
         loop {
-            let limit = self.limit(op, backoff.failures);
+            let limit = backoff.within_patience(self.limit(op, backoff.failures));
             let (result, took) = match op {
                 Op::Get | Op::List => {
                     let queued = self.queue(&mut turn, &mut backoff).await;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
@@ -44,6 +45,27 @@ async fn patience_holds_for_a_store_that_has_never_answered() {
     assert_eq!(trouble.unwrap(), "s3://bucket/a: connection refused");
     assert_eq!(stores.trouble(), None);
     assert!(stores.traffic().held_up > PATIENCE - 2 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patience_holds_for_a_store_that_hangs() {
+    for hang in [Fate::AnswersAfter(FOR_EVER), Fate::Trickles(FOR_EVER)] {
+        let store = || Scripted::new([], hang).client(0).1;
+        let mut ends = vec![
+            ("read", timed(read(&store(), 1).map_ok(drop)).await),
+            ("write", timed(create(&store(), 1).map_ok(drop)).await),
+        ];
+        if matches!(hang, Fate::AnswersAfter(_)) {
+            let names = ["a".to_owned()];
+            ends.push(("list", timed(store().objects("").map_ok(drop)).await));
+            ends.push(("delete", timed(store().delete(&names).map_ok(drop)).await));
+        }
+        for (request, (result, took)) in ends {
+            assert!(matches!(result, Err(StoreError::Unavailable(_))));
+            let patience = PATIENCE - SECOND..PATIENCE + 3 * SECOND;
+            assert!(patience.contains(&took), "{request}: {took:?}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

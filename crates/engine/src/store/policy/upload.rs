@@ -16,7 +16,7 @@ const BUFFERED_BYTES: u64 = 1 << 20;
 /// faster.
 const SLOWEST_BYTES_PER_S: u64 = 16 << 10;
 
-/// However little patience is left, an upload may be silent this long.
+/// However short the patience, an upload's first try may be silent this long.
 const SHORTEST_LIMIT: Duration = Duration::from_secs(4);
 const STALLED: &str = "an upload stalled";
 
@@ -39,14 +39,15 @@ impl Policy {
         let mut backoff = Backoff::new(self);
         let mut unanswered = false;
         loop {
-            let limit = self.limit(Op::Put, backoff.failures);
+            let is_taken = unanswered && self.is_taken(upload, &mut backoff).await;
+            let limit = backoff.within_patience(self.limit(Op::Put, backoff.failures));
             let started = Instant::now();
             let result = if upload.payload.abandon.is_cancelled() {
                 Err(Fault::Refused("the upload was abandoned".to_owned()))
-            } else if unanswered && self.is_taken(upload).await {
+            } else if is_taken {
                 Err(Fault::Condition)
             } else if upload.backend.shows_progress() {
-                let limit = limit.min(backoff.patience_left().max(SHORTEST_LIMIT));
+                let limit = limit.min(self.patience.max(SHORTEST_LIMIT));
                 self.send_watched(upload, limit, &url).await
             } else {
                 let for_bytes = Duration::from_secs(upload.payload.bytes() / SLOWEST_BYTES_PER_S);
@@ -71,12 +72,15 @@ impl Policy {
 
     /// Whether a create is sure to fail. Some stores refuse one by closing the connection while its
     /// body is being sent.
-    async fn is_taken(&self, upload: &Upload<'_>) -> bool {
+    async fn is_taken(&self, upload: &Upload<'_>, backoff: &mut Backoff<'_>) -> bool {
         if !matches!(upload.condition, Condition::Absent) {
             return false;
         }
         let head = self.counted(Op::Get, upload.backend.head(upload.name));
-        self.timed(self.limit(Op::Get, 0), head).await.0.is_ok()
+        let limit = backoff.within_patience(self.limit(Op::Get, 0));
+        let (head, took) = self.timed(limit, head).await;
+        backoff.lose(took);
+        head.is_ok()
     }
 
     /// One try, which fails when it has been silent for `limit`. Long before that a second is
