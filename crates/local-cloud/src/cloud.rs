@@ -173,10 +173,7 @@ impl Endpoint {
                 authority: None,
             });
         }
-        let (acceptor, pem) = tls::self_signed(
-            address.ip(),
-            clients::quantum_bytes(options.conditions.link),
-        )?;
+        let (acceptor, pem) = tls::self_signed(address.ip())?;
         let mut authority = tempfile::Builder::new()
             .prefix("ca-")
             .suffix(".pem")

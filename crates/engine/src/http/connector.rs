@@ -13,9 +13,9 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
 use tower_service::Service;
 
+use super::arrivals::{Socket, Sockets};
 use super::dns::Resolver;
 use super::tls::Tls;
 
@@ -37,11 +37,11 @@ pub(super) fn tcp_connector(resolver: Resolver) -> HttpConnector<Resolver> {
 /// any, for `https`.
 #[derive(Clone, Debug)]
 pub(super) struct Connector {
-    pub tcp: HttpConnector<Resolver>,
+    pub tcp: Sockets,
     pub tls: Tls,
 }
 
-type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
+type Stream = MaybeHttpsStream<TokioIo<Socket>>;
 
 impl Connector {
     async fn connect(mut self, uri: Uri) -> Result<Stream, BoxError> {
@@ -92,7 +92,7 @@ fn limit_unsent_bytes(stream: &Stream) -> io::Result<()> {
         MaybeHttpsStream::Http(plain) => plain.inner(),
         MaybeHttpsStream::Https(tls) => tls.inner().get_ref().0.inner().inner(),
     };
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
+    socket2::SockRef::from(&socket.tcp).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
 #[cfg(not(target_os = "linux"))]

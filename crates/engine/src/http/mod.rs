@@ -3,6 +3,7 @@
 //! The SDK's own client cannot size socket buffers, and it parses the root certificates each time
 //! one is built.
 
+mod arrivals;
 mod connector;
 mod dns;
 #[cfg(test)]
@@ -16,6 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+pub use arrivals::Arrivals;
+pub(crate) use arrivals::ArrivalsSlot;
 use aws_smithy_runtime_api::client::http::{
     self as smithy, HttpConnectorFuture, HttpConnectorSettings,
 };
@@ -71,7 +74,7 @@ impl Client {
             builder.http1_max_buf_size(bytes.max(MIN_READ_BUFFER_BYTES));
         }
         let connector = Connector {
-            tcp,
+            tcp: tcp.into(),
             tls: Tls {
                 ca_bundle,
                 offer_http2: false,
@@ -94,7 +97,7 @@ impl Client {
             .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL * KEEP_ALIVE_PROBES)
             .build(Connector {
-                tcp,
+                tcp: tcp.into(),
                 tls: Tls {
                     ca_bundle,
                     offer_http2: true,
@@ -172,6 +175,7 @@ impl smithy::HttpConnector for Client {
             let request = request
                 .try_into_http1x()
                 .map_err(|error| ConnectorError::user(error.into()))?;
+            let slot = request.extensions().get::<ArrivalsSlot>().cloned();
             let response = tokio::time::timeout(
                 client.timeout.unwrap_or(Duration::MAX),
                 client.send(request),
@@ -179,6 +183,9 @@ impl smithy::HttpConnector for Client {
             .await
             .map_err(|elapsed| ConnectorError::timeout(elapsed.into()))?
             .map_err(connector_error)?;
+            if let Some((slot, arrivals)) = slot.zip(response.extensions().get::<Arrivals>()) {
+                slot.get_or_init(|| arrivals.clone());
+            }
             HttpResponse::try_from(response.map(SdkBody::from_body_1_x))
                 .map_err(|error| ConnectorError::other(error.into(), None))
         })

@@ -101,6 +101,24 @@ async fn a_burst_shares_one_http2_connection() {
 }
 
 #[tokio::test]
+async fn a_request_is_given_the_bytes_that_arrive_below_tls() {
+    let server = Server::start("http/1.1", 2).await;
+    let client = Client::http1(server.bundle(), Tuning::default());
+    let request = async || {
+        let slot = ArrivalsSlot::default();
+        let mut request = HttpRequest::get(&server.url).unwrap();
+        request.add_extension(slot.clone());
+        client.call(request).await.unwrap();
+        slot.get().unwrap().clone()
+    };
+    let (first, second) = tokio::join!(request(), request());
+    // The reply has under 100 bytes, and the handshake a certificate.
+    assert!(first.on_connection() > 400, "{first:?}");
+    let both = first.on_connection() + second.on_connection();
+    assert_eq!(first.on_client(), both);
+}
+
+#[tokio::test]
 async fn a_burst_to_an_http1_server_is_open_all_at_once() {
     let server = Server::start("http/1.1", 20).await;
     server

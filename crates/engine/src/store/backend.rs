@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::object::{Composite, Condition, Crc, Head, Page, Part, Payload, Query, Version};
+use crate::http::Arrivals;
 
 /// The end of a range that runs to the end of its object.
 pub const END: u64 = u64::MAX;
@@ -143,6 +144,8 @@ pub struct Download {
     pub other_checksum: bool,
     /// The bytes.
     pub body: Box<dyn Body>,
+    /// Shows bytes that are on their way through the layers below `body`, if it has any.
+    pub arrivals: Arrivals,
 }
 
 impl Download {
@@ -154,6 +157,7 @@ impl Download {
             composite: None,
             other_checksum: false,
             body: Box::new(body),
+            arrivals: Arrivals::default(),
         }
     }
 }

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::policy::{Backoff, Policy, within};
 use super::{Body, Composite, Crc, Download, Fault, ReadBody, Result, Store, StoreError};
 use crate::error::describe;
+use crate::http::Arrivals;
 
 /// A new stream that is silent too more likely means a slow link than a second stall, so the limit
 /// grows fast.
@@ -160,21 +161,24 @@ impl Reader {
     /// speaks first, which teaches the client that such silences are harmless.
     async fn wait(&mut self, sink: &mut Sink<'_>, limit: Duration) -> Result<Wait> {
         let policy = self.store.policy();
-        let body = &mut *self.download.body;
-        let (received, silence) = match until_stalled(policy, limit, sink.receive(body)).await {
-            Some(answer) => answer,
-            None => {
-                let mut backoff = Backoff::new(policy);
-                backoff.hold_up();
-                let stalled = Instant::now();
-                let rest = self.position..self.download.end;
-                tokio::select! {
-                    biased;
-                    received = sink.receive(body) => (received, limit + stalled.elapsed().min(limit)),
-                    download = self.store.get(&self.name, rest, self.etag.as_deref()) => {
-                        self.download = download?;
-                        return Ok(Wait::Replaced);
-                    }
+        let (received, silence) = loop {
+            let rest = self.position..self.download.end;
+            let Download { body, arrivals, .. } = &mut self.download;
+            let next = sink.receive(&mut **body);
+            if let Some(answer) = until_stalled(policy, arrivals, limit, next).await {
+                break answer;
+            }
+            let mut backoff = Backoff::new(policy);
+            backoff.hold_up();
+            let stalled = Instant::now();
+            let silence = || limit + stalled.elapsed().min(limit);
+            tokio::select! {
+                biased;
+                received = sink.receive(&mut **body) => break (received, silence()),
+                () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
+                download = self.store.get(&self.name, rest, self.etag.as_deref()) => {
+                    self.download = download?;
+                    return Ok(Wait::Replaced);
                 }
             }
         };
@@ -192,28 +196,43 @@ impl Reader {
 /// Waits for a stream's next bytes, and says how long that took, unless it has stalled. A silence
 /// of `limit` shows that, if the client's other streams are silent too. While they are not, this
 /// one may only be waiting for its share of the link, and little is lost by waiting longer.
+/// Bytes that have arrived but cannot be read yet end a silence too.
 async fn until_stalled<T>(
     policy: &Policy,
+    arrivals: &Arrivals,
     limit: Duration,
     next: impl Future<Output = T>,
 ) -> Option<(T, Duration)> {
     let mut next = pin!(next);
     let step = limit / 4;
-    let mut silence = limit - step;
-    if let Some(answer) = within(silence, &mut next).await {
-        return Some(answer);
-    }
-    while silence < (limit * BUSY_LINK_FACTOR).min(policy.time_limit()) {
-        let read_bytes = policy.meter.traffic().read_bytes;
-        if let Some((value, took)) = within(step, &mut next).await {
+    let longest = (limit * BUSY_LINK_FACTOR).min(policy.time_limit());
+    let all_streams = || (policy.meter.traffic().read_bytes, arrivals.on_client());
+    let mut silence = Duration::ZERO;
+    loop {
+        // Most waits end in the first stretch, which therefore leaves the other streams alone.
+        let all_before = (!silence.is_zero()).then(all_streams);
+        let stretch = all_before.map_or(limit - step, |_| step);
+        let own_before = arrivals.on_connection();
+        if let Some((value, took)) = within(stretch, &mut next).await {
             return Some((value, silence + took));
         }
-        if policy.meter.traffic().read_bytes == read_bytes {
-            break;
+        if arrivals.on_connection() != own_before {
+            policy.download_silence.observe(std::mem::take(&mut silence));
+            continue;
         }
-        silence += step;
+        silence += stretch;
+        if silence >= longest || all_before == Some(all_streams()) {
+            return None;
+        }
     }
-    None
+}
+
+/// Returns when bytes have arrived on a stream's connection.
+async fn moves(arrivals: &Arrivals, period: Duration) {
+    let before = arrivals.on_connection();
+    while arrivals.on_connection() == before {
+        sleep(period).await;
+    }
 }
 
 impl Sink<'_> {

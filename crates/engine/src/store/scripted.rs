@@ -25,6 +25,8 @@ pub enum Fate {
     AnswersAfter(Duration),
     /// Each byte takes this long.
     Trickles(Duration),
+    /// So does each byte here, but parts of it arrive below the body all the while.
+    TricklesSealed(Duration),
 }
 
 #[derive(Default)]
@@ -68,7 +70,7 @@ impl Scripted {
             Fate::Served => {}
             Fate::Fails(fault) => return Err(fault()),
             Fate::AnswersAfter(time) => sleep(time).await,
-            Fate::Trickles(time) => return Ok(time),
+            Fate::Trickles(time) | Fate::TricklesSealed(time) => return Ok(time),
         }
         Ok(Duration::ZERO)
     }
@@ -97,14 +99,18 @@ impl Backend for Scripted {
     async fn get(&self, _: &str, range: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
         let gap = self.answer().await?;
         let due = Instant::now() + gap;
-        Ok(Download::new(
-            range.end,
-            Trickle {
-                offset: range.start,
-                gap,
-                due,
-            },
-        ))
+        let offset = range.start;
+        let download = Download::new(range.end, Trickle { offset, gap, due });
+        if matches!(self.rest, Fate::TricklesSealed(_)) {
+            let arrivals = download.arrivals.clone();
+            tokio::spawn(async move {
+                loop {
+                    sleep(SECOND / 5).await;
+                    arrivals.add(1);
+                }
+            });
+        }
+        Ok(download)
     }
 
     async fn head(&self, _: &str) -> Result<Head, Fault> {

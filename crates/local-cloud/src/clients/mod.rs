@@ -10,7 +10,6 @@ mod window;
 use std::{error::Error, fmt};
 
 pub use self::{
-    link::quantum_bytes,
     socket::{Line, Socket},
     state::{Client, FrontState},
 };
@@ -33,5 +32,5 @@ impl Error for HangUp {}
 
 /// The size of a connection's buffers. Slow links come with many streams, so they get small ones.
 pub fn buffer_bytes(conditions: &Conditions) -> usize {
-    quantum_bytes(conditions.link).max(MIN_BUFFER_BYTES)
+    link::quantum_bytes(conditions.link).max(MIN_BUFFER_BYTES)
 }

@@ -10,17 +10,8 @@ use rcgen::{
 use rustls::{ServerConfig, pki_types::PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
-/// The most that a TLS record may hold.
-const LARGEST_RECORD_BYTES: usize = 16 << 10;
-/// What encryption adds to a record, at most.
-const SEAL_BYTES: usize = 32;
-
 /// Returns the server's side of TLS, and the authority's certificate in PEM for clients to trust.
-///
-/// A client can read nothing of a record until all of it has come. So a record fits in the
-/// `turn_bytes` that a connection sends at a time, or a stream on a slow link would be silent for
-/// several turns of all the others.
-pub fn self_signed(address: IpAddr, turn_bytes: usize) -> anyhow::Result<(TlsAcceptor, String)> {
+pub fn self_signed(address: IpAddr) -> anyhow::Result<(TlsAcceptor, String)> {
     // The default, P-384, takes a large part of a merging worker's CPU in handshakes.
     let new_key = || KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256);
     let mut authority = CertificateParams::default();
@@ -57,8 +48,6 @@ pub fn self_signed(address: IpAddr, turn_bytes: usize) -> anyhow::Result<(TlsAcc
             vec![certificate.into()],
             PrivateKeyDer::Pkcs8(key.serialize_der().into()),
         )?;
-    config.max_fragment_size =
-        Some(turn_bytes - SEAL_BYTES).filter(|&bytes| bytes < LARGEST_RECORD_BYTES);
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok((Arc::new(config).into(), authority.pem()))
 }

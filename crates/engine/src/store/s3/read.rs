@@ -7,6 +7,7 @@ use skysort_core::input::StorageClass;
 
 use super::fault::{fault, incomplete};
 use super::{LABEL, S3, checksum};
+use crate::http::ArrivalsSlot;
 use crate::store::{Download, END, Fault, Head, Part, ReadBody};
 
 impl S3 {
@@ -23,6 +24,8 @@ impl S3 {
         };
         // Only input is read by ETag, and only input has no checksums of its own.
         let wants_checksum = etag.is_some() && header.is_none();
+        let arrivals = ArrivalsSlot::default();
+        let slot = arrivals.clone();
         let reply = self
             .client
             .get_object()
@@ -34,6 +37,7 @@ impl S3 {
             .customize()
             // Asked through its own option, the SDK would compute the checksum too.
             .mutate_request(move |request| {
+                request.add_extension(slot.clone());
                 if wants_checksum {
                     request
                         .headers_mut()
@@ -69,6 +73,7 @@ impl S3 {
             composite,
             other_checksum: reply.checksum_type.is_some() && fields == [None; 3],
             body: Box::new(ReadBody(reply.body.into_async_read())),
+            arrivals: arrivals.get().cloned().unwrap_or_default(),
         })
     }
 

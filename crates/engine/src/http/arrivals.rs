@@ -1,0 +1,142 @@
+//! Counting bytes as they leave a socket, below TLS.
+//!
+//! Nothing of a TLS record can be read until all 16 KiB of it have come. Where many streams share a
+//! slow link that takes seconds, in which only this count tells a stream that moves from a stalled
+//! one.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+
+use futures::future::BoxFuture;
+use http::Uri;
+use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tower_service::Service;
+
+use super::dns::Resolver;
+
+/// The bytes that have arrived for one connection, and for its client. Clones share the counts.
+#[derive(Clone, Debug, Default)]
+pub struct Arrivals {
+    connection: Arc<AtomicU64>,
+    client: Arc<AtomicU64>,
+}
+
+/// An extension of a request, which is given the counts of the connection that answers it.
+pub(crate) type ArrivalsSlot = Arc<OnceLock<Arrivals>>;
+
+impl Arrivals {
+    /// So many more bytes have arrived.
+    pub fn add(&self, bytes: u64) {
+        self.connection.fetch_add(bytes, Relaxed);
+        self.client.fetch_add(bytes, Relaxed);
+    }
+
+    /// The bytes of this connection.
+    pub fn on_connection(&self) -> u64 {
+        self.connection.load(Relaxed)
+    }
+
+    /// The bytes of all its client's connections.
+    pub fn on_client(&self) -> u64 {
+        self.client.load(Relaxed)
+    }
+}
+
+/// Opens sockets that count their arrivals.
+#[derive(Clone, Debug)]
+pub(super) struct Sockets {
+    tcp: HttpConnector<Resolver>,
+    client: Arc<AtomicU64>,
+}
+
+/// A socket that counts its arrivals.
+#[derive(Debug)]
+pub(super) struct Socket {
+    pub tcp: TcpStream,
+    arrivals: Arrivals,
+}
+
+impl From<HttpConnector<Resolver>> for Sockets {
+    fn from(tcp: HttpConnector<Resolver>) -> Self {
+        let client = Arc::default();
+        Self { tcp, client }
+    }
+}
+
+impl Service<Uri> for Sockets {
+    type Response = TokioIo<Socket>;
+    type Error = <HttpConnector<Resolver> as Service<Uri>>::Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.tcp.poll_ready(context)
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let connecting = self.tcp.call(uri);
+        let arrivals = Arrivals {
+            connection: Arc::default(),
+            client: self.client.clone(),
+        };
+        Box::pin(async {
+            let tcp = connecting.await?.into_inner();
+            Ok(TokioIo::new(Socket { tcp, arrivals }))
+        })
+    }
+}
+
+impl Connection for Socket {
+    /// hyper copies the extra into the extensions of every response.
+    fn connected(&self) -> Connected {
+        self.tcp.connected().extra(self.arrivals.clone())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let result = Pin::new(&mut self.tcp).poll_read(context, buffer);
+        self.arrivals.add((buffer.filled().len() - before) as u64);
+        result
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.tcp.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}
