@@ -36,10 +36,25 @@ pub(crate) struct Parts {
     store: Store,
     pub expected: Expected,
     pub receipts: BTreeMap<u32, Receipt>,
-    /// As of the last [`tally`](Self::tally), if that found them sound.
+}
+
+/// What a check of the parts has shown.
+pub(crate) struct Tally {
+    pub finding: Finding,
+    /// Their manifest, if they are sound and were checked here.
     pub manifest: Option<Manifest>,
-    /// When [`publish`](Self::publish) last stored it.
+    /// When that was stored, if it was stored from here.
     pub published_at: Option<Instant>,
+}
+
+impl From<Finding> for Tally {
+    fn from(finding: Finding) -> Self {
+        Self {
+            finding,
+            manifest: None,
+            published_at: None,
+        }
+    }
 }
 
 impl Parts {
@@ -48,15 +63,12 @@ impl Parts {
             store: store.clone(),
             expected,
             receipts: BTreeMap::new(),
-            manifest: None,
-            published_at: None,
         }
     }
 
     /// Checks that every part is in the store as it was written, and proves that they are the
     /// result.
-    pub async fn tally(&mut self) -> Result<Finding> {
-        self.manifest = None;
+    pub async fn tally(&mut self) -> Result<Tally> {
         let Expected { job, parts, .. } = self.expected;
         let listed = self.store.cells(job, Series::Parts, 0..parts).await?;
         let listed = BTreeMap::from_iter(listed);
@@ -70,49 +82,52 @@ impl Parts {
             }
         }
         if let Some((&cell, damage)) = damaged.first_key_value() {
-            return Ok(Finding::Damaged {
+            return Ok(Tally::from(Finding::Damaged {
                 error: format!("{} {damage}", self.store.url(&self.expected.name(cell))),
                 cells: damaged
                     .into_keys()
                     .map(|cell| (cell, listed.get(&cell).map(|it| it.etag.clone())))
                     .collect(),
-            });
+            }));
         }
         let summaries = (0..parts).map(|cell| self.receipts[&cell].summary.clone());
         Ok(match self.expected.prove(summaries.collect()) {
-            Ok(manifest) => Finding::Sound {
-                manifest_crc32: crc32fast::hash(&self.manifest.insert(manifest).encode()),
+            Ok(manifest) => Tally {
+                finding: Finding::Sound {
+                    manifest_crc32: crc32fast::hash(&manifest.encode()),
+                },
+                manifest: Some(manifest),
+                published_at: None,
             },
-            Err(damage) => Finding::Disproved(damage.to_string()),
+            Err(damage) => Finding::Disproved(damage.to_string()).into(),
         })
     }
 
     /// Stores the manifest that has `crc32`, and reads it back. The parts are checked before,
-    /// unless a tally has just left their manifest, and again after: the write may have been
-    /// held up for any length of time.
-    pub async fn publish(&mut self, crc32: u32) -> Result<Finding> {
-        if self.manifest.is_none() {
-            let finding = self.tally().await?;
-            if self.manifest.is_none() {
-                return Ok(finding);
+    /// unless a tally has just given their `fresh` manifest, and again after: the write may have
+    /// been held up for any length of time.
+    pub async fn publish(&mut self, crc32: u32, fresh: Option<Manifest>) -> Result<Tally> {
+        let bytes = match fresh {
+            Some(manifest) => manifest.encode(),
+            None => {
+                let tally = self.tally().await?;
+                match tally.manifest {
+                    Some(manifest) => manifest.encode(),
+                    None => return Ok(tally),
+                }
             }
-        }
-        let bytes = self
-            .manifest
-            .as_ref()
-            .map(Manifest::encode)
-            .unwrap_or_default();
+        };
         if crc32fast::hash(&bytes) != crc32 {
             let error = "its files are not those that it committed to";
-            return Ok(Finding::Disproved(error.to_owned()));
+            return Ok(Finding::Disproved(error.to_owned()).into());
         }
         let store = self.store.clone();
         let prefix = Series::Parts.prefix(self.expected.job);
         let payload = bytes.into();
         store.put(MANIFEST, &payload, &Condition::Absent).await?;
-        self.published_at = Some(Instant::now());
-        let ((), finding) = tokio::try_join!(read_back(&store, &payload, &prefix), self.tally())?;
-        Ok(finding)
+        let published_at = Some(Instant::now());
+        let ((), tally) = tokio::try_join!(read_back(&store, &payload, &prefix), self.tally())?;
+        Ok(Tally { published_at, ..tally })
     }
 
     /// Whether `manifest` gives the CRC of each of its files, and each has that and its size. This
@@ -265,16 +280,17 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
         }
     }
     if let Some(crc32) = task.publish {
-        return parts.publish(crc32).await;
+        return Ok(parts.publish(crc32, None).await?.finding);
     }
-    let finding = parts.tally().await?;
-    if parts.manifest.is_some() {
+    let tally = parts.tally().await?;
+    if tally.manifest.is_some() {
+        // Any sound tally's receipts will do: a part that has been made again since is inspected.
         let payload = seal(&parts.receipts).into();
         store
-            .put(&parts.receipts_name(), &payload, &Condition::Any)
+            .put(&parts.receipts_name(), &payload, &Condition::Absent)
             .await?;
     }
-    Ok(finding)
+    Ok(tally.finding)
 }
 
 /// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.

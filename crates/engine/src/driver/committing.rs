@@ -1,9 +1,11 @@
 //! Seeing an open job to its end: run its stages, tally the parts, decide, publish.
 //!
 //! ```text
-//! run ─▶ tally ─▶ outcome ─▶ tally ─▶ manifest ─▶ read back, tally
-//!  ▲       │                   │                         │
-//!  └───────┴───────────────────┴─────────────────────────┘  a part is lost or damaged
+//!  Work ─▶ Decide ─▶ Publish ─▶ Ended
+//!   ▲        │        ▲ │ ▲
+//!   └────────┤        │ ▼ └───── Adopt: another driver has committed
+//!            │       Remake        ▲
+//!            └─────────────────────┘
 //! ```
 //!
 //! A part's bytes are a pure function of the job, so it can be made again even after the commit.
@@ -16,7 +18,7 @@ use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::session::AttemptEntry;
 use skysort_core::input::Waivers;
-use skysort_core::names::Series;
+use skysort_core::names::{Generation, Series};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stop, Work};
 use tokio::time::Instant;
@@ -28,7 +30,7 @@ use super::run::Run;
 use super::stages::Stages;
 use super::workflow::Workflow;
 use super::{Client, Fleet};
-use crate::commit::Parts;
+use crate::commit::{Parts, Tally};
 use crate::error::{ErrorKind, Result};
 
 /// How many times lost parts are made again, before the store is taken to be losing them all.
@@ -76,22 +78,69 @@ pub(super) struct Committer<'a> {
     fleet: &'a Fleet,
     output: &'a Output,
     stored: &'a StoredJob,
+    /// Whether this driver has begun the job.
+    is_new: bool,
     job: &'a Job,
     waivers: Waivers,
     ledger: &'a mut Ledger,
     parts: Parts,
     /// How many passes the job has, which its stages can make more than its plan says.
     passes: usize,
-    /// Whether nothing of the job can be in the store yet.
-    is_untouched: bool,
-    /// The parts that the last tally found wanting.
-    damaged: Vec<u32>,
-    /// The ETags of those that exist. Nothing else may be written over, since another driver may
-    /// have made a part again and committed it.
-    damaged_etags: BTreeMap<u32, String>,
+    /// How many times parts have been made again.
     repairs: u32,
-    /// Whether the outcome is this driver's own, or it has checked the parts since another's.
-    has_tallied: bool,
+}
+
+/// What a driver does next for its job.
+enum Phase {
+    /// The job has no outcome: run its stages until every part is stored.
+    Work(Start),
+    /// Tally the parts, and offer the outcome that they earn.
+    Decide,
+    /// Another driver has committed: find out how far it has got.
+    Adopt { crc32: u32 },
+    /// Store the committed manifest, and check the parts once more.
+    Publish {
+        crc32: u32,
+        /// The manifest, if a tally has given it so lately that another would tell no more.
+        fresh: Option<Manifest>,
+    },
+    /// Make parts again that were lost after the commit.
+    Remake { crc32: u32, lost: Lost },
+    /// Nothing.
+    Ended(Ending),
+}
+
+/// What the store holds when the stages are run.
+enum Start {
+    /// Nothing of the job, which this driver has just begun.
+    Empty,
+    /// Whatever earlier runs have left, less the parts that a tally has found wanting.
+    Stored(Lost),
+}
+
+/// Parts that a tally has found wanting, each with its ETag if it exists. Nothing else may be
+/// written over, since another driver may have made a part again and committed it.
+type Lost = Vec<(u32, Option<String>)>;
+
+impl Phase {
+    /// What follows an `outcome` that is not this driver's own commit.
+    fn after(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Committed { manifest_crc32 } => Self::Adopt {
+                crc32: manifest_crc32,
+            },
+            outcome => Self::Ended(Ending::now(outcome, None)),
+        }
+    }
+
+    /// The end of a job whose manifest was known to be stored `at` that time.
+    fn committed(manifest_crc32: u32, manifest: Option<Manifest>, at: Instant) -> Self {
+        Self::Ended(Ending {
+            outcome: Outcome::Committed { manifest_crc32 },
+            manifest,
+            at,
+        })
+    }
 }
 
 impl<'a> Committer<'a> {
@@ -112,99 +161,96 @@ impl<'a> Committer<'a> {
             ledger,
             parts: Parts::new(&open.output.store, Expected::new(job, 0, None)),
             passes: job.plan.passes(),
-            is_untouched: open.is_new,
-            damaged: Vec::new(),
-            damaged_etags: BTreeMap::new(),
+            is_new: open.is_new,
             repairs: 0,
-            has_tallied: false,
         })
     }
 
     /// Returns once the job has an outcome, and if that is a commit, a manifest and all its parts.
     pub async fn run(mut self) -> Result<Ending> {
-        let mut outcome = self.stored.outcome.clone();
+        let mut phase = match self.stored.outcome.clone() {
+            Some(outcome) => Phase::after(outcome),
+            None if self.is_new => Phase::Work(Start::Empty),
+            None => Phase::Work(Start::Stored(Lost::new())),
+        };
         loop {
-            outcome = match outcome {
-                None => self.work_and_decide().await?,
-                Some(outcome @ Outcome::Committed { manifest_crc32 }) => {
-                    if !self.has_tallied
-                        && let Some(manifest) = self.adopt(manifest_crc32).await?
-                    {
-                        return Ok(Ending::now(outcome, Some(manifest)));
-                    }
-                    match self.publish(manifest_crc32).await? {
-                        Finding::Sound { .. } => {
-                            return Ok(Ending {
-                                outcome,
-                                manifest: self.parts.manifest,
-                                at: self.parts.published_at.unwrap_or_else(Instant::now),
-                            });
-                        }
-                        Finding::Damaged { cells, error } => {
-                            // Another driver's clean-up takes away the blanks and the labels.
-                            if let Some(manifest) = self.published(manifest_crc32).await?
-                                && self.parts.are_as_listed(&manifest).await?
-                            {
-                                return Ok(Ending::now(outcome, Some(manifest)));
-                            }
-                            self.plan_repair(cells, error).await?
-                        }
-                        finding => return Err(self.output.incomplete(&finding)),
-                    }
+            phase = match phase {
+                Phase::Work(start) => self.work(start).await?,
+                Phase::Decide => self.decide().await?,
+                Phase::Adopt { crc32 } => self.adopt(crc32).await?,
+                Phase::Publish { crc32, fresh } => self.publish(crc32, fresh).await?,
+                Phase::Remake { crc32, lost } => {
+                    // Workers stop at an outcome, so these are not told where to look for it.
+                    self.run_stages(Start::Stored(lost), None).await??;
+                    Phase::Publish { crc32, fresh: None }
                 }
-                Some(outcome) => return Ok(Ending::now(outcome, None)),
+                Phase::Ended(ending) => return Ok(ending),
             };
         }
     }
 
-    /// Does the work that is left, and offers the outcome that it earns. There is none yet if
-    /// parts must first be made again.
-    async fn work_and_decide(&mut self) -> Result<Option<Outcome>> {
-        let output = self.output;
-        let stored = self.stored;
-        let error = match self.run_stages(false).await? {
-            Ok(()) => {
-                let started = Instant::now();
-                match tokio::try_join!(self.tally(None), output.confirm(stored))?.0 {
-                    Finding::Sound { manifest_crc32 } => {
-                        return self.commit(manifest_crc32, started).await.map(Some);
-                    }
-                    Finding::Damaged { cells, error } => {
-                        return self.plan_repair(cells, error).await;
-                    }
-                    Finding::Disproved(damage) => format!("{PROOF_FAILED}: {damage}"),
-                }
-            }
-            Err(Stop::Abort(error)) => error,
+    async fn work(&mut self, start: Start) -> Result<Phase> {
+        match self.run_stages(start, Some(self.stored.generation)).await? {
+            Ok(()) => Ok(Phase::Decide),
+            Err(Stop::Abort(error)) => self.fail(error).await,
             Err(Stop::Ended) => {
-                let outcome = output.outcome(stored).await?;
-                return outcome.map(Some).ok_or_else(|| output.removed());
+                let outcome = self.output.outcome(self.stored).await?;
+                outcome.map(Phase::after).ok_or_else(|| self.output.removed())
             }
-            Err(stop) => return Err(stop.into()),
-        };
-        output
-            .end(stored, Outcome::Failed { error })
-            .await
-            .map(Some)
+            Err(stop) => Err(stop.into()),
+        }
     }
 
-    async fn commit(&mut self, manifest_crc32: u32, tally_started: Instant) -> Result<Outcome> {
+    async fn decide(&mut self) -> Result<Phase> {
+        let (output, stored) = (self.output, self.stored);
+        let started = Instant::now();
+        let (tally, ()) = tokio::try_join!(self.tally(None), output.confirm(stored))?;
+        let crc32 = match tally.finding {
+            Finding::Sound { manifest_crc32 } => manifest_crc32,
+            Finding::Damaged { cells, error } => {
+                return match self.standing().await? {
+                    Some(outcome) => Ok(Phase::after(outcome)),
+                    None => Ok(Phase::Work(Start::Stored(self.repair(cells, &error)?))),
+                };
+            }
+            Finding::Disproved(damage) => {
+                return self.fail(format!("{PROOF_FAILED}: {damage}")).await;
+            }
+        };
         let tallied = Instant::now();
-        self.output.store.flush().await?;
-        let offer = Outcome::Committed { manifest_crc32 };
-        let outcome = self.output.decide(self.stored, offer.clone()).await?;
-        self.has_tallied = outcome == offer;
+        output.store.flush().await?;
+        let offer = Outcome::Committed {
+            manifest_crc32: crc32,
+        };
+        let outcome = output.decide(stored, offer.clone()).await?;
+        if outcome != offer {
+            return Ok(Phase::after(outcome));
+        }
         // A tally's news is as old as the tally was long. Another would be fresher only if the
         // decision took longer than that.
-        if tallied.elapsed() > tallied - tally_started {
-            self.parts.manifest = None;
+        let is_fresh = tallied.elapsed() <= tallied - started;
+        let fresh = tally.manifest.filter(|_| is_fresh);
+        Ok(Phase::Publish { crc32, fresh })
+    }
+
+    async fn fail(&self, error: String) -> Result<Phase> {
+        let outcome = self.output.end(self.stored, Outcome::Failed { error });
+        outcome.await.map(Phase::after)
+    }
+
+    async fn adopt(&mut self, crc32: u32) -> Result<Phase> {
+        if let Some(manifest) = self.finished_manifest(crc32).await? {
+            return Ok(Phase::committed(crc32, Some(manifest), Instant::now()));
         }
-        Ok(outcome)
+        let mut stages = self.stages();
+        stages.load().await?;
+        self.expect_result_of(&stages)?;
+        Ok(Phase::Publish { crc32, fresh: None })
     }
 
     /// The manifest of a commit that another driver has seen through to the clean-up. If it has
     /// got only as far as the manifest, that says what the parts must be.
-    async fn adopt(&mut self, crc32: u32) -> Result<Option<Manifest>> {
+    async fn finished_manifest(&mut self, crc32: u32) -> Result<Option<Manifest>> {
         let Some(manifest) = self.published(crc32).await? else {
             return Ok(None);
         };
@@ -233,66 +279,74 @@ impl<'a> Committer<'a> {
         }
     }
 
-    async fn publish(&mut self, crc32: u32) -> Result<Finding> {
-        if !self.damaged.is_empty() {
-            self.run_stages(true).await??;
-        } else if !self.has_tallied {
-            let stages = self.stages().await?;
-            self.expect_result_of(&stages)?;
+    async fn publish(&mut self, crc32: u32, fresh: Option<Manifest>) -> Result<Phase> {
+        let tally = self.tally(Some((crc32, fresh))).await?;
+        let (cells, error) = match tally.finding {
+            Finding::Sound { .. } => {
+                let at = tally.published_at.unwrap_or_else(Instant::now);
+                return Ok(Phase::committed(crc32, tally.manifest, at));
+            }
+            Finding::Damaged { cells, error } => (cells, error),
+            finding => return Err(self.output.incomplete(&finding)),
+        };
+        // Another driver's clean-up takes away the blanks and the labels.
+        if let Some(manifest) = self.published(crc32).await?
+            && self.parts.are_as_listed(&manifest).await?
+        {
+            return Ok(Phase::committed(crc32, Some(manifest), Instant::now()));
         }
-        self.has_tallied = true;
-        self.tally(Some(crc32)).await
+        Ok(match self.standing().await? {
+            Some(Outcome::Committed { manifest_crc32 }) => Phase::Remake {
+                crc32: manifest_crc32,
+                lost: self.repair(cells, &error)?,
+            },
+            Some(outcome) => Phase::after(outcome),
+            None => Phase::Work(Start::Stored(self.repair(cells, &error)?)),
+        })
     }
 
-    /// Notes that `cells` must be made again, and gives the outcome that stands. Parts also vanish
-    /// when someone else ends the job, or empties its folder.
-    async fn plan_repair(
-        &mut self,
-        cells: Vec<(u32, Option<String>)>,
-        error: String,
-    ) -> Result<Option<Outcome>> {
-        let ((), outcome) = tokio::try_join!(
-            self.output.confirm(self.stored),
-            self.output.outcome(self.stored)
-        )?;
-        if matches!(outcome, Some(Outcome::Cancelled | Outcome::Failed { .. })) {
-            return Ok(outcome);
-        }
+    /// The outcome that stands now that parts are wanting. They also vanish when someone else ends
+    /// the job, or empties its folder.
+    async fn standing(&self) -> Result<Option<Outcome>> {
+        let (output, stored) = (self.output, self.stored);
+        Ok(tokio::try_join!(output.confirm(stored), output.outcome(stored))?.1)
+    }
+
+    /// Allows the `lost` parts to be made again, unless that has been done too often.
+    fn repair(&mut self, lost: Lost, error: &str) -> Result<Lost> {
         if self.repairs == MAX_REPAIRS {
             return Err(ErrorKind::Damaged.error(format!(
                 "a file of the result was made again {MAX_REPAIRS} times and is still damaged: {error}"
             )));
         }
-        tracing::warn!(parts = cells.len(), error, "making parts again");
+        tracing::warn!(parts = lost.len(), error, "making parts again");
         self.repairs += 1;
-        self.damaged = cells.iter().map(|(cell, _)| *cell).collect();
-        let existing = cells
-            .into_iter()
-            .filter_map(|(cell, etag)| Some((cell, etag?)));
-        self.damaged_etags = existing.collect();
-        Ok(outcome)
+        Ok(lost)
     }
 
-    /// Runs the stages until every part has been stored. Workers stop at an outcome, so after one
-    /// they are not told where to look for it.
-    async fn run_stages(&mut self, is_committed: bool) -> Result<Result<(), Stop>> {
-        let job = self.job;
-        let mut stages = self.stages().await?;
-        let steps = stages.shape().steps().to_vec();
-        let stored = match std::mem::take(&mut self.is_untouched) {
-            true => Vec::new(),
-            false => self.output.stored(job, &steps).await?,
+    /// Runs the stages until every part has been stored, or `generation` has an outcome.
+    async fn run_stages(
+        &mut self,
+        start: Start,
+        generation: Option<Generation>,
+    ) -> Result<Result<(), Stop>> {
+        let mut stages = self.stages();
+        let (stored, lost) = match start {
+            Start::Empty => (Vec::new(), Lost::new()),
+            Start::Stored(lost) => {
+                stages.load().await?;
+                let steps = stages.shape().steps().to_vec();
+                (self.output.stored(self.job, &steps).await?, lost)
+            }
         };
-        let damaged = self
-            .damaged
-            .drain(..)
-            .map(|cell| (Series::Parts, cell))
-            .collect();
+        let steps = stages.shape().steps().to_vec();
         let run = Run {
-            generation: (!is_committed).then_some(self.stored.generation),
+            generation,
             stored,
-            damaged,
-            damaged_etags: std::mem::take(&mut self.damaged_etags),
+            damaged: lost.iter().map(|(cell, _)| (Series::Parts, *cell)).collect(),
+            damaged_etags: (lost.into_iter())
+                .filter_map(|(cell, etag)| Some((cell, etag?)))
+                .collect(),
             ..self.run_of(&steps, &mut stages)
         };
         let results = self.client.run(self.fleet, run, self.ledger).await?;
@@ -301,19 +355,11 @@ impl<'a> Committer<'a> {
         Ok(results.map(|results| self.parts.receipts.extend(results.receipts)))
     }
 
-    /// The stages that have been decided so far.
-    async fn stages(&self) -> Result<Stages<'a>> {
+    /// The job's stages, before those that have been decided are loaded.
+    fn stages(&self) -> Stages<'a> {
         let streams = self.fleet.platform.streams;
-        let mut stages = Stages::new(
-            &self.output.store,
-            self.stored.generation,
-            self.job,
-            streams,
-        );
-        if !self.is_untouched {
-            stages.load().await?;
-        }
-        Ok(stages)
+        let generation = self.stored.generation;
+        Stages::new(&self.output.store, generation, self.job, streams)
     }
 
     fn expect_result_of(&mut self, stages: &Stages<'_>) -> Result<()> {
@@ -324,7 +370,7 @@ impl<'a> Committer<'a> {
 
     /// Tallies the parts, and stores the manifest if there is one to `publish`: here or on a
     /// worker, whichever is sooner done.
-    async fn tally(&mut self, publish: Option<u32>) -> Result<Finding> {
+    async fn tally(&mut self, publish: Option<(u32, Option<Manifest>)>) -> Result<Tally> {
         let count = self.parts.expected.parts;
         let vouched = self
             .parts
@@ -338,13 +384,13 @@ impl<'a> Committer<'a> {
         let worker_s =
             (bytes + f64::from(count) * RECEIPT_TRAFFIC_BYTES) / platform.link_bytes_per_s;
         let is_delegated = driver_s > worker_s + DELEGATION_S && self.ledger.has_free_slot();
-        let finding = match publish {
-            _ if is_delegated => self.delegate(publish).await?,
-            Some(crc32) => self.parts.publish(crc32).await?,
+        let published = publish.is_some();
+        let tally = match publish {
+            _ if is_delegated => self.delegate(publish.map(|(crc32, _)| crc32)).await?.into(),
+            Some((crc32, fresh)) => self.parts.publish(crc32, fresh).await?,
             None => self.parts.tally().await?,
         };
-        let is_sound = matches!(finding, Finding::Sound { .. });
-        let published = publish.is_some();
+        let is_sound = matches!(tally.finding, Finding::Sound { .. });
         tracing::info!(
             count,
             is_delegated,
@@ -352,12 +398,10 @@ impl<'a> Committer<'a> {
             is_sound,
             "tallied the parts"
         );
-        Ok(finding)
+        Ok(tally)
     }
 
     async fn delegate(&mut self, publish: Option<u32>) -> Result<Finding> {
-        self.parts.manifest = None;
-        self.parts.published_at = None;
         let pass = self.passes as u8 - 1;
         let wrote_parts = |it: &AttemptEntry| it.pass == pass && it.kind.is_bulk();
         let task = CommitTask {

@@ -79,7 +79,8 @@ impl Output {
         let job = stored.job()?;
         let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
         parts.load_receipts().await?;
-        match (parts.publish(crc32).await?, parts.manifest) {
+        let tally = parts.publish(crc32, None).await?;
+        match (tally.finding, tally.manifest) {
             (Finding::Sound { .. }, Some(manifest)) => Ok(manifest),
             (finding, _) => Err(self.incomplete(&finding)),
         }
