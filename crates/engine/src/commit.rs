@@ -4,8 +4,9 @@
 //! one whose listing and manifest would take seconds over the driver's link.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::commit::{CommitTask, Finding, Label, Receipt};
 use skysort_core::formats::Damage;
@@ -16,7 +17,7 @@ use skysort_core::names::{MANIFEST, Series};
 use skysort_core::records::Summary;
 use skysort_core::report::Report;
 use skysort_core::task::Stop;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::store::{
     Condition, END, Head, Object, Payload, READS_AT_ONCE, Store, StoreError, optional,
@@ -28,6 +29,8 @@ type Result<T> = std::result::Result<T, StoreError>;
 /// The whole job waits for a worker's tally, and nothing else reads then. At 45 ms a read, this
 /// many at once are about what one partition serves.
 const READS_OF_A_TALLY: usize = 256;
+/// How long a tally waits for the workers' records. It inspects the parts of those that it lacks.
+const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 /// How much of a local part is read at a time.
 const READ_BYTES: u64 = 1 << 20;
 
@@ -274,8 +277,12 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
     let mut parts = Parts::new(store, task.expected.clone());
     if task.publish.is_none() || !parts.load_receipts().await? {
         let folder = task.expected.job.attempts_folder();
-        let record = async |name| read_if_sound::<Report>(store, &format!("{folder}{name}")).await;
-        for report in try_join_all(task.records.iter().map(record)).await? {
+        let record = async |name| {
+            let name = format!("{folder}{name}");
+            let read = timeout(RECORD_PATIENCE, read_if_sound::<Report>(store, &name));
+            read.await.ok()?.ok()?
+        };
+        for report in join_all(task.records.iter().map(record)).await {
             parts.receipts.extend(report.iter().flat_map(receipts));
         }
     }

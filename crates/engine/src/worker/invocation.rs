@@ -10,6 +10,7 @@ mod uploads;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
+use futures::FutureExt;
 use skysort_core::budget::Budget;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::unseal;
@@ -29,6 +30,9 @@ use crate::store::{END, Location, Store, Stores, optional};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a worker whose work is over waits for a renewal that is under way.
+const LAST_RENEWAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One task, being done.
 pub struct Invocation {
@@ -266,10 +270,15 @@ impl Invocation {
                 () = sleep(renewal_pause(period, self.started.elapsed())) => {}
             }
             // A store that does not answer is failing the work too, which will say so.
-            if let Some(holder) = &mut holder
-                && let Ok(Renewal::Revoked) = holder.renew(&self.snapshot(false)).await
-            {
-                return self.halt(Stop::Yield);
+            let Some(holder) = &mut holder else { continue };
+            let report = self.snapshot(false);
+            let outlived = finished.cancelled().then(|()| sleep(LAST_RENEWAL_PATIENCE));
+            tokio::select! {
+                biased;
+                renewal = holder.renew(&report) => if matches!(renewal, Ok(Renewal::Revoked)) {
+                    return self.halt(Stop::Yield);
+                },
+                () = outlived => return,
             }
         }
     }

@@ -110,6 +110,18 @@ async fn no_store_can_make_a_worker_pass_its_allowance() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_record_that_cannot_be_written_does_not_hold_a_worker_that_has_finished() {
+    let produce = async |_: &Invocation, outbox: Outbox| {
+        outbox.advance(0);
+        sleep(SECOND).await;
+        Ok(())
+    };
+    let down = Fate::Fails(|| Fault::Transient(String::new()));
+    let report = invocation(allowance(1.0), down).run(TIMEOUT, produce).await;
+    assert!(report.elapsed < 8 * SECOND, "{:?}", report.elapsed);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retrieval_fees_count_against_the_allowance() {
     let standard = allowance(0.01);
     let report = run(standard, Fate::Served, 20, SECOND).await;
