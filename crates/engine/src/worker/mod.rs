@@ -21,6 +21,7 @@ mod pool;
 mod probe;
 mod serve;
 mod sort;
+mod spills;
 mod split;
 mod stop;
 mod sweep;

@@ -1,6 +1,6 @@
 //! Storing the runs of each split, and the facts about it.
 
-use skysort_core::facts::{Bundle, SplitFacts};
+use skysort_core::facts::{Bundle, RowFacts, SplitFacts};
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{Evidence, Intake};
 use skysort_core::names::{JobId, Series};
@@ -13,6 +13,7 @@ use super::cell::BlockWriter;
 use super::invocation::Invocation;
 use super::outbox::Outbox;
 use super::pool::Pool;
+use super::spills::StoredSpills;
 
 /// Where the runs of a task go.
 pub(super) struct RunTarget {
@@ -23,6 +24,8 @@ pub(super) struct RunTarget {
     first_cell: u32,
     /// The checksum that each split must have, if a stage was planned from an earlier reading.
     expected: Vec<Checksum>,
+    /// Nothing if the task is to replace what is stored.
+    stored: Option<StoredSpills>,
     outbox: Outbox,
 }
 
@@ -59,6 +62,8 @@ impl RunTarget {
             blocks: target.blocks?,
             first_cell: invocation.task.cells.start,
             expected: expected.to_vec(),
+            stored: (!invocation.task.replace)
+                .then(|| StoredSpills::new(invocation.output.clone(), outbox.halted.clone())),
             outbox: outbox.clone(),
         })
     }
@@ -98,6 +103,13 @@ impl SplitWriter {
             Some(_) => series.name(job, cell),
             None => series.spill_name(job, cell, self.runs.len() as u32),
         };
+        if let (None, Some(stored)) = (evidence, &mut self.target.stored)
+            && let Some(spill) = stored.find(cell, &name, run.totals)?
+        {
+            self.count(run, spill.stored_bytes, spill.rows.index_bytes);
+            self.target.outbox.meter.count_spill(cell);
+            return Ok(());
+        }
         let intake = Intake {
             totals: run.totals,
             residue: evidence.map_or(0, |evidence| evidence.residue()),
@@ -106,6 +118,16 @@ impl SplitWriter {
             (self.blocks).write(&name, Some(intake), run.longest_bytes, fill)?;
         self.count(run, object.bytes(), index_bytes);
         let Some(evidence) = evidence else {
+            let spill = SplitFacts {
+                totals: run.totals,
+                stored_bytes: object.bytes(),
+                rows: RowFacts {
+                    index_bytes,
+                    ..RowFacts::default()
+                },
+                ..SplitFacts::default()
+            };
+            object.label = Some(spill.label(&name));
             return self.target.outbox.send_spill(cell, name, object);
         };
         let facts = self.finish(cell, evidence)?;
