@@ -11,6 +11,7 @@ use skysort_core::budget::Budget;
 use skysort_core::records::Layout;
 use skysort_core::report::Report;
 use skysort_core::task::{Stop, Task, Work};
+use skysort_units as units;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -35,8 +36,12 @@ pub fn serve_lambda() -> Result<()> {
             .deadline()
             .duration_since(SystemTime::now())
             .unwrap_or_default();
+        let limits = Limits {
+            time_left: left,
+            memory_bytes: (event.context.env_config.memory as u64) << 20,
+        };
         let worker = &worker;
-        async move { Ok::<_, lambda_runtime::Error>(worker.handle(event.payload.get(), left).await) }
+        async move { Ok::<_, lambda_runtime::Error>(worker.handle(event.payload.get(), limits).await) }
     });
     runtime()?
         .block_on(lambda_runtime::run(handler))
@@ -64,7 +69,7 @@ pub fn serve_stdio() -> Result<()> {
     };
     let runtime = runtime()?;
     for task in lines {
-        let report = runtime.block_on(worker.handle(&task, Duration::MAX));
+        let report = runtime.block_on(worker.handle(&task, Limits::NONE));
         writeln!(
             io::stdout(),
             "{}",
@@ -82,6 +87,20 @@ fn runtime() -> io::Result<tokio::runtime::Runtime> {
         .build()
 }
 
+/// What the platform grants one invocation.
+#[derive(Clone, Copy)]
+struct Limits {
+    time_left: Duration,
+    memory_bytes: u64,
+}
+
+impl Limits {
+    const NONE: Self = Self {
+        time_left: Duration::MAX,
+        memory_bytes: u64::MAX,
+    };
+}
+
 /// What a process keeps between invocations. Connections are not kept: they die while it is frozen.
 #[derive(Default)]
 struct Worker {
@@ -90,10 +109,11 @@ struct Worker {
 }
 
 impl Worker {
-    async fn handle(&self, payload: &str, time_left: Duration) -> Report {
+    async fn handle(&self, payload: &str, limits: Limits) -> Report {
+        let time_left = limits.time_left;
         let received = Instant::now();
         let cpu_before = cpu_time();
-        let mut report = match self.prepare(payload).await {
+        let mut report = match self.prepare(payload, limits).await {
             Ok(invocation) => {
                 // The deadline tells when the platform began to count, unless the function's
                 // timeout has been lowered since the driver asked for it.
@@ -113,7 +133,7 @@ impl Worker {
         report
     }
 
-    async fn prepare(&self, payload: &str) -> Result<Invocation, String> {
+    async fn prepare(&self, payload: &str, limits: Limits) -> Result<Invocation, String> {
         #[derive(Deserialize)]
         struct Pinned {
             engine: String,
@@ -126,6 +146,14 @@ impl Worker {
             ));
         }
         let task: Task = serde_json::from_str(payload).map_err(unreadable)?;
+        // The function may have been deployed again since the driver looked it up.
+        if limits.memory_bytes < task.context.memory_bytes {
+            return Err(format!(
+                "the worker has {} of memory, but its task needs {}; deploy the function with that much",
+                units::memory(limits.memory_bytes),
+                units::memory(task.context.memory_bytes)
+            ));
+        }
         let output: Location = task.context.output.parse()?;
         let patience = Duration::from_secs_f64(task.context.patience_s);
         let stores = if output.is_s3() {
