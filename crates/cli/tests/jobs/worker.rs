@@ -99,3 +99,15 @@ fn a_run_with_a_block_of_one_and_a_half_records_is_made_again() {
     world.run(&line).ok();
     world.assert_result("out", &DATA.sorted(&input));
 }
+
+#[test]
+fn the_smallest_workers_stay_within_their_memory() {
+    let world = World::cloud("--memory 32MiB --invocation-log invocations");
+    let expected = world.input(300_000);
+    world.run("sort @in/ @out/").ok();
+    world.assert_result("out", &expected);
+    world.run("verify @out/ --input @in/").ok();
+    for invocation in world.invocations() {
+        assert_eq!(invocation["fate"], "ok", "{invocation}");
+    }
+}

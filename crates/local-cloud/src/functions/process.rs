@@ -20,6 +20,11 @@ const SYSTEM_TIME: usize = 15;
 /// `PF_FORKNOEXEC`.
 const BEFORE_EXEC: u64 = 0x40;
 
+/// The most of its program's files that a worker is charged for, which is what `skysort-worker`
+/// keeps resident. Here the worker is usually all of `skysort`, or a debug build, and the kernel
+/// maps the code that lies around each page that is used.
+const CHARGED_PROGRAM_BYTES: u64 = 17 << 20;
+
 /// The process group that every worker joins.
 ///
 /// Its leader is a shell that kills the group when its standard input closes. Only the stand-in
@@ -139,9 +144,13 @@ impl Process {
             return None;
         }
         let status = self.read("status")?;
-        let peak_kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+        let bytes = |field: &str| {
+            let kib = status.split_once(field)?.1.split_whitespace().next()?;
+            Some(kib.parse::<u64>().ok()? * 1024)
+        };
+        let uncharged = bytes("RssFile:")?.saturating_sub(CHARGED_PROGRAM_BYTES);
         Some(Usage {
-            peak_memory_bytes: peak_kib.parse::<u64>().ok()? * 1024,
+            peak_memory_bytes: bytes("VmHWM:")?.saturating_sub(uncharged),
             cpu_time: self.cpu_time()?,
         })
     }

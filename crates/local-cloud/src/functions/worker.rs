@@ -50,7 +50,12 @@ pub struct Blueprint<'a> {
 impl Worker {
     /// Takes a new reading, and judges it.
     pub fn is_over_memory(&mut self) -> bool {
-        self.usage = self.process.usage().unwrap_or(self.usage);
+        if let Some(usage) = self.process.usage() {
+            self.usage = Usage {
+                peak_memory_bytes: usage.peak_memory_bytes.max(self.usage.peak_memory_bytes),
+                ..usage
+            };
+        }
         self.usage.peak_memory_bytes > self.version.memory_bytes
     }
 
