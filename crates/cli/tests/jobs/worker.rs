@@ -1,6 +1,7 @@
 //! What workers do with splits that are larger than a run, and with blocks that are not whole
 //! records.
 
+use serde_json::Value;
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header};
 use skysort_core::formats::job::Job;
@@ -102,12 +103,33 @@ fn a_run_with_a_block_of_one_and_a_half_records_is_made_again() {
 
 #[test]
 fn the_smallest_workers_stay_within_their_memory() {
-    let world = World::cloud("--memory 32MiB --invocation-log invocations");
+    let world = World::cloud("--invocation-log invocations");
     let expected = world.input(300_000);
-    world.run("sort @in/ @out/").ok();
+    world.run("sort @in/ @out/ --memory 32MiB").ok();
     world.assert_result("out", &expected);
-    world.run("verify @out/ --input @in/").ok();
-    for invocation in world.invocations() {
-        assert_eq!(invocation["fate"], "ok", "{invocation}");
+    let peak = |invocation: Value| invocation["peak_memory_bytes"].as_u64();
+    let peak = world.invocations().into_iter().filter_map(peak).max();
+    assert!(peak.unwrap() <= 32 << 20, "{peak:?}");
+}
+
+#[test]
+fn spills_that_an_earlier_attempt_stored_are_not_uploaded_again() {
+    let mut world = World::cloud("");
+    let (line, input) = spill(&mut world, 2);
+    let spills = spills(&world);
+    let runs = world.names("/runs-");
+    for last_run in runs.iter().filter(|name| !spills.contains(name)) {
+        world.delete(last_run);
     }
+    let before = world.requests().len();
+    world.run(&line).ok();
+    world.assert_result("out", &FEW_KEYS.sorted(&input));
+
+    let requests = world.requests();
+    let is_uploaded = |name: &&String| {
+        (requests[before..].iter()).any(|it| it["op"] == "put" && it["key"] == **name)
+    };
+    let (again, last_runs): (Vec<_>, Vec<_>) =
+        (runs.iter().filter(is_uploaded)).partition(|name| spills.contains(name));
+    assert!(again.is_empty() && !last_runs.is_empty(), "{again:?}");
 }
