@@ -103,7 +103,7 @@ impl ErrorKind {
         Error {
             kind: self,
             message: message.to_string(),
-            resumable: matches!(self, Self::Outage | Self::Interrupted),
+            resumable: matches!(self, Self::Setup | Self::Outage | Self::Interrupted),
             remedies: Vec::new(),
         }
     }

@@ -35,6 +35,8 @@ fn json_tells_an_outage_from_bad_input_a_cost_limit_and_wrong_usage() {
     assert_failure(sort("@in @ragged"), 1, "output", false);
     assert_failure(sort("@in @out --passes 9"), 2, "usage", false);
     assert_failure(sort("@in @out --key-offset 99"), 2, "usage", false);
+    world.set_faults("--expired-credentials");
+    assert_failure(sort("@in @out"), 1, "setup", true);
     world.set_faults("--outage");
     assert_failure(sort("@in @out --patience 1s"), 1, "outage", true);
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use skysort_core::cost::Usage;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::names::{MANIFEST, PART, WORK};
-use skysort_engine::{ErrorKind, Result, Sorted};
+use skysort_engine::{Result, Sorted};
 
 use super::draw::{Action, Mishap, Script, Turn};
 use super::judge::Judge;
@@ -219,9 +219,9 @@ impl<'a> Play<'a> {
     }
 }
 
-/// Whether a command says that running it again will not help, even with good credentials.
+/// Whether a command says that running it again will not help.
 fn is_final<T>(result: &Result<T>) -> bool {
     result
         .as_ref()
-        .is_err_and(|error| !error.is_resumable() && error.kind() != ErrorKind::Setup)
+        .is_err_and(|error| !error.is_resumable())
 }
