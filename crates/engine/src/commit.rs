@@ -130,7 +130,10 @@ impl Parts {
         store.put(MANIFEST, &payload, &Condition::Absent).await?;
         let published_at = Some(Instant::now());
         let ((), tally) = tokio::try_join!(read_back(&store, &payload, &prefix), self.tally())?;
-        Ok(Tally { published_at, ..tally })
+        Ok(Tally {
+            published_at,
+            ..tally
+        })
     }
 
     /// Whether `manifest` gives the CRC of each of its files, and each has that and its size. This

@@ -195,7 +195,9 @@ impl<'a> Committer<'a> {
             Err(Stop::Abort(error)) => self.fail(error).await,
             Err(Stop::Ended) => {
                 let outcome = self.output.outcome(self.stored).await?;
-                outcome.map(Phase::after).ok_or_else(|| self.output.removed())
+                outcome
+                    .map(Phase::after)
+                    .ok_or_else(|| self.output.removed())
             }
             Err(stop) => Err(stop.into()),
         }
@@ -343,7 +345,10 @@ impl<'a> Committer<'a> {
         let run = Run {
             generation,
             stored,
-            damaged: lost.iter().map(|(cell, _)| (Series::Parts, *cell)).collect(),
+            damaged: lost
+                .iter()
+                .map(|(cell, _)| (Series::Parts, *cell))
+                .collect(),
             damaged_etags: (lost.into_iter())
                 .filter_map(|(cell, etag)| Some((cell, etag?)))
                 .collect(),

@@ -217,7 +217,9 @@ async fn until_stalled<T>(
             return Some((value, silence + took));
         }
         if arrivals.on_connection() != own_before {
-            policy.download_silence.observe(std::mem::take(&mut silence));
+            policy
+                .download_silence
+                .observe(std::mem::take(&mut silence));
             continue;
         }
         silence += stretch;

@@ -143,4 +143,3 @@ impl Backend for Scripted {
         self.answer().await.map(|_| Vec::new())
     }
 }
-

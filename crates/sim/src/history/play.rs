@@ -221,7 +221,5 @@ impl<'a> Play<'a> {
 
 /// Whether a command says that running it again will not help.
 fn is_final<T>(result: &Result<T>) -> bool {
-    result
-        .as_ref()
-        .is_err_and(|error| !error.is_resumable())
+    result.as_ref().is_err_and(|error| !error.is_resumable())
 }

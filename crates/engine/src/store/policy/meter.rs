@@ -163,7 +163,9 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
 
 impl Holdup<'_> {
     pub(super) fn report(&self, trouble: String) {
-        lock(&self.meter.counts).troubles.insert(self.request, trouble);
+        lock(&self.meter.counts)
+            .troubles
+            .insert(self.request, trouble);
     }
 }
 

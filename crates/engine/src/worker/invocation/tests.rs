@@ -50,7 +50,11 @@ fn invocation(allowance: Allowance, store: Fate) -> Invocation {
         reads_per_s: None,
         allowance: Some(allowance),
         work: Work::Generate {
-            generator: Generator { keys: Keys::Clickstream, seed: 0, records: CELLS.into() },
+            generator: Generator {
+                keys: Keys::Clickstream,
+                seed: 0,
+                records: CELLS.into(),
+            },
             files: CELLS,
         },
     };
