@@ -81,25 +81,9 @@ fn workers_kills_and_requests_are_those_in_the_logs() {
     let page = Page::of(&world);
     let log = invocations(&world, page.figure(" invocation"));
     assert_eq!(page.figure(" invocation"), log.len() as f64);
-    let killed: Vec<_> = log.iter().filter(|it| it["fate"] == "killed").collect();
-    // The driver need not notice a worker that dies once it has recorded its end, or that the last
-    // part did not wait for.
-    let requests = world.requests();
-    let is_part = |it: &&Value| it["key"].as_str().is_some_and(|key| key.contains("/part-"));
-    let stored = requests
-        .iter()
-        .filter(is_part)
-        .filter(|it| it["op"] == "put" && it["status"] == 200);
-    let complete_at = stored.map(|it| number(&it["at"])).fold(0.0, f64::max);
-    let at_work =
-        |it: &&&Value| it["faults"][0]["at_reply"] == false && number(&it["end"]) < complete_at;
-    let kills = killed.iter().filter(at_work).count()..=killed.len();
-    assert!(*kills.start() > 0);
-    assert!(
-        kills.contains(&(page.figure(" kill") as usize)),
-        "{} of {kills:?}",
-        page.figure(" kill")
-    );
+    let killed = log.iter().filter(|it| it["fate"] == "killed").count();
+    assert!(killed > 0);
+    assert_eq!(page.figure(" kill"), killed as f64);
     assert!(page.0.contains("Runtime.ExitError"), "the cause is given");
 
     let running_at = |moment: f64| {

@@ -77,7 +77,7 @@ fn the_workers_of_a_dead_driver_keep_their_slots() {
     until(|| world.names("/attempts/").len() >= 4);
     driver.signal(Signal::KILL);
     driver.wait();
-    world.run(&sort("--passes 2")).ok();
+    world.run(&sort("--passes 2")).fails(0, &["resuming"]);
     world.assert_result("out", &expected);
     assert!(most_at_once(&world) <= 4, "{}", most_at_once(&world));
 }

@@ -85,6 +85,19 @@ fn a_driver_that_starts_in_an_outage_waits_for_its_end() {
 }
 
 #[test]
+fn uploads_that_hang_are_made_again() {
+    let world = World::cloud("");
+    let expected = world.input(50_000);
+    world.set_faults("--hang-upload 100% --fault-keys /part-");
+    let driver = world.start(&sort(""));
+    let has_hung = |request: &Value| request["fault"] == "hang-upload";
+    until(|| world.requests().iter().any(has_hung));
+    world.set_faults("");
+    driver.wait().ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
 fn uploads_that_always_hang_stop_the_job_with_that_cause() {
     let world = World::cloud("");
     let expected = world.input(50_000);
@@ -201,7 +214,7 @@ fn a_policy_that_demands_kms_gets_it_but_an_unknown_key_is_refused() {
 #[test]
 fn buckets_can_be_addressed_by_host_name_over_tls() {
     let world = World::cloud("--tls");
-    world.run("gen @in --size 5MB").ok();
+    let expected = world.input(50_000);
     let profile = "[default]\ns3 =\n  max_bandwidth = 1GB/s\n  addressing_style = virtual\n";
     fs::write(world.path("config"), profile).unwrap();
     let run = |host: &str, options: &str| {
@@ -226,7 +239,7 @@ fn buckets_can_be_addressed_by_host_name_over_tls() {
     // in the host.
     run("localhost", "--local").fails(1, &["bucket.localhost"]);
     run("s3.localhost", "--local").ok();
-    world.run("verify @out --input @in").ok();
+    world.assert_result("out", &expected);
 }
 
 #[test]

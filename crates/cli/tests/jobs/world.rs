@@ -121,7 +121,8 @@ impl World {
         let config = aws::SdkConfig::builder()
             .behavior_version(BehaviorVersion::latest())
             .region(Region::new(env["AWS_REGION"].clone()))
-            .endpoint_url(&env["AWS_ENDPOINT_URL"])
+            // A cloud with `--tls` speaks plain HTTP too, which needs no certificate.
+            .endpoint_url(env["AWS_ENDPOINT_URL"].replace("https:", "http:"))
             .credentials_provider(aws_sdk_s3::config::SharedCredentialsProvider::new(keys));
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
