@@ -22,10 +22,11 @@ TEXTS = """
 """
 
 
-@pytest.fixture(scope="module")
-def page(tmp_path_factory):
+# In files of the default size the input is so many that a worker lists it.
+@pytest.fixture(scope="module", params=[[], ["--input-file-size", "2GB"]], ids=["2000-files", "1000-files"])
+def page(request, tmp_path_factory):
     page = tmp_path_factory.mktemp("report") / "report.html"
-    job = ["--size", "2TB", "--input-file-size", "2GB", "--workers", "2000", "--kill", "1%", "--slow", "1%"]
+    job = ["--size", "2TB", *request.param, "--workers", "2000", "--kill", "1%", "--slow", "1%"]
     env = {"AWS_EC2_METADATA_DISABLED": "true"}
     subprocess.run([os.environ["SKYSORT"], "simulate", *job, "--report", page], env=env, check=True)
     return page
