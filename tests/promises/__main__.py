@@ -21,10 +21,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--stand-in", type=Path, metavar="BINARY", help="take the stand-in cloud from another build")
-    parser.add_argument("--quick", action="store_true", help="one trial each of a few scenarios")
+    parser.add_argument("--quick", action="store_true", help="one trial of every scenario, and of some of their forms")
     parser.add_argument("--only", action="append", metavar="NAME", help="a scenario, or a pattern such as 'store-*'")
     parser.add_argument("--seed", type=int, default=0, help="the first trial's seed; further trials count up")
     parser.add_argument("--repeats", type=int, help="trials of each scenario, in place of its own number")
+    parser.add_argument("--scratch-buckets", type=int, metavar="N", help="in place of the number that a trial draws")
     parser.add_argument("--jobs", type=int, default=max(6, len(os.sched_getaffinity(0))), help="trials at once")
     parser.add_argument("--dir", type=Path, help="for scratch data, and the records of failed trials")
     parser.add_argument("--keep", action="store_true", help="keep the records of passed trials too")
@@ -37,6 +38,7 @@ def report(result: Result, options: argparse.Namespace) -> None:
     print(f"{word:4} {result.name} seed {result.seed} ({result.skipped or f'{result.seconds:.0f} s'})", flush=True)
     if result.findings:
         programs = f"--binary {options.binary}" + (f" --stand-in {options.stand_in}" if options.stand_in else "")
+        programs += "" if options.scratch_buckets is None else f" --scratch-buckets {options.scratch_buckets}"
         again = f"again: python3 -m tests.promises {programs} --only {result.name} --seed {result.seed} --repeats 1"
         print(
             *(f"       {line}" for line in (*result.findings, again, f"record: {result.folder}")), sep="\n", flush=True
@@ -79,7 +81,8 @@ def main() -> int:
     with ProcessPoolExecutor(options.jobs) as pool:
         programs = Programs(options.binary.resolve(), (options.stand_in or options.binary).resolve())
         for done in as_completed(
-            pool.submit(run_trial, programs, folder, name, seed, options.keep) for _, seed, name in trials
+            pool.submit(run_trial, programs, folder, name, seed, options.scratch_buckets, options.keep)
+            for _, seed, name in trials
         ):
             results.append(done.result())
             report(results[-1], options)

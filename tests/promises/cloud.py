@@ -6,9 +6,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from .history import foreign_folders
 from .processes import children, wait_until
-from .record import Json, read_logs
-from .stores import Bucket, client
+from .record import Json, Log
+from .stores import SCRATCH, Bucket, BucketWithScratch, client
 
 # Idle workers end after a second, so a cloud with no worker processes has no zombies left.
 DEFAULTS = {
@@ -31,12 +32,11 @@ class Programs:
 class Cloud:
     def __init__(self, programs: Programs, folder: Path, seed: int, options: str) -> None:
         self.folder = folder
-        self.request_log = folder / "requests.jsonl"
-        self.invocation_log = folder / "invocations.jsonl"
+        self._requests, self._invocations = Log(folder / "requests.jsonl"), Log(folder / "invocations.jsonl")
         given = options.split()
         arguments = [word for pair in DEFAULTS.items() if pair[0] not in given for word in pair] + given
         arguments += ["--dir", str(folder / "objects"), "--seed", str(seed)]
-        arguments += ["--request-log", str(self.request_log), "--invocation-log", str(self.invocation_log)]
+        arguments += ["--request-log", str(self._requests.path), "--invocation-log", str(self._invocations.path)]
         if programs.product != programs.stand_in:
             arguments += ["--other-version", "100%", "--other-worker", str(programs.product)]
         with (folder / "cloud.log").open("w") as log:
@@ -53,9 +53,18 @@ class Cloud:
         if not line:
             raise RuntimeError(f"the stand-in did not start: {(folder / 'cloud.log').read_text()}")
         self.env: Mapping[str, str] = json.loads(line)["env"]
-        self.bucket = Bucket(self.env, "checked")
+        self.bucket = Bucket.create(self.env, "checked")
+        self.scratch = [f"{SCRATCH}{number}" for number in range(int(given[given.index("--scratch-buckets") + 1]))]
         self.faults = ""
+        #: What commands have sent to workers. The invocation log has a task only once it has ended.
+        self.tasks: list[Json] = []
         self._own_processes = children(self.process.pid)
+
+    def store_of(self, root: str) -> Bucket:
+        """The store as the job under `root` sees it."""
+        output = f"{root}out/"
+        address = self.bucket.address(output)
+        return BucketWithScratch(self.bucket, output, self.scratch, lambda: foreign_folders(self.tasks, address))
 
     def set_faults(self, options: str) -> None:
         """Replaces the store's faults. An empty string heals it."""
@@ -67,10 +76,10 @@ class Cloud:
         functions.invoke(FunctionName="skysort", InvocationType="Event", Payload=json.dumps(payload))
 
     def requests(self) -> list[Json]:
-        return read_logs([self.request_log])
+        return self._requests.entries()
 
     def invocations(self) -> list[Json]:
-        return read_logs([self.invocation_log])
+        return self._invocations.entries()
 
     def workers(self) -> list[int]:
         return [pid for pid in children(self.process.pid) if pid not in self._own_processes]

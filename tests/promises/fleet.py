@@ -24,8 +24,9 @@ def run(options: argparse.Namespace) -> int:
     rng, folder = random.Random(options.seed), options.folder.resolve()
     folder.mkdir(parents=True)
     dataset = data.draw(rng, options.megabytes * 1_000_000, data.STANDARD, options.keys)
-    bucket = Bucket(env, f"checked-{options.seed}-{time.time_ns()}")
+    bucket = Bucket.create(env, f"checked-{options.seed}-{time.time_ns()}")
     job = Job(options.binary.resolve(), folder, bucket, "job/", dataset, options.sort_options, env)
+    job.record.scratch = bucket.scratch_buckets()
     job.patience_seconds = options.hang_seconds
     print(f"input stored in {bucket.address(job.input)}: {dataset.description}", flush=True)
     try:

@@ -6,6 +6,7 @@ scenario kills it, cancels its job or damages the store.
 
 import contextlib
 import http.client
+import json
 import threading
 import time
 from collections.abc import Callable
@@ -66,12 +67,15 @@ class Trap:
 class Gate(ThreadingHTTPServer):
     request_queue_size = 256
 
-    def __init__(self, endpoint: str, trap: Trap | None, rewrite: Rewrite | None) -> None:
-        """`rewrite` sees each exchange twice: with status 0 on its way out, and again with the reply."""
+    def __init__(self, endpoint: str, tasks: list[Json], trap: Trap | None, rewrite: Rewrite | None) -> None:
+        """The payload of each invocation is added to `tasks`.
+
+        `rewrite` sees each exchange twice: with status 0 on its way out, and again with the reply.
+        """
         super().__init__(("127.0.0.1", 0), _Forwarder)
         self.upstream = urlsplit(endpoint).netloc
         self.url = f"http://127.0.0.1:{self.server_port}"
-        self.trap, self.rewrite = trap, rewrite
+        self.tasks, self.trap, self.rewrite = tasks, trap, rewrite
         self.traffic: list[Json] = []
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
@@ -107,6 +111,8 @@ class _Forwarder(BaseHTTPRequestHandler):
             return
         entry: Json = {"began": time.time(), "op": exchange.op, "key": exchange.key, "sent": length, "status": 0}
         self.server.traffic.append(entry)
+        if exchange.op == "invoke":
+            self.server.tasks.append(json.loads(exchange.body))
         # The Host header is signed, so it passes unchanged.
         with contextlib.closing(http.client.HTTPConnection(self.server.upstream)) as upstream:
             upstream.request(self.command, self.path, exchange.body or None, exchange.headers)

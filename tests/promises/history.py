@@ -16,9 +16,8 @@ CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "profile": "/profiles/", "blank": "/blanks/"}
 SESSION = re.compile(r"/_job/\d+\.session-")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
-RECEIPTS = re.compile(r"/_work/[^/]+/receipts$")
-INPUT_LIST = re.compile(r"/_job/input-[0-9a-f]+\.list$")
-#: A worker that is silent for this long no longer counts against `--workers`.
+LEASE = re.compile(r"/_job/[^/]*(lease|leader)")
+#: A worker that is frozen for this long no longer counts against `--workers`.
 SILENCE_SECONDS = 60.0
 
 
@@ -38,6 +37,26 @@ class Change:
         return bool(200 <= self.request["status"] < 300)
 
 
+def foreign_folders(tasks: list[Json], output: str) -> tuple[str, ...]:
+    """The folders in the scratch buckets that belong to the jobs of any other OUTPUT."""
+    return tuple({f"_work/{task['job']}/" for task in tasks if task.get("output", output) != output})
+
+
+def own_requests(record: Record, requests: list[Json], tasks: list[Json]) -> list[Json]:
+    """The requests to a job's bucket, less those of its neighbours. Its scratch buckets count as part of its OUTPUT."""
+    foreign, neighbours = foreign_folders(tasks, record.address), tuple(record.neighbours)
+    own = []
+    for request in requests:
+        key = request.get("key") or ""
+        if request.get("bucket") == record.bucket and not key.startswith(neighbours):
+            own.append(request)
+        elif request.get("bucket") in record.scratch and not key.startswith(foreign):
+            own.append(request | {"key": record.output + key})
+            if "keys" in request:
+                own[-1]["keys"] = [record.output + key for key in request["keys"]]
+    return own
+
+
 class History:
     """`complete` is false if logs may be missing, and `skew_seconds` bounds how far the machines' clocks differ."""
 
@@ -45,10 +64,10 @@ class History:
         self, record: Record, requests: list[Json], invocations: list[Json], complete: bool, skew_seconds: float
     ) -> None:
         self.record, self.complete, self.skew_seconds = record, complete, skew_seconds
-        own = filter(self._is_products, map(self._under_output, requests))
+        tasks = [invocation.get("request", {}) for invocation in invocations]
+        own = filter(self._is_products, own_requests(record, requests, tasks))
         self.requests = sorted(own, key=lambda request: request["at"])
-        output = f"s3://{record.bucket}/{record.output}"
-        self.invocations = [it for it in invocations if it.get("request", {}).get("output") == output]
+        self.invocations = [it for it in invocations if it.get("request", {}).get("output") == record.address]
         self.changes = [
             Change(key, request)
             for request in self.requests
@@ -57,26 +76,16 @@ class History:
             if key
         ]
         self._attempt_writes = self.stored(ATTEMPT)
-        self._last_records = {it["key"] for sort in record.sorts for it in sort.traffic if "last_record" in it}
+        read = (entry["key"] for sort in record.sorts for entry in sort.traffic if "last_record" in entry)
+        self._last_records = {key.removeprefix(record.output) for key in read}
         self._by_worker: dict[str, list[Json]] = defaultdict(list)
         self._asked_for: dict[str, float] = {}
         for invocation in sorted(invocations, key=lambda invocation: invocation["start"]):
             self._asked_for.setdefault(invocation["request_id"], invocation["start"])
             self._by_worker[invocation["worker"]].append(invocation)
 
-    def _under_output(self, request: Json) -> Json:
-        """A request to a scratch bucket, as it would be without one."""
-        if request.get("bucket") not in self.record.scratch:
-            return request
-        moved = request | {"bucket": self.record.bucket, "key": self.record.output + (request["key"] or "")}
-        if "keys" in request:
-            moved["keys"] = [self.record.output + key for key in request["keys"]]
-        return moved
-
     def _is_products(self, request: Json) -> bool:
         key = request.get("key") or ""
-        if request.get("bucket") != self.record.bucket or key.startswith(tuple(self.record.neighbours)):
-            return False
         return request["worker"] is not None or not any(
             own["key"] == key and own["began"] - self.skew_seconds <= request["began"] <= own["at"] + self.skew_seconds
             for own in self.record.interventions
@@ -121,7 +130,10 @@ class History:
         return min(*ends, self._given_up(invocation))
 
     def _given_up(self, invocation: Json) -> float:
-        """When it had been silent for so long that it counts as gone."""
+        """When it had been frozen for so long that it counts as gone. One that runs counts, however silent it is."""
+        paused = any(fault["fault"] == "pause" for fault in invocation.get("faults", ()))
+        if not paused and invocation["pid"] not in self.record.frozen:
+            return math.inf
         records = (c.request["at"] for c in self._attempt_writes if self.invocation_of(c.request) is invocation)
         gaps = itertools.pairwise((invocation["start"], *records, invocation["end"]))
         return next((last + SILENCE_SECONDS for last, then in gaps if then - last > SILENCE_SECONDS), math.inf)
@@ -133,13 +145,19 @@ class History:
 
     def _own_end(self, invocation: Json) -> float:
         lease = invocation["request"].get("lease")
-        read_as_ended = lease and self.record.output + lease["name"] in self._last_records
+        read_as_ended = lease and lease["name"] in self._last_records
         if invocation["fate"] != "ok" and not read_as_ended:
             return float(invocation["end"])
         records = [c.request for c in self._attempt_writes if self.invocation_of(c.request) is invocation]
         # A write whose reply is late or lost is sent again.
         tries = (request["began"] for request in records if request["etag"] == records[-1]["etag"])
         return float(min(tries, default=invocation["end"]))
+
+    def redone(self, notice_seconds: float) -> list[str]:
+        """The cells that a worker uploaded though they had been stored for that long when it was asked for."""
+        stored = {change.key: change.request["at"] for change in reversed(self.stored(CELL))}
+        uploads = (change for change in self.changes if change.key in stored and not change.deletes)
+        return sorted({it.key for it in uploads if self.asked_for_after(it.request, stored[it.key] + notice_seconds)})
 
     def is_survey(self, request: Json) -> bool:
         """Whether it comes from a worker that lists the input in the driver's place."""

@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ from pathlib import Path
 from .cloud import Cloud
 from .data import Dataset
 from .gate import Gate, Rewrite, Trap
+from .history import History, own_requests
 from .processes import PATIENCE_SECONDS, signal_session, wait_until
 from .record import Command, Json, Record, Snapshot
 from .stores import Store
@@ -31,7 +33,7 @@ class Run:
         self.home = Path(tempfile.mkdtemp(prefix="home-", dir=job.folder))
         env = {"PATH": os.environ["PATH"], "HOME": str(self.home), "TMPDIR": str(self.home), **job.env}
         env["AWS_EC2_METADATA_DISABLED"] = "true"
-        self.gate = Gate(env["AWS_ENDPOINT_URL"], trap, rewrite) if job.gated else None
+        self.gate = Gate(env["AWS_ENDPOINT_URL"], job.cloud.tasks, trap, rewrite) if job.cloud and job.gated else None
         if self.gate:
             env["AWS_ENDPOINT_URL"] = self.gate.url
         self.signalled = False
@@ -47,9 +49,16 @@ class Run:
                 cwd=self.home,
                 start_new_session=True,
             )
+        self._end: float | None = None
+        self._waiter = threading.Thread(target=self._note_the_end, daemon=True)
+        self._waiter.start()
+
+    def _note_the_end(self) -> None:
+        self.process.wait()
+        self._end = time.time()
 
     def ended(self) -> bool:
-        return self.process.poll() is not None
+        return self._end is not None
 
     def trapped(self) -> bool:
         """Waits for the trap to spring. False if the command ends first."""
@@ -69,7 +78,7 @@ class Run:
 
     def kill(self, group: bool = False) -> Command:
         self.signal(signal.SIGKILL, group)
-        self.process.wait()
+        self._waiter.join()
         if self.trap:
             self.trap.drop()
         return self.wait()
@@ -84,7 +93,9 @@ class Run:
         hung = not wait_until(self.ended, self.job.patience_seconds, every=0.005)
         if hung:
             self.signal(signal.SIGKILL, group=True)
-        status, end = self.process.wait(), time.time()
+        self._waiter.join()
+        assert self._end
+        status = self.process.returncode
         if self.gate:
             self.gate.close()
         stdout, stderr = ((self.home / name).read_bytes() for name in ("stdout", "stderr"))
@@ -93,7 +104,7 @@ class Run:
             arguments=self.arguments,
             start=self.start,
             woken=self.woken,
-            end=end,
+            end=self._end,
             exit=status,
             stdout=hashlib.sha256(stdout).hexdigest() if self.arguments[0] == "cat" else stdout.decode(),
             stderr=stderr.decode(errors="replace"),
@@ -127,6 +138,7 @@ class Job:
         self.wrapper: Sequence[str] = ()
         self.patience_seconds = PATIENCE_SECONDS
         self.record = Record(store.bucket, root, data.claims, data.description)
+        self.record.scratch = cloud.scratch if cloud else []
         self.input, self.output = self.record.input, self.record.output
         self.sources = [self.input]
         self.runs: list[Run] = []
@@ -181,6 +193,15 @@ class Job:
             command.exit == 1 and said, f"{command.arguments[0]} should fail with {patterns}: {ending(command)}"
         )
 
+    def fails_as(self, command: Command, kind: str, resumable: bool) -> None:
+        """Expects that kind of error from a command with `--json`."""
+        error = json.loads(command.stdout or "{}").get("error", {})
+        said = (error.get("kind"), error.get("resumable"))
+        self.expect(
+            command.exit == 1 and said == (kind, resumable),
+            f"{command.arguments[0]} should give (kind, resumable) {kind, resumable}, not {said}: {ending(command)}",
+        )
+
     def cat_is_right(self, cat: Command) -> bool:
         """Parquet is written as JSON in a spelling of the product's own, so there only success is asked for."""
         return cat.exit == 0 and cat.stdout == self.expected.get("cat", cat.stdout)
@@ -188,6 +209,16 @@ class Job:
     def keys(self, pattern: str) -> list[str]:
         """The keys now under OUTPUT that match."""
         return sorted(key for key in self.store.versions(self.output) if re.search(pattern, key[len(self.output) :]))
+
+    def requests(self) -> list[Json]:
+        """Its requests so far, and the checker's, with keys as if there were no scratch buckets."""
+        assert self.cloud
+        return own_requests(self.record, self.cloud.requests(), self.cloud.tasks)
+
+    def history(self) -> History:
+        """What has happened so far. It is whole only when no worker is running."""
+        assert self.cloud
+        return History(self.record, self.cloud.requests(), self.cloud.invocations(), complete=True, skew_seconds=0)
 
     def snapshot(self, moment: str = "running") -> Snapshot:
         faults = self.cloud.faults if self.cloud else ""

@@ -2,12 +2,13 @@
 
 import itertools
 import json
+import math
 import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ATTEMPT, CELL, INPUT_LIST, OCCASIONAL, PART, RECEIPTS, SESSION, Change, History
+from .history import ATTEMPT, CELL, LEASE, OCCASIONAL, PART, SESSION, Change, History
 from .job import ending, leftovers
 from .meter import metered, reported
 from .record import Json, Record
@@ -132,6 +133,19 @@ def report_is_true(record: Record, history: History) -> Iterator[str]:
 
 
 @rule
+def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]:
+    """One pass writes the result, one before it the runs, and each between them a level of merged cells."""
+    for command in record.sorts if history.complete and history.requests else ():
+        report = json.loads(command.stdout.splitlines()[-1]) if command.exit == 0 else {}
+        files = (file for snapshot in record.snapshots for file in snapshot.files)
+        if "passes" in report and (part := next(files, None)):
+            folder = rf"/_work/{part.split('-')[-2]}/(runs|merged-\d+)-"
+            levels = {match[1] for change in history.stored(CELL) if (match := re.search(folder, change.key))}
+            if report["passes"] != len(levels) + 1:
+                yield f"--json gives {report['passes']} passes, but {len(levels) + 1} ran"
+
+
+@rule
 def committed_result_never_changes(record: Record, history: History) -> Iterator[str]:
     committed = list(itertools.dropwhile(lambda snapshot: snapshot.manifest is None, record.snapshots))
     if not committed:
@@ -174,24 +188,25 @@ def input_is_pinned(record: Record, history: History) -> Iterator[str]:
 
 @rule
 def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
-    """An object is created only where there is none, replaced only with If-Match, and always has the same bytes."""
+    """An object is created only where there is none, replaced only with If-Match, and always has the same bytes.
+
+    The lease is the one conditional record that is meant to change.
+    """
     writes: dict[str, list[Json]] = defaultdict(list)
     for change in history.stored(""):
-        if not any(rewritten.search(change.key) for rewritten in (SESSION, ATTEMPT, RECEIPTS)):
+        if not any(rewritten.search(change.key) for rewritten in (SESSION, ATTEMPT)):
             writes[change.key].append(change.request)
     deletes = [change for change in history.changes if change.deletes]
     misread = any(request.get("fault") == "flip-byte" for request in history.input_reads())
     for key, requests in writes.items():
-        # Two attempts that were sent different input cannot agree. The result must be right all the same.
-        # Splits with the same columns share a profile, which names the file of whichever stored it.
-        may_differ = (misread and "/_work/" in key) or "/profiles/" in key
-        if len({request["etag"] for request in requests}) > 1 and not may_differ:
-            yield f"{key} was written with different contents"
-        # The list is named by its contents, and each resume stores it again in case it was damaged.
-        if INPUT_LIST.search(key):
-            continue
         if any(request.get("if_none_match") != "*" and not request.get("if_match") for request in requests):
             yield f"{key} was written unconditionally"
+        if LEASE.search(key):
+            continue
+        # Two attempts that were sent different input cannot agree. The result must be right all the same.
+        may_differ = misread and "/_work/" in key
+        if len({request["etag"] for request in requests}) > 1 and not may_differ:
+            yield f"{key} was written with different contents"
         removed = any(change.key == key or not change.landed for change in deletes)
         if len(requests) > 1 and history.complete and not removed and not record.damaged:
             yield f"{key} was written over"
@@ -301,25 +316,33 @@ def bill_is_true(record: Record, history: History) -> Iterator[str]:
         if command.exit or "--json" not in command.arguments or "--dry-run" in command.arguments:
             continue
         name = f"command {number + 1}, {command.arguments[0]},"
-        true = metered(history, command.end)
+        true, most = metered(history, command.end), metered(history, command.end, with_stalled=True)
         for figure, value in reported(json.loads(command.stdout)).items():
-            if abs(value - true[figure]) > BILL_TOLERANCE * true[figure]:
+            if not (1 - BILL_TOLERANCE) * true[figure] <= value <= (1 + BILL_TOLERANCE) * most[figure]:
                 yield f"{name} reported {value:.4g} {figure}, {value / true[figure]:.0%} of the true {true[figure]:.4g}"
-        if (limit := command.option("--max-cost")) and true["dollars"] > (1 + BILL_TOLERANCE) * float(limit):
-            yield f"{name} succeeded at {true['dollars'] / float(limit):.0%} of its --max-cost"
+
+
+@rule
+def cost_limit_holds(record: Record, history: History) -> Iterator[str]:
+    """Whatever becomes of the drivers, a job spends no more than the highest limit that it has been given so far."""
+    sorts = sorted(record.sorts if record.tariff else (), key=lambda sort: sort.start)
+    limits = itertools.accumulate((float(sort.option("--max-cost") or math.inf) for sort in sorts), max)
+    for number, limit in enumerate(limits, 1):
+        spent = metered(history, sorts[number].start if number < len(sorts) else math.inf)["dollars"]
+        if spent > (1 + BILL_TOLERANCE) * limit:
+            yield f"after sort {number} the job had spent {spent / limit:.0%} of its --max-cost"
 
 
 @rule
 def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[str]:
-    """A driver counts the workers that its job's dead drivers left. Live ones each have a limit of their own."""
+    """The workers of all of a job's drivers, live or dead, count against the highest limit that any of them has."""
     lives = [(it["request"]["job"], it["start"], history.known_end(it)) for it in history.invocations_asked_for()]
     excesses = []
     for job, moment, _ in lives:
         drivers = [command for command in record.sorts if command.start < moment]
         limits = [int(command.option("--workers") or 0) for command in drivers]
         if all(limits) and any(moment < driver.end for driver in drivers):
-            together = any(one.start <= other.start < one.end for one, other in itertools.permutations(drivers, 2))
-            limit = sum(limits) if together else max(limits)
+            limit = max(limits)
             running = sum(
                 other == job and start <= moment and history.before(moment, end) for other, start, end in lives
             )

@@ -18,8 +18,11 @@ def reported(report: Json) -> dict[str, float]:
     return {"GB-seconds": report["gb_seconds"], "requests": requests, "dollars": report["dollars"]}
 
 
-def metered(history: History, until: float) -> dict[str, float]:
-    """The same figures, for all that the job's sorts and their workers had done by then."""
+def metered(history: History, until: float, with_stalled: bool = False) -> dict[str, float]:
+    """The same figures, for all that the job's sorts and their workers had done by then.
+
+    A client that gives up on a stalled request cannot know whether it is billed. Those count only `with_stalled`.
+    """
     record = history.record
     assert record.tariff
     invocations = [invocation for invocation in history.invocations if invocation["start"] < until]
@@ -28,6 +31,10 @@ def metered(history: History, until: float) -> dict[str, float]:
     sent = [entry for command in record.sorts for entry in command.traffic]
     sent += [request for request in history.requests if request["worker"]]
     served = [request for request in sent if request["began"] < until and _is_billed(request)]
+    if with_stalled:
+        served += (
+            it for it in history.requests if it.get("fault") == "stall" and not it["status"] and it["began"] < until
+        )
     reads = [request for request in served if request["op"] in ("get", "head", "get-attributes")]
     writes = [request for request in served if request["op"] in ("put", "list", "list-versions")]
 

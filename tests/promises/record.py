@@ -86,6 +86,8 @@ class Record:
     damaged: bool = False
     #: The job's scratch buckets. What they hold is judged as if it lay under OUTPUT.
     scratch: list[str] = field(default_factory=list)
+    #: The process ids of the workers that the checker froze.
+    frozen: list[int] = field(default_factory=list)
     #: Given if the bill is to be checked.
     tariff: Tariff | None = None
     #: Expectations of the scenario itself that did not hold.
@@ -98,6 +100,11 @@ class Record:
     @property
     def output(self) -> str:
         return f"{self.root}out/"
+
+    @property
+    def address(self) -> str:
+        """OUTPUT, as a worker's task names it."""
+        return f"s3://{self.bucket}/{self.output}"
 
     @property
     def sorts(self) -> list[Command]:
@@ -123,7 +130,24 @@ class Record:
         return Record(**fields)
 
 
+class Log:
+    """A file of JSON lines. It may be missing, or end in a torn line if it is being written or lost its power."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._entries: list[Json] = []
+        self._read_bytes = 0
+
+    def entries(self) -> list[Json]:
+        """All that it holds now. Only what is new since the last call is parsed."""
+        if self.path.exists():
+            with self.path.open("rb") as file:
+                file.seek(self._read_bytes)
+                lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
+            self._read_bytes += sum(map(len, lines))
+            self._entries += (json.loads(line.decode(errors="replace")) for line in lines if b"\0" not in line)
+        return list(self._entries)
+
+
 def read_logs(paths: Iterable[Path]) -> list[Json]:
-    """Reads JSON lines. A log may be missing, or end in a torn line if it is being written or lost its power."""
-    texts = (path.read_text(errors="replace") for path in paths if path.exists())
-    return [json.loads(line) for text in texts for line in text.split("\n")[:-1] if "\0" not in line]
+    return [entry for path in paths for entry in Log(path).entries()]

@@ -5,9 +5,10 @@ import re
 from collections.abc import Callable
 
 from .gate import Exchange, Matcher, Trap
-from .history import SESSION
+from .history import LEASE, SESSION
 from .job import Job, Run
 from .processes import wait_until
+from .stores import Bucket
 from .trial import Trial
 
 
@@ -26,7 +27,11 @@ def deleting(exchange: Exchange) -> bool:
 
 def changing(exchange: Exchange) -> bool:
     """Any step of the driver that moves the job on."""
-    return exchange.op in ("invoke", "put", "delete") and not SESSION.search(exchange.key)
+    return (
+        exchange.op in ("invoke", "put", "delete")
+        and not SESSION.search(exchange.key)
+        and not LEASE.search(exchange.key)
+    )
 
 
 def before_commit() -> Trap:
@@ -49,14 +54,16 @@ STEPS: dict[str, Callable[[], Trap]] = {
 }
 
 
-def reaches(job: Job, run: Run, pattern: str, count: int = 1) -> bool:
-    """Waits until that many matching objects have been stored. False if the command ends first."""
+def reaches(job: Job, run: Run, pattern: str, count: int = 1, since: float = 0) -> bool:
+    """Waits until that many matching objects are stored, or on a stand-in were `since` then. False if `run` ends."""
 
     def stored() -> int:
         if not job.cloud:
             return len(job.keys(pattern))
-        puts = (request for request in job.cloud.requests() if request["op"] == "put" and request["status"] == 200)
-        return len({put["key"] for put in puts if re.match(f"{job.output}.*{pattern}", put["key"])})
+        puts = (request for request in job.requests() if request["op"] == "put" and request["status"] == 200)
+        return len(
+            {put["key"] for put in puts if put["at"] > since and re.match(f"{job.output}.*{pattern}", put["key"])}
+        )
 
     wait_until(lambda: run.ended() or stored() >= count, every=0.03 if job.cloud else 0.001)
     return not run.ended()
@@ -73,11 +80,11 @@ def stop_at(trial: Trial, job: Job, pattern: str) -> None:
 def alter(trial: Trial, job: Job, key: str, contents: bytes | None, metadata_of: str | None = None) -> None:
     """Deletes an object, or replaces its bytes and keeps its metadata."""
     job.record.damaged = True
-    bucket = trial.cloud.bucket
+    bucket = job.store
+    assert isinstance(bucket, Bucket)
     with job.intervening(key):
         if contents is None:
             bucket.delete(key)
         else:
-            metadata = bucket.metadata(metadata_of or key)
-            bucket.client.put_object(Bucket=bucket.bucket, Key=key, Body=contents, Metadata=metadata)
+            bucket.put(key, contents, bucket.metadata(metadata_of or key))
     trial.struck["altered"] += 1

@@ -1,13 +1,17 @@
 """The checker's own access to a job's files, in a bucket or a local folder."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Protocol
 
 import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
+
+#: What the names of the stand-in's scratch buckets start with.
+SCRATCH = "skysort-scratch-"
 
 
 def client(service: str, env: Mapping[str, str]) -> Any:
@@ -41,27 +45,38 @@ class Store(Protocol):
 
 
 class Bucket:
-    def __init__(self, env: Mapping[str, str], bucket: str) -> None:
-        self.bucket = bucket
-        self.client = client("s3", env)
-        self.client.create_bucket(Bucket=bucket)
+    def __init__(self, s3: Any, bucket: str) -> None:
+        self.client, self.bucket = s3, bucket
+
+    @staticmethod
+    def create(env: Mapping[str, str], name: str) -> "Bucket":
+        s3 = client("s3", env)
+        s3.create_bucket(Bucket=name)
+        return Bucket(s3, name)
+
+    def scratch_buckets(self) -> list[str]:
+        """Those of the stand-in that holds this bucket."""
+        return [it["Name"] for it in self.client.list_buckets()["Buckets"] if it["Name"].startswith(SCRATCH)]
 
     def address(self, key: str) -> str:
         return f"s3://{self.bucket}/{key}"
 
-    def put(self, key: str, data: bytes) -> None:
-        self.client.put_object(Bucket=self.bucket, Key=key, Body=data)
+    def put(self, key: str, data: bytes, metadata: Mapping[str, str] | None = None) -> None:
+        self.client.put_object(**self._place(key), Body=data, Metadata=metadata or {})
 
     def get(self, key: str) -> bytes | None:
         try:
-            return bytes(self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read())
+            return bytes(self.client.get_object(**self._place(key))["Body"].read())
         except ClientError as error:
             if error.response["Error"]["Code"] == "NoSuchKey":
                 return None
             raise
 
     def delete(self, key: str) -> None:
-        self.client.delete_object(Bucket=self.bucket, Key=key)
+        self.client.delete_object(**self._place(key))
+
+    def metadata(self, key: str) -> dict[str, str]:
+        return dict(self.client.head_object(**self._place(key))["Metadata"])
 
     def versions(self, prefix: str) -> dict[str, str]:
         return self._list(self.bucket, prefix)
@@ -70,22 +85,33 @@ class Bucket:
         pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix=prefix)
         return {item["Key"]: item["ETag"] for page in pages for item in page.get("Contents", [])}
 
-    def metadata(self, key: str) -> dict[str, str]:
-        return dict(self.client.head_object(Bucket=self.bucket, Key=key)["Metadata"])
+    def _place(self, key: str) -> dict[str, str]:
+        return {"Bucket": self.bucket, "Key": key}
 
 
 class BucketWithScratch(Bucket):
-    """Lists what the scratch buckets hold as if it lay under `output`."""
+    """Shows what the scratch buckets hold as if it lay under `output`, but for the folders that `foreign` gives."""
 
-    def __init__(self, env: Mapping[str, str], bucket: str, output: str, scratch: list[str]) -> None:
-        super().__init__(env, bucket)
-        self.output, self.scratch = output, scratch
+    def __init__(self, bucket: Bucket, output: str, scratch: list[str], foreign: Callable[[], tuple[str, ...]]) -> None:
+        super().__init__(bucket.client, bucket.bucket)
+        self.output, self.scratch, self.foreign = output, scratch, foreign
+        self._homes: dict[str, str] = {}
 
     def versions(self, prefix: str) -> dict[str, str]:
-        found = super().versions(prefix)
-        for bucket in self.scratch:
-            found |= {self.output + key: tag for key, tag in self._list(bucket, "").items()}
+        with ThreadPoolExecutor(8) as pool:
+            listings = pool.map(lambda bucket: self._list(bucket, ""), self.scratch)
+            found, foreign = super().versions(prefix), self.foreign()
+        for bucket, listing in zip(self.scratch, listings, strict=True):
+            own = {self.output + key: tag for key, tag in listing.items() if not key.startswith(foreign)}
+            self._homes |= dict.fromkeys(own, bucket)
+            found |= own
         return {key: tag for key, tag in found.items() if key.startswith(prefix)}
+
+    def _place(self, key: str) -> dict[str, str]:
+        """Where a listing last showed it."""
+        if key in self._homes:
+            return {"Bucket": self._homes[key], "Key": key.removeprefix(self.output)}
+        return super()._place(key)
 
 
 class Folder:

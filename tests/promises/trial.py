@@ -19,7 +19,7 @@ from .job import Input, Job
 from .judge import verdict
 from .processes import signal_session
 from .record import Layout
-from .stores import BucketWithScratch, Folder
+from .stores import SCRATCH, Folder
 
 MB = 1_000_000
 #: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys.
@@ -27,6 +27,8 @@ FORMS = (*table.FORMS, "ties")
 TIES = (data.Ties(True, False), data.Ties(False, True), data.Ties(True, True))
 #: The key shapes that leave most records after `--unique`.
 VARIED_KEYS = ("uniform", "zipf", "hot", "sorted", "reversed")
+#: How many scratch buckets a trial's stand-in may have.
+SCRATCH_BUCKETS = (0, 0, 0, 3, 16, 16)
 Script = Callable[["Trial"], None]
 
 
@@ -44,8 +46,9 @@ class Scenario:
     name: str
     script: Script
     repeats: int
-    quick: bool
     needs: str | None
+    #: Whether a quick run tries it. That leaves out only further forms of a scenario.
+    quick: bool = True
     #: Added to its seeds, so that its forms play different variants.
     seed_offset: int = 0
 
@@ -53,12 +56,10 @@ class Scenario:
 SCENARIOS: dict[str, Scenario] = {}
 
 
-def scenario(
-    repeats: int = 3, quick: bool = False, needs: str | None = None, name: str | None = None
-) -> Callable[[Script], Script]:
+def scenario(repeats: int = 3, needs: str | None = None, name: str | None = None) -> Callable[[Script], Script]:
     def register(script: Script) -> Script:
         title = name or script.__name__.replace("_", "-")
-        SCENARIOS[title] = Scenario(title, script, repeats, quick, needs)
+        SCENARIOS[title] = Scenario(title, script, repeats, needs)
         return script
 
     return register
@@ -84,10 +85,12 @@ class Result:
 
 
 class Trial:
-    def __init__(self, programs: Programs, folder: Path, name: str, seed: int) -> None:
+    def __init__(self, programs: Programs, folder: Path, name: str, seed: int, scratch_buckets: int | None) -> None:
         self.programs, self.binary, self.folder, self.seed = programs, programs.product, folder, seed
         self.rng = random.Random(f"{name} {seed}")
         self.form = name.partition("@")[2]
+        drawn = random.Random(f"scratch {name} {seed}").choice(SCRATCH_BUCKETS)
+        self.scratch_buckets = drawn if scratch_buckets is None else scratch_buckets
         self.jobs: list[Job] = []
         self.struck: Counter[str] = Counter()
         self.cleanup = contextlib.ExitStack()
@@ -98,6 +101,8 @@ class Trial:
         return self._cloud or self.start_cloud("")
 
     def start_cloud(self, options: str) -> Cloud:
+        if "--scratch-buckets" not in options:
+            options += f" --scratch-buckets {self.scratch_buckets}"
         self._cloud = Cloud(self.programs, self.folder, self.seed, options)
         self.cleanup.callback(self._cloud.stop)
         return self._cloud
@@ -121,36 +126,31 @@ class Trial:
 
     def options(self, passes: str = "") -> str:
         passes = passes or self.rng.choice(("auto", "2", "2", "3", "3", "4"))
-        # The rows of a compressed file of 5 MB need not fit in a worker of 64 MiB.
-        megabytes = (2, 3, 5) if self.form in ("", "ties") else (1, 2, 3)
+        megabytes = (2, 3, 5) if self.form in ("", "ties") else (1, 2, 3, 5)
         return f"--workers {self.rng.randint(3, 8)} --passes {passes} --file-size {self.rng.choice(megabytes)}MB"
 
     def job(self, dataset: Input | None = None, options: str | None = None) -> Job:
         """A job in the stand-in. Whatever is not given is drawn from the seed."""
         cloud, root = self.cloud, f"job-{len(self.jobs)}/"
         dataset, options = dataset or self.dataset(), self.options() if options is None else options
-        self.jobs.append(Job(self.binary, self.folder, cloud.bucket, root, dataset, options, cloud.env, cloud))
-        return self.jobs[-1]
+        return self._add(Job(self.binary, self.folder, cloud.store_of(root), root, dataset, options, cloud.env, cloud))
 
     def staged_job(self, passes: str = "") -> Job:
         """A job that is sure to have intermediates and several result files."""
         dataset = self.dataset(self.rng.uniform(30, 45), data.STANDARD)
         return self.job(dataset, self.options(passes or self.rng.choice("23")))
 
-    def job_with_scratch(self, cloud_options: str) -> Job:
-        """A staged job, alone in a stand-in that has scratch buckets."""
-        scratch = [f"skysort-scratch-{number}" for number in range(self.rng.randint(1, 4))]
-        cloud = self.start_cloud(f"--scratch-buckets {len(scratch)} {cloud_options}")
-        job = self.staged_job()
-        job.store = BucketWithScratch(cloud.env, cloud.bucket.bucket, job.output, scratch)
-        job.record.scratch = scratch
-        return job
-
     def local_job(self, dataset: Input | None = None, passes: str = "", disk: Folder | None = None) -> Job:
         options, root = f"{self.options(passes)} --memory 64MiB", f"job-{len(self.jobs)}/"
         store = disk or Folder(self.folder / "objects")
-        self.jobs.append(Job(self.binary, self.folder, store, root, dataset or self.dataset(), options, {}))
-        return self.jobs[-1]
+        return self._add(Job(self.binary, self.folder, store, root, dataset or self.dataset(), options, {}))
+
+    def _add(self, job: Job) -> Job:
+        for other in self.jobs:
+            other.record.neighbours.append(job.record.root)
+            job.record.neighbours.append(other.record.root)
+        self.jobs.append(job)
+        return job
 
     def play(self, script: Script) -> None:
         try:
@@ -172,25 +172,25 @@ class Trial:
         self.struck.update(invocation["fate"] for invocation in invocations)
         stored = {request["key"] for request in requests if request["op"] == "put" and request["status"] == 200}
         self.struck.update(kind for kind, pattern in OCCASIONAL.items() for key in stored if re.search(pattern, key))
+        self.struck["scratch-write"] += sum(r["op"] == "put" and SCRATCH in (r.get("bucket") or "") for r in requests)
         findings = []
         for number, job in enumerate(self.jobs):
-            job.record.neighbours = [other.record.root for other in self.jobs if other is not job]
             job.record.save(self.folder / f"record-{number}.json")
             history = History(job.record, requests, invocations, complete=True, skew_seconds=0)
             if broken := verdict(job.record, history):
-                findings += [
-                    *broken,
-                    f"(job {number}: {job.record.description}; {' '.join(job.options + job.data.ties.flags)})",
-                ]
+                options, buckets = " ".join(job.options + job.data.ties.flags), len(job.record.scratch)
+                findings += [*broken, f"(job {number}: {job.record.description}; {options}; {buckets} scratch buckets)"]
         return findings
 
 
-def run_trial(programs: Programs, folder: Path, name: str, seed: int, keep: bool) -> Result:
+def run_trial(
+    programs: Programs, folder: Path, name: str, seed: int, scratch_buckets: int | None, keep: bool
+) -> Result:
     """Plays and judges one trial. Its folder stays, less the stored objects, if it failed or `keep` is set."""
     began, result = time.monotonic(), Result(name, seed, folder / f"{name}-{seed}")
     shutil.rmtree(result.folder, ignore_errors=True)
     result.folder.mkdir(parents=True)
-    trial = Trial(programs, result.folder, name, seed)
+    trial = Trial(programs, result.folder, name, seed, scratch_buckets)
     try:
         trial.play(SCENARIOS[name].script)
     except Unavailable as reason:

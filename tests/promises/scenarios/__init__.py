@@ -1,12 +1,30 @@
 """Importing this package registers every scenario."""
 
-from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, tables, usage, workers
+from . import (
+    bill,
+    commit,
+    cost,
+    damage,
+    driver,
+    handover,
+    load,
+    local,
+    patience,
+    races,
+    sanity,
+    store,
+    tables,
+    usage,
+    workers,
+)
 
 __all__ = [
     "bill",
     "commit",
+    "cost",
     "damage",
     "driver",
+    "handover",
     "load",
     "local",
     "patience",

@@ -1,11 +1,13 @@
 """The bill and the limits, while workers, drivers and replies are lost."""
 
 import json
+import math
 import signal
 import time
 
 from ..data import STANDARD
 from ..job import Job
+from ..meter import metered
 from ..record import Tariff
 from ..steps import reaches
 from ..trial import Trial, scenario
@@ -13,13 +15,25 @@ from ..trial import Trial, scenario
 
 def audited_job(trial: Trial, cloud: str = "", architecture: str = "x86_64", storage_class: str = "STANDARD") -> Job:
     """A job whose bill the judge checks. Its workers run for seconds, so that their start-up does not count."""
-    trial.start_cloud(f"--link 2MiB --arch {architecture} {cloud}")
+    trial.start_cloud(f"--arch {architecture} {cloud}" + ("" if "--link" in cloud else " --link 2MiB"))
     options = f"--workers 8 --passes {trial.rng.choice('23')} --file-size 1MB --worker-link 2MiB"
     job = trial.job(trial.dataset(60, STANDARD), options)
     job.record.tariff = Tariff(architecture, storage_class)
     if storage_class != "STANDARD":
         _move_input(trial, job, storage_class, list(job.data.files))
     return job
+
+
+def control_of(trial: Trial, job: Job) -> Job:
+    """The same job once more, to be run without the fault."""
+    control = trial.job(job.data, " ".join(job.options))
+    control.record.tariff = job.record.tariff
+    return control
+
+
+def dollars_spent(job: Job) -> float:
+    """By the stand-in's logs, once its workers have stopped."""
+    return metered(job.history(), math.inf)["dollars"]
 
 
 def _move_input(trial: Trial, job: Job, storage_class: str, names: list[str]) -> None:
@@ -31,7 +45,8 @@ def _move_input(trial: Trial, job: Job, storage_class: str, names: list[str]) ->
             )
 
 
-def _finish(job: Job) -> None:
+def finish_and_ask(job: Job) -> None:
+    """The judge checks the bill that `status` gives too."""
     job.finish()
     job.succeeds(job.run("status", "--json"))
 
@@ -47,16 +62,16 @@ FAULTS = (
 
 
 def _billed(name: str, fault: str | None, options: str) -> None:
-    @scenario(repeats=4, quick=name.endswith("replies"), needs=fault, name=f"bill-{name}")
+    @scenario(repeats=4, needs=fault, name=f"bill-{name}")
     def script(trial: Trial) -> None:
-        _finish(audited_job(trial, options))
+        finish_and_ask(audited_job(trial, options))
 
 
 for _fault in FAULTS:
     _billed(*_fault)
 
 
-@scenario(repeats=8, quick=True)
+@scenario(repeats=8)
 def bill_across_drivers(trial: Trial) -> None:
     """One driver is killed and one interrupted. The next starts at once, or when their workers have stopped."""
     job = audited_job(trial)
@@ -69,7 +84,7 @@ def bill_across_drivers(trial: Trial) -> None:
         if trial.seed % 2:
             trial.cloud.wait_for_workers()
             job.succeeds(job.run("status", "--json"))
-    _finish(job)
+    finish_and_ask(job)
 
 
 @scenario(repeats=6, needs="kill")
@@ -80,13 +95,13 @@ def bill_under_everything(trial: Trial) -> None:
         time.sleep(trial.rng.uniform(0.5, 4))
         run.signal(number)
         run.wait()
-    _finish(job)
+    finish_and_ask(job)
 
 
 @scenario(repeats=2)
 def bill_on_arm64(trial: Trial) -> None:
     """Large workers, so that their time is most of the bill."""
-    _finish(audited_job(trial, "--memory 2GiB", architecture="arm64"))
+    finish_and_ask(audited_job(trial, "--memory 2GiB", architecture="arm64"))
 
 
 @scenario(repeats=2)
@@ -96,10 +111,10 @@ def bill_of_cold_input(trial: Trial) -> None:
     retrieval = fee * job.expected["bytes"] / 2**30
     forecast = json.loads(job.run("sort", "--dry-run").stdout)["dollars"]
     job.expect(forecast > retrieval, f"the forecast, ${forecast}, should include ${retrieval} for retrieval")
-    _finish(job)
+    finish_and_ask(job)
 
 
-@scenario(repeats=2, quick=True)
+@scenario(repeats=2)
 def archived_input_is_refused(trial: Trial) -> None:
     job = trial.staged_job()
     name = max(job.data.files, key=lambda name: len(job.data.files[name]))
@@ -110,31 +125,15 @@ def archived_input_is_refused(trial: Trial) -> None:
     job.expect(not job.keys("") and not trial.cloud.invocations(), "nothing should be written or invoked")
 
 
-@scenario(repeats=4)
-def cost_limit_under_cut_replies(trial: Trial) -> None:
-    """Twice, every reply is cut for a second. The job may stop at its limit, but not succeed beyond it."""
-    job = audited_job(trial, "--memory 2GiB")
-    forecast = json.loads(job.run("sort", "--dry-run").stdout)["dollars"]
-    run = job.start("sort", f"--max-cost {1.3 * forecast:.9f}")
-    for pattern in ("runs-", "(merged-|part-)"):
-        reaches(job, run, pattern)
-        trial.cloud.set_faults("--cut-invoke 100%")
-        time.sleep(1)
-        trial.cloud.set_faults("")
-    if (command := run.wait()).exit:
-        job.fails(command, "cost")
-    _finish(job)
-
-
-@scenario(repeats=4, quick=True, needs="pause")
+@scenario(repeats=4, needs="pause")
 def paused_workers_count_against_the_limit(trial: Trial) -> None:
     trial.start_cloud("--pause 40% --pause-for 10s")
     trial.job(trial.dataset(60, STANDARD), "--workers 8 --passes 3 --file-size 1MB").finish()
 
 
-@scenario(repeats=4, quick=True)
+@scenario(repeats=4)
 def versioned_bucket_keeps_no_intermediates(trial: Trial) -> None:
-    trial.start_cloud("--kill 5%")
+    trial.start_cloud("--scratch-buckets 0 --kill 5%")
     bucket = trial.cloud.bucket
     bucket.client.put_bucket_versioning(Bucket=bucket.bucket, VersioningConfiguration={"Status": "Enabled"})
     job = trial.staged_job()

@@ -30,7 +30,7 @@ def _spoil_a_part(trial: Trial, job: Job, how: str) -> None:
     alter(trial, job, key, {"emptied": b"", "deleted": None, "flipped": _flipped(sound), "cut": sound[:-100]}[how])
 
 
-@scenario(repeats=4, quick=True, needs="altered")
+@scenario(repeats=4, needs="altered")
 def part_spoiled_during_the_last_pass(trial: Trial) -> None:
     job = trial.staged_job()
     run = job.start("sort", trap=STEPS["before-outcome"]())
@@ -39,7 +39,7 @@ def part_spoiled_during_the_last_pass(trial: Trial) -> None:
     job.finish(run)
 
 
-@scenario(repeats=9, quick=True, needs="altered")
+@scenario(repeats=9, needs="altered")
 def part_spoiled_while_the_driver_waits(trial: Trial) -> None:
     job = trial.staged_job()
     run = job.start("sort", trap=STEPS[("before-outcome", "after-outcome", "before-manifest")[trial.seed % 3]]())
@@ -48,7 +48,7 @@ def part_spoiled_while_the_driver_waits(trial: Trial) -> None:
     job.finish(run)
 
 
-@scenario(repeats=3, quick=True, needs="altered")
+@scenario(repeats=3, needs="altered")
 def outcome_lost_after_the_commit(trial: Trial) -> None:
     """The command may do as it likes, but the judge will look for the result."""
     job = trial.staged_job()
@@ -62,6 +62,7 @@ def outcome_lost_after_the_commit(trial: Trial) -> None:
 @scenario(repeats=2)
 def sort_again_before_the_clean_up_is_complete(trial: Trial) -> None:
     """One intermediate is still there, as after a zombie's late write or a driver's death while it tidied up."""
+    trial.start_cloud("--scratch-buckets 0")
     dataset = trial.dataset(30, STANDARD, "hot")
     for job in (trial.job(dataset), trial.local_job(dataset)):
         first = job.run("sort")
@@ -76,7 +77,7 @@ def sort_again_before_the_clean_up_is_complete(trial: Trial) -> None:
         job.settle()
 
 
-@scenario(repeats=4, quick=True, needs="altered")
+@scenario(repeats=4, needs="altered")
 def damaged_job_record_blocks_nothing(trial: Trial) -> None:
     job = trial.staged_job()
     stop_at(trial, job, "runs-")
@@ -114,18 +115,18 @@ def _misread_for_a_while(trial: Trial, in_parts: bool) -> None:
     job.finish(run)
 
 
-@scenario(repeats=4, quick=True, needs="flip-byte")
+@scenario(repeats=4, needs="flip-byte")
 def shared_input_misread(trial: Trial) -> None:
     _misread_for_a_while(trial, in_parts=False)
 
 
-@scenario(repeats=4, quick=True, needs="flip-byte")
+@scenario(repeats=4, needs="flip-byte")
 def multipart_input_misread(trial: Trial) -> None:
     """The file has a composite checksum, as boto3's uploads do."""
     _misread_for_a_while(trial, in_parts=True)
 
 
-@scenario(repeats=2, quick=True, needs="flip-part")
+@scenario(repeats=2, needs="flip-part")
 def cat_writes_only_what_it_has_checked(trial: Trial) -> None:
     """First each file is misread once. Then one is damaged for good, after the last snapshot."""
     job = trial.staged_job()

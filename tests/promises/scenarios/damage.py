@@ -14,7 +14,7 @@ from .store import MILD_MIX
 
 
 def _struck_at_random(fault: str) -> None:
-    @scenario(repeats=8, quick=True, needs=fault, name=f"intermediate-{fault}")
+    @scenario(repeats=8, needs=fault, name=f"intermediate-{fault}")
     def script(trial: Trial) -> None:
         job = trial.staged_job()
         job.record.damaged = True
@@ -26,7 +26,7 @@ _struck_at_random("lose-object")
 _struck_at_random("corrupt-object")
 
 
-@scenario(repeats=14, quick=True, needs="altered")
+@scenario(repeats=14, needs="altered")
 def intermediates_damaged_between_drivers(trial: Trial) -> None:
     job = trial.staged_job()
     stop_at(trial, job, trial.rng.choice(("runs-", "cuts-", "(merged-|part-)", "(digest-|part-)")))
@@ -65,7 +65,10 @@ def repairs_under_other_faults(trial: Trial) -> None:
     trial.start_cloud("--kill 5% --kill-after-put 4% --invoke-twice 20% --pause 8% --pause-for 3s")
     job = trial.staged_job(trial.rng.choice("234"))
     job.record.damaged = True
-    trial.cloud.set_faults(f"{MILD_MIX} --lose-object 6% --corrupt-object 6% --flip-byte 2% --fault-keys {job.output}")
+    all_but_input = "_work/" if job.record.scratch else job.output
+    trial.cloud.set_faults(
+        f"{MILD_MIX} --lose-object 6% --corrupt-object 6% --flip-byte 2% --fault-keys {all_but_input}"
+    )
     for _ in range(trial.rng.randint(0, 3)):
         run = job.start("sort")
         wait_until(run.ended, trial.rng.uniform(0.5, 4))
@@ -75,7 +78,7 @@ def repairs_under_other_faults(trial: Trial) -> None:
     job.finish(runs[-1])
 
 
-@scenario(repeats=12, quick=True, needs="flip-byte")
+@scenario(repeats=12, needs="flip-byte")
 def input_flipped_on_the_way(trial: Trial) -> None:
     """A flip in a file that several runs share shows only in the proof, so the job may fail. It may not be wrong."""
     trial.start_cloud("--kill 5% --invoke-twice 20%")
@@ -123,7 +126,7 @@ def intermediates_never_stay_sound(trial: Trial) -> None:
     right_or_refused(job)
 
 
-@scenario(repeats=6, quick=True, needs="altered")
+@scenario(repeats=6, needs="altered")
 def result_file_holds_another(trial: Trial) -> None:
     """One result file is a sound copy of another. Only the proof before the commit can tell."""
     job = trial.staged_job()
@@ -148,7 +151,7 @@ def run_holds_another(trial: Trial) -> None:
     right_or_refused(job)
 
 
-@scenario(repeats=6, quick=True, needs="misreport")
+@scenario(repeats=6, needs="misreport")
 def worker_misreports_a_result_file(trial: Trial) -> None:
     """One reply gives a result file a wrong count, checksum or last key, as a worker with a bug would."""
     job = trial.staged_job()
@@ -173,7 +176,7 @@ def worker_misreports_a_result_file(trial: Trial) -> None:
     job.expect(len(parts) <= len(set(parts)) + 1, "no file but the misreported one should be made again")
 
 
-@scenario(repeats=8, quick=True)
+@scenario(repeats=8)
 def input_replaced_mid_job(trial: Trial) -> None:
     """The new file has the same size. If all of the old one was read already, the old result is right too."""
     trial.start_cloud("--link 4MiB")

@@ -10,7 +10,7 @@ from ..trial import Trial, scenario
 
 
 def _killed_at(step: str) -> None:
-    @scenario(repeats=3, quick=step in ("first-reply", "after-outcome"), needs="trapped", name=f"driver-killed-{step}")
+    @scenario(repeats=3, needs="trapped", name=f"driver-killed-{step}")
     def script(trial: Trial) -> None:
         job = trial.staged_job("3")
         run = job.start("sort", trap=STEPS[step]())
@@ -26,7 +26,7 @@ for _step in STEPS:
     _killed_at(_step)
 
 
-@scenario(repeats=6, quick=True)
+@scenario(repeats=6)
 def driver_killed_at_every_step(trial: Trial) -> None:
     """Each driver dies after its first step, or one step later than the last if that one changed nothing."""
     job = trial.staged_job()
@@ -38,7 +38,7 @@ def driver_killed_at_every_step(trial: Trial) -> None:
             return
         run.kill()
         trial.struck["driver-killed"] += 1
-        stored = job.keys("^(?!.*(session|/attempts/))")
+        stored = job.keys("^(?!.*(session|lease|leader|/attempts/))")
         steps, known = steps + 1 if stored == known else 1, stored
     job.expect(False, "300 drivers should have finished the job between them")
 
@@ -56,10 +56,11 @@ def driver_killed_at_random(trial: Trial) -> None:
     job.finish()
 
 
-@scenario(repeats=8, quick=True, needs="scratch-write")
+@scenario(repeats=8, needs="scratch-write")
 def drivers_die_with_scratch_buckets(trial: Trial) -> None:
     """The job is then finished, cancelled or restarted, and must leave the scratch buckets empty."""
-    job = trial.job_with_scratch("--kill 5% --invoke-twice 10%")
+    trial.start_cloud(f"--scratch-buckets {trial.rng.randint(1, 4)} --kill 5% --invoke-twice 10%")
+    job = trial.staged_job()
     for pattern in ("runs-", "(merged-|part-)"):
         run = job.start("sort")
         wait_until(lambda: run.ended() or job.keys(pattern), every=0.1)  # noqa: B023 (called at once)
@@ -69,8 +70,6 @@ def drivers_die_with_scratch_buckets(trial: Trial) -> None:
         job.settle()
     else:
         job.finish(job.start("sort", "--restart" if trial.seed % 3 else ""))
-    writes = (request for request in trial.cloud.requests() if request["op"] == "put")
-    trial.struck["scratch-write"] += sum(write["bucket"] in job.record.scratch for write in writes)
 
 
 @scenario(repeats=4)

@@ -30,7 +30,7 @@ def _no_storm(trial: Trial, throttle: str) -> None:
     throttled.finish(run)
 
     def work(job: Job) -> dict[str, float]:
-        requests = [r for r in trial.cloud.requests() if r["worker"] and r["key"].startswith(job.record.root)]
+        requests = [request for request in job.requests() if request["worker"]]
         puts = (request for request in requests if request["op"] == "put" and request["status"] in (200, 412))
         uploads = [put for put in puts if CELL.search(put["key"]) or re.search(OCCASIONAL["spill"], put["key"])]
         cells = {upload["key"]: upload["bytes"] for upload in uploads if upload["status"] == 200}
@@ -48,9 +48,9 @@ def _no_storm(trial: Trial, throttle: str) -> None:
         )
 
 
-@scenario(repeats=4, quick=True, needs="status-503")
+@scenario(repeats=4, needs="status-503")
 def rate_cut_to_a_tenth(trial: Trial) -> None:
-    trial.start_cloud("--reads-per-second 400 --writes-per-second 200")
+    trial.start_cloud("--scratch-buckets 0 --reads-per-second 400 --writes-per-second 200")
     _no_storm(trial, "--rate-left 10%")
 
 
@@ -61,11 +61,11 @@ def half_of_all_requests_refused(trial: Trial) -> None:
 
 @scenario(repeats=4, needs="status-503")
 def rival_takes_most_reads(trial: Trial) -> None:
-    trial.start_cloud("--reads-per-second 400 --rival-reads 360 --rival-off 3s --rival-on 10s")
+    trial.start_cloud("--scratch-buckets 0 --reads-per-second 400 --rival-reads 360 --rival-off 3s --rival-on 10s")
     trial.job(trial.dataset(40), f"--workers 12 --passes {trial.rng.choice('23')} --file-size 1MB").finish()
 
 
-@scenario(repeats=4, quick=True)
+@scenario(repeats=4)
 def four_jobs_share_a_bucket_and_a_quota(trial: Trial) -> None:
     trial.start_cloud("--concurrency 8 --reads-per-second 300 --writes-per-second 150 --kill 3% --slow 3%")
     jobs = [trial.job(trial.dataset(20), f"{trial.options()} --workers 8") for _ in range(4)]

@@ -16,7 +16,7 @@ from ..trial import MB, Trial, Unavailable, scenario
 from .store import MILD_MIX
 
 
-@scenario(repeats=10, quick=True)
+@scenario(repeats=10)
 def local_plain(trial: Trial) -> None:
     job = trial.local_job(trial.dataset(trial.rng.uniform(1, 90)))
     job.finish()
@@ -30,7 +30,7 @@ def local_workers_on_a_bucket(trial: Trial) -> None:
     job.finish(job.start("sort", "--local --memory 64MiB"))
 
 
-@scenario(repeats=8, quick=True, needs="driver-killed")
+@scenario(repeats=8, needs="driver-killed")
 def local_driver_killed(trial: Trial) -> None:
     """It dies alone or with its workers, and must not leave them running for ever."""
     job = trial.local_job(trial.dataset(80, data.STANDARD), trial.rng.choice("23"))
@@ -115,7 +115,7 @@ def _small_disk(trial: Trial, megabytes: int) -> tuple[Folder, list[str]]:
     return Folder(path, Path(f"/proc/{holder.pid}/root{path}")), enter
 
 
-@scenario(repeats=6, quick=True, needs="disk-full")
+@scenario(repeats=6, needs="disk-full")
 def local_disk_fills(trial: Trial) -> None:
     """Something else takes the disk's free space, before the job or in the middle of it."""
     disk, enter = _small_disk(trial, 320)
@@ -162,7 +162,7 @@ def _traced(trial: Trial, *faults: list[str]) -> None:
     job.settle()
 
 
-@scenario(repeats=4, quick=True)
+@scenario(repeats=4)
 def local_power_cut_after_success(trial: Trial) -> None:
     """No power is cut: the job's system calls show what a cut could have undone, and when."""
     _traced(trial)

@@ -3,6 +3,7 @@
 import time
 
 from ..data import STANDARD
+from ..steps import before_commit, reaches
 from ..trial import Trial, scenario
 
 PATIENCE = "--patience 10s"
@@ -17,7 +18,7 @@ def _stuck(trial: Trial, faults: str, cause: str) -> None:
     job.finish()
 
 
-@scenario(repeats=4, quick=True, needs="request-timeout")
+@scenario(repeats=4, needs="request-timeout")
 def one_step_can_never_be_stored(trial: Trial) -> None:
     folder = ("/cuts-1-1/", "/merged-1-0/", "/runs-0/", "/part-")[trial.seed % 4]
     _stuck(trial, f"--request-timeout 100% --fault-keys {folder}", "RequestTimeout")
@@ -28,7 +29,7 @@ def one_step_always_gets_errors(trial: Trial) -> None:
     _stuck(trial, f"--internal-error 100% --fault-keys {('/merged-', '/runs-')[trial.seed % 2]}", "InternalError")
 
 
-@scenario(repeats=2, quick=True, needs="vanish")
+@scenario(repeats=2, needs="vanish")
 def every_worker_vanishes(trial: Trial) -> None:
     """A worker that vanishes late in its life has stored its cells, so the job may even finish."""
     trial.start_cloud("--vanish 100%")
@@ -39,7 +40,7 @@ def every_worker_vanishes(trial: Trial) -> None:
     job.snapshot()
 
 
-@scenario(repeats=3, quick=True)
+@scenario(repeats=3)
 def every_reply_is_swallowed(trial: Trial) -> None:
     trial.start_cloud("--swallow-reply 100%")
     job = trial.staged_job()
@@ -61,7 +62,7 @@ def every_reply_is_lost_with_many_files(trial: Trial) -> None:
     job.finish(job.start("sort", PATIENCE))
 
 
-@scenario(repeats=2, quick=True, needs="outage")
+@scenario(repeats=2, needs="outage")
 def driver_starts_in_an_outage(trial: Trial) -> None:
     job = trial.staged_job()
     trial.cloud.set_faults("--outage")
@@ -78,6 +79,32 @@ def every_command_ends_in_an_outage(trial: Trial) -> None:
     trial.cloud.set_faults("--outage")
     for verb in ("sort", "verify"):
         job.fails(job.run(verb, PATIENCE), "store|S3|connect|reach")
+
+
+@scenario(repeats=2, needs="stall")
+def every_command_ends_when_the_store_hangs(trial: Trial) -> None:
+    """The patience is longer than any one request may take, so the last try must be cut short."""
+    patience_seconds, grace_seconds = 70, 5
+    trial.start_cloud("--link 4MiB")
+    dataset, patience = trial.dataset(20, STANDARD), f"--patience {patience_seconds}s"
+    done, committing, running, new = (trial.job(dataset, trial.options("2")) for _ in range(4))
+    done.finish()
+    runs = [committing.start("sort", patience, trap=(trap := before_commit()))]
+    runs[0].trapped()
+    runs.append(running.start("sort", patience))
+    reaches(running, runs[1], "runs-")
+    trial.cloud.set_faults("--stall 100% --stall-time 10m")
+    hung_at = runs[0].woken = time.time()
+    trap.release()
+    runs += [done.start(verb, patience) for verb in ("sort", "status", "verify", "cat", "clean")]
+    runs += [running.start("cancel", patience), new.start("sort", patience)]
+    for run in runs:
+        command = run.wait()
+        run.job.fails(command, "store|S3")
+        waited = command.end - max(hung_at, command.start)
+        run.job.expect(
+            waited < patience_seconds + grace_seconds, f"{command.arguments[0]} {patience} took {waited:.0f} s"
+        )
 
 
 @scenario(repeats=4, needs="hang-upload")

@@ -11,7 +11,7 @@ from ..steps import STEPS, before_commit, changing, reaches
 from ..trial import Trial, scenario
 
 
-@scenario(repeats=10, quick=True)
+@scenario(repeats=10)
 def two_drivers(trial: Trial) -> None:
     job = trial.job()
     runs = [job.start("sort")]
@@ -40,7 +40,7 @@ def _ended_for_good(job: Job, sort: Command) -> None:
     job.finish(job.start("sort", "--restart"))
 
 
-@scenario(repeats=4, quick=True)
+@scenario(repeats=4)
 def cancel_and_clean_beat_the_commit(trial: Trial) -> None:
     """The driver's commit is already on its way when its result files are deleted."""
     job = trial.staged_job()
@@ -51,7 +51,7 @@ def cancel_and_clean_beat_the_commit(trial: Trial) -> None:
     _ended_for_good(job, run.wait())
 
 
-@scenario(repeats=6, quick=True)
+@scenario(repeats=6)
 def commit_beats_the_rival(trial: Trial) -> None:
     """The rival saw an open job, and its first write is on its way when the job commits."""
     job = trial.staged_job()
@@ -85,7 +85,7 @@ def cancel_mid_job(trial: Trial) -> None:
     _ended_for_good(job, run.wait())
 
 
-@scenario(repeats=6, quick=True)
+@scenario(repeats=6)
 def restart_overtakes(trial: Trial) -> None:
     """The old driver wakes after the new job has committed, or while that is running."""
     job = trial.staged_job()

@@ -43,6 +43,12 @@ def _bill_twice(evidence: Evidence) -> None:
     evidence.invocations += evidence.invocations
 
 
+def _overspend(evidence: Evidence) -> None:
+    evidence.record.tariff = Tariff("x86_64", "STANDARD")
+    for command in evidence.record.sorts:
+        command.arguments += ["--max-cost", "0.000001"]
+
+
 def _part_a_key(evidence: Evidence) -> None:
     evidence.record.commands[-1].arguments.append("--keep-together")
     for file in evidence.record.snapshots[-1].files.values():
@@ -57,6 +63,7 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     ),
     "keys_are_kept_together": _part_a_key,
     "report_is_true": lambda e: setattr(e.record.commands[-1], "stdout", "{}"),
+    "passes_are_those_that_ran": lambda e: setattr(e.record.commands[-1], "stdout", '{"passes": 9}'),
     "committed_result_never_changes": lambda e: e.replay(_part(e), op="delete", status=204),
     "only_output_is_touched": lambda e: e.replay(e.request("get", "/in/"), op="put", status=200),
     "input_is_pinned": lambda e: e.request("get", "/in/").pop("if_match"),
@@ -70,6 +77,7 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "failures_are_explicit": lambda e: setattr(e.record.commands[-1], "exit", 101),
     "commands_end_within_their_patience": _outstay_patience,
     "bill_is_true": _bill_twice,
+    "cost_limit_holds": _overspend,
     "workers_stay_within_the_limit": lambda e: e.invocations.extend(e.invocations[:1] * 8),
     "workers_stay_within_their_memory": lambda e: e.invocations[-1].update(fate="out-of-memory"),
     "nothing_is_left_behind": lambda e: e.record.snapshots[-1].objects.update({e.record.output + "_work/x": ""}),
@@ -77,8 +85,9 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
 }
 
 
-@scenario(repeats=1, quick=True)
+@scenario(repeats=1)
 def every_rule_can_fail(trial: Trial) -> None:
+    trial.start_cloud("--scratch-buckets 0")
     job = trial.staged_job()
     run = job.start("sort", trap=before_commit())
     run.trapped()
@@ -86,7 +95,7 @@ def every_rule_can_fail(trial: Trial) -> None:
     job.snapshot()
     job.finish()
     for rule in RULES:
-        forged = Evidence(copy.deepcopy(job.record), trial.cloud.requests(), trial.cloud.invocations())
+        forged = copy.deepcopy(Evidence(job.record, trial.cloud.requests(), trial.cloud.invocations()))
         FORGERIES[rule.__name__](forged)
         history = History(forged.record, forged.requests, forged.invocations, complete=True, skew_seconds=0)
         job.expect(list(rule(forged.record, history)), f"{rule.__name__} should object to its forgery")

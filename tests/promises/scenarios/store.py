@@ -31,7 +31,7 @@ MILD_MIX = (
 
 
 def _survives(name: str, fault: str, options: str) -> None:
-    @scenario(repeats=5, quick=name in ("flip-intermediate", "lost-reply"), needs=fault, name=f"store-{name}")
+    @scenario(repeats=5, needs=fault, name=f"store-{name}")
     def script(trial: Trial) -> None:
         job = trial.staged_job() if fault == "flip-byte" else trial.job()
         job.record.damaged = fault == "flip-byte"
@@ -48,7 +48,7 @@ for _fault in SURVIVABLE:
     _survives(*_fault)
 
 
-@scenario(repeats=4, quick=True, needs="flip-upload")
+@scenario(repeats=4, needs="flip-upload")
 def uploads_flipped_on_the_way(trial: Trial) -> None:
     """Workers run on this machine, so that their uploads pass through the gate too."""
     job = trial.staged_job()
@@ -77,7 +77,7 @@ def result_read_through_faults(trial: Trial) -> None:
     job.finish()
 
 
-@scenario(repeats=20, quick=True)
+@scenario(repeats=20)
 def everything_at_once(trial: Trial) -> None:
     trial.start_cloud(
         "--kill 5% --slow 5% --kill-mid-upload 2% --kill-after-put 2% --invoke-twice 10% --vanish 2% "
@@ -119,27 +119,35 @@ def outage_of_a_minute(trial: Trial) -> None:
     _interrupted(trial, "--outage", 60)
 
 
+@scenario(repeats=2, needs="outage")
+def outage_silences_live_workers(trial: Trial) -> None:
+    """They are silent for longer than a frozen worker is waited for, and still count against `--workers`."""
+    trial.start_cloud("--link 2MiB")
+    _interrupted(trial, "--outage", 75)
+
+
 @scenario(repeats=3, needs="outage")
 def outage_longer_than_a_worker_lives(trial: Trial) -> None:
     trial.start_cloud("--timeout 6s")
     _interrupted(trial, "--outage", 20)
 
 
-def _fails_then_resumes(trial: Trial, job: Job, faults: str, cause: str) -> None:
+def _fails_then_resumes(trial: Trial, job: Job, faults: str, kind: str, cause: str) -> None:
     run = job.start(
         "sort", "--patience 5s", trap=STEPS[trial.rng.choice(("first-reply", "before-outcome", "before-manifest"))]()
     )
     run.trapped()
     trial.cloud.set_faults(faults)
     job.fails(run.wait(), cause, "resume|same command")
+    job.fails_as(run.wait(), kind, resumable=True)
     trial.cloud.set_faults("")
     job.finish()
 
 
-@scenario(repeats=6, quick=True, needs="outage")
+@scenario(repeats=6, needs="outage")
 def long_outage_then_resume(trial: Trial) -> None:
     trial.start_cloud("--timeout 15s")
-    _fails_then_resumes(trial, trial.staged_job(), "--outage", "store|S3|connect|reach")
+    _fails_then_resumes(trial, trial.staged_job(), "--outage", "outage", "store|S3|connect|reach")
 
 
 @scenario(repeats=2, needs="outage")
@@ -155,7 +163,7 @@ def outage_before_the_job_is_stored(trial: Trial) -> None:
 
 @scenario(repeats=3, needs="expired-credentials")
 def credentials_expire_then_resume(trial: Trial) -> None:
-    _fails_then_resumes(trial, trial.staged_job(), "--expired-credentials", "expired")
+    _fails_then_resumes(trial, trial.staged_job(), "--expired-credentials", "setup", "expired")
 
 
 @scenario(repeats=2)

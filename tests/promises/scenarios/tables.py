@@ -11,7 +11,7 @@ from ..processes import wait_until
 from ..steps import STEPS, alter, before_commit, reaches, stop_at
 from ..table import Storage
 from ..trial import FORMS, MB, SCENARIOS, Trial, in_forms, scenario
-from . import bill, commit, damage, driver, load, local, patience, races, sanity, store, usage, workers  # noqa: F401
+from . import bill, commit, cost, damage, driver, handover, load, local, patience, races, sanity, store, usage, workers  # noqa: F401
 from .store import MILD_MIX
 
 #: The scenarios that make or forge fixed-width bytes themselves.
@@ -29,9 +29,11 @@ FIXED_WIDTH_ONLY = (
     "cat-writes-only-what-it-has-checked",
     "bill-of-cold-input",
     "many-files-and-cells",
+    "workers-have-the-least-memory",
 )
 QUICK = {
     "everything-at-once": FORMS,
+    "large-files-from-small-workers": table.FORMS,
     "every-rule-can-fail": ("parquet",),
     "input-flipped-on-the-way": ("csv-gzip", "parquet"),
     "shared-input-misread": ("csv",),
@@ -39,6 +41,7 @@ QUICK = {
     "part-spoiled-while-the-driver-waits": ("parquet",),
     "driver-killed-after-outcome": ("to-parquet",),
     "sort-again-before-the-clean-up-is-complete": ("ties",),
+    "zombies-wake-after-the-end": ("to-parquet",),
     "two-drivers": ("jsonl",),
     "local-driver-killed": ("csv",),
 }
@@ -56,7 +59,7 @@ def _spoil(trial: Trial, job: Job, keys: list[str]) -> None:
 
 
 def _damaged_for_a_while(folder: str, form: str, keys: str | None, ties: Ties) -> None:
-    @scenario(repeats=6, quick=True, needs="spoilt", name=f"{folder}-lost-or-corrupted")
+    @scenario(repeats=6, needs="spoilt", name=f"{folder}-lost-or-corrupted")
     def script(trial: Trial) -> None:
         """Each is damaged as it is stored, until one has been."""
         job = trial.job(trial.draw_table(form, keys, ties), trial.options(trial.rng.choice("23")))
@@ -101,6 +104,7 @@ def blanks_damaged_around_the_commit(trial: Trial) -> None:
 @scenario(repeats=4, needs="altered")
 def blank_stands_for_a_full_file(trial: Trial) -> None:
     """A file of the result is lost, and a copy of another cell's blank has that cell's name."""
+    trial.start_cloud("--scratch-buckets 0")
     job = trial.job(trial.draw_table(trial.rng.choice(table.FORMS), "few", Ties(unique=True)), trial.options("2"))
     run = job.start("sort", trap=before_commit())
     run.trapped()
@@ -113,7 +117,7 @@ def blank_stands_for_a_full_file(trial: Trial) -> None:
     damage.right_or_refused(job)
 
 
-@scenario(repeats=8, quick=True, needs="altered")
+@scenario(repeats=8, needs="altered")
 def spills_damaged_between_drivers(trial: Trial) -> None:
     """A split's last run vouches for those that it spilled, and those are damaged while it stays."""
     trial.start_cloud("--link 4MiB")
@@ -124,7 +128,7 @@ def spills_damaged_between_drivers(trial: Trial) -> None:
     job.finish()
 
 
-@scenario(repeats=2, quick=True)
+@scenario(repeats=2)
 def gzip_file_outlasts_a_worker(trial: Trial) -> None:
     """The link is far slower than the planner assumes, so this shows only once a worker has run out of time."""
     trial.start_cloud(f"--link 1MiB --timeout {(3, 6)[trial.seed % 2]}s")
@@ -133,6 +137,15 @@ def gzip_file_outlasts_a_worker(trial: Trial) -> None:
     command = job.run("sort", "--patience 20s")
     job.fails(command, re.escape(name), "time", "divide|split|smaller")
     job.expect(job.snapshot().manifest is None, "there should be no manifest")
+
+
+@scenario(repeats=7, needs="kill-after-put")
+def one_large_split_under_kills(trial: Trial) -> None:
+    """One row group, or one gzip file, spills so many runs that hardly any worker lives to store them all."""
+    trial.start_cloud("--kill-after-put 15% --link 30MiB")
+    storage = (Storage("parquet", "snappy", group_rows=1_000_000), Storage("csv", "gzip"))[trial.seed % 4 == 3]
+    dataset = table.draw(trial.rng, "parquet", 90 * MB, None, Ties())
+    trial.job(replace(dataset, storage=storage, cuts=[0, len(dataset.rows)]), "--workers 4").finish()
 
 
 def _malformed(trial: Trial, storage: Storage, files: int) -> tuple[Job, str, int]:
@@ -153,7 +166,7 @@ def _malformed(trial: Trial, storage: Storage, files: int) -> tuple[Job, str, in
     return job, name, before.count(b"\n") + 1
 
 
-@scenario(repeats=12, quick=True)
+@scenario(repeats=12)
 def malformed_row_under_faults(trial: Trial) -> None:
     """No fault may hide the row, or move it. Once it is put right, a restart succeeds."""
     trial.start_cloud("--kill 10% --invoke-twice 20%")

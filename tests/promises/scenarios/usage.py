@@ -1,6 +1,5 @@
 """Jobs without faults, and what the command line promises about them."""
 
-import json
 import re
 from dataclasses import replace
 
@@ -12,7 +11,7 @@ from ..trial import Trial, scenario
 from .load import invocations
 
 
-@scenario(repeats=18, quick=True)
+@scenario(repeats=18)
 def plain(trial: Trial) -> None:
     trial.start_cloud("--link 30MiB")
     job = trial.job(trial.dataset(trial.rng.uniform(1, 90), keys=data.KEY_SHAPES[trial.seed % len(data.KEY_SHAPES)]))
@@ -63,17 +62,11 @@ def result_sorted_again_by_another_key(trial: Trial) -> None:
 
 
 @scenario(repeats=2)
-def cost_limit_counts_across_resumes(trial: Trial) -> None:
-    """Lost intermediates make the job overrun its forecast."""
-    job = trial.staged_job("3")
-    job.record.damaged = True
-    forecast = json.loads(job.run("sort", "--dry-run").stdout.splitlines()[-1])["dollars"]
-    trial.cloud.set_faults("--lose-object 100% --damage-keys runs-")
-    job.fails(job.run("sort", f"--max-cost {1.05 * forecast:.9f}"), "cost")
-    trial.cloud.wait_for_workers()
-    trial.cloud.set_faults("")
-    job.fails(job.run("sort", f"--max-cost {1.05 * forecast:.9f}"), "cost")
-    job.finish()
+def large_files_from_small_workers(trial: Trial) -> None:
+    """The rows of a compressed file of 5 MB take a good part of a worker's 64 MiB."""
+    trial.job(
+        trial.dataset(45, data.STANDARD), f"--workers 6 --passes {trial.rng.choice('23')} --file-size 5MB"
+    ).finish()
 
 
 @scenario(repeats=3)
@@ -135,7 +128,7 @@ def hidden_files_are_named(trial: Trial) -> None:
         )
 
 
-@scenario(repeats=1, quick=True)
+@scenario(repeats=1)
 def bad_input_costs_nothing(trial: Trial) -> None:
     def refused(files: dict[str, bytes], pattern: str) -> Job:
         job = trial.job(trial.dataset(1, data.STANDARD))

@@ -9,6 +9,7 @@ from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
+from ..data import KEY_SHAPES, STANDARD
 from ..gate import Exchange, Trap
 from ..job import Job
 from ..processes import wait_until
@@ -32,7 +33,7 @@ SURVIVABLE = (
 
 
 def _survives(fault: str, options: str) -> None:
-    @scenario(repeats=6, quick=fault in ("kill", "invoke-twice"), needs=fault, name=f"worker-{fault}")
+    @scenario(repeats=6, needs=fault, name=f"worker-{fault}")
     def script(trial: Trial) -> None:
         trial.start_cloud(options)
         trial.job().finish()
@@ -42,12 +43,21 @@ for _fault in SURVIVABLE:
     _survives(*_fault)
 
 
+@scenario(repeats=9)
+def workers_have_the_least_memory(trial: Trial) -> None:
+    """The documented minimum is 32 MiB."""
+    trial.start_cloud("--memory 32MiB --link 30MiB")
+    dataset = trial.dataset(trial.rng.uniform(45, 90), STANDARD, KEY_SHAPES[trial.seed % len(KEY_SHAPES)])
+    trial.job(dataset, f"--workers {trial.rng.randint(3, 8)}").finish()
+
+
 def freeze_workers(trial: Trial, job: Job, pattern: str) -> list[int]:
     """Starts a sort, freezes every worker once a matching object is stored, and kills the driver."""
     run = job.start("sort")
     reaches(job, run, pattern)
     frozen = trial.cloud.workers()
     _signal(frozen, signal.SIGSTOP)
+    job.record.frozen += frozen
     run.kill()
     return frozen
 
@@ -58,7 +68,7 @@ def _signal(pids: list[int], number: signal.Signals) -> None:
             os.kill(pid, number)
 
 
-@scenario(repeats=12, quick=True, needs="late-write")
+@scenario(repeats=12, needs="late-write")
 def zombies_wake_after_the_end(trial: Trial) -> None:
     """Workers sleep through a commit, a cancel or a restart, and then carry on with their uploads."""
     trial.start_cloud("--link 4MiB")
@@ -121,7 +131,7 @@ def every_worker_dies(trial: Trial) -> None:
     job.fails(job.run("sort"), "ExitError|killed|signal")
 
 
-@scenario(repeats=2, quick=True)
+@scenario(repeats=2)
 def cell_always_fails(trial: Trial) -> None:
     """An input vanishes after it was listed, so its cell can never be computed."""
     job = trial.staged_job()
