@@ -86,3 +86,24 @@ def test_tls_through_a_proxy(skysort, stand_in):
     assert_result(s3, "job", "sorted/", expected)
     # The proxy is gone, so this passes only if it is skipped.
     skysort(env | {"NO_PROXY": cloud.hostname}, "verify", "s3://job/sorted/")
+
+
+@pytest.mark.parametrize("denials", [2, 8])
+def test_passing_denials_neither_stop_a_job_nor_change_its_encryption(skysort, stand_in, denials):
+    s3 = client("s3", stand_in)
+    s3.create_bucket(Bucket="plain")
+    expected = upload_records(s3, "plain", ["in/a"], 1000)
+    left = list(range(denials))
+
+    def deny_the_first_uploads(exchange):
+        if exchange.command == "PUT" and "/part-" in exchange.path and left:
+            left.pop()
+            return exchange.reply(403, b"<Error><Code>AccessDenied</Code></Error>")
+        return exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+
+    with serving(deny_the_first_uploads) as url:
+        skysort(stand_in | {"AWS_ENDPOINT_URL": url}, "sort", "s3://plain/in/", "s3://plain/out/", "--local")
+    assert not left
+    assert_result(s3, "plain", "out/", expected)
+    keys = [it["Key"] for it in s3.list_objects_v2(Bucket="plain")["Contents"]]
+    assert {s3.head_object(Bucket="plain", Key=key)["ServerSideEncryption"] for key in keys} == {"AES256"}

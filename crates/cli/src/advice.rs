@@ -4,6 +4,7 @@
 //! every piece of advice can be copied into a shell and works there.
 
 use clap::ArgMatches;
+use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_engine::{Error, ErrorKind, Remedy};
 
 const MIB: u64 = 1 << 20;
@@ -61,7 +62,12 @@ impl<'a> Adviser<'a> {
             Remedy::CostLimit(dollars) => {
                 format!("pass --max-cost {:.2}", (dollars * 100.0).ceil() / 100.0)
             }
-            Remedy::Deploy => format!("run {}", self.deploy()),
+            Remedy::Deploy => format!("run {}", self.deploy(&[])),
+            Remedy::ScratchBuckets => {
+                let count = SUGGESTED_SCRATCH_BUCKETS.to_string();
+                let deploy = self.deploy(&["--scratch-buckets", &count]);
+                format!("sort on Lambda after {deploy}, or choose an OUTPUT in another bucket")
+            }
             Remedy::Region(region) => format!("deploy and sort with --region {region}"),
             Remedy::MemoryAtLeast(bytes) => format!("raise --memory to {}MiB", bytes.div_ceil(MIB)),
             Remedy::MemoryAtMost(bytes) => format!("lower --memory to {}MiB", bytes / MIB),
@@ -106,8 +112,9 @@ impl<'a> Adviser<'a> {
         }
     }
 
-    /// The `deploy` that lets this command's function reach its input and output.
-    fn deploy(&self) -> String {
+    /// The `deploy` that lets this command's function reach its input and output, with more
+    /// `options`.
+    fn deploy(&self, options: &[&str]) -> String {
         let mut words = vec!["deploy"];
         let mut paths: Vec<_> = self.values("input").chain(self.values("output")).collect();
         let output = paths.pop();
@@ -117,6 +124,7 @@ impl<'a> Adviser<'a> {
             self.values("function")
                 .flat_map(|name| ["--function", name]),
         );
+        words.extend(options);
         self.command(&words)
     }
 

@@ -52,7 +52,9 @@ impl Job {
 
     pub async fn clean(self) -> anyhow::Result<()> {
         let (client, output) = self.open()?;
-        match client.job(&output).clean().await? {
+        let cleaned = client.job(&output).clean().await?;
+        match cleaned.deleted {
+            0 if cleaned.versions_stay => println!("Only old versions are left in {output}."),
             0 => println!("Nothing is left over in {output}."),
             deleted => println!(
                 "Deleted {} from {output}.",

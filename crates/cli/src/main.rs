@@ -10,6 +10,7 @@ mod figures;
 mod flags;
 mod generate;
 mod history;
+mod holding;
 mod human;
 mod interrupt;
 mod job;

@@ -14,6 +14,7 @@ use skysort_engine::{Location, State};
 use crate::advice::Adviser;
 use crate::figures::{self, Bill, Figures};
 use crate::history::{History, Incident};
+use crate::holding::Holding;
 use crate::human;
 use crate::job::Job;
 use crate::state::{self, NextStep};
@@ -53,6 +54,12 @@ impl Status {
         }
         Ok(())
     }
+}
+
+/// What the job keeps in the store, if it has not ended.
+fn holding(status: &skysort_engine::Status) -> Option<Holding> {
+    let holding = || Holding::new(status.held_bytes, &status.passes);
+    status.outcome.is_none().then(holding)
 }
 
 fn print_text(output: &Location, status: &skysort_engine::Status, history: &History) {
@@ -108,6 +115,9 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
             format!("{records} in {files}, with checksum {}", manifest.checksum),
         );
     }
+    if let Some(holding) = holding(status) {
+        row("Holds", holding.words(output.is_s3()));
+    }
     if !history.invocations.is_empty() {
         let invocations = human::count(history.invocations.len(), "invocation");
         let incidents = Incident::ALL.map(|it| human::count(history.count(it), it.noun()));
@@ -142,6 +152,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
         figures: Figures,
         /// For each pass, from 0 to 1.
         progress: Vec<f64>,
+        held_bytes: Option<u64>,
         incidents: BTreeMap<String, usize>,
         plan: &'a Plan,
     }
@@ -168,6 +179,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
             bill: Bill::new(&status.bill, output.is_s3()),
         },
         progress: status.passes.iter().map(figures::share_done).collect(),
+        held_bytes: holding(status).map(|it| it.bytes),
         incidents: incidents.into(),
         plan: &job.plan,
     });

@@ -222,7 +222,11 @@ impl Access {
         add(INPUTS, "Allow", &READ_ACTIONS, arns(&self.inputs));
         let read_and_write = [READ_ACTIONS, WRITE_ACTIONS].concat();
         add(OUTPUTS, "Allow", &read_and_write, arns(&self.outputs));
-        let inspect = ["s3:ListBucketVersions", "s3:GetEncryptionConfiguration"];
+        let inspect = [
+            "s3:ListBucketVersions",
+            "s3:GetEncryptionConfiguration",
+            "s3:GetBucketPolicy",
+        ];
         add(
             "InspectOutputs",
             "Allow",

@@ -72,6 +72,8 @@ pub enum Remedy {
     CostLimit(f64),
     /// Deploy this version of the worker, with access to the job's input and output.
     Deploy,
+    /// Use a function that has scratch buckets, or an output folder in a plain bucket.
+    ScratchBuckets,
     /// Work in this region.
     Region(String),
     /// Give each worker at least this many bytes of memory.

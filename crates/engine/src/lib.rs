@@ -15,8 +15,9 @@ pub mod store;
 pub mod worker;
 
 pub use driver::{
-    Check, Client, Content, Environment, Event, Fleet, GenerateRequest, Generated, JobHandle,
-    KeyBounds, Preview, Progress, Settings, SortRequest, Sorted, State, Status, Verified,
+    Check, Cleaned, Client, Content, Environment, Event, Fleet, GenerateRequest, Generated,
+    JobHandle, KeyBounds, Preview, Progress, Settings, SortRequest, Sorted, State, Status,
+    Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
 pub use store::Location;

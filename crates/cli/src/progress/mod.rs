@@ -8,9 +8,11 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use anstream::eprintln;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use skysort_core::formats::session::Limit;
+use skysort_core::scheduler::PassProgress;
 use skysort_engine::{Check, Error, Event, Location, Progress};
 
 use self::pace::Pace;
+use crate::holding::Holding;
 use crate::{figures, human};
 
 /// Plain lines come at least this far apart.
@@ -41,6 +43,8 @@ struct Screen {
     bars: Vec<ProgressBar>,
     next_line_s: f64,
     leftovers: Option<Error>,
+    /// As the last event had them.
+    passes: Vec<PassProgress>,
 }
 
 impl Display {
@@ -54,6 +58,7 @@ impl Display {
             bars: Vec::new(),
             next_line_s: LINE_GAP_S,
             leftovers: None,
+            passes: Vec::new(),
         })))
     }
 
@@ -67,6 +72,10 @@ impl Display {
                  either can be stopped",
             ),
             Event::Leftovers(error) => screen.leftovers = Some(error),
+            Event::Holds(counted) => note(&format!(
+                "until it is finished or cancelled, the job holds {}",
+                Holding::new(counted, &screen.passes).words(screen.on_s3)
+            )),
             Event::Planned {
                 table,
                 plan,
@@ -129,6 +138,7 @@ impl Screen {
             self.pace = Pace::default();
         }
         self.pace.note(progress);
+        self.passes.clone_from(&progress.passes);
         if !TERMINAL.is_hidden() {
             self.draw(progress);
         } else if progress.seconds >= self.next_line_s {

@@ -42,12 +42,26 @@ impl Output {
         // The workers' records go first, which stops the workers.
         let mut deleted = self.store.delete_all(&job.attempts_folder()).await?;
         deleted += self.store.delete_all(&job.work_folder()).await?;
-        match outcome {
-            Outcome::Committed { .. } => self.store.tidy(&parts).await?,
-            _ => deleted += self.store.delete_all(&parts).await?,
+        let mut emptied = vec![job.work_folder()];
+        if matches!(outcome, Outcome::Committed { .. }) {
+            self.store.tidy(&parts).await?;
+        } else {
+            deleted += self.store.delete_all(&parts).await?;
+            emptied.push(parts);
         }
+        deleted += self.store.delete_hidden(&emptied).await?;
         tracing::info!(%job, deleted, "cleaned up");
         Ok(deleted)
+    }
+
+    /// The bytes that the job's intermediates and parts take in the store.
+    pub async fn held_bytes(&self, job: JobId) -> Result<u64> {
+        let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
+        let sizes = tokio::try_join!(
+            self.store.stored_bytes(&work),
+            self.store.stored_bytes(&parts)
+        )?;
+        Ok(sizes.0 + sizes.1)
     }
 
     /// Whether nothing is left of the job's intermediates.

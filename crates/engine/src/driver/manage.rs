@@ -60,10 +60,22 @@ pub struct Status {
     pub manifest: Option<Manifest>,
     /// How much of each pass is done.
     pub passes: Vec<PassProgress>,
+    /// What its intermediates and parts take in the store, if it has not ended and they are few
+    /// enough to list.
+    pub held_bytes: Option<u64>,
     /// The runs of its drivers, oldest first.
     pub sessions: Vec<Session>,
     /// What they have cost together.
     pub bill: Bill,
+}
+
+/// What `clean` has done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cleaned {
+    /// How many objects it deleted.
+    pub deleted: u64,
+    /// Whether the bucket kept it from deleting their old versions.
+    pub versions_stay: bool,
 }
 
 impl Client {
@@ -102,8 +114,10 @@ impl JobHandle<'_> {
             let bill = accounts.iter().map(Account::bill).sum();
             let mut sessions: Vec<_> = accounts.into_iter().map(Account::into_session).collect();
             sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
+            let (passes, held_bytes) = progress(output, stored, &sessions).await?;
             Ok(Status {
-                passes: progress(output, stored, &sessions).await?,
+                passes,
+                held_bytes,
                 job: job.clone(),
                 state,
                 silence,
@@ -128,8 +142,8 @@ impl JobHandle<'_> {
         .await
     }
 
-    /// Deletes what the ended jobs in the folder have left, and returns how many objects that was.
-    pub async fn clean(&self) -> Result<u64> {
+    /// Deletes what the ended jobs in the folder have left.
+    pub async fn clean(&self) -> Result<Cleaned> {
         self.with_latest(async |output, latest| {
             let writer = self.client.new_session_id();
             let mut deleted = 0;
@@ -153,7 +167,10 @@ impl JobHandle<'_> {
                 };
                 deleted += output.of(&stored).finish(&stored, outcome, writer).await?;
             }
-            Ok(deleted)
+            Ok(Cleaned {
+                deleted,
+                versions_stay: output.store.leaves_versions(),
+            })
         })
         .await
     }
@@ -171,11 +188,12 @@ impl JobHandle<'_> {
     }
 }
 
+/// How far each pass has come, and what the job holds if its cells were listed.
 async fn progress(
     output: &Output,
     stored: &StoredJob,
     sessions: &[Session],
-) -> Result<Vec<PassProgress>> {
+) -> Result<(Vec<PassProgress>, Option<u64>)> {
     let job = stored.job()?;
     // Nothing is decided here, so the workers' limits do not matter.
     let mut stages = Stages::new(&output.store, stored.generation, job, 0);
@@ -183,11 +201,13 @@ async fn progress(
     let cells: u64 = outlook.iter().map(|pass| pass.cells).sum();
     let saved = sessions.iter().rev().find(|it| !it.progress.is_empty());
     let saved = saved.filter(|_| cells > MOST_LISTED_CELLS);
-    let cells = match stored.outcome.is_some() || saved.is_some() {
-        true => Vec::new(),
+    let (cells, held_bytes) = match stored.outcome.is_some() || saved.is_some() {
+        true => (Vec::new(), None),
         false => {
             stages.load().await?;
-            output.stored(job, stages.shape().steps()).await?
+            let cells = output.stored(job, stages.shape().steps());
+            let (cells, held_bytes) = tokio::try_join!(cells, output.held_bytes(job.id))?;
+            (cells, Some(held_bytes))
         }
     };
     let mut passes = scheduler::progress(stages.shape().steps().to_vec(), cells, &outlook);
@@ -201,5 +221,5 @@ async fn progress(
             pass.total_bytes = total_bytes;
         }
     }
-    Ok(passes)
+    Ok((passes, held_bytes))
 }

@@ -33,7 +33,7 @@ pub use cat::KeyBounds;
 use environment::Host;
 pub use environment::{Environment, Fleet};
 pub use generate::{Content, GenerateRequest, Generated};
-pub use manage::{JobHandle, State, Status};
+pub use manage::{Cleaned, JobHandle, State, Status};
 use output::Output;
 use skysort_core::cost::Bill;
 use skysort_core::formats::session::Limit;
@@ -130,6 +130,9 @@ pub enum Event {
     OtherDriver,
     /// The job has ended, but this kept its intermediates from being deleted.
     Leftovers(Error),
+    /// The sort has been stopped, and its job keeps so many bytes in the store. There is no number
+    /// if they could not be counted in a moment.
+    Holds(Option<u64>),
     /// Sent a few times a second while workers run.
     Progress(Progress),
 }

@@ -113,6 +113,7 @@ impl Output {
 
     /// Offers `job` as `generation`, and returns the job that has it.
     pub async fn claim(&self, generation: Generation, job: Job) -> Result<StoredJob> {
+        self.check_fit_for_intermediates(&job).await?;
         if self
             .create(&generation.job(), Some(job.id.to_string()), &job)
             .await?
@@ -120,6 +121,31 @@ impl Output {
             return Ok(StoredJob::new(generation, job));
         }
         self.generation(generation).await
+    }
+
+    /// Fails if this folder would copy or lock the intermediates of `job`. Either costs many times
+    /// what the job does, and deleting them undoes neither. Only an object shows that, so an empty
+    /// one is stored for a moment.
+    async fn check_fit_for_intermediates(&self, job: &Job) -> Result<()> {
+        if self.store.is_local() || job.scratch.count > 0 || job.plan.passes() == 1 {
+            return Ok(());
+        }
+        let name = format!("{RECORDS}.probe-{}", job.id);
+        let empty = Payload::from(Vec::new());
+        self.store.put(&name, &empty, &Condition::Absent).await?;
+        let head = self.store.head(&name).await?.unwrap_or_default();
+        // If it stays, it does no harm.
+        let _ = self.store.delete(&[name]).await;
+        let harm = if head.is_locked {
+            "is under Object Lock, so the job's intermediates would be billed for the whole retention"
+        } else if head.is_replicated {
+            "is replicated, so the job's intermediates would be copied, and billed in the other bucket"
+        } else {
+            return Ok(());
+        };
+        Err(ErrorKind::Output
+            .error(format!("OUTPUT {} {harm}", self.url()))
+            .with_remedy(Remedy::ScratchBuckets))
     }
 
     /// How the job has ended, if it has.

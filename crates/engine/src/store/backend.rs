@@ -67,12 +67,6 @@ pub trait Backend: Send + Sync {
         false
     }
 
-    /// Makes [`keeps_versions`](Self::keeps_versions) false for good, because they cannot be
-    /// deleted. Returns whether that is news.
-    fn leave_versions(&self) -> bool {
-        false
-    }
-
     /// One page of the versions under `prefix` that come `after` a place, and the place where the
     /// page ends unless it is the last.
     async fn versions(
@@ -126,6 +120,8 @@ pub enum Fault {
     Unanswered(String),
     /// Worth a few more tries, but likely to need a person.
     Doubtful(String),
+    /// A write was denied. A permission that has just been given takes some seconds to spread.
+    Denied(String),
     /// No further try can succeed.
     Refused(String),
     /// The try was not made, because the client may spend no more.

@@ -1,8 +1,8 @@
 //! Deleting objects.
 //!
 //! In a versioned bucket a plain delete only hides an object, and its bytes are still billed. So
-//! intermediates are deleted version by version. A result never is: its old versions are the user's
-//! safeguard.
+//! objects are deleted version by version, which cannot be undone. Callers name only what their own
+//! job has made, and never a committed result.
 
 use std::collections::BTreeSet;
 use std::ptr;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::names::WORK;
+use skysort_units as units;
 
 use super::policy::{Backoff, Op};
 use super::stripes::Stripe;
@@ -37,18 +38,58 @@ impl Store {
         let objects = self.objects(prefix).await?;
         let names: Vec<_> = objects.into_iter().map(|object| object.path).collect();
         self.delete(&names).await?;
-        // What is left was overwritten or hidden, and is in no plain listing.
-        for stripe in self.stripes.under(prefix) {
-            if has_own_versions(stripe, prefix) {
-                let everything = Selection {
-                    prefix,
-                    names: None,
-                };
-                self.delete_versions(stripe, everything).await?;
-            }
-        }
         self.tidy(prefix).await?;
         Ok(names.len() as u64)
+    }
+
+    /// Deletes the versions that remain under `prefixes` once their objects are gone, and returns
+    /// of how many objects. The user is told of any that must stay.
+    pub async fn delete_hidden(&self, prefixes: &[String]) -> Result<u64> {
+        let home = &self.stripes.home;
+        let mut versions = Vec::new();
+        for prefix in prefixes {
+            versions.extend(self.versions_under(prefix).await?.into_iter().flatten());
+        }
+        let names: BTreeSet<_> = versions.iter().map(|version| &version.name).collect();
+        let deleted = unless_refused(home, self.delete_listed(home, &versions).await)?;
+        if let Some(cause) = home.versions_stay.get() {
+            let size = match deleted {
+                Some(()) => "any".to_owned(),
+                None => format!("{} of", units::bytes(total_bytes(&versions))),
+            };
+            let places: Vec<_> = prefixes.iter().map(|it| self.url(it)).collect();
+            self.policy().notify(format!(
+                "the bucket keeps {size} old versions under {}, and bills for them: {cause}",
+                places.join(" and ")
+            ));
+        }
+        Ok(deleted.map_or(0, |()| names.len() as u64))
+    }
+
+    /// Whether the bucket has refused to list or to delete old versions.
+    pub fn leaves_versions(&self) -> bool {
+        self.stripes.home.versions_stay.get().is_some()
+    }
+
+    /// The size of all that is stored under `prefix`, with any old versions that can be seen.
+    pub async fn stored_bytes(&self, prefix: &str) -> Result<u64> {
+        Ok(match self.versions_under(prefix).await? {
+            Some(versions) => total_bytes(&versions),
+            None => self.objects(prefix).await?.iter().map(|it| it.bytes).sum(),
+        })
+    }
+
+    /// Every version under `prefix`, if that is in the folder's own bucket, which keeps and shows them.
+    async fn versions_under(&self, prefix: &str) -> Result<Option<Vec<Version>>> {
+        let stripe = self.stripes.of(prefix);
+        if !ptr::eq(stripe, &self.stripes.home) || !stripe.backend.keeps_versions() {
+            return Ok(None);
+        }
+        let everything = Selection {
+            prefix,
+            names: None,
+        };
+        unless_refused(stripe, self.list_versions(stripe, &everything).await)
     }
 
     /// Deletes all but the newest version of each record whose name starts with `prefix`, if the
@@ -71,8 +112,10 @@ impl Store {
 
     async fn delete_from(&self, stripe: &Stripe, mut names: Vec<String>) -> Result<()> {
         names.sort_unstable();
+        // A worker may be allowed to delete the versions of intermediates, but not those of parts.
         let batches: Vec<_> = names
-            .chunks(PAGE_KEYS)
+            .chunk_by(|a, b| a.starts_with(WORK) == b.starts_with(WORK))
+            .flat_map(|kind| kind.chunks(PAGE_KEYS))
             .map(|batch| self.delete_batch(stripe, batch))
             .collect();
         let batches = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE);
@@ -82,12 +125,12 @@ impl Store {
     /// Deletes up to 1,000 `names`, which are in order.
     async fn delete_batch(&self, stripe: &Stripe, names: &[String]) -> Result<()> {
         let prefix = common_prefix(&names[0], &names[names.len() - 1]);
-        if has_own_versions(stripe, prefix) {
+        if stripe.backend.keeps_versions() && stripe.versions_stay.get().is_none() {
             let names = Some(names.iter().map(String::as_str).collect());
-            if self
-                .delete_versions(stripe, Selection { prefix, names })
-                .await?
-            {
+            let deleted = self
+                .delete_versions(stripe, &Selection { prefix, names })
+                .await;
+            if unless_refused(stripe, deleted)?.is_some() {
                 return Ok(());
             }
         }
@@ -107,24 +150,8 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes every version of the objects in `selection`. Returns false if the bucket does not
-    /// allow that.
-    async fn delete_versions(&self, stripe: &Stripe, selection: Selection<'_>) -> Result<bool> {
-        match self.try_delete_versions(stripe, &selection).await {
-            Err(StoreError::Refused(_, cause)) => {
-                if stripe.backend.leave_versions() {
-                    self.policy().notify(format!(
-                        "the bucket keeps versions, and those under {} stay and are billed: {cause}",
-                        stripe.url(WORK)
-                    ));
-                }
-                Ok(false)
-            }
-            result => result.map(|()| true),
-        }
-    }
-
-    async fn try_delete_versions(&self, stripe: &Stripe, selection: &Selection<'_>) -> Result<()> {
+    /// Deletes every version of the objects in `selection`.
+    async fn delete_versions(&self, stripe: &Stripe, selection: &Selection<'_>) -> Result<()> {
         // A listing cannot go on after a version that has been deleted, so all are listed first.
         let versions = self.list_versions(stripe, selection).await?;
         self.delete_listed(stripe, &versions).await
@@ -182,7 +209,10 @@ impl Selection<'_> {
     fn start(&self) -> Option<Version> {
         let mut name = (*self.names.as_ref()?.first()?).to_owned();
         name.pop();
-        Some(Version { name, id: None })
+        Some(Version {
+            name,
+            ..Version::default()
+        })
     }
 
     fn ends_before(&self, name: &str) -> bool {
@@ -191,10 +221,19 @@ impl Selection<'_> {
     }
 }
 
-/// Whether the bucket keeps old versions of the names that start with `prefix`, and they are a
-/// job's own.
-fn has_own_versions(stripe: &Stripe, prefix: &str) -> bool {
-    prefix.starts_with(WORK) && stripe.backend.keeps_versions()
+/// The answer to a request about versions, or nothing if the bucket does not allow it.
+fn unless_refused<T>(stripe: &Stripe, answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(StoreError::Refused(_, cause)) => {
+            stripe.versions_stay.get_or_init(|| cause);
+            Ok(None)
+        }
+        answer => answer.map(Some),
+    }
+}
+
+fn total_bytes(versions: &[Version]) -> u64 {
+    versions.iter().map(|version| version.bytes).sum()
 }
 
 /// A bulk delete fails key by key. `left` is the first that it failed on.

@@ -39,12 +39,14 @@ impl From<Object> for InputFile {
 }
 
 /// One version of an object in a versioned bucket, or a marker that hides it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Version {
     /// The object's name, relative to the folder.
     pub name: String,
     /// As a place in a listing, none stands for the last of the name's versions.
     pub id: Option<String>,
+    /// Its size, if it comes from a listing.
+    pub bytes: u64,
 }
 
 /// What is known of an object without reading it.
@@ -63,6 +65,11 @@ pub struct Head {
     pub composite: Option<Composite>,
     /// Or else whether it has a checksum that is no CRC, such as a SHA-256.
     pub other_checksum: bool,
+    /// Whether the store copies it to another bucket.
+    pub is_replicated: bool,
+    /// Whether Object Lock keeps it from being deleted. S3 tells only those who have the permission
+    /// `s3:GetObjectRetention`.
+    pub is_locked: bool,
     /// The label that it was stored with.
     pub label: Option<String>,
 }

@@ -4,7 +4,7 @@
 //! by a hash of the name. They have the same names there, `_work/JOB/...`, from the bucket's root.
 
 use std::slice;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 
@@ -14,6 +14,8 @@ use super::{Backend, Fault, Location, Stores};
 #[derive(Clone)]
 pub(super) struct Stripe {
     pub backend: Arc<dyn Backend>,
+    /// Why old versions cannot be deleted, once the bucket has refused that.
+    pub versions_stay: Arc<OnceLock<String>>,
     folder: String,
     is_scratch: bool,
 }
@@ -23,6 +25,7 @@ impl Stripe {
         let folder = folder.as_folder();
         Self {
             backend: (stores.backends)(&folder),
+            versions_stay: Arc::default(),
             folder: folder.to_string(),
             is_scratch: false,
         }

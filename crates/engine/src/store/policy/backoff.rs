@@ -21,6 +21,8 @@ const SHORTEST_TRY: Duration = Duration::from_secs(1);
 /// However short the patience.
 const FEWEST_TRIES: u32 = 2;
 const DOUBTFUL_TRIES: u32 = 5;
+/// A denial that lasts longer needs a person, and workers are billed while they wait.
+const LONGEST_DENIAL: Duration = Duration::from_secs(60);
 
 /// The failures of one request so far.
 pub(in crate::store) struct Backoff<'a> {
@@ -73,6 +75,7 @@ impl<'a> Backoff<'a> {
         took: Duration,
         url: impl Fn() -> String,
     ) -> Result<()> {
+        let is_denied = matches!(fault, Fault::Denied(_));
         let cause = self.cause_if_passing(fault, &url)?;
         let pause = (FIRST_PAUSE * (1 << self.failures.min(8))).min(LONGEST_PAUSE);
         let pause = pause.mul_f64(self.policy.random(0.25..1.0));
@@ -80,8 +83,14 @@ impl<'a> Backoff<'a> {
         self.waited += took + pause;
         tracing::trace!(url = url(), %cause, self.failures, "a try failed");
 
-        let patience = self.policy.patience;
+        let patience = match is_denied {
+            true => self.policy.patience.min(LONGEST_DENIAL),
+            false => self.policy.patience,
+        };
         if self.failures >= FEWEST_TRIES && self.waited >= patience {
+            if is_denied {
+                return Err(StoreError::Refused(url(), cause.into_owned()));
+            }
             return Err(StoreError::Unavailable(format!(
                 "the store was unavailable for {} s, at {}: {cause}",
                 self.waited.as_secs(),
@@ -133,9 +142,10 @@ impl<'a> Backoff<'a> {
             Fault::Doubtful(cause) if self.doubts >= DOUBTFUL_TRIES => {
                 Err(StoreError::Refused(url(), cause))
             }
-            Fault::Doubtful(cause) | Fault::Transient(cause) | Fault::Unanswered(cause) => {
-                Ok(cause.into())
-            }
+            Fault::Denied(cause)
+            | Fault::Doubtful(cause)
+            | Fault::Transient(cause)
+            | Fault::Unanswered(cause) => Ok(cause.into()),
             Fault::Throttled => Ok("the store is throttling requests, or is down (503)".into()),
         }
     }

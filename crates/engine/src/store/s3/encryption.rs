@@ -1,12 +1,16 @@
 //! Buckets whose policy denies a write that names no encryption.
 //!
-//! A write names none at first, and so gets the bucket's default. If it is denied, the next names
-//! that default. If that is S3's own keys, a third names KMS. So no object is ever encrypted more
-//! weakly than the default.
+//! A write names none at first, and so gets the bucket's default. A denial does not say why, and
+//! may have nothing to do with encryption. So the next write names only what the bucket itself
+//! does: the algorithm that its policy demands, or else its default.
 
 use aws_sdk_s3::Client;
 use aws_sdk_s3::types::ServerSideEncryption;
+use serde_json::Value;
 use tokio::sync::Mutex;
+
+/// The key by which a policy tests the header that names the algorithm.
+const ALGORITHM_KEY: &str = "s3:x-amz-server-side-encryption";
 
 /// What a write says of its encryption.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,25 +30,37 @@ impl Encryption {
         self.0.lock().await.clone()
     }
 
-    /// A write with the `denied` headers was denied. Returns whether there are others to try.
-    pub async fn try_others(&self, denied: &Headers, client: &Client, bucket: &str) -> bool {
+    /// A write to `key` with the `denied` headers was denied. Later writes go from naming no
+    /// encryption to naming the bucket's, or back.
+    pub async fn try_others(&self, denied: &Headers, client: &Client, bucket: &str, key: &str) {
         let mut headers = self.0.lock().await;
         if *headers == *denied {
-            let next = match denied.algorithm {
-                None => default_of(client, bucket).await,
-                Some(ServerSideEncryption::Aes256) => Some(Headers {
-                    algorithm: Some(ServerSideEncryption::AwsKms),
-                    kms_key: None,
-                    bucket_key: Some(true),
-                }),
-                Some(_) => None,
+            *headers = match denied.algorithm {
+                None => named_by(client, bucket, key).await.unwrap_or_default(),
+                Some(_) => Headers::default(),
             };
-            tracing::debug!(bucket, ?denied, ?next, "a write was denied");
-            // If none is left, the cause is another, and later writes begin again.
-            *headers = next.unwrap_or_default();
+            tracing::debug!(bucket, ?denied, next = ?*headers, "a write was denied");
         }
-        *headers != Headers::default()
     }
+}
+
+/// The encryption that the settings of `bucket` name for `key`.
+async fn named_by(client: &Client, bucket: &str, key: &str) -> Option<Headers> {
+    let policy = client.get_bucket_policy().bucket(bucket).send();
+    let (default, policy) = tokio::join!(default_of(client, bucket), policy);
+    let default = default?;
+    let policy = policy.ok().and_then(|reply| reply.policy);
+    let policy = policy.and_then(|text| serde_json::from_str(&text).ok());
+    if default.algorithm == Some(ServerSideEncryption::Aes256)
+        && policy.is_some_and(|policy| demands_kms(&policy, &format!("{bucket}/{key}")))
+    {
+        return Some(Headers {
+            algorithm: Some(ServerSideEncryption::AwsKms),
+            kms_key: None,
+            bucket_key: Some(true),
+        });
+    }
+    Some(default)
 }
 
 async fn default_of(client: &Client, bucket: &str) -> Option<Headers> {
@@ -64,4 +80,64 @@ async fn default_of(client: &Client, bucket: &str) -> Option<Headers> {
         algorithm: Some(default.sse_algorithm),
         kms_key: default.kms_master_key_id,
     })
+}
+
+/// Whether `policy` denies everyone every algorithm but KMS at `path`, which is `BUCKET/KEY`. A
+/// statement that is hedged in any other way does not count.
+fn demands_kms(policy: &Value, path: &str) -> bool {
+    let covers = |resource: &Value| {
+        let pattern = resource.as_str().and_then(|arn| arn.split_once(":s3:::"));
+        let prefix = pattern.and_then(|(_, pattern)| pattern.strip_suffix('*'));
+        prefix.is_some_and(|prefix| path.starts_with(prefix))
+    };
+    let is_demand = |(operator, tests): (&String, &Value)| {
+        operator.starts_with("StringNotEquals")
+            && tests.as_object().is_some_and(|tests| tests.len() == 1)
+            && listed(&tests[ALGORITHM_KEY]) == ["aws:kms"]
+    };
+    listed(&policy["Statement"]).iter().any(|statement| {
+        let (principal, condition) = (&statement["Principal"], statement["Condition"].as_object());
+        statement["Effect"] == "Deny"
+            && (principal == "*" || principal["AWS"] == "*")
+            && listed(&statement["Resource"]).iter().any(covers)
+            && condition.is_some_and(|it| !it.is_empty() && it.iter().all(is_demand))
+    })
+}
+
+/// A policy may give one value in place of a list.
+fn listed(value: &Value) -> &[Value] {
+    value
+        .as_array()
+        .map_or(std::slice::from_ref(value), |it| it)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_demand_that_covers_the_write_counts() {
+        let demands = |change: Value| {
+            let mut statement = json!({
+                "Effect": "Deny", "Principal": "*", "Resource": "arn:aws:s3:::b/out/*",
+                "Condition": {"StringNotEquals": {ALGORITHM_KEY: "aws:kms"}},
+            });
+            let fields = statement.as_object_mut().unwrap();
+            fields.extend(change.as_object().unwrap().clone());
+            demands_kms(&json!({"Statement": [statement]}), "b/out/part")
+        };
+        assert!(demands(json!({})));
+        for change in [
+            json!({"Effect": "Allow"}),
+            json!({"Principal": {"AWS": "someone"}}),
+            json!({"Resource": ["arn:aws:s3:::b/secret/*"]}),
+            json!({"Condition": {"StringNotEquals": {ALGORITHM_KEY: ["AES256", "aws:kms"]}}}),
+            json!({"Condition": {"StringEquals": {ALGORITHM_KEY: "aws:kms"}}}),
+            json!({"Condition": {}}),
+        ] {
+            assert!(!demands(change.clone()), "{change}");
+        }
+    }
 }

@@ -81,26 +81,31 @@ impl S3 {
             .send()
             .await
             .map_err(fault("s3:ListBucketVersions"))?;
-        let version = |key: Option<&str>, id: Option<&str>| {
+        let version = |key: Option<&str>, id: Option<&str>, bytes: Option<i64>| {
             let name = self.listed_name(key?, reply.encoding_type())?;
             Some(Version {
                 name,
                 id: Some(id?.to_owned()),
+                bytes: bytes.unwrap_or(0).try_into().ok()?,
             })
         };
         let objects = reply
             .versions()
             .iter()
-            .map(|it| version(it.key(), it.version_id()));
+            .map(|it| version(it.key(), it.version_id(), it.size));
         let markers = reply
             .delete_markers()
             .iter()
-            .map(|it| version(it.key(), it.version_id()));
+            .map(|it| version(it.key(), it.version_id(), None));
         let versions: Option<_> = objects.chain(markers).collect();
         let next = match reply.is_truncated.ok_or_else(incomplete)? {
             true => Some(
-                version(reply.next_key_marker(), reply.next_version_id_marker())
-                    .ok_or_else(incomplete)?,
+                version(
+                    reply.next_key_marker(),
+                    reply.next_version_id_marker(),
+                    None,
+                )
+                .ok_or_else(incomplete)?,
             ),
             false => None,
         };

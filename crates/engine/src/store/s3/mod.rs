@@ -37,7 +37,6 @@ struct Bucket {
     encryption: Encryption,
     /// Whether an answer has named a version. To ask would take a request, and a permission.
     is_versioned: AtomicBool,
-    versions_are_left: AtomicBool,
 }
 
 pub(super) struct S3 {
@@ -133,7 +132,7 @@ impl Backend for S3 {
     async fn delete(&self, names: &[String]) -> Result<Vec<String>, Fault> {
         let current = |name: &String| Version {
             name: name.clone(),
-            id: None,
+            ..Version::default()
         };
         let objects: Vec<_> = names.iter().map(current).collect();
         let left = self.delete_objects(&objects, "s3:DeleteObject").await?;
@@ -141,11 +140,7 @@ impl Backend for S3 {
     }
 
     fn keeps_versions(&self) -> bool {
-        self.bucket.is_versioned.load(Relaxed) && !self.bucket.versions_are_left.load(Relaxed)
-    }
-
-    fn leave_versions(&self) -> bool {
-        !self.bucket.versions_are_left.swap(true, Relaxed)
+        self.bucket.is_versioned.load(Relaxed)
     }
 
     async fn versions(

@@ -113,6 +113,8 @@ impl S3 {
             crc,
             composite,
             other_checksum: reply.checksum_type.is_some() && fields == [None; 3],
+            is_replicated: reply.replication_status.is_some(),
+            is_locked: reply.object_lock_mode.is_some(),
             label: reply
                 .metadata
                 .and_then(|mut metadata| metadata.remove(LABEL)),

@@ -52,12 +52,14 @@ impl S3 {
             }
             Err(error) => error,
         };
-        let may_pass = error.code() == Some("AccessDenied")
-            && encryption
-                .try_others(&headers, &self.client, &self.bucket.name)
-                .await;
+        let is_denied = error.code() == Some("AccessDenied");
         match fault(PUT_PERMISSIONS)(error) {
-            Fault::Refused(cause) if may_pass => Err(Fault::Doubtful(cause)),
+            Fault::Refused(cause) if is_denied => {
+                encryption
+                    .try_others(&headers, &self.client, &self.bucket.name, &self.key(name))
+                    .await;
+                Err(Fault::Denied(cause))
+            }
             // A body that was cut short was not served.
             Fault::Unanswered(cause) if payload.progress.bytes() < payload.bytes() => {
                 Err(Fault::Transient(cause))
@@ -100,13 +102,14 @@ impl S3 {
             left.push(Version {
                 name: name.ok_or_else(incomplete)?,
                 id: error.version_id.clone(),
+                ..Version::default()
             });
         }
         Ok(left)
     }
 }
 
-const PUT_PERMISSIONS: &str = "s3:PutObject (and s3:GetEncryptionConfiguration, if the bucket's policy demands an encryption header)";
+const PUT_PERMISSIONS: &str = "s3:PutObject (and s3:GetEncryptionConfiguration and s3:GetBucketPolicy, if the bucket's policy demands an encryption header)";
 
 /// The bytes of `payload`, which end in an error once it is abandoned.
 fn body(payload: &Payload) -> ByteStream {

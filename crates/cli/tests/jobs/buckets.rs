@@ -1,0 +1,136 @@
+//! What a job leaves in storage, above all in buckets that keep, copy or lock their objects.
+
+use aws_sdk_s3::types::{
+    BucketVersioningStatus, DefaultRetention, Destination, ObjectLockConfiguration,
+    ObjectLockRetentionMode, ObjectLockRule, ReplicationConfiguration, ReplicationRule,
+    ReplicationRuleStatus, VersioningConfiguration,
+};
+use skysort_units as units;
+
+use crate::world::{SMALL_CELLS, World};
+
+fn sort() -> String {
+    format!("sort @in @out --passes 2 {SMALL_CELLS}")
+}
+
+fn versioned_cloud(options: &str) -> World {
+    let world = World::cloud(options);
+    let (s3, runtime) = world.s3();
+    let enabled = VersioningConfiguration::builder().status(BucketVersioningStatus::Enabled);
+    let request = s3.put_bucket_versioning().bucket("bucket");
+    let request = request.versioning_configuration(enabled.build());
+    runtime.block_on(request.send()).unwrap();
+    world
+}
+
+fn replicate(world: &World) {
+    let destination = Destination::builder().bucket("arn:aws:s3:::far");
+    let rule = ReplicationRule::builder()
+        .status(ReplicationRuleStatus::Enabled)
+        .destination(destination.build().unwrap());
+    let rules = ReplicationConfiguration::builder()
+        .role("arn:aws:iam::123456789012:role/copier")
+        .rules(rule.build().unwrap());
+    let (s3, runtime) = world.s3();
+    let request = s3.put_bucket_replication().bucket("bucket");
+    let request = request.replication_configuration(rules.build().unwrap());
+    runtime.block_on(request.send()).unwrap();
+}
+
+fn lock(world: &World) {
+    let retention = DefaultRetention::builder().mode(ObjectLockRetentionMode::Compliance);
+    let rule = ObjectLockRule::builder().default_retention(retention.days(30).build());
+    let configuration = ObjectLockConfiguration::builder().rule(rule.build());
+    let (s3, runtime) = world.s3();
+    let request = s3.put_object_lock_configuration().bucket("bucket");
+    let request = request.object_lock_configuration(configuration.build());
+    runtime.block_on(request.send()).unwrap();
+}
+
+/// The bytes of every version under `prefix`, current or not.
+fn stored_bytes(world: &World, prefix: &str) -> u64 {
+    let (s3, runtime) = world.s3();
+    let request = s3.list_object_versions().bucket("bucket").prefix(prefix);
+    let listing = runtime.block_on(request.send()).unwrap();
+    let sizes = listing.versions().iter().map(|it| it.size.unwrap() as u64);
+    sizes.sum()
+}
+
+/// The bytes of the job's intermediates and parts.
+fn held_bytes(world: &World) -> u64 {
+    stored_bytes(world, "out/_work/") + stored_bytes(world, "out/part-")
+}
+
+/// A job in a versioned bucket that has stored all its parts, and has no outcome.
+fn stopped_before_its_commit() -> World {
+    let mut world = versioned_cloud("--scratch-buckets 0");
+    world.input(50_000);
+    world.run_until_upload(&sort(), ".outcome.json");
+    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+    world
+}
+
+fn printed(world: &World, line: &str) -> String {
+    String::from_utf8(world.run(line).ok().out).unwrap()
+}
+
+#[test]
+fn cancel_and_clean_delete_every_version_that_the_job_made_and_no_other() {
+    let world = stopped_before_its_commit();
+    world.put("out/part-of-mine", b"mine");
+    world.delete("out/part-of-mine");
+    let part = world.names("out/part-").remove(0);
+
+    world.run("cancel @out").ok();
+    assert_eq!(held_bytes(&world), 4);
+
+    // A worker that outlives its job may only be allowed to hide its part.
+    world.put(&part, b"late");
+    world.delete(&part);
+    assert!(printed(&world, "clean @out").contains("Deleted 1 leftover file"));
+    assert_eq!(held_bytes(&world), 4);
+    assert!(printed(&world, "clean @out").contains("Nothing is left over"));
+}
+
+#[test]
+fn versions_that_cannot_be_deleted_are_counted() {
+    let world = stopped_before_its_commit();
+    lock(&world);
+    for line in ["cancel @out", "clean @out"] {
+        let ran = world.run(line);
+        let kept = format!("{} of old versions", units::bytes(held_bytes(&world)));
+        let said = String::from_utf8(ran.fails(0, &[&kept]).out).unwrap();
+        assert!(!said.contains("Nothing is left over"), "{said}");
+    }
+    assert_eq!(world.names("out/part-"), [""; 0]);
+}
+
+#[test]
+fn status_says_how_much_an_unfinished_job_holds() {
+    let world = stopped_before_its_commit();
+    let held = held_bytes(&world);
+    let status = world.run("status @out --json").ok().json();
+    assert_eq!(status["held_bytes"], held);
+    assert!(printed(&world, "status @out").contains(&format!("Holds    {}", units::bytes(held))));
+}
+
+#[test]
+fn no_intermediate_goes_where_it_would_be_copied_or_locked() {
+    let guards: [(fn(&World), _); 2] = [(replicate, "replicated"), (lock, "Object Lock")];
+    for (guard, name) in guards {
+        let world = versioned_cloud("--scratch-buckets 0");
+        let expected = world.input(50_000);
+        guard(&world);
+        world.run(&sort()).fails(1, &[name, "--scratch-buckets"]);
+        assert_eq!(stored_bytes(&world, "out/"), 0);
+        world.run("sort @in @out --passes 1").ok();
+        world.assert_result("out", &expected);
+
+        let world = versioned_cloud("--scratch-buckets 2");
+        let expected = world.input(50_000);
+        guard(&world);
+        world.run(&sort()).ok();
+        world.assert_result("out", &expected);
+        assert_eq!(stored_bytes(&world, "out/_work/"), 0);
+    }
+}
