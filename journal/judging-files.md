@@ -52,5 +52,6 @@ is text. Two random keys have no control character but a line feed in about one 
 | **count each byte once in each column of the key** | chosen |
 
 Line feeds in keys are excused unless the keys have enough such bytes to be text by themselves. Lines of one length are never excused,
-since they are the sign of a wrong `--record-size`. A repeated binary field outside the key is excused only where every record ends in a
+since they are the sign of a wrong `--record-size`. They must fill the head: the property test found one key with two evenly spaced line feeds.
+A repeated binary field outside the key is excused only where every record ends in a
 line feed. Without endings it cannot be told from text in a legacy encoding, and needs `--format fixed`.

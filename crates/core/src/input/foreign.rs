@@ -83,7 +83,9 @@ impl Foreign {
             });
         };
         let odd = lines.iter().position(|line| line.len() != size)?;
-        let is_even = lines.len() > 1 && lines.iter().all(|line| line.len() == first.len());
+        let is_even = lines.len() > 1
+            && lines.len() == head.len() / first.len()
+            && lines.iter().all(|line| line.len() == first.len());
         if !is_even && (has_binary_keys(layout, name, head) || has_binary_field(layout, head)) {
             return None;
         }

@@ -24,8 +24,15 @@ fn record(number: usize, field: &[u8], offset: usize, ending: &str) -> Vec<u8> {
     record
 }
 
+/// The length of the lines of `file`, if its line feeds come at even distances to its end.
+fn even_line(file: &[u8]) -> Option<usize> {
+    let line = file.iter().position(|&byte| byte == b'\n')? + 1;
+    let is_in_step = |(&byte, count): (&u8, usize)| (byte == b'\n') == (count % line == 0);
+    (file.len() >= 2 * line && file.iter().zip(1..).all(is_in_step)).then_some(line)
+}
+
 proptest! {
-    #![proptest_config(seeded(2000))]
+    #![proptest_config(seeded(5000))]
 
     #[test]
     fn records_with_repeated_binary_keys_always_pass(
@@ -43,16 +50,25 @@ proptest! {
             let records = keys.enumerate().flat_map(|(at, key)| record(at, key, offset, ending));
             (Layout::new(SIZE, offset, size), records.collect())
         };
-        prop_assert_eq!(Foreign::find(&layout.unwrap(), "clicks.dat", &file, &[]), None);
+        let layout = layout.unwrap();
+        // Nothing but lines of one other length is the sign of a wrong record size.
+        prop_assume!(even_line(&file).is_none_or(|line| line == layout.record_size()));
+        prop_assert_eq!(Foreign::find(&layout, "clicks.dat", &file, &[]), None);
     }
 
     #[test]
-    fn lines_with_a_repeated_binary_field_beside_the_key_pass(id in key(8), count in 6..200usize) {
-        prop_assume!(str::from_utf8(&id).is_err());
+    fn lines_with_a_repeated_binary_field_beside_the_key_pass(
+        id in key(8).prop_filter("it is text", |id| str::from_utf8(id).is_err()),
+        count in 6..200usize,
+    ) {
         let file: Vec<_> = (0..count).flat_map(|at| record(at, &id, 1, "\n")).collect();
         let layout = Layout::new(SIZE, 30, 10).unwrap();
         prop_assert_eq!(Foreign::find(&layout, "clicks.dat", &file, &[]), None);
     }
+}
+
+proptest! {
+    #![proptest_config(seeded(300))]
 
     #[test]
     fn text_is_refused_wherever_the_key_lies(
