@@ -222,9 +222,10 @@ fn the_commands_that_status_gives_resume_and_restart_the_job() {
     world.put("in/one", &DATA.records(1000));
     world.put("in/two", &DATA.records(10));
     world.put("more/two", &DATA.records(1000));
-    for (input, output, cancel) in [
-        ("@in/one", "@a'b", false),
-        ("@in @more --exclude t*o", "@c$d", true),
+    world.put("more/three", &DATA.records(100));
+    for (input, output, cancel, records) in [
+        ("@in/one", "@a'b", false, 1000),
+        ("@in @more --exclude t*o", "@c$d", true, 1100),
     ] {
         world.run_until_parts(&format!("sort {input} {output} --key-size 4 --max-cost 1"));
         if cancel {
@@ -234,7 +235,7 @@ fn the_commands_that_status_gives_resume_and_restart_the_job() {
         assert!(said.contains("had --max-cost 1"), "{said}");
         follow_command(&world, &said).ok();
         let manifest = world.manifest(&output[1..]);
-        assert_eq!((manifest.records, manifest.layout.key_size()), (1000, 4));
+        assert_eq!((manifest.records, manifest.layout.key_size()), (records, 4));
     }
 }
 
