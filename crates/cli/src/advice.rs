@@ -85,9 +85,6 @@ impl<'a> Adviser<'a> {
             Remedy::Table => {
                 "pass --by COLUMN,... to sort a table, or --format lines to sort lines".to_owned()
             }
-            Remedy::ExportOrExclude(log) => format!(
-                "sort an export of its current rows, or pass --exclude '*{log}/*' to sort all its files"
-            ),
             Remedy::FixedFormat => {
                 "pass --format fixed if it does hold fixed-width records".to_owned()
             }

@@ -90,9 +90,6 @@ pub enum Remedy {
     RecordSize(usize),
     /// Sort the input as a table.
     Table,
-    /// Sort an export of the table's current rows, or leave out its log, whose folder has this
-    /// name.
-    ExportOrExclude(String),
     /// Declare the input to be fixed-width records, whatever it looks like.
     FixedFormat,
     /// Reach the store over TLS, or accept input that nothing protects on its way.
