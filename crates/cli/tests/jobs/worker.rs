@@ -133,3 +133,21 @@ fn spills_that_an_earlier_attempt_stored_are_not_uploaded_again() {
         (runs.iter().filter(is_uploaded)).partition(|name| spills.contains(name));
     assert!(again.is_empty() && !last_runs.is_empty(), "{again:?}");
 }
+
+#[test]
+fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
+    let mut world = World::cloud("--memory 640MiB --out-of-memory 100% --invocation-log invocations");
+    // This fault strikes after the work if that is short, so the work must not succeed.
+    world.set_faults("--request-timeout 100% --fault-keys /part-");
+    let expected = world.input(1000);
+    let line = "sort @in/ @out/ --memory 32MiB --workers 1";
+    world.run(line).fails(1, &["OutOfMemory", "To resume"]);
+
+    let mebibytes = |invocation: Value| invocation["memory_bytes"].as_u64().unwrap() >> 20;
+    let mut sizes: Vec<_> = world.invocations().into_iter().map(mebibytes).collect();
+    sizes.dedup();
+    assert_eq!(sizes, [384, 512, 640]);
+    world.restart_cloud();
+    world.run(line).ok();
+    world.assert_result("out", &expected);
+}

@@ -99,7 +99,11 @@ impl World {
     }
 
     fn start_cloud(&mut self, options: &str) {
-        let limits = "--latency 0ms --link unlimited --memory 256MiB --concurrency 8";
+        let memory = match options.contains("--memory") {
+            true => "",
+            false => "--memory 256MiB",
+        };
+        let limits = format!("--latency 0ms --link unlimited {memory} --concurrency 8");
         let line = format!(
             "local-cloud --dir cloud --bucket {BUCKET} --request-log requests {limits} {options}"
         );

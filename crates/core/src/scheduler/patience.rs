@@ -19,6 +19,8 @@ pub(super) struct Patience {
     failures: BTreeMap<(StepId, u32), u32>,
     timeouts: BTreeMap<(StepId, u32), u32>,
     repairs: BTreeMap<(StepId, u32), u32>,
+    /// The most spills that each split has been seen to have.
+    spills: BTreeMap<(StepId, u32), u32>,
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +43,7 @@ impl Patience {
             failures: BTreeMap::new(),
             timeouts: BTreeMap::new(),
             repairs: BTreeMap::new(),
+            spills: BTreeMap::new(),
         }
     }
 
@@ -60,6 +63,17 @@ impl Patience {
     pub fn on_progress(&mut self) {
         self.outage = None;
         self.since_progress = Duration::ZERO;
+    }
+
+    /// Takes in that a split has `count` spills. More than before is progress, since no later
+    /// attempt makes them again. A split has only so many, so this cannot go on for ever.
+    pub fn on_spills(&mut self, step: StepId, cell: u32, count: u32) {
+        let most = self.spills.entry((step, cell)).or_default();
+        if count > *most {
+            *most = count;
+            self.failures.remove(&(step, cell));
+            self.on_progress();
+        }
     }
 
     /// Takes in that a worker has met `error`, and has been `held_up` by the store for so long.
@@ -217,6 +231,16 @@ mod tests {
         );
         wait(&mut patience, 1);
         assert!(patience.on_starved().is_err());
+    }
+
+    #[test]
+    fn only_failures_that_add_no_spill_count() {
+        let mut patience = patience();
+        let last = (1..).find(|&failures: &u32| {
+            patience.on_spills(0, 7, failures.min(100));
+            patience.on_failure(0, 7, "killed").is_err()
+        });
+        assert_eq!(last, Some(99 + TUNING.most_failures));
     }
 
     #[test]

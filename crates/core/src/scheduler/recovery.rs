@@ -45,6 +45,11 @@ impl Scheduler {
         }
     }
 
+    /// Takes in that the split `cell` of `step` is not stored, but `count` of its spills are.
+    pub fn handle_spills(&mut self, step: StepId, cell: u32, count: u32) {
+        self.patience.on_spills(step, cell, count);
+    }
+
     /// Has a stored `cell` of `step` made again, because of `error`.
     pub fn redo(&mut self, step: StepId, cell: u32, error: String) {
         if self.board.handle_damage(step, cell, Duration::MAX) {

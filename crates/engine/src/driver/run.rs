@@ -1,6 +1,7 @@
 //! Running steps on workers.
 
 mod event_loop;
+mod headroom;
 
 use std::collections::BTreeMap;
 

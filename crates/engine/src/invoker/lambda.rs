@@ -119,6 +119,11 @@ fn unserved(error: &SdkError<InvokeError, HttpResponse>, function: &str) -> Resu
     })
 }
 
+/// Whether Lambda says that the worker was killed for the memory that it took.
+pub(crate) fn ran_out_of_memory(reply: &Reply) -> bool {
+    matches!(reply, Reply::Died(cause) if cause.contains("Runtime.OutOfMemory"))
+}
+
 fn cause_of_death(payload: &[u8]) -> String {
     #[derive(Default, Deserialize)]
     #[serde(default, rename_all = "camelCase")]

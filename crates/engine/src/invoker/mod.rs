@@ -6,7 +6,7 @@ pub mod offer;
 mod processes;
 
 use async_trait::async_trait;
-pub(crate) use lambda::Lambda;
+pub(crate) use lambda::{Lambda, ran_out_of_memory};
 pub(crate) use processes::Processes;
 use skysort_core::names::Scratch;
 use skysort_core::scheduler::Reply;

@@ -148,6 +148,20 @@ fn one_file_that_is_larger_than_memory_once_it_is_decoded() {
     }
 }
 
+/// No worker lives to store more than a few of the split's runs.
+#[test]
+fn a_split_that_cannot_be_divided_gets_further_with_each_worker() {
+    let shape = Shape {
+        prefix_bytes: 2000,
+        ..Shape::plain(80_000)
+    };
+    let rows = shape.draw();
+    let world = World::cloud("--kill-after-put 50%");
+    world.put("in/a", &files::file(Format::Csv, Compression::Zstd, &rows, 0));
+    world.run("sort @in @out --by amount --memory 64MiB").ok();
+    assert_rows(&world, Format::Csv, &rows::sorted(&BY_AMOUNT, &rows));
+}
+
 #[test]
 fn records_of_a_mebibyte_whose_lines_look_like_rows() {
     let mut rows = Shape::plain(24).draw();

@@ -9,17 +9,19 @@ use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
 use skysort_core::report::Report;
 use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
-use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
+use skysort_core::step::{Kind, PassOutlook, Span, Step};
 use skysort_core::task::{Context, Lease, Stop, Task};
 use skysort_core::tuning::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
+use super::headroom::Headroom;
 use super::{Run, RunResults};
 use crate::driver::ledger::Ledger;
 use crate::driver::workflow::{Change, Workflow};
 use crate::driver::{Client, Event, Fleet};
 use crate::error::Result;
+use crate::invoker::ran_out_of_memory;
 use crate::store::{END, Store, StoreError};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
@@ -41,20 +43,31 @@ pub(super) struct EventLoop<'a> {
     /// Deletions, which nothing waits for. What stays is deleted when the job ends.
     chores: JoinSet<()>,
     damaged_etags: BTreeMap<u32, String>,
+    headroom: Headroom,
     results: RunResults,
     /// Whether its progress is worth showing.
     moves_records: bool,
 }
 
 struct Invocation {
-    step: StepId,
+    span: Span,
+    /// The memory of its worker.
+    size: u64,
     reply: AbortHandle,
 }
 
 enum Answer {
     Reply(Ticket, Result<Reply, Stop>),
     Record(Ticket, Result<Box<Report>, StoreError>),
-    Listing(Ticket, Span, Result<Vec<u32>, StoreError>),
+    Listing(Ticket, Span, Result<Stored, StoreError>),
+}
+
+/// What a listing has found of a span.
+#[derive(Default)]
+struct Stored {
+    cells: Vec<u32>,
+    /// The first split that is not stored, and how many of its spills are.
+    spills: Option<(u32, u32)>,
 }
 
 impl<'a> EventLoop<'a> {
@@ -111,6 +124,7 @@ impl<'a> EventLoop<'a> {
             answers: JoinSet::new(),
             chores: JoinSet::new(),
             damaged_etags: run.damaged_etags,
+            headroom: Headroom::default(),
             results: RunResults::default(),
             moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
@@ -191,9 +205,10 @@ impl<'a> EventLoop<'a> {
         } = assignment;
         let step = &self.scheduler.steps()[span.step];
         let memory_bytes = step.memory_bytes.unwrap_or(self.context.memory_bytes);
+        let size = (self.headroom).size(&span, memory_bytes, &self.fleet.platform);
         let launch = self
             .ledger
-            .start(ticket, step, &span, reason, memory_bytes, lease_period)?;
+            .start(ticket, step, &span, reason, size, lease_period)?;
         let damaged = self.damaged_etags.range(span.cells.clone());
         let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
@@ -205,7 +220,7 @@ impl<'a> EventLoop<'a> {
                 ..self.context.clone()
             },
             work: self.workflow.work(&span),
-            cells: span.cells,
+            cells: span.cells.clone(),
             replace,
             lease: self.record_name(ticket).map(|name| Lease {
                 name,
@@ -214,18 +229,12 @@ impl<'a> EventLoop<'a> {
             }),
         };
         let task = serde_json::to_vec(&task).expect("a task serializes");
-        let size = self.fleet.platform.billed_bytes(memory_bytes);
         let invoker = self.fleet.invoker.clone();
         let reply = self
             .answers
             .spawn(async move { Answer::Reply(ticket, invoker.invoke_sized(size, task).await) });
-        self.invocations.insert(
-            ticket,
-            Invocation {
-                step: span.step,
-                reply,
-            },
-        );
+        self.invocations
+            .insert(ticket, Invocation { span, size, reply });
         Ok(())
     }
 
@@ -257,13 +266,20 @@ impl<'a> EventLoop<'a> {
         let series = self.scheduler.steps()[span.step].series;
         let output = self.output.clone();
         let job = self.context.job;
-        self.answers.spawn(async move {
-            let stored = match series {
-                Some(series) => output.stored(job, series, span.cells.clone()).await,
-                None => Ok(Vec::new()),
+        let may_spill = self.context.table.is_some() && matches!(series, Some(Series::Runs(_)));
+        let mut wanted = span.cells.clone();
+        let stored = async move {
+            let Some(series) = series else {
+                return Ok(Stored::default());
             };
-            Answer::Listing(ticket, span, stored)
-        });
+            let cells = output.stored(job, series, wanted.clone()).await?;
+            let spills = match wanted.find(|cell| may_spill && !cells.contains(cell)) {
+                Some(cell) => Some((cell, output.spills(job, series, cell).await?)),
+                None => None,
+            };
+            Ok(Stored { cells, spills })
+        };
+        (self.answers).spawn(async move { Answer::Listing(ticket, span, stored.await) });
     }
 
     fn delete(&mut self, names: Vec<String>) {
@@ -282,8 +298,11 @@ impl<'a> EventLoop<'a> {
                 if let Reply::Reported(report) = &reply {
                     self.handle_report(ticket, report);
                 }
-                if !matches!(reply, Reply::Lost(_)) {
-                    self.invocations.remove(&ticket);
+                if !matches!(reply, Reply::Lost(_))
+                    && let Some(Invocation { span, size, .. }) = self.invocations.remove(&ticket)
+                    && ran_out_of_memory(&reply)
+                {
+                    self.headroom.on_out_of_memory(span, size);
                 }
                 self.scheduler.handle_reply(now, ticket, reply);
             }
@@ -302,9 +321,12 @@ impl<'a> EventLoop<'a> {
                 self.scheduler.handle_record(now, ticket, record);
             }
             Ok(Answer::Listing(ticket, span, stored)) => {
-                let stored = stored.map_err(stop)?;
-                self.ledger.survey(span, &stored);
-                self.scheduler.handle_listing(now, ticket, &stored);
+                let Stored { cells, spills } = stored.map_err(stop)?;
+                if let Some((cell, count)) = spills {
+                    self.scheduler.handle_spills(span.step, cell, count);
+                }
+                self.ledger.survey(span, &cells);
+                self.scheduler.handle_listing(now, ticket, &cells);
             }
             Err(error) if error.is_cancelled() => {}
             Err(panic) => return Err(Stop::Halt(panic.to_string())),
@@ -317,7 +339,7 @@ impl<'a> EventLoop<'a> {
         let Some(invocation) = self.invocations.get(&ticket) else {
             return;
         };
-        self.workflow.handle_report(invocation.step, report);
+        self.workflow.handle_report(invocation.span.step, report);
         self.results.add(report);
     }
 
