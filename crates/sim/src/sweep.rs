@@ -56,7 +56,7 @@ impl Case {
             file_bytes: bytes / draw(10.0..100_000.0),
             keys,
             workers: format!(
-                "--link {}MiB --concurrency {} --kill 1% --slow 1% --seed {seed}",
+                "--link {}MiB --concurrency {} --kill 1% --slow 1% --seed {seed} {ONE_BUCKET}",
                 draw(10.0..101.0),
                 draw(100.0..2001.0),
             ),
@@ -102,6 +102,8 @@ impl Case {
     }
 }
 
+/// The floor for requests is that of one bucket.
+const ONE_BUCKET: &str = "--scratch-buckets 0";
 /// The client that `skysort simulate` assumes.
 const LAPTOP: &str = "--client-link 20Mbit --client-round-trip 80ms";
 

@@ -6,7 +6,7 @@ use skysort_local_cloud::from_arguments;
 use skysort_sim::{Figures, Scenario, simulate};
 
 /// By Lambda's rule these workers have a fourteenth of a processor.
-const SMALL_WORKERS: &str = "--memory 128MiB --concurrency 16";
+const SMALL_WORKERS: &str = "--memory 128MiB --concurrency 16 --scratch-buckets 0";
 
 fn run(keys: Keys, whole_cores: bool, faults: &str) -> Figures {
     let options = SMALL_WORKERS.split(' ').chain(faults.split_whitespace());

@@ -3,7 +3,7 @@
 use skysort_local_cloud::from_arguments;
 use skysort_sim::{Figures, Scenario, simulate};
 
-const SMALL: &str = "--memory 128MiB --link 10MiB";
+const SMALL: &str = "--memory 128MiB --link 10MiB --scratch-buckets 0";
 
 fn scenario(bytes: u64, workers: u32, passes: u8, options: &str) -> Scenario {
     let conditions = from_arguments(SMALL.split(' ').chain(options.split_whitespace())).unwrap();
@@ -62,8 +62,8 @@ fn throttling_starts_no_storm_of_copies() {
 #[test]
 fn refusals_at_random_do_not_make_a_small_job_copy_its_cells() {
     for seed in 0..10 {
-        let conditions =
-            from_arguments(["--slow-down", "50%", "--seed", &seed.to_string()]).unwrap();
+        let options = format!("--slow-down 50% --scratch-buckets 0 --seed {seed}");
+        let conditions = from_arguments(options.split(' ')).unwrap();
         let figures = simulate(&Scenario {
             conditions,
             ..scenario(40_000_000, 12, 3, "")
@@ -103,13 +103,14 @@ fn four_jobs_share_one_quota_without_waste() {
 
 #[test]
 fn the_forecast_is_near_the_simulation_when_the_link_is_known() {
-    // The forecast is for a laptop.
-    let options = "--concurrency 100 --client-link 20Mbit --client-round-trip 80ms";
-    let figures = simulate(&Scenario::new(
-        100_000_000_000,
-        from_arguments(options.split(' ')).unwrap(),
-    ))
-    .unwrap();
-    let ratio = figures.forecast.seconds / figures.seconds;
-    assert!((0.85..1.15).contains(&ratio), "{ratio}");
+    for client in ["", "--client-link 20Mbit --client-round-trip 80ms"] {
+        let options = format!("--concurrency 100 --scratch-buckets 0 {client}");
+        let figures = simulate(&Scenario::new(
+            100_000_000_000,
+            from_arguments(options.split_whitespace()).unwrap(),
+        ))
+        .unwrap();
+        let ratio = figures.forecast.seconds / figures.seconds;
+        assert!((0.85..1.15).contains(&ratio), "{options}: {ratio}");
+    }
 }
