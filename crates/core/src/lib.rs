@@ -26,6 +26,7 @@ pub mod planner;
 pub mod platform;
 pub mod records;
 pub mod report;
+pub mod safeguard;
 pub mod scheduler;
 pub mod shape;
 pub mod stage;

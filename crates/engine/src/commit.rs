@@ -16,6 +16,7 @@ use skysort_core::input::CrcKind;
 use skysort_core::names::{MANIFEST, Series};
 use skysort_core::records::Summary;
 use skysort_core::report::Report;
+use skysort_core::safeguard::Safeguard;
 use skysort_core::task::Stop;
 use tokio::time::{Instant, timeout};
 
@@ -173,10 +174,13 @@ impl Parts {
         cell: u32,
         object: Option<&Object>,
     ) -> Result<std::result::Result<Receipt, Damage>> {
+        let known = self.receipts.get(&cell);
+        if let Some(receipt) = known.filter(|_| Safeguard::LastLook.is_removed()) {
+            return Ok(Ok(receipt.clone()));
+        }
         let Some(object) = object else {
             return Ok(Err(Damage::new("does not exist")));
         };
-        let known = self.receipts.get(&cell);
         let summary = match known {
             Some(receipt) if receipt.etag == object.etag => Some(receipt.summary.clone()),
             _ => optional(self.inspect(cell, object).await)?.flatten(),

@@ -1,14 +1,17 @@
-//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED [billed|table]]]`.
+//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED [plain|table|misread|billed]]]`.
+//!
+//! Build it with `--profile checked`, which keeps the assertions on invariants.
 //!
 //! Each failure prints its seed. To see one history unfold, set `SKYSORT_LOG` to `debug`, or to
 //! `trace` for every write and invocation too.
 
+use std::error::Error;
 use std::fmt;
 use std::num::ParseIntError;
 use std::process::ExitCode;
 
 use rayon::prelude::*;
-use skysort_sim::history::{replay, replay_billed, replay_table};
+use skysort_sim::history::Family;
 use tokio::time::Instant;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -29,14 +32,12 @@ fn argument(number: usize, default: u64) -> Result<u64, ParseIntError> {
         .map_or(Ok(default), |text| text.parse())
 }
 
-fn main() -> Result<ExitCode, ParseIntError> {
+fn main() -> Result<ExitCode, Box<dyn Error>> {
     let count = argument(1, 100_000)?;
     let first = argument(2, 0)?;
-    let replay = match std::env::args().nth(3).as_deref() {
-        Some("billed") => replay_billed,
-        Some("table") => replay_table,
-        _ => replay,
-    };
+    let name = std::env::args().nth(3).unwrap_or("plain".to_owned());
+    let (_, family) = (Family::ALL.into_iter().find(|&(known, _)| known == name))
+        .ok_or(format!("no family of histories is called {name}"))?;
     if let Ok(Ok(level)) = std::env::var("SKYSORT_LOG").map(|text| text.parse::<LevelFilter>()) {
         tracing_subscriber::fmt()
             .log_internal_errors(false)
@@ -47,7 +48,8 @@ fn main() -> Result<ExitCode, ParseIntError> {
     let endings: Vec<_> = (first..first + count)
         .into_par_iter()
         .filter_map(|seed| {
-            replay(seed)
+            family
+                .replay(seed)
                 .inspect_err(|failure| println!("{failure}"))
                 .ok()
         })

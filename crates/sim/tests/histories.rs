@@ -1,32 +1,32 @@
 //! The promises hold in thousands of fault histories.
 
 use rayon::prelude::*;
-use skysort_sim::history::{
-    Defect, Ending, Failure, replay, replay_billed, replay_table, replay_with,
-};
+use skysort_sim::history::{Defect, Family, replay_with};
 
-fn assert_all_pass(
-    seeds: impl IntoParallelIterator<Item = u64>,
-    replay: fn(u64) -> Result<Ending, Failure>,
-) {
+fn assert_pass(family: Family, seeds: impl IntoParallelIterator<Item = u64>) {
     let failures: Vec<_> = seeds
         .into_par_iter()
-        .filter_map(|seed| replay(seed).err())
+        .filter_map(|seed| family.replay(seed).err())
         .map(|failure| failure.to_string())
         .collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+fn assert_all_pass(family: Family) {
+    assert_pass(family, family.standing_seeds());
+}
+
 #[test]
 fn every_promise_holds_and_every_job_ends() {
-    assert_all_pass(0..2000, replay);
+    assert_all_pass(Family::Plain);
 }
 
 /// In each, a lost part is made again while silent workers of the first run hold all the slots, and
 /// the function's timeout is a minute.
 #[test]
 fn histories_that_once_hung_end() {
-    assert_all_pass(
+    assert_pass(
+        Family::Plain,
         [
             7003535,
             52017988,
@@ -35,18 +35,22 @@ fn histories_that_once_hung_end() {
             14810813617,
             14810816542,
         ],
-        replay,
     );
 }
 
 #[test]
 fn they_hold_for_tables_too() {
-    assert_all_pass(0..100, replay_table);
+    assert_all_pass(Family::Table);
+}
+
+#[test]
+fn they_hold_when_many_reads_are_wrong() {
+    assert_all_pass(Family::Misread);
 }
 
 #[test]
 fn the_reported_bill_is_the_true_one() {
-    assert_all_pass(0..40, replay_billed);
+    assert_all_pass(Family::Billed);
 }
 
 #[test]
@@ -70,5 +74,5 @@ fn a_store_that_breaks_its_contract_is_found_out() {
 fn one_seed_gives_one_history() {
     (0..50)
         .into_par_iter()
-        .for_each(|seed| assert_eq!(replay(seed), replay(seed)));
+        .for_each(|seed| assert_eq!(Family::Plain.replay(seed), Family::Plain.replay(seed)));
 }

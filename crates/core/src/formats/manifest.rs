@@ -6,6 +6,7 @@ use super::Damage;
 use super::job::Job;
 use crate::names::{JobId, Series};
 use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
+use crate::safeguard::Safeguard;
 use crate::table::{Column, Profile, Table, key};
 
 /// The manifest's own version. Other programs read it, so it does not move with the other formats.
@@ -133,7 +134,9 @@ impl Expected {
         let encoded = || parts.iter().filter_map(|part| part.encoded.as_deref());
         let taken = |part: &Summary| part.encoded.as_ref().map_or(part.totals, |it| it.taken);
         let taken: Totals = parts.iter().map(taken).sum();
-        if let Some(read) = self.read.filter(|&read| read != taken) {
+        if let Some(read) = self.read.filter(|&read| read != taken)
+            && !Safeguard::Proof.is_removed()
+        {
             return Err(Damage::new(format!(
                 "the files hold {taken}, but the input had {read}"
             )));

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::{Damage, RECORD_FORMAT};
+use crate::safeguard::Safeguard;
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<'a> {
@@ -35,7 +36,7 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
     } = serde_json::from_slice(bytes).map_err(Damage::new)?;
     Damage::check_format(format, RECORD_FORMAT)?;
     Damage::unless(
-        crc32fast::hash(record.get().as_bytes()) == crc32,
+        crc32fast::hash(record.get().as_bytes()) == crc32 || Safeguard::RecordChecksum.is_removed(),
         "it fails its checksum",
     )?;
     serde_json::from_str(record.get()).map_err(Damage::new)

@@ -11,6 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Piece;
+use crate::safeguard::Safeguard;
 
 /// What the reader of one split knows about the files that it shares with its neighbours: two at
 /// most.
@@ -78,7 +79,7 @@ impl Evidence {
                 Err(unknown) => drop(waiting.insert(unknown)),
             }
         }
-        if !suspects.is_empty() {
+        if !suspects.is_empty() && !Safeguard::InputChecksum.is_removed() {
             Verdict::ReadAgain(suspects.into_iter().collect())
         } else if !waiting.is_empty() {
             Verdict::Waiting(waiting.into_iter().collect())

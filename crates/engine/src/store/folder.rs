@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use skysort_core::formats::Damage;
 use skysort_core::names::{JobId, Scratch};
+use skysort_core::safeguard::{self, Safeguard};
 
 use super::policy::{Op, Policy, Upload};
 use super::stripes::{Stripe, Stripes};
@@ -131,6 +132,12 @@ impl Store {
         condition: &Condition,
     ) -> Result<Written> {
         let stripe = self.stripes.of(name);
+        let condition = match (condition, safeguard::removed()) {
+            (Condition::Absent, Some(Safeguard::CreateIfAbsent(text))) if name.contains(text) => {
+                &Condition::Any
+            }
+            _ => condition,
+        };
         let upload = Upload {
             backend: &*stripe.backend,
             name,
@@ -177,6 +184,7 @@ impl Store {
         etag: Option<&str>,
     ) -> Result<Download> {
         let stripe = self.stripes.of(name);
+        let etag = etag.filter(|_| !Safeguard::IfMatch.is_removed());
         let get = || {
             stripe.read(stripe.backend.get(name, range.clone(), etag), || {
                 Err(Fault::Missing)

@@ -107,6 +107,7 @@ impl Script {
         let mut conditions = Conditions {
             seed,
             link: 10e6,
+            scratch_buckets: 0,
             client_link: 2.5e6,
             client_round_trip: Duration::from_millis(80),
             ..Conditions::default()
@@ -160,6 +161,18 @@ impl Script {
             compression,
             to_parquet: dice.pick([false, true]),
         });
+        script
+    }
+
+    /// The script of [`draw`](Self::draw), with flipped bits in one read of the input in five, or
+    /// in one in fifty of all reads.
+    pub fn draw_misread(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(!seed));
+        let (keys, share) = dice.pick([("bucket/input", 0.2), ("", 0.02)]);
+        let mut script = Self::draw(seed);
+        script.faults.store.fault_keys = keys.to_owned();
+        script.faults.store.flip_byte = share;
+        script.faults.functions.invoke_twice = 0.3;
         script
     }
 

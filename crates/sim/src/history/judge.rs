@@ -12,6 +12,9 @@ use crate::records::Flaws;
 use crate::store::{Content, Object, Objects};
 use crate::tenant::{CommandId, Event, Tenant, WorkerId};
 
+/// What the name of a first pass's run contains.
+const RUNS: &str = "/runs";
+
 /// Replays a log, and says which promises it breaks.
 pub struct Judge<'a> {
     tenant: &'a Tenant,
@@ -114,6 +117,7 @@ impl<'a> Judge<'a> {
             return;
         };
         self.require(!is_result, "a committed file was written over");
+        let replaces = self.objects.get(&key).is_some();
         match &object.content {
             Content::Bytes(bytes) if key == self.tenant.output() + MANIFEST => {
                 self.see_manifest(&key, bytes)
@@ -121,8 +125,15 @@ impl<'a> Judge<'a> {
             Content::Bytes(bytes) if key.ends_with(".outcome.json") => {
                 self.see_outcome(&key, bytes)
             }
+            Content::Bytes(_) if key.ends_with(".job.json") || key.contains(".stage-") => {
+                self.require(!replaces, "a job's record or stage was written over")
+            }
             Content::Bytes(bytes) => self.see_record(&key, bytes),
-            Content::Made(_) => {
+            Content::Made(marker) => {
+                self.require(
+                    !(replaces && key.contains(RUNS) && marker.flaws.has(Flaws::MISREAD)),
+                    "a run was written over with a misread one",
+                );
                 let start = key.find(WORK).or(key.find(PART)).unwrap_or(0);
                 self.finished.insert(key[start..].to_owned());
             }

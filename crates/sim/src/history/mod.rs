@@ -5,6 +5,8 @@ mod draw;
 mod judge;
 mod play;
 
+use std::ops::Range;
+
 use futures::future::{join, join_all};
 
 use self::draw::Script;
@@ -35,19 +37,48 @@ pub struct Ending {
     pub commands: usize,
 }
 
-/// Replays the history of `seed`.
-pub fn replay(seed: u64) -> Result<Ending, Failure> {
-    play(seed, Script::draw(seed))
+/// A kind of history. Each draws its own from a seed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// Fixed-width records, under any of the faults.
+    Plain,
+    /// The same with a table for the input.
+    Table,
+    /// The same with many flipped bits in what is read, and many invocations delivered twice.
+    Misread,
+    /// A longer job, whose reported bill must also be within 5% of the true one.
+    Billed,
 }
 
-/// Replays a longer history, in which the reported bill must also be within 5% of the true one.
-pub fn replay_billed(seed: u64) -> Result<Ending, Failure> {
-    play(seed, Script::draw_billed(seed))
-}
+impl Family {
+    /// Each, with its name.
+    pub const ALL: [(&str, Self); 4] = [
+        ("plain", Self::Plain),
+        ("table", Self::Table),
+        ("misread", Self::Misread),
+        ("billed", Self::Billed),
+    ];
 
-/// Replays the history of `seed` with a table for its input.
-pub fn replay_table(seed: u64) -> Result<Ending, Failure> {
-    play(seed, Script::draw_table(seed))
+    /// The seeds that every run of the tests replays.
+    pub fn standing_seeds(self) -> Range<u64> {
+        0..match self {
+            Self::Plain => 2000,
+            Self::Table => 100,
+            Self::Misread => 400,
+            Self::Billed => 40,
+        }
+    }
+
+    /// Replays the history of `seed`.
+    pub fn replay(self, seed: u64) -> Result<Ending, Failure> {
+        let script = match self {
+            Self::Plain => Script::draw(seed),
+            Self::Table => Script::draw_table(seed),
+            Self::Misread => Script::draw_misread(seed),
+            Self::Billed => Script::draw_billed(seed),
+        };
+        play(seed, script)
+    }
 }
 
 /// Replays the history of `seed` on a store that has a `defect`.

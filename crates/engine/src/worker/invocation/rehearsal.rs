@@ -6,6 +6,7 @@
 //! stores only what comes out the same again. Two misreads all but never agree.
 
 use skysort_core::names::Series;
+use skysort_core::safeguard::Safeguard;
 use skysort_core::task::Stop;
 use tokio::sync::mpsc;
 
@@ -16,7 +17,9 @@ use crate::worker::outbox::Upload;
 impl Invocation {
     /// Whether the task writes over objects that it makes from the input.
     pub(super) fn needs_rehearsal(&self) -> bool {
-        self.task.replace && matches!(self.task.work.series(), Some(Series::Runs(_)))
+        self.task.replace
+            && matches!(self.task.work.series(), Some(Series::Runs(_)))
+            && !Safeguard::Rehearsal.is_removed()
     }
 
     /// Notes the CRCs of all that comes from `queue`, and stores nothing.
