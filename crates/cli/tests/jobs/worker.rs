@@ -137,8 +137,8 @@ fn spills_that_an_earlier_attempt_stored_are_not_uploaded_again() {
 #[test]
 fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
     let mut world = World::cloud("--memory 640MiB --out-of-memory 100% --invocation-log invocations");
-    // This fault strikes after the work if that is short, so the work must not succeed.
-    world.set_faults("--request-timeout 100% --fault-keys /part-");
+    // This fault strikes after the work if that is short, so the work must be lost too.
+    world.set_faults("--lose-object 100% --damage-keys /part-");
     let expected = world.input(1000);
     let line = "sort @in/ @out/ --memory 32MiB --workers 1";
     world.run(line).fails(1, &["OutOfMemory", "To resume"]);
