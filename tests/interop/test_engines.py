@@ -1,5 +1,6 @@
 """DuckDB, pyarrow, pandas and Polars find in a result what they find in its input."""
 
+import datetime
 import json
 import uuid
 from collections.abc import Callable
@@ -10,6 +11,7 @@ from typing import Any
 import duckdb
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -40,6 +42,33 @@ class Job:
 @pytest.fixture
 def job(skysort: Run, isolated: dict[str, str], tmp_path: Path) -> Job:
     return Job(skysort, isolated, tmp_path)
+
+
+def rows_for_every_engine(file: Path) -> list[dict[str, Any]]:
+    rows: list[dict[str, Any]] = pq.read_table(file).to_pylist()
+    assert duckdb.sql(f"FROM '{file}'").to_arrow_table().to_pylist() == rows
+    assert pl.read_parquet(file).to_dicts() == rows
+    frame = pd.read_parquet(file)
+    assert frame.astype(object).where(frame.notna(), None).to_dict("records") == rows
+    return rows
+
+
+@pytest.mark.parametrize("writer", ["csv", "json", "parquet", "pyarrow", "pandas", "polars"])
+def test_the_values_of_folders_come_back(job: Job, writer: str) -> None:
+    places = ["a b/c", "naïve, ☃", "100%", "a+b", "k=v", '"q"', "NULL", None]
+    days = [datetime.date(2026, 12, 21 + number % 2) for number in range(len(places))]
+    table = pa.table({"id": range(len(places)), "dt": days, "place": places, "hour": [9, 10] * 4})
+    folders = ["dt", "place", "hour"]
+    if writer == "pyarrow":
+        pq.write_to_dataset(table, job.raw, partition_cols=folders)
+    elif writer == "pandas":
+        table.to_pandas().to_parquet(job.raw, partition_cols=folders)
+    elif writer == "polars":
+        pl.DataFrame(table).write_parquet(job.raw, partition_by=folders)
+    else:
+        duckdb.from_arrow(table).query("t", f"COPY t TO '{job.raw}' (FORMAT {writer}, PARTITION_BY (dt, place, hour))")
+    expected = table.sort_by([("hour", "descending"), ("id", "ascending")]).to_pylist()
+    assert rows_for_every_engine(job.sort("--by", "hour:desc,id", "--to", "parquet")) == expected
 
 
 def test_pandas_keeps_its_types_and_its_index(job: Job) -> None:
@@ -79,6 +108,16 @@ def test_an_index_that_only_pandas_note_holds_is_not_lost(job: Job) -> None:
 def test_integers_that_only_polars_knows_are_refused_by_name(job: Job, wide: pl.Series) -> None:
     pl.DataFrame({"id": [2, 1], "wide": wide}).write_parquet(job.raw / "a.parquet")
     assert "column `wide` has 128-bit integers" in job.refusal("--by", "id")
+
+
+@pytest.mark.parametrize("value", [r'"Sale \ud83d"', r'[1, {"a": "\uDE00"}]', r'{"\ud83d\u0041": 1}'])
+def test_half_of_a_surrogate_pair_is_refused_with_its_line(job: Job, value: str) -> None:
+    whole = r'{"id": 1, "title": "\ud83d\ude00 \\ud83d"}'
+    (job.raw / "a.jsonl").write_text(f'{whole}\n{{"id": 2, "title": {value}}}\n')
+    refusal = job.refusal("--by", "id", "--to", "parquet")
+    assert "line 2" in refusal and "surrogate" in refusal
+    (job.raw / "a.jsonl").write_text(whole)
+    assert rows_for_every_engine(job.sort("--by", "id", "--to", "parquet")) == [json.loads(whole)]
 
 
 @pytest.mark.parametrize(

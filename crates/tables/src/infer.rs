@@ -4,7 +4,7 @@ use bytes::Bytes;
 use skysort_core::table::{Format, Request, Table};
 
 use crate::text::{self, Head};
-use crate::{Error, parquet};
+use crate::{Error, Folders, parquet};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -58,12 +58,23 @@ pub struct Inferred {
 /// The table that `request` means, for an input with these `samples`. The first is of its first
 /// file.
 pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
+    infer_in(request, &Folders::default(), samples)
+}
+
+/// As [`infer`], for an input whose `folders` give columns.
+pub fn infer_in(
+    request: &Request,
+    folders: &Folders,
+    samples: &[Sample],
+) -> Result<Inferred, Error> {
     let parquet = samples.iter().find(|sample| sample.is_parquet());
     let other = samples.iter().find(|sample| !sample.is_parquet());
-    let inferred = match (request.format, parquet, other) {
-        (Some(Format::Parquet), ..) | (None, Some(_), None) => parquet::infer(request, samples),
+    let mut inferred = match (request.format, parquet, other) {
+        (Some(Format::Parquet), ..) | (None, Some(_), None) => {
+            parquet::infer(request, folders, samples)
+        }
         (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
-        _ => infer_text(request, samples),
+        _ => infer_text(request, folders, samples),
     }?;
     let Table {
         format, dialect, ..
@@ -74,13 +85,14 @@ pub fn infer(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
              out, or pass --format csv"
         )));
     }
+    inferred.table.no_folder_columns = request.no_folder_columns;
     Ok(inferred)
 }
 
-fn infer_text(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> {
+fn infer_text(request: &Request, folders: &Folders, samples: &[Sample]) -> Result<Inferred, Error> {
     let heads = samples
         .iter()
-        .map(Head::new)
+        .map(|sample| Head::new(sample, folders.path(sample)))
         .collect::<Result<Vec<_>, _>>()?;
     let seems = |format| {
         heads
@@ -97,7 +109,7 @@ fn infer_text(request: &Request, samples: &[Sample]) -> Result<Inferred, Error> 
             .find_map(Head::named_format)
             .unwrap_or(Format::Csv),
     };
-    text::infer(request, format, &heads)
+    text::infer(request, folders, format, &heads)
 }
 
 /// The error for an input in which the file `one` is in `format`, and the `other` is not.

@@ -12,6 +12,11 @@ pub trait File: Send + Sync {
     /// What to call it in a message.
     fn name(&self) -> &str;
 
+    /// The end of its name, from the first folder that may give it a column.
+    fn path(&self) -> &str {
+        self.name().rsplit('/').next().unwrap_or_default()
+    }
+
     /// Its size.
     fn bytes(&self) -> u64;
 

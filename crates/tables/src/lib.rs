@@ -9,6 +9,7 @@
 mod decoder;
 mod encoder;
 mod error;
+mod folders;
 mod generate;
 mod infer;
 mod io;
@@ -19,8 +20,9 @@ mod text;
 pub use decoder::{Decoder, align};
 pub use encoder::{Converter, Encoder};
 pub use error::Error;
+pub use folders::Folders;
 pub use generate::{clicks_table, write_clicks};
-pub use infer::{Inferred, Sample, infer};
+pub use infer::{Inferred, Sample, infer, infer_in};
 pub use io::{File, Rows};
 pub use parquet::{Profiler, columns, merge_profiles};
 pub use print::print;

@@ -65,6 +65,9 @@ pub struct TableFlags {
     /// The result's compression [default: the input's; zstd for Parquet]
     #[arg(long, value_name = "CODEC", value_parser = compression())]
     compress: Option<Compression>,
+    /// Leave out the values of folders such as dt=2026-12-21/, which otherwise become columns
+    #[arg(long)]
+    no_folder_columns: bool,
 }
 
 impl TableFlags {
@@ -97,6 +100,7 @@ impl TableFlags {
                     keys: self.by.clone(),
                     to_parquet: self.to.is_some(),
                     compression: self.compress,
+                    no_folder_columns: self.no_folder_columns,
                     separator: self.separator,
                     quote: self.quote,
                 }))

@@ -3,5 +3,6 @@
 mod bad_input;
 mod commands;
 mod files;
+mod folders;
 mod rows;
 mod sorting;

@@ -52,8 +52,6 @@ pub struct Survey {
     pub shares: Vec<Share>,
     /// The files beside them.
     pub skipped: Skipped,
-    /// If it is a table, the columns that its folders are partitioned by.
-    pub partition_columns: Vec<String>,
     /// What a little of it looks like.
     pub sample: Sample,
 }

@@ -5,12 +5,14 @@
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
 mod dialect;
+mod folders;
 pub mod key;
 mod words;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::dialect::{Dialect, Quote, Separator};
+pub use self::folders::FolderColumn;
 
 /// How a file holds rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub struct Request {
     pub separator: Option<Separator>,
     /// How those fields are quoted.
     pub quote: Option<Quote>,
+    /// Whether the values of folders such as `dt=2026-12-21/` are left out.
+    pub no_folder_columns: bool,
 }
 
 /// A column to sort by, as the input has it.
@@ -99,6 +103,12 @@ pub struct Table {
     pub format: Format,
     /// Its fields, if it is CSV or TSV.
     pub dialect: Option<Dialect>,
+    /// The columns that folders give. A dialect names these too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub folders: Vec<FolderColumn>,
+    /// Whether the user asked for none of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_folder_columns: bool,
     /// The columns to sort by.
     pub keys: Vec<Key>,
     /// The result's format.
@@ -242,6 +252,8 @@ impl Table {
         Self {
             format,
             dialect: None,
+            folders: Vec::new(),
+            no_folder_columns: false,
             keys: Vec::new(),
             output: format,
             compression: Compression::None,
@@ -256,6 +268,7 @@ impl Table {
         *self
             == Self {
                 guesses,
+                no_folder_columns: self.no_folder_columns,
                 ..other.clone()
             }
     }
@@ -271,6 +284,11 @@ impl Table {
         Self {
             format: self.output,
             dialect: self.dialect.clone().filter(|_| self.output == self.format),
+            // Lines have no header, so only these tell how many values follow each.
+            folders: match self.output {
+                Format::Lines => self.folders.clone(),
+                _ => Vec::new(),
+            },
             guesses: Guesses::default(),
             is_result: true,
             ..self.clone()

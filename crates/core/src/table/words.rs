@@ -123,6 +123,10 @@ impl Display for Table {
             None => {}
         }
         write!(f, " by {}", Key::list(&self.keys))?;
+        if !self.folders.is_empty() {
+            let names: Vec<&str> = self.folders.iter().map(|it| it.name.as_str()).collect();
+            write!(f, ", with {} from folders", names.join(" and "))?;
+        }
         match self.compression {
             Compression::None if self.output == self.format => Ok(()),
             Compression::None => write!(f, ", to {}", self.output),

@@ -104,11 +104,6 @@ impl Client {
         };
         let survey = self.survey(listing, pinning, &fleet, &mut ledger).await?;
         self.announce_skipped(&survey);
-        for name in &survey.partition_columns {
-            self.notice(format!(
-                "folders named {name}=VALUE are merged, and their values are not added to the rows"
-            ));
-        }
         let problem = Problem {
             ratios: Ratios {
                 lz4: survey.sample.lz4_ratio,

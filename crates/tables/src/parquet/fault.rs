@@ -57,6 +57,15 @@ impl Fault {
     }
 }
 
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Input(what) => Self::Refused(what),
+            Error::Io(error) => Self::Io(error),
+        }
+    }
+}
+
 impl From<Fault> for ParquetError {
     fn from(fault: Fault) -> Self {
         io::Error::other(fault).into()

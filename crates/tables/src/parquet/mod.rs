@@ -6,6 +6,7 @@
 mod cell;
 mod convert;
 mod fault;
+pub(crate) mod folders;
 mod from_text;
 mod hybrid;
 mod keys;

@@ -19,6 +19,7 @@ use super::schema::{Schema, repetition};
 use super::union::differ_only_in_nulls;
 
 const SPARK_PREFIX: &str = "org.apache.spark.";
+const SPARK_SCHEMA_KEY: &str = "org.apache.spark.sql.parquet.row.metadata";
 
 /// Those of the `pairs` of a file with these `columns` that are worth keeping.
 pub(super) fn worth_keeping(
@@ -37,6 +38,16 @@ pub(super) fn worth_keeping(
     let arrow = arrow.map(|fields| fields.iter().map(for_any_rows).collect());
     let pandas = pandas::Note::find(pairs).map(pandas::Note::for_any_rows);
     Ok(notes(spark_notes(pairs), arrow, pandas.transpose()?))
+}
+
+/// The notes of `schema`, once the `added` columns follow its own.
+pub(super) fn with_columns(schema: &Schema, added: &Schema) -> Result<Vec<KeyValue>> {
+    let added = arrow_fields(added)?;
+    let arrow = noted_fields(&schema.notes).map(|own| own.iter().chain(&added).cloned().collect());
+    // Spark reads only the columns that this note lists.
+    let mut spark = spark_notes(&schema.notes);
+    spark.retain(|note| note.key != SPARK_SCHEMA_KEY);
+    Ok(notes(spark, arrow, pandas::Note::find(&schema.notes)))
 }
 
 /// The pairs of a footer with these notes.

@@ -4,13 +4,15 @@
 //! harm: the first range starts at a true boundary, and so does each that follows a range that was
 //! decoded to its end. So one of them meets the fault, or ends inside a record, and fails.
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 
 use skysort_core::table::{Compression, Format, Table};
 
 use super::csv::{self, Syntax};
-use super::decoder::{Decoder, rows_start};
+use super::decoder::Decoder;
+use super::folders::{needs_start, own_table, top};
 use super::{json, source};
 use crate::{Error, File, MAX_RECORD_BYTES};
 
@@ -21,27 +23,39 @@ const READ_BYTES: u64 = MAX_RECORD_BYTES as u64;
 
 /// See [`crate::align`].
 pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Error> {
-    let mut head = Lookahead::new(file.as_ref(), 0)?;
+    let head = Lookahead::new(file.as_ref(), 0)?;
     if source::compression(&head.text) != Compression::None {
         return Ok(file.bytes());
     }
-    let rows_start = loop {
-        match rows_start(table, &head.text, head.is_last()) {
-            Ok(Some(start)) => break start as u64,
-            Ok(None) => head.advance(0)?,
-            Err(stop) => return Err(stop.in_file(file.name(), 0, &head.text)),
-        }
-    };
-    drop(head);
+    let (own, rows_start) = read_top(table, head)?;
     if offset <= rows_start {
         return Ok(rows_start);
     }
     // The byte before the offset may be the last of a record.
     let ahead = Lookahead::new(file.as_ref(), offset - 1)?;
-    prove(table, ahead)?.ok_or_else(|| {
+    prove(&own, ahead)?.ok_or_else(|| {
         let what = "the records after this are malformed or too long".to_owned();
         Decoder::new(table, 0).diagnose(file.as_ref(), offset, what)
     })
+}
+
+/// The [own table](own_table) of a plain `file`, for a reader who does not start at its start.
+pub fn own_table_of<'a>(table: &'a Table, file: &dyn File) -> Result<Cow<'a, Table>, Error> {
+    match needs_start(table) {
+        true => Ok(read_top(table, Lookahead::new(file, 0)?)?.0),
+        false => Ok(own_table(table, file.path(), &[], false)),
+    }
+}
+
+/// The own table of the file that starts with `head`, and where its rows begin.
+fn read_top<'a>(table: &'a Table, mut head: Lookahead<'_>) -> Result<(Cow<'a, Table>, u64), Error> {
+    loop {
+        match top(table, head.file.path(), &head.text, head.is_last()) {
+            Ok(Some((own, start))) => return Ok((own, start as u64)),
+            Ok(None) => head.advance(0)?,
+            Err(stop) => return Err(stop.in_file(head.file.name(), 0, &head.text)),
+        }
+    }
 }
 
 fn prove(table: &Table, mut ahead: Lookahead<'_>) -> io::Result<Option<u64>> {

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
+use super::align::own_table_of;
 use super::csv::{Syntax, header};
 use super::fault::Stop;
+use super::folders::top;
 use super::keys::RowMaker;
 use super::scanner::{Record, Scanner};
 use super::source::{self, BOM, Source};
@@ -25,7 +27,6 @@ pub struct Decoder {
     table: Table,
     memory_bytes: u64,
     window: Window,
-    scanner: Scanner,
     maker: RowMaker,
     /// What learns the columns, if the result is Parquet.
     profiler: Option<Profiler>,
@@ -37,7 +38,6 @@ impl Decoder {
             table: table.clone(),
             memory_bytes,
             window: Window::default(),
-            scanner: Scanner::new(table),
             maker: RowMaker::new(table),
             profiler: (table.output == Format::Parquet).then(|| Profiler::new(table)),
         }
@@ -50,12 +50,14 @@ impl Decoder {
         body: &mut dyn BufRead,
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
-        let is_start = range.start == 0;
-        let source = match is_start {
-            true => Source::open(&mut *body, self.memory_bytes)?,
-            false => Source::plain(&mut *body),
+        let (source, own) = match range.start {
+            0 => (Source::open(&mut *body, self.memory_bytes)?, None),
+            _ => {
+                let own = own_table_of(&self.table, file.as_ref())?.into_owned();
+                (Source::plain(&mut *body), Some(own))
+            }
         };
-        match self.read(source, is_start, |row| rows.push(row)) {
+        match self.read(source, file.path(), own, |row| rows.push(row)) {
             Ok(()) => Ok(()),
             Err(Stop::Fault { at, what }) if range != (0..file.bytes()) => {
                 // If the bytes were damaged on the way, their end says so.
@@ -71,29 +73,30 @@ impl Decoder {
         self.profiler.as_mut().map(Profiler::take)
     }
 
-    /// Gives `take` the rows of `source`, which `is_start` of a file, or else starts with a record.
+    /// Gives `take` the rows of `source`, which is from the file at `path`. That is the file's
+    /// start, unless its `own` table is known. Then it starts with a record.
     fn read(
         &mut self,
         mut source: Source<'_>,
-        is_start: bool,
+        path: &str,
+        own: Option<Table>,
         mut take: impl FnMut(Row<'_>) -> io::Result<()>,
     ) -> Result<(), Stop> {
         let Self {
             table,
             window,
-            scanner,
             maker,
             profiler,
             ..
         } = self;
         window.clear();
-        let mut start = loop {
+        let (mut scanner, mut start) = loop {
             window.advance(0, &mut source)?;
-            if !is_start {
-                break 0;
+            if let Some(own) = &own {
+                break (Scanner::of_file(table, own, path)?, 0);
             }
-            if let Some(start) = rows_start(table, window.text(), window.is_last)? {
-                break start;
+            if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
+                break (Scanner::of_file(table, &own, path)?, start);
             }
         };
         loop {
@@ -134,7 +137,7 @@ impl Decoder {
                     range: 0..end,
                 },
             );
-            match self.read(Source::plain(again), true, |_| Ok(())) {
+            match self.read(Source::plain(again), file.path(), None, |_| Ok(())) {
                 // A record that was cut at `end` is no fault of the file's.
                 Err(Stop::Fault { at, .. })
                     if end < file.bytes()

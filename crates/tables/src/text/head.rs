@@ -6,6 +6,7 @@ use skysort_core::table::{Compression, Format, Table};
 use super::csv::{Syntax, header};
 use super::decoder::{after_bom, rows_start};
 use super::fault::{Stop, excerpt};
+use super::folders::own_table;
 use super::scanner::{Scanner, Visit};
 use super::source::{self, Source};
 use crate::{Error, MAX_RECORD_BYTES, Sample};
@@ -18,6 +19,8 @@ const MEMORY_BYTES: u64 = 256 << 20;
 /// The first text of a file.
 pub struct Head<'a> {
     sample: &'a Sample,
+    /// The file's [path](crate::File::path).
+    pub path: &'a str,
     text: Bytes,
     /// Whether that is all of it.
     pub is_last: bool,
@@ -26,7 +29,7 @@ pub struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    pub fn new(sample: &'a Sample) -> Result<Self, Error> {
+    pub fn new(sample: &'a Sample, path: &'a str) -> Result<Self, Error> {
         let is_whole = sample.head.len() as u64 == sample.file_bytes;
         let (text, is_last, ratio) = if source::compression(&sample.head) == Compression::None {
             let text = sample.head.slice(..sample.head.len().min(TEXT_BYTES));
@@ -48,6 +51,7 @@ impl<'a> Head<'a> {
             Some(what) => Err(Error::Input(format!("{}: {what}", sample.name))),
             None => Ok(Self {
                 sample,
+                path,
                 text,
                 is_last,
                 ratio,
@@ -108,6 +112,7 @@ impl<'a> Head<'a> {
 
     /// The start of each line that `table` leaves out as its title.
     pub fn title(&self, table: &Table) -> Vec<String> {
+        let table = &own_table(table, self.path, &self.text, self.is_last);
         let text = self.text();
         let top = |(syntax, dialect)| header::top(text, 0, self.is_last, syntax, dialect).ok()?;
         let top = Syntax::of(table).zip(table.dialect.as_ref()).and_then(top);
@@ -118,8 +123,10 @@ impl<'a> Head<'a> {
 
     /// Visits its whole records as those of `table`, and returns where the last one ends.
     pub fn scan(&self, table: &Table, visit: impl Visit) -> Result<usize, Error> {
-        let scanned = match rows_start(table, &self.text, self.is_last) {
-            Ok(Some(start)) => Scanner::new(table).scan(&self.text, start, self.is_last, visit),
+        let own = own_table(table, self.path, &self.text, self.is_last);
+        let scanned = match rows_start(&own, &self.text, self.is_last) {
+            Ok(Some(start)) => Scanner::of_file(table, &own, self.path)
+                .and_then(|mut scanner| scanner.scan(&self.text, start, self.is_last, visit)),
             other => other.map(|_| 0),
         };
         scanned.map_err(|stop| self.locate(stop))

@@ -10,19 +10,25 @@ use skysort_core::table::{
 use super::csv::dialect::Detector;
 use super::csv::{Syntax, quoting};
 use super::fault::list;
+use super::folders::{first_head, with_columns};
 use super::guess::guess_types;
 use super::head::Head;
-use super::json;
 use super::keys::RowMaker;
 use super::scanner::Record;
-use crate::{Error, Inferred};
+use super::{json, lines};
+use crate::{Error, Folders, Inferred};
 
 /// How many bytes of rows are returned, from all the files together.
 const SAMPLED_ROW_BYTES: usize = 256 << 10;
 
 /// The table that `request` means, for files with these `heads`, which are in `format`. CSV stands
 /// for TSV too, unless the request names it.
-pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<Inferred, Error> {
+pub fn infer(
+    request: &Request,
+    folders: &Folders,
+    format: Format,
+    heads: &[Head<'_>],
+) -> Result<Inferred, Error> {
     let compressed = heads
         .iter()
         .map(Head::compression)
@@ -37,8 +43,8 @@ pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<In
         head.check_line_endings()?;
     }
     let mut table = match format {
-        Format::Csv | Format::Tsv => delimited_table(request, heads)?,
-        _ => Table::new(format),
+        Format::Csv | Format::Tsv => delimited_table(request, folders, heads)?,
+        _ => with_columns(Table::new(format), folders, heads)?,
     };
     if request.to_parquet {
         table.output = Format::Parquet;
@@ -58,8 +64,12 @@ pub fn infer(request: &Request, format: Format, heads: &[Head<'_>]) -> Result<In
 
 /// The table, without its keys, of files that are CSV or TSV, unless the user means their lines.
 /// The first file that is not blank tells its separator and its header.
-fn delimited_table(request: &Request, heads: &[Head<'_>]) -> Result<Table, Error> {
-    let Some(head) = heads.iter().find(|head| !head.is_blank()) else {
+fn delimited_table(
+    request: &Request,
+    folders: &Folders,
+    heads: &[Head<'_>],
+) -> Result<Table, Error> {
+    let Some(head) = first_head(heads, &request.keys) else {
         let what = "the files that were sampled are empty, so the columns are unknown";
         return Err(Error::Input(format!("{what}. Leave empty files out")));
     };
@@ -70,10 +80,12 @@ fn delimited_table(request: &Request, heads: &[Head<'_>]) -> Result<Table, Error
         syntaxes: &syntaxes(request, named, head.text()),
     };
     let means_lines = |key: &KeyRequest| is_same_name(&key.name, Request::LINE);
-    let (syntax, dialect) = match detector.detect(&request.keys) {
+    let mut own_keys = request.keys.clone();
+    own_keys.retain(|key| !folders.has(&key.name));
+    let (syntax, dialect) = match detector.detect(&own_keys) {
         Ok(found) => found,
-        Err(_) if named.is_none() && request.keys.iter().all(means_lines) => {
-            return Ok(Table::new(Format::Lines));
+        Err(_) if named.is_none() && own_keys.iter().all(means_lines) => {
+            return with_columns(Table::new(Format::Lines), folders, heads);
         }
         Err(stop) => return Err(stop.in_file(head.name(), 0, head.text())),
     };
@@ -87,6 +99,7 @@ fn delimited_table(request: &Request, heads: &[Head<'_>]) -> Result<Table, Error
         ..Table::new(request.format.unwrap_or(format))
     };
     quoting::set(&mut table, syntax.quote);
+    let mut table = with_columns(table, folders, heads)?;
     if request.quote.is_none() && !syntax.has_quotes() {
         quoting::guess(&mut table, heads);
     }
@@ -133,7 +146,7 @@ fn name_keys(table: &Table, asked: &[KeyRequest], heads: &[Head<'_>]) -> Result<
     let names = match (&table.dialect, table.format) {
         (Some(dialect), _) => dialect.names.clone(),
         (None, Format::Jsonl) => member_names(table, asked, heads)?,
-        (None, _) => vec![Request::LINE.to_owned()],
+        (None, _) => lines::names(table),
     };
     let file = heads.first().map_or("the input", Head::name);
     let name_key = |key: &KeyRequest| {

@@ -1,7 +1,48 @@
 //! Plain lines. In every format of text, a line ends with LF and any CRs before it.
 
+use std::ops::Range;
+
+use skysort_core::table::{Quote, Request, Table};
+
+use super::csv::Syntax;
 use super::fault::Stop;
 use super::scanner::{Record, Visit};
+
+/// How the values of folders are written after a line.
+pub const SYNTAX: Syntax = Syntax {
+    separator: b'\t',
+    quote: Quote::None,
+};
+
+/// The names of the columns of `table`, which is of lines.
+pub fn names(table: &Table) -> Vec<String> {
+    let folders = table.folders.iter().map(|folder| folder.name.clone());
+    [Request::LINE.to_owned()]
+        .into_iter()
+        .chain(folders)
+        .collect()
+}
+
+/// Where the fields are in a `record` that ends with the values of so many `folders`: the line,
+/// which may have tabs of its own, and then each value. Too few tabs give too few fields.
+#[inline]
+pub fn field_ranges(record: &[u8], folders: usize) -> impl Iterator<Item = Range<usize>> {
+    let tabs = memchr::memrchr_iter(SYNTAX.separator, record).take(folders);
+    let line_end = tabs.last().unwrap_or(record.len());
+    let values = record[line_end..].split(|&byte| byte == SYNTAX.separator);
+    let values = values.skip(1).scan(line_end, |end, value| {
+        let start = *end + 1;
+        *end = start + value.len();
+        Some(start..*end)
+    });
+    std::iter::once(0..line_end).chain(values)
+}
+
+/// The fields that [`field_ranges`] finds.
+#[inline]
+pub fn fields(record: &[u8], folders: usize) -> impl Iterator<Item = &[u8]> {
+    field_ranges(record, folders).map(|range| &record[range])
+}
 
 /// `line`, which has no LF, without the rest of its ending.
 #[inline]

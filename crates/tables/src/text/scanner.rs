@@ -5,6 +5,7 @@ use std::ops::Range;
 use skysort_core::table::{Format, Table};
 
 use super::fault::{Stop, excerpt};
+use super::folders::Completer;
 use super::{csv, json, lines};
 use crate::MAX_RECORD_BYTES;
 
@@ -15,6 +16,7 @@ pub const MAX_REST_BYTES: usize = MAX_RECORD_BYTES + 1;
 pub struct Record<'a> {
     text: &'a [u8],
     range: Range<usize>,
+    start: usize,
     values: &'a [Range<usize>],
 }
 
@@ -24,14 +26,20 @@ impl<'a> Record<'a> {
     pub fn new(text: &'a [u8], range: Range<usize>, values: &'a [Range<usize>]) -> Self {
         Self {
             text,
+            start: range.start,
             range,
             values,
         }
     }
 
-    /// Where it starts in the text.
+    /// The same record, as a copy of one that has this `start`.
+    pub fn starting_at(self, start: usize) -> Self {
+        Self { start, ..self }
+    }
+
+    /// Where it starts in the text that was scanned.
     pub fn start(&self) -> usize {
-        self.range.start
+        self.start
     }
 
     /// Its bytes, without a line ending.
@@ -57,6 +65,7 @@ pub struct Scanner {
     kind: Kind,
     /// JSON is UTF-8 by definition, and so is text in Parquet. Other text is carried as it is.
     needs_utf8: bool,
+    completer: Option<Completer>,
 }
 
 enum Kind {
@@ -76,7 +85,19 @@ impl Scanner {
             None => Kind::Lines { keys },
         };
         let needs_utf8 = table.format == Format::Jsonl || table.output == Format::Parquet;
-        Self { kind, needs_utf8 }
+        Self {
+            kind,
+            needs_utf8,
+            completer: None,
+        }
+    }
+
+    /// For the file of `table` at `path`, which has this [`own`](super::folders::own_table) table.
+    pub fn of_file(table: &Table, own: &Table, path: &str) -> Result<Self, Stop> {
+        Ok(Self {
+            completer: Completer::new(table, own, path).map_err(|what| Stop::fault(0, what))?,
+            ..Self::new(own)
+        })
     }
 
     /// Visits each whole record of `text` from `start`, which lies between two records, and returns
@@ -98,7 +119,10 @@ impl Scanner {
             if record.range.len() > MAX_RECORD_BYTES {
                 return Err(Stop::too_long(text, record.start()));
             }
-            visit(record)
+            match &mut self.completer {
+                Some(completer) => visit(completer.complete(&record)?),
+                None => visit(record),
+            }
         };
         let rest = match &mut self.kind {
             Kind::Lines { keys } => lines::scan(valid, start, is_last, *keys, visit),

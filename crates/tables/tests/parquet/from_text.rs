@@ -141,12 +141,11 @@ fn nested_json_becomes_structs_and_lists() {
 fn json_that_no_one_type_holds_stays_as_it_was_written() {
     let map: Vec<_> = (0..201).map(|name| format!("\"{name}\":1")).collect();
     let deep = format!("{}{}", "[".repeat(500), "]".repeat(500));
-    let cases: [&[&str]; 7] = [
+    let cases: [&[&str]; 6] = [
         &["1", "\"1\""],
         &["{\"a\":1}", "[1]"],
         &["123456789012345678901234567890"],
         &["{\"a\":1, \"a\":2}"],
-        &["\"\\ud83d\""],
         &["{}"],
         &[&format!("{{{}}}", map.join(","))],
     ];
@@ -189,6 +188,8 @@ fn json_that_parquet_cannot_hold_is_refused_with_its_line() {
     let cases = [
         (r#"{"k":"b","v":1,"v":2}"#.to_owned(), "`v` twice"),
         (r#"{"k":"\ud83d"}"#.to_owned(), "surrogate"),
+        (r#"{"k":"b","v":"\ud83d"}"#.to_owned(), "surrogate"),
+        (r#"{"k":"b","v":[1,"\ude00"]}"#.to_owned(), "surrogate"),
         (r#"{"k":"b","\ud83d":1}"#.to_owned(), "surrogate"),
         (format!(r#"{{"k":"b"{wide}}}"#), "10000 different fields"),
     ];

@@ -16,7 +16,7 @@ pub(crate) use names::Capacity;
 pub use roster::Inputs;
 use skysort_core::input::{
     Files, Finding, Refusal, Roster, Sample, Share, StoredList, Survey, SurveyTask, Waivers,
-    check_readable, difference, partition_columns,
+    check_readable, difference,
 };
 use skysort_core::records::Layout;
 use skysort_core::task::Stop;
@@ -155,10 +155,6 @@ impl Examined {
             difference: differs,
             shares: self.shares,
             skipped,
-            partition_columns: match self.sample.table {
-                Some(_) => partition_columns(&found),
-                None => Vec::new(),
-            },
             sample: self.sample,
         })
     }

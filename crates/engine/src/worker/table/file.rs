@@ -55,6 +55,10 @@ impl skysort_tables::File for StoredFile {
         &self.url
     }
 
+    fn path(&self) -> &str {
+        &self.piece.path
+    }
+
     fn bytes(&self) -> u64 {
         self.piece.file_bytes
     }

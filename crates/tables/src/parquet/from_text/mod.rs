@@ -9,7 +9,7 @@ mod scalar;
 mod shape;
 mod shredder;
 
-use skysort_core::table::{Format, KeyType, Request, Table};
+use skysort_core::table::{Format, KeyType, Table};
 
 pub use self::profiler::Profiler;
 use self::scalar::Types;
@@ -18,6 +18,7 @@ use self::shape::Shape;
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
+use crate::text::lines;
 
 /// Each leaf costs a writer memory whether or not it has values.
 const MAX_LEAVES: usize = 10_000;
@@ -26,7 +27,7 @@ const MAX_LEAVES: usize = 10_000;
 pub(super) fn least_fields(table: &Table) -> Fields {
     let names = match &table.dialect {
         Some(dialect) => names::distinct(&dialect.names, &table.keys),
-        None if table.format == Format::Lines => vec![Request::LINE.to_owned()],
+        None if table.format == Format::Lines => lines::names(table),
         None => Vec::new(),
     };
     let mut fields = Fields(names.into_iter().map(|name| (name, Shape::Null)).collect());

@@ -9,7 +9,7 @@ use super::shape::{Fields, MAX_STRUCT_FIELDS, Shape, position};
 use super::{MAX_LEAVES, add_keys, least_fields, too_many_columns};
 use crate::parquet::profile::Seen;
 use crate::text::csv::Syntax;
-use crate::text::json;
+use crate::text::{json, lines};
 
 /// Objects and arrays below this many others stay JSON.
 const MAX_DEPTH: usize = 16;
@@ -28,7 +28,6 @@ pub struct Profiler {
 /// Why an object cannot be a struct.
 enum Unfit {
     Repeats(String),
-    NameIsNotUnicode,
     TooManyFields,
 }
 
@@ -48,7 +47,7 @@ impl Profiler {
     /// Takes a well-formed `record` into account, or says why Parquet cannot hold it.
     #[inline]
     pub fn observe(&mut self, record: &[u8]) -> Result<(), String> {
-        let mut shapes = self.fields.0.iter_mut().map(|(_, shape)| shape);
+        let shapes = self.fields.0.iter_mut().map(|(_, shape)| shape);
         let observe = |(shape, written): (&mut Shape, Cow<'_, [u8]>)| {
             if !written.is_empty() {
                 shape.narrow(|types| types.fitting(&written));
@@ -60,11 +59,10 @@ impl Profiler {
                 let fields = syntax.fields(record);
                 shapes.zip(fields.map(|field| field.text)).for_each(observe);
             }
-            _ => shapes
-                .next()
-                .zip(Some(record.into()))
-                .into_iter()
-                .for_each(observe),
+            _ => {
+                let fields = lines::fields(record, self.table.folders.len());
+                shapes.zip(fields.map(Cow::from)).for_each(observe);
+            }
         }
         Ok(())
     }
@@ -78,7 +76,11 @@ impl Profiler {
 
     fn observe_json(&mut self, record: &[u8]) -> Result<(), String> {
         let is_key = |name: &str| self.table.keys.iter().any(|key| key.name == name);
-        let mut broken_key = None;
+        if json::has_half_pair(record) {
+            return Err(unfit(
+                "the record has half of a surrogate pair, such as \\ud83d",
+            ));
+        }
         let outcome = observe_object(
             &mut self.fields,
             record,
@@ -92,11 +94,6 @@ impl Profiler {
                     && is_key(name)
                 {
                     shape.narrow(|types| types | Types::TEXT);
-                    if written.starts_with(b"\"")
-                        && str::from_utf8(&json::unescape(written)).is_err()
-                    {
-                        broken_key = Some(name.to_owned());
-                    }
                 }
             },
         );
@@ -106,17 +103,16 @@ impl Profiler {
                 return Err(too_many_columns());
             }
         }
-        let what = match (outcome, broken_key) {
-            (Ok(()), None) => return Ok(()),
-            (Err(Unfit::TooManyFields), _) => return Err(too_many_columns()),
-            (Err(Unfit::Repeats(name)), _) => format!("the record has `{name}` twice"),
-            (Err(Unfit::NameIsNotUnicode), _) => "a name has half of a surrogate pair".to_owned(),
-            (_, Some(name)) => format!("`{name}` has half of a surrogate pair"),
-        };
-        Err(format!(
-            "{what}, which Parquet cannot hold. Correct it, or sort without --to parquet"
-        ))
+        outcome.map_err(|why| match why {
+            Unfit::TooManyFields => too_many_columns(),
+            Unfit::Repeats(name) => unfit(&format!("the record has `{name}` twice")),
+        })
     }
+}
+
+/// The fault of a record with `what` in it.
+fn unfit(what: &str) -> String {
+    format!("{what}, which Parquet cannot hold. Correct it, or sort without --to parquet")
 }
 
 /// Calls `observe` with the name, shape and value of each member of `object`. Those that are new to
@@ -136,10 +132,7 @@ fn observe_object(
             None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
             None => {
                 *spare = spare.saturating_sub(1);
-                fields.find_or_add(
-                    str::from_utf8(&name).map_err(|_| Unfit::NameIsNotUnicode)?,
-                    0,
-                )
+                fields.find_or_add(&String::from_utf8_lossy(&name), 0)
             }
         };
         let (name, shape) = &mut fields.0[index];
@@ -156,9 +149,8 @@ fn observe_object(
 fn observe_value(shape: &mut Shape, written: &[u8], depth: usize, spare: &mut usize) {
     match (written.first(), &mut *shape) {
         (None | Some(b'n'), _) | (_, Shape::Scalar(Types::NONE)) => {}
-        (Some(b'"'), _) => shape.narrow(|types| match json::unescape(written) {
-            Cow::Owned(text) if str::from_utf8(&text).is_err() => Types::NONE,
-            text => (types & (Types::TIMES | Types::TEXT)).fitting(&text),
+        (Some(b'"'), _) => shape.narrow(|types| {
+            (types & (Types::TIMES | Types::TEXT)).fitting(&json::unescape(written))
         }),
         (Some(&bracket @ (b'{' | b'[')), Shape::Null) if depth < MAX_DEPTH => {
             *shape = match bracket {

@@ -10,7 +10,7 @@ use super::shape::{Fields, Shape, position};
 use crate::parquet::cell::{ID_BYTES, Leaf};
 use crate::parquet::schema::Schema;
 use crate::text::csv::Syntax;
-use crate::text::json;
+use crate::text::{json, lines};
 
 /// Its methods give nothing for a record that the profile did not foresee.
 pub(in crate::parquet) struct Shredder {
@@ -19,7 +19,8 @@ pub(in crate::parquet) struct Shredder {
 }
 
 enum Records {
-    Line(Flat),
+    /// The line, and then the values of folders.
+    Lines(Vec<Flat>),
     Separated(Syntax, Vec<Flat>),
     Json(Node, Cells),
 }
@@ -62,7 +63,7 @@ const TOP_LEVEL: Leaf = Leaf {
 impl Shredder {
     /// For records of `table` that have these `fields`, which gave this `schema`.
     pub fn new(table: &Table, fields: &Fields, schema: &Schema) -> Self {
-        let mut flat = fields.0.iter().map(|(name, shape)| Flat {
+        let flat = fields.0.iter().map(|(name, shape)| Flat {
             scalar: shape.scalar().unwrap_or(Scalar::Text),
             is_key: table.keys.iter().any(|key| key.name == *name),
         });
@@ -86,7 +87,7 @@ impl Shredder {
                 )
             }
             (_, Some(syntax)) => Records::Separated(syntax, flat.collect()),
-            _ => Records::Line(flat.next().expect("a schema has a column")),
+            _ => Records::Lines(flat.collect()),
         };
         Self {
             id: schema.id,
@@ -99,7 +100,10 @@ impl Shredder {
     pub fn shred(&mut self, record: &[u8], out: &mut Vec<u8>) -> Option<()> {
         out.extend_from_slice(&self.id);
         match &mut self.records {
-            Records::Line(column) => column.put(record, true, out),
+            Records::Lines(columns) => {
+                let mut fields = columns.iter().zip(lines::fields(record, columns.len() - 1));
+                fields.try_for_each(|(column, field)| column.put(field, true, out))
+            }
             Records::Separated(syntax, columns) => {
                 let mut fields = syntax.fields(record);
                 columns.iter().try_for_each(|column| {

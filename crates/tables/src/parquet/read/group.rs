@@ -26,6 +26,8 @@ const MAX_REQUEST_BYTES: u64 = 4 << 20;
 pub(in crate::parquet) struct GroupReader<'a> {
     pub schema: &'a Schema,
     pub keys: &'a [KeyColumn],
+    /// The cells of the schema's last columns, which the file has from its folders.
+    pub constants: &'a [Vec<u8>],
     pub memory_bytes: u64,
 }
 
@@ -123,9 +125,11 @@ impl GroupReader<'_> {
         keys.drop_pieces();
         for index in 0..count {
             for column in self.keys {
-                let (bytes, bounds) = cells[column.index];
-                (column.encode(&bytes[bounds[index] as usize..], &mut keys.bytes))
-                    .map_err(|fault| place(index, fault))?;
+                let cell = match cells.get(column.index) {
+                    Some((bytes, bounds)) => &bytes[bounds[index] as usize..],
+                    None => &self.constants[column.index - cells.len()],
+                };
+                (column.encode(cell, &mut keys.bytes)).map_err(|fault| place(index, fault))?;
             }
             keys.end_piece();
         }
@@ -135,6 +139,9 @@ impl GroupReader<'_> {
             for (bytes, bounds) in &cells {
                 let (start, end) = (bounds[index] as usize, bounds[index + 1] as usize);
                 append(&mut payloads.bytes, &bytes[start..], end - start);
+            }
+            for cell in self.constants {
+                payloads.bytes.extend_from_slice(cell);
             }
             payloads.end_piece();
         }

@@ -4,7 +4,7 @@ use parquet::basic::Type as Physical;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
 use skysort_core::records::Row;
 use skysort_core::table::{
-    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
+    Compression, FolderColumn, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
 };
 
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
@@ -12,12 +12,13 @@ use super::group::GroupReader;
 use super::source::Source;
 use crate::parquet::cell::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
+use crate::parquet::folders::{self, Missing};
 use crate::parquet::keys::{KeyColumn, missing, natural_type};
 use crate::parquet::meaning::Meaning;
 use crate::parquet::profile::of_input;
 use crate::parquet::schema::Schema;
 use crate::parquet::union::union;
-use crate::{Error, Inferred, Rows, Sample};
+use crate::{Error, Folders, Inferred, Rows, Sample};
 
 /// About how many bytes of rows are taken from the start of each file.
 const SAMPLED_BYTES: f64 = 64e3;
@@ -56,14 +57,26 @@ struct Known<'a> {
     sample: &'a Sample,
     footer: Footer,
     schema: Schema,
+    /// The cells of the columns that it has from its folders.
+    constants: Vec<Vec<u8>>,
 }
 
 /// The table that `request` means, for Parquet files with these `samples`.
-pub(crate) fn infer(request: &Request, samples: &[Sample]) -> std::result::Result<Inferred, Error> {
+pub(crate) fn infer(
+    request: &Request,
+    folders: &Folders,
+    samples: &[Sample],
+) -> std::result::Result<Inferred, Error> {
     let files = samples
         .iter()
         .map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
-    let files = files.collect::<std::result::Result<Vec<_>, _>>()?;
+    let mut files = files.collect::<std::result::Result<Vec<_>, _>>()?;
+    let schemas = files.iter().map(|file| &file.schema);
+    let columns = folders::columns(folders, schemas, &request.keys)?;
+    for file in &mut files {
+        let added = file.add_columns(&columns, folders.path(file.sample));
+        added.map_err(|fault| fault.of_file(&file.sample.name))?;
+    }
     let all = union_of(&files)?;
     let keys = request.keys.iter().map(|wanted| key(wanted, &all));
     let keys = keys
@@ -80,6 +93,7 @@ pub(crate) fn infer(request: &Request, samples: &[Sample]) -> std::result::Resul
     Ok(Inferred {
         table: Table {
             keys,
+            folders: columns,
             compression: request.compression.unwrap_or(Compression::Zstd),
             ..Table::new(Format::Parquet)
         },
@@ -141,7 +155,15 @@ impl<'a> Known<'a> {
             sample,
             footer,
             schema,
+            constants: Vec::new(),
         })
+    }
+
+    /// Gives it those of the folders' `columns` that it lacks, with the values in its `path`.
+    fn add_columns(&mut self, columns: &[FolderColumn], path: &str) -> Result<()> {
+        let (mut missing, schema) = Missing::new(columns, self.schema.clone())?;
+        (self.schema, self.constants) = (schema, missing.cells(path)?);
+        Ok(())
     }
 
     /// About how many bytes of rows the whole file gives. If the sample has its first row group,
@@ -162,6 +184,7 @@ impl<'a> Known<'a> {
         let reader = GroupReader {
             schema: &self.schema,
             keys: &keys,
+            constants: &self.constants,
             memory_bytes: SAMPLING_MEMORY_BYTES,
         };
         let (room, mut bytes) = (rows.len() + 2 * SAMPLED_BYTES as usize, 0);

@@ -15,13 +15,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parquet::file::metadata::FileMetaData;
-use skysort_core::table::{Key, Profile, Table};
+use skysort_core::table::{FolderColumn, Key, Profile, Table};
 
 use self::footer::Footer;
 use self::group::GroupReader;
 pub(crate) use self::infer::{infer, wanted_tail_bytes};
 use self::source::{Source, pass, take};
 use super::fault::{Fault, Result};
+use super::folders::Missing;
 use super::keys::KeyColumn;
 use super::profile::{Seen, add_schema};
 use super::schema::Schema;
@@ -45,6 +46,7 @@ pub(crate) fn align(file: &Arc<dyn File>, offset: u64) -> std::result::Result<u6
 /// Reads the Parquet files of one table.
 pub(crate) struct Decoder {
     keys: Vec<Key>,
+    folders: Vec<FolderColumn>,
     memory_bytes: u64,
     /// The last file's. Files that follow each other mostly have the same.
     layout: Option<Layout>,
@@ -58,12 +60,16 @@ struct Layout {
     schema: Schema,
     text: String,
     keys: Vec<KeyColumn>,
+    missing: Missing,
+    /// The cells of the missing columns in the last file.
+    constants: Vec<Vec<u8>>,
 }
 
 impl Decoder {
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
         Self {
             keys: table.keys.clone(),
+            folders: table.folders.clone(),
             memory_bytes,
             layout: None,
             schemas: Vec::new(),
@@ -95,7 +101,7 @@ impl Decoder {
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
             let bytes = take(body, range.end)?;
             let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
-            let reader = self.reader(&footer, self.memory_bytes - range.end)?;
+            let reader = self.reader(file.path(), &footer, self.memory_bytes - range.end)?;
             for group in &footer.groups {
                 let source = Source::Held {
                     start: 0,
@@ -105,7 +111,7 @@ impl Decoder {
             }
         } else if !range.is_empty() {
             let footer = Footer::read(&**file, self.memory_bytes)?;
-            let reader = self.reader(&footer, self.memory_bytes)?;
+            let reader = self.reader(file.path(), &footer, self.memory_bytes)?;
             let mut position = range.start;
             for group in footer
                 .groups
@@ -131,8 +137,13 @@ impl Decoder {
         Ok(())
     }
 
-    /// A reader for the file with this `footer`, whose schema it adds to the profile.
-    fn reader(&mut self, footer: &Footer, memory_bytes: u64) -> Result<GroupReader<'_>> {
+    /// A reader for the file at `path` with this `footer`, whose schema it adds to the profile.
+    fn reader(
+        &mut self,
+        path: &str,
+        footer: &Footer,
+        memory_bytes: u64,
+    ) -> Result<GroupReader<'_>> {
         let file = &footer.file;
         let layout = match self.layout.take() {
             Some(last)
@@ -142,20 +153,24 @@ impl Decoder {
                 last
             }
             _ => {
-                let schema = Schema::of_file(file)?;
+                let (missing, schema) = Missing::new(&self.folders, Schema::of_file(file)?)?;
                 Layout {
                     file: file.clone(),
                     text: schema.to_text()?,
                     keys: KeyColumn::all(&self.keys, &schema)?,
                     schema,
+                    missing,
+                    constants: Vec::new(),
                 }
             }
         };
         let layout = self.layout.insert(layout);
+        layout.constants = layout.missing.cells(path)?;
         add_schema(&mut self.schemas, &layout.text);
         Ok(GroupReader {
             schema: &layout.schema,
             keys: &layout.keys,
+            constants: &layout.constants,
             memory_bytes,
         })
     }

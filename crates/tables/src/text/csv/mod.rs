@@ -50,6 +50,13 @@ impl Syntax {
         })
     }
 
+    /// How many bytes the first `count` fields of a well-formed `record` take.
+    pub fn fields_bytes(self, record: &[u8], count: usize) -> usize {
+        let after = |start: usize| Some(start + self.find(self.separator, &record[start..])? + 1);
+        let next = (0..count).try_fold(0, |start, _| after(start));
+        next.map_or(record.len(), |start| start.saturating_sub(1))
+    }
+
     /// The first place in `text` that has the byte `wanted`, outside quotes.
     #[inline(always)]
     fn find(self, wanted: u8, text: &[u8]) -> Option<usize> {

@@ -46,6 +46,26 @@ pub fn unescape(written: &[u8]) -> Cow<'_, [u8]> {
     }
 }
 
+/// Whether well-formed `json` has half of a surrogate pair, in any name or string.
+#[inline]
+pub fn has_half_pair(mut json: &[u8]) -> bool {
+    let is_half = |escape: &[u8], second_digits: &[u8]| match escape {
+        [b'\\', b'u', b'd' | b'D', digit, ..] => second_digits.contains(digit),
+        _ => false,
+    };
+    let is_high = |escape| is_half(escape, b"89abAB");
+    let is_low = |escape| is_half(escape, b"cdefCDEF");
+    while let Some(at) = memchr::memchr(b'\\', json) {
+        let escape = &json[at..];
+        json = match is_high(escape) {
+            true if is_low(&escape[6..]) => &escape[12..],
+            false if !is_low(escape) => &escape[2..],
+            _ => return true,
+        };
+    }
+    false
+}
+
 /// Read as bytes, a string may have the lone surrogates that JavaScript leaves when it cuts one.
 fn unescape_all(written: &[u8]) -> serde_json::Result<Vec<u8>> {
     struct Bytes;

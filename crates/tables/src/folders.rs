@@ -1,0 +1,151 @@
+//! Reading the names of `name=value` folders, as Hive, Spark, DuckDB and pyarrow write them.
+//!
+//! A decoder adds the values to each row as it reads it, so nothing after that knows of folders.
+
+use std::collections::BTreeSet;
+
+use percent_encoding::percent_decode_str;
+use skysort_core::table::is_same_name;
+
+use crate::{Error, Sample};
+
+/// What stands for a null.
+const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// The way out of any trouble with a folder's name.
+pub(crate) const ADVICE: &str = "pass --no-folder-columns to leave the values of folders out";
+
+/// The columns that the folders of an input give.
+#[derive(Clone, Debug, Default)]
+pub struct Folders {
+    /// What the names of the input's files start with. Folders in it do not count.
+    root: String,
+    pub(crate) all: Vec<Folder>,
+}
+
+/// All the folders with one name.
+#[derive(Clone, Debug)]
+pub(crate) struct Folder {
+    pub name: String,
+    /// Their values, other than null.
+    pub values: BTreeSet<String>,
+}
+
+impl Folders {
+    /// Those in `paths`, which are relative to `root`, in order of first appearance.
+    pub fn of<'a>(root: &str, paths: impl IntoIterator<Item = &'a str>) -> Result<Self, Error> {
+        let mut folders: Vec<Folder> = Vec::new();
+        let mut last = "";
+        for path in paths {
+            if std::mem::replace(&mut last, parent(path)) == parent(path) {
+                continue;
+            }
+            for (name, value) in Values::in_path(path)?.0 {
+                let known = folders.iter().position(|it| is_same_name(&it.name, &name));
+                let index = known.unwrap_or_else(|| {
+                    let values = BTreeSet::new();
+                    folders.push(Folder { name, values });
+                    folders.len() - 1
+                });
+                folders[index].values.extend(value);
+            }
+        }
+        Ok(Self {
+            root: root.to_owned(),
+            all: folders,
+        })
+    }
+
+    /// The [path](crate::File::path) of the file that `sample` is of.
+    pub(crate) fn path<'a>(&self, sample: &'a Sample) -> &'a str {
+        sample.name.strip_prefix(&self.root).unwrap_or(&sample.name)
+    }
+
+    /// Whether one of them is called `name`.
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.all
+            .iter()
+            .any(|folder| is_same_name(&folder.name, name))
+    }
+}
+
+/// The name and the value of each `name=value` folder in one file's path.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Values(Vec<(String, Option<String>)>);
+
+impl Values {
+    pub fn in_path(path: &str) -> Result<Self, Error> {
+        let refuse = |what: String| Error::Input(format!("{path}: {what}. Rename it, or {ADVICE}"));
+        let mut values = Self::default();
+        for folder in parent(path).split('/') {
+            let Some((name, value)) = folder.split_once('=').filter(|(name, _)| !name.is_empty())
+            else {
+                continue;
+            };
+            let unescape = |escaped| match percent_decode_str(escaped).decode_utf8() {
+                Ok(text) => Ok(text.into_owned()),
+                Err(_) => Err(refuse(format!("the escapes in `{folder}` are not UTF-8"))),
+            };
+            let name = unescape(name)?;
+            let value = Some(unescape(value)?).filter(|value| value != NULL);
+            if values.has(&name) && values.get(&name) != value.as_deref() {
+                let what = format!("`{folder}` gives the column `{name}` a second value");
+                return Err(refuse(what));
+            }
+            values.0.push((name, value));
+        }
+        Ok(values)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether a folder is called `name`.
+    pub fn has(&self, name: &str) -> bool {
+        self.0.iter().any(|(own, _)| is_same_name(own, name))
+    }
+
+    /// The value of the column `name`. It is null if no folder is called so.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        let (_, value) = self.0.iter().find(|(own, _)| is_same_name(own, name))?;
+        value.as_deref()
+    }
+}
+
+fn parent(path: &str) -> &str {
+    path.rsplit_once('/').unwrap_or_default().0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_unescaped_once_and_only_hives_null_is_null() {
+        for (path, expected) in [
+            ("k=a%20b%2Fc/f", Some("a b/c")),
+            ("x/K=%C3%A9/y/f", Some("é")),
+            ("%6B=1/f", Some("1")),
+            ("k=a+b/f", Some("a+b")),
+            ("k=100%/f", Some("100%")),
+            ("k=%2541/f", Some("%41")),
+            ("k=a=b/f", Some("a=b")),
+            ("k=/f", Some("")),
+            ("k=NULL/f", Some("NULL")),
+            ("k=1/k=1/f", Some("1")),
+            ("k=__HIVE_DEFAULT_PARTITION__/f", None),
+            ("k=1.csv", None),
+        ] {
+            assert_eq!(Values::in_path(path).unwrap().get("k"), expected, "{path}");
+        }
+    }
+
+    #[test]
+    fn a_value_that_is_in_doubt_is_refused() {
+        for (path, cause) in [("k=%FF/f", "not UTF-8"), ("k=1/K=2/f", "a second value")] {
+            let error = Values::in_path(path).unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+}

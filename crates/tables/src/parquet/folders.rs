@@ -1,0 +1,131 @@
+//! The types of the columns that [folders](crate::folders) give, and adding them to Parquet rows.
+//!
+//! The values of one column are taken as a file of CSV with one field, so they get the type, and
+//! the cells, that any other text would.
+
+use std::collections::BTreeSet;
+
+use parquet::schema::types::TypePtr;
+use skysort_core::table::{
+    Dialect, FolderColumn, Format, KeyRequest, KeyType, Table, is_same_name,
+};
+
+use super::cell::ID_BYTES;
+use super::fault::{Fault, Result};
+use super::meaning::Meaning;
+use super::profile::Seen;
+use super::schema::Schema;
+use super::{Converter, Profiler, notes};
+use crate::Error;
+use crate::folders::{Folders, Values};
+
+/// The column called `name` that has these `values`. It stays a string if it `is_text`.
+pub(crate) fn column(
+    name: String,
+    values: &BTreeSet<String>,
+    is_text: bool,
+) -> std::result::Result<FolderColumn, Error> {
+    let mut profiler = Profiler::new(&one_field(&name));
+    let values = values.iter().map(String::as_str);
+    for value in values.chain(is_text.then_some("text")) {
+        (profiler.observe(&record(Some(value)))).map_err(Error::Input)?;
+    }
+    let profile = profiler.take();
+    Ok(FolderColumn { name, profile })
+}
+
+/// The columns that `folders` give to Parquet files with these `schemas`, sorted by these `keys`.
+pub(super) fn columns<'a>(
+    folders: &Folders,
+    schemas: impl Iterator<Item = &'a Schema> + Clone,
+    keys: &[KeyRequest],
+) -> std::result::Result<Vec<FolderColumn>, Error> {
+    let columns = folders.all.iter().map(|folder| {
+        let own = schemas.clone().find_map(|it| find(it, &folder.name));
+        let is_text_key = |key: &KeyRequest| {
+            key.key_type == Some(KeyType::Text) && is_same_name(&key.name, &folder.name)
+        };
+        let is_text = own.map_or(keys.iter().any(is_text_key), |own| {
+            Meaning::of(own) == Meaning::Bytes
+        });
+        let name = own.map_or(&folder.name[..], |own| own.name());
+        column(name.to_owned(), &folder.values, is_text)
+    });
+    columns.collect()
+}
+
+fn find<'a>(schema: &'a Schema, name: &str) -> Option<&'a TypePtr> {
+    (schema.columns().iter()).find(|own| is_same_name(own.name(), name))
+}
+
+fn one_field(name: &str) -> Table {
+    Table {
+        dialect: Some(Dialect {
+            separator: ',',
+            quote: None,
+            header: None,
+            names: vec![name.to_owned()],
+        }),
+        output: Format::Parquet,
+        ..Table::new(Format::Csv)
+    }
+}
+
+fn record(value: Option<&str>) -> Vec<u8> {
+    let quoted = |value: &str| format!("\"{}\"", value.replace('"', "\"\""));
+    value.map(quoted).unwrap_or_default().into_bytes()
+}
+
+/// A folder column as Parquet has it.
+pub(crate) struct Typed {
+    field: TypePtr,
+    converter: Converter,
+}
+
+impl Typed {
+    pub fn new(column: &FolderColumn) -> std::result::Result<Self, Error> {
+        let table = one_field(&column.name);
+        Ok(Self {
+            field: Seen::of(&table, &column.profile)?.schema()?.columns()[0].clone(),
+            converter: Converter::new(&table, &column.profile)?,
+        })
+    }
+
+    pub fn is_integer(&self) -> bool {
+        matches!(Meaning::of(&self.field), Meaning::Signed { .. })
+    }
+
+    fn cell(&mut self, value: Option<&str>) -> std::result::Result<Vec<u8>, Error> {
+        let row = self.converter.convert(&record(value))?;
+        Ok(row.expect("text is converted")[ID_BYTES..].to_vec())
+    }
+}
+
+/// The columns that the files with one schema lack, and get from their folders.
+pub(super) struct Missing(Vec<Typed>);
+
+impl Missing {
+    /// Those of the `columns` that `own` lacks, and the schema in which they follow its own.
+    pub fn new(columns: &[FolderColumn], own: Schema) -> Result<(Self, Schema)> {
+        let missing = columns.iter().filter(|it| find(&own, &it.name).is_none());
+        let missing = missing.map(|column| Typed::new(column).map_err(Fault::from));
+        let missing: Vec<Typed> = missing.collect::<Result<_>>()?;
+        if missing.is_empty() {
+            return Ok((Self(missing), own));
+        }
+        let fields = missing.iter().map(|typed| typed.field.clone());
+        let added = Schema::new(fields.collect(), Vec::new())?;
+        let all = [own.columns(), added.columns()].concat();
+        let schema = Schema::new(all, notes::with_columns(&own, &added)?)?;
+        Ok((Self(missing), schema))
+    }
+
+    /// The cell that each has in every row of the file at `path`.
+    pub fn cells(&mut self, path: &str) -> Result<Vec<Vec<u8>>> {
+        let cells = self.0.iter_mut().map(|typed| {
+            let values = Values::in_path(path)?;
+            Ok(typed.cell(values.get(typed.field.name()))?)
+        });
+        cells.collect()
+    }
+}

@@ -1,0 +1,372 @@
+//! Adding the values of [folders](crate::folders) to records of text, as their last fields.
+//!
+//! A table describes records that have all their fields. A file may have the last ones itself, as
+//! an earlier result does, or lack them. So each file is scanned as a table of its [own](own_table),
+//! and a [`Completer`] adds what is missing.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use skysort_core::names::PART;
+use skysort_core::table::{
+    Dialect, Format, Key, KeyRequest, KeyType, Quote, Table, find_columns, is_same_name,
+};
+
+use super::csv::Syntax;
+use super::csv::header::{Candidate, line_starts, repeats_header};
+use super::decoder::{after_bom, rows_start};
+use super::fault::Stop;
+use super::head::Head;
+use super::scanner::Record;
+use super::{json, lines};
+use crate::folders::{ADVICE, Folders, Values};
+use crate::parquet::folders::{Typed, column};
+use crate::{Error, MAX_RECORD_BYTES};
+
+/// The one of `heads` that best shows the files' own fields, if any is not blank. Without a header,
+/// an earlier result would not tell them from those that folders gave it.
+pub fn first_head<'a>(heads: &'a [Head<'a>], keys: &[KeyRequest]) -> Option<&'a Head<'a>> {
+    let mut heads = heads.iter().filter(|head| !head.is_blank());
+    let is_numbered = keys.iter().any(|key| key.name.parse::<usize>().is_ok());
+    let is_in_folder = |head: &&Head<'_>| Values::in_path(head.path).is_ok_and(|it| !it.is_empty());
+    let in_folder = heads.clone().find(is_in_folder);
+    in_folder.filter(|_| is_numbered).or(heads.next())
+}
+
+/// `table`, whose files start with these `heads`, with the columns of `folders`.
+pub fn with_columns(
+    mut table: Table,
+    folders: &Folders,
+    heads: &[Head<'_>],
+) -> Result<Table, Error> {
+    let bare = table.clone();
+    let syntax = Syntax::of(&table);
+    for folder in &folders.all {
+        let (mut name, mut is_text) = (folder.name.clone(), false);
+        if let Some((dialect, syntax)) = table.dialect.as_mut().zip(syntax) {
+            match find_columns(&dialect.names, &name).first() {
+                Some(&own) => name.clone_from(&dialect.names[own]),
+                None => add_to_header(dialect, syntax, &name).map_err(Error::Input)?,
+            }
+        } else if let Some((own, is_string)) = find_member(&bare, &name, heads)? {
+            (name, is_text) = (own, is_string);
+        }
+        table.folders.push(column(name, &folder.values, is_text)?);
+    }
+    Ok(table)
+}
+
+fn add_to_header(dialect: &mut Dialect, syntax: Syntax, name: &str) -> Result<(), String> {
+    if let Some(header) = &mut dialect.header {
+        header.push(dialect.separator);
+        header.push_str(&field(syntax, Some(name))?);
+    }
+    dialect.names.push(name.to_owned());
+    Ok(())
+}
+
+/// How JSON records in `heads` spell the member `name`, and whether it is a string, if one has it.
+fn find_member(
+    table: &Table,
+    name: &str,
+    heads: &[Head<'_>],
+) -> Result<Option<(String, bool)>, Error> {
+    let mut found = None;
+    for head in heads.iter().filter(|_| table.format == Format::Jsonl) {
+        head.scan(table, |record: Record<'_>| {
+            for (own, written) in json::members(record.bytes()) {
+                let own = String::from_utf8_lossy(&own);
+                if found.is_none() && written != b"null" && is_same_name(&own, name) {
+                    found = Some((own.into_owned(), written.starts_with(b"\"")));
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(found)
+}
+
+/// Whether the files of `table` may differ in their fields, so that [`own_table`] needs their start.
+pub fn needs_start(table: &Table) -> bool {
+    widths(table).count() > 1
+}
+
+/// How many fields a file of `table` may have, the fewest first.
+fn widths(table: &Table) -> impl Iterator<Item = usize> + use<> {
+    let names = table.dialect.as_ref().map_or(&[][..], |it| &it.names);
+    let is_folder = |name: &&String| table.folders.iter().any(|it| it.name == **name);
+    let optional = names.iter().skip(1).rev().take_while(is_folder).count();
+    names.len() - optional..=names.len()
+}
+
+/// The table of the records as they stand in the file at `path`, which starts with `text`.
+pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -> Cow<'a, Table> {
+    if table.folders.is_empty() {
+        return Cow::Borrowed(table);
+    }
+    let mut own = table.clone();
+    match Syntax::of(table) {
+        Some(syntax) => {
+            let mut tables = widths(table).map(|width| narrowed(table, syntax, width));
+            let fewest = tables.next().expect("a file may have all the fields");
+            let fits = |own: &Table| is_start_of(own, path, syntax, text, is_last);
+            own = match fits(&fewest) {
+                true => fewest,
+                false => tables.find(fits).unwrap_or(fewest),
+            };
+        }
+        // Looking for these members as keys shows which records have them already.
+        None if table.format == Format::Jsonl => {
+            own.keys.extend(table.folders.iter().map(|folder| Key {
+                name: folder.name.clone(),
+                key_type: KeyType::Text,
+                descending: false,
+            }));
+        }
+        None => {}
+    }
+    Cow::Owned(own)
+}
+
+/// The [own table](own_table) of the file at `path` and where its rows begin, or nothing if more
+/// than this `text` from its start is needed to tell.
+pub fn top<'a>(
+    table: &'a Table,
+    path: &str,
+    text: &[u8],
+    is_last: bool,
+) -> Result<Option<(Cow<'a, Table>, usize)>, Stop> {
+    // Less may cut the line that tells how many fields the file has.
+    if needs_start(table) && !is_last && !text.contains(&b'\n') && text.len() <= MAX_RECORD_BYTES {
+        return Ok(None);
+    }
+    let own = own_table(table, path, text, is_last);
+    Ok(rows_start(&own, text, is_last)?.map(|start| (own, start)))
+}
+
+/// `table` with only its first `width` fields, and the keys among those.
+fn narrowed(table: &Table, syntax: Syntax, width: usize) -> Table {
+    let mut own = table.clone();
+    let dialect = own.dialect.as_mut().expect("it has a syntax");
+    for name in dialect.names.split_off(width) {
+        own.keys.retain(|key| key.name != name);
+    }
+    if let Some(header) = &mut dialect.header {
+        header.truncate(syntax.fields_bytes(header.as_bytes(), width));
+    }
+    own
+}
+
+/// Whether the file at `path`, which starts with `text`, has the fields of `own`.
+fn is_start_of(own: &Table, path: &str, syntax: Syntax, text: &[u8], is_last: bool) -> bool {
+    let dialect = own.dialect.as_ref().expect("it has a syntax");
+    if dialect.header.is_some() {
+        return matches!(rows_start(own, text, is_last), Ok(Some(_)));
+    }
+    // With no header to name it, a field too many is a fault wherever a folder has the value.
+    let values = Values::in_path(path).unwrap_or_default();
+    let first = line_starts(text, after_bom(text)).next();
+    let first = first.and_then(|start| Candidate::at(text, start, is_last, syntax));
+    first.is_some_and(|record| record.width() == dialect.names.len())
+        && !dialect.names.iter().any(|name| values.has(name))
+}
+
+/// Makes the records of one file into those of its table.
+pub struct Completer {
+    form: Form,
+    /// Each field that is added, as it is written.
+    added: Vec<Added>,
+    /// For each key, the added field that it is, if any.
+    keys: Vec<Option<usize>>,
+    /// The completed record, and after it the values of its keys.
+    text: Vec<u8>,
+    values: Vec<Range<usize>>,
+}
+
+struct Added {
+    /// What stands before the value: a separator, or a member's name.
+    lead: String,
+    value: String,
+}
+
+enum Form {
+    Fields {
+        own: Box<Table>,
+        header: String,
+    },
+    Json,
+    /// The values follow the line after tabs, where a result's part has them already.
+    Lines {
+        is_part: bool,
+    },
+}
+
+impl Completer {
+    /// For the file of `table` at `path`, which has this `own` table, if it lacks anything.
+    pub fn new(table: &Table, own: &Table, path: &str) -> Result<Option<Self>, String> {
+        let names: Vec<&String> = match table.dialect.as_ref().zip(own.dialect.as_ref()) {
+            Some((all, own)) => all.names[own.names.len()..].iter().collect(),
+            None => table.folders.iter().map(|folder| &folder.name).collect(),
+        };
+        if names.is_empty() {
+            return Ok(None);
+        }
+        let values = Values::in_path(path).map_err(|error| error.to_string())?;
+        let (form, added): (_, Result<_, String>) = match (table.format, Syntax::of(table)) {
+            (Format::Jsonl, _) => (Form::Json, members(table, &values)),
+            (_, Some(syntax)) => {
+                let header = table.dialect.as_ref().and_then(|it| it.header.clone());
+                let (own, header) = (Box::new(own.clone()), header.unwrap_or_default());
+                (
+                    Form::Fields { own, header },
+                    fields(syntax, &names, &values),
+                )
+            }
+            (_, None) => {
+                let name = path.rsplit('/').next().unwrap_or_default();
+                let is_part = name.starts_with(PART) && values.is_empty();
+                (
+                    Form::Lines { is_part },
+                    fields(lines::SYNTAX, &names, &values),
+                )
+            }
+        };
+        let position = |key: &Key| names.iter().position(|name| **name == key.name);
+        Ok(Some(Self {
+            form,
+            added: added?,
+            keys: table.keys.iter().map(position).collect(),
+            text: Vec::new(),
+            values: Vec::new(),
+        }))
+    }
+
+    /// The file's `record` with all the fields of the table.
+    pub fn complete(&mut self, record: &Record<'_>) -> Result<Record<'_>, Stop> {
+        let Self {
+            added, keys, text, ..
+        } = self;
+        let bytes = record.bytes();
+        let append_all = |text: &mut Vec<u8>| added.iter().for_each(|field| field.append(text));
+        let mut own_values = record.values();
+        text.clear();
+        self.values.clear();
+        let mut add_key = |text: &mut Vec<u8>, value: &[u8]| {
+            self.values.push(text.len()..text.len() + value.len());
+            text.extend_from_slice(value);
+        };
+        let end;
+        match &self.form {
+            Form::Fields { own, header } => {
+                if repeats_header(own, bytes) {
+                    text.extend_from_slice(header.as_bytes());
+                } else {
+                    text.extend_from_slice(bytes);
+                    append_all(text);
+                }
+                end = text.len();
+                for key in keys.iter() {
+                    let value = key.map(|index| added[index].value.as_bytes());
+                    add_key(
+                        text,
+                        value.or_else(|| own_values.next()).unwrap_or_default(),
+                    );
+                }
+            }
+            Form::Json => {
+                let members = bytes[..bytes.len() - 1].trim_ascii_end();
+                text.extend_from_slice(members);
+                for (member, own) in added.iter().zip(record.values().skip(keys.len())) {
+                    if own.is_empty() {
+                        text.extend((text.len() > 1).then_some(b','));
+                        member.append(text);
+                    }
+                }
+                text.extend_from_slice(&bytes[members.len()..]);
+                end = text.len();
+                for (key, own) in keys.iter().zip(own_values) {
+                    let missing = key.filter(|_| own.is_empty());
+                    add_key(text, missing.map_or(own, |at| added[at].value.as_bytes()));
+                }
+            }
+            Form::Lines { is_part } => {
+                text.extend_from_slice(bytes);
+                if !is_part || lines::fields(bytes, added.len()).count() <= added.len() {
+                    append_all(text);
+                }
+                end = text.len();
+                for key in keys.iter() {
+                    let column = key.map_or(0, |index| index + 1);
+                    let field = lines::field_ranges(&text[..end], added.len()).nth(column);
+                    self.values
+                        .push(field.expect("the line has all its fields"));
+                }
+            }
+        }
+        if end > MAX_RECORD_BYTES {
+            let limit = MAX_RECORD_BYTES >> 20;
+            let what = format!(
+                "with the values of its folders, a record is longer than the limit of {limit} MiB. \
+                 Shorten it, or {ADVICE}"
+            );
+            return Err(Stop::fault(record.start(), what));
+        }
+        Ok(Record::new(text, 0..end, &self.values).starting_at(record.start()))
+    }
+}
+
+impl Added {
+    #[inline]
+    fn append(&self, text: &mut Vec<u8>) {
+        text.extend_from_slice(self.lead.as_bytes());
+        text.extend_from_slice(self.value.as_bytes());
+    }
+}
+
+/// The fields in `syntax` for the columns with these `names`.
+fn fields(syntax: Syntax, names: &[&String], values: &Values) -> Result<Vec<Added>, String> {
+    let added = names.iter().map(|name| {
+        Ok(Added {
+            lead: char::from(syntax.separator).into(),
+            value: field(syntax, values.get(name))?,
+        })
+    });
+    added.collect()
+}
+
+/// `value` as a field in `syntax`. Quotes tell the empty string from a null.
+fn field(syntax: Syntax, value: Option<&str>) -> Result<String, String> {
+    let Some(value) = value else {
+        return Ok(String::new());
+    };
+    let ends_field = value.contains([char::from(syntax.separator), '\n', '\r']);
+    let needs_quotes = ends_field || value.is_empty() || value.contains('"');
+    match syntax.quote {
+        Quote::Standard if needs_quotes => Ok(format!("\"{}\"", value.replace('"', "\"\""))),
+        Quote::Backslash if needs_quotes => Ok(format!(
+            "\"{}\"",
+            value.replace('\\', "\\\\").replace('"', "\\\"")
+        )),
+        Quote::None if ends_field => Err(format!(
+            "a folder has {value:?} in its name, which a field without quotes cannot hold. Rename \
+             it, or {ADVICE}"
+        )),
+        _ => Ok(value.to_owned()),
+    }
+}
+
+/// The JSON members for the folder columns of `table`.
+fn members(table: &Table, values: &Values) -> Result<Vec<Added>, String> {
+    let string = |text: &str| serde_json::Value::from(text).to_string();
+    let added = table.folders.iter().map(|folder| {
+        let typed = Typed::new(folder).map_err(|error| error.to_string())?;
+        let value = match (values.get(&folder.name), typed.is_integer()) {
+            (None, _) | (Some(""), true) => "null".to_owned(),
+            (Some(value), true) => value.to_owned(),
+            (Some(value), false) => string(value),
+        };
+        let lead = format!("{}:", string(&folder.name));
+        Ok(Added { lead, value })
+    });
+    added.collect()
+}
