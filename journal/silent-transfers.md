@@ -37,8 +37,19 @@ An upload shows progress only as bytes enter buffers. So its limit has the time 
 | three passes, 11ae44f | 22.8, 22.9, 22.9 | 38.8, 38.6, 39.1 | 1.7 |
 | three passes, 5b0ffe6 | 23.5, 23.6, 23.2 | 24.7, 24.5, 27.2 | 1.04 to 1.17 |
 
-## What is left
+## Below TLS
 
-Silence is judged by decrypted bytes. With TLS at 128 KiB/s and 54 streams, a record of 16 KiB took up to 7 s to arrive, all streams looked
-silent at once, and merges read 2.3 times their bytes. The stand-in now sends smaller records on a slow link, which hides this. Counting
-bytes at the socket would cure it, and was not built: at 75 MiB/s, 800 streams each get a record in 0.17 s.
+Silence was first judged by decrypted bytes. With TLS at 128 KiB/s and 54 streams, a record of 16 KiB took up to 7 s to arrive, all streams looked
+silent at once, and merges read 2.3 times their bytes. For a while the stand-in sent smaller records (5f98262), which hid this. It sends
+16 KiB again, and each socket counts what arrives.
+
+Measured, one run each on a busy machine: 8 MB in 54 runs, two workers, `--link 128KiB --tls`, records of 16 KiB.
+
+| the worker | reads of runs | their bytes |
+| --- | --- | --- |
+| fb35f82 | 286 | 13.9 MB |
+| a body is silent only if its socket is | 263 | 13.1 MB |
+| **and a read is not given up while its answer's head is arriving** | 195 | 9.1 MB |
+
+The first step was expected to be the cure, and did little. The request log showed that the repeated reads began at the same offset, and so were
+not reopenings. A reply's head lies in its first record, so the reads were running into the limit on their first byte.

@@ -7,12 +7,14 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use http::Uri;
-use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_util::client::legacy::connect::{
+    CaptureConnection, Connected, Connection, HttpConnector,
+};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -45,6 +47,44 @@ impl Arrivals {
     /// The bytes of all its client's connections.
     pub fn on_client(&self) -> u64 {
         self.client.load(Relaxed)
+    }
+}
+
+/// The connections of requests that wait for the head of their answer, which lies in a record too.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Awaited(Arc<Mutex<Vec<(Arrivals, u64)>>>);
+
+tokio::task_local! {
+    static AWAITED: Awaited;
+}
+
+impl Awaited {
+    /// Runs `requests`, and takes in each connection that they use.
+    pub fn watch<F: Future>(&self, requests: F) -> impl Future<Output = F::Output> + use<F> {
+        AWAITED.scope(self.clone(), requests)
+    }
+
+    /// Whether bytes have arrived on any of them since it was taken in, or since the last call.
+    pub fn has_moved(&self) -> bool {
+        let mut connections = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let moved = connections.iter_mut().map(|(arrivals, seen)| {
+            let bytes = arrivals.on_connection();
+            bytes - std::mem::replace(seen, bytes)
+        });
+        moved.sum::<u64>() > 0
+    }
+
+    /// Takes in the `connection` of a request once it has one, if the request is being watched.
+    pub(super) async fn note(mut connection: CaptureConnection) {
+        let mut extras = http::Extensions::new();
+        if let Some(connected) = connection.wait_for_connection_metadata().await.as_ref() {
+            connected.get_extras(&mut extras);
+        }
+        if let Some((awaited, arrivals)) = AWAITED.try_get().ok().zip(extras.remove::<Arrivals>()) {
+            let seen = arrivals.on_connection();
+            let mut connections = awaited.0.lock().unwrap_or_else(PoisonError::into_inner);
+            connections.push((arrivals, seen));
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use arrivals::Arrivals;
-pub(crate) use arrivals::ArrivalsSlot;
+pub(crate) use arrivals::{ArrivalsSlot, Awaited};
 use aws_smithy_runtime_api::client::http::{
     self as smithy, HttpConnectorFuture, HttpConnectorSettings,
 };
@@ -119,7 +119,13 @@ impl Client {
             .as_ref()
             .filter(|_| request.uri().scheme() == Some(&Scheme::HTTPS));
         let Some(turnstile) = turnstile else {
-            return self.pool.request(request).await;
+            let connection = capture_connection(&mut request);
+            let mut response = pin!(self.pool.request(request));
+            return tokio::select! {
+                biased;
+                early = &mut response => early,
+                () = Awaited::note(connection) => response.await,
+            };
         };
 
         let turn = turnstile.queue.lock().await;

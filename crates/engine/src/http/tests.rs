@@ -119,6 +119,17 @@ async fn a_request_is_given_the_bytes_that_arrive_below_tls() {
 }
 
 #[tokio::test]
+async fn a_watched_request_shows_that_its_answer_has_begun_to_arrive() {
+    let server = Server::start("http/1.1", 1).await;
+    let client = Client::http1(server.bundle(), Tuning::default());
+    let awaited = Awaited::default();
+    server.burst(&client, 1).await.unwrap();
+    assert!(!awaited.has_moved());
+    awaited.watch(server.burst(&client, 1)).await.unwrap();
+    assert!(awaited.has_moved() && !awaited.has_moved());
+}
+
+#[tokio::test]
 async fn a_burst_to_an_http1_server_is_open_all_at_once() {
     let server = Server::start("http/1.1", 20).await;
     server

@@ -15,6 +15,7 @@ mod upload;
 mod window;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub(super) use upload::Upload;
 use window::{Turn, Window};
 
 use super::{Fault, Result};
+use crate::http::Awaited;
 
 /// A third of the patience, within these bounds, is the longest that a try may go without an
 /// answer. S3's slowest first bytes take about 10 s.
@@ -213,7 +215,19 @@ impl Policy {
                 Some(result) = self.hedge(op, limit, attempt) => result,
             }
         };
-        self.timed(limit, race).await
+        let awaited = Awaited::default();
+        let mut race = pin!(awaited.watch(race));
+        let mut took = Duration::ZERO;
+        loop {
+            if let Some((result, more)) = within(limit, &mut race).await {
+                return (result, took + more);
+            }
+            took += limit;
+            // An answer that is on its way would only be begun again.
+            if took + limit > self.time_limit() || !awaited.has_moved() {
+                return (Err(timed_out()), took);
+            }
+        }
     }
 
     /// One try, whose own time tells what is usual. The time that a hedge waited is no part of
@@ -260,7 +274,6 @@ impl Policy {
         limit: Duration,
         attempt: impl Future<Output = Result<T, Fault>>,
     ) -> (Result<T, Fault>, Duration) {
-        let timed_out = || Fault::Unanswered("the request timed out".to_owned());
         let answer = within(limit, attempt).await;
         answer.unwrap_or_else(|| (Err(timed_out()), limit))
     }
@@ -281,6 +294,10 @@ impl Policy {
     fn random(&self, range: Range<f64>) -> f64 {
         lock(&self.random).random_range(range)
     }
+}
+
+fn timed_out() -> Fault {
+    Fault::Unanswered("the request timed out".to_owned())
 }
 
 /// No update that is made under these locks can be left half done.
