@@ -1,0 +1,26 @@
+# A split that outlasts its workers
+
+## The problem
+
+A Parquet row group or a gzip file can be decoded only from its start, so it is one cell however many runs it spills. At fb35f82 a cell was
+given up after 16 failures, and each attempt made and uploaded every spill again.
+
+Measured: one row group of 2.5 million rows (103 spills), four workers of 64 MiB, `--kill-after-put 15%`. The last two rows are debug builds.
+
+| | outcome | uploads of spills | distinct spills |
+| --- | --- | --- | --- |
+| fb35f82 | gave up | 694 | 95 |
+| stored spills are not made again | gave up | 80 | 77 |
+| **and a new spill renews the cell's attempts** | sorted, three seeds of three | 108 to 112 | 103 |
+
+## Not making them again
+
+A spill's label has its records' totals and the sizes that the split's facts need. Before it merges a run, a worker asks for that label, until
+one is lacking. That costs a first attempt one HEAD for each split that spills. The rows are still decoded and their chunks sorted: to skip those
+would need the decoder's state in the store, which was not built.
+
+## Counting them
+
+The first design had each worker report its spills in its record, and was built. But these attempts lived about a second, often less than a record's
+period, so the driver would seldom have heard. It lists the split's spills instead, after a sorter of a table has failed. A listing cannot be out of
+date, and a split has only so many spills, so a job still ends.
