@@ -39,10 +39,6 @@ pub struct Report {
     pub cpu: Duration,
     /// The cells that are now stored, or scanned.
     pub done: Vec<u32>,
-    /// The splits that are not done, each with how many of its spills are stored, by this worker
-    /// or an earlier one.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub spills: Vec<(u32, u32)>,
     /// The summary of each cell that is done, if they are plain records.
     pub summaries: Vec<Summary>,
     /// The ETag that goes with each summary. It is empty if another worker's write came first.

@@ -180,7 +180,6 @@ impl Invocation {
             },
             elapsed: self.started.elapsed(),
             record_bytes: self.meter.record_bytes(),
-            spills: self.meter.spills(&report.done),
             trouble: self.stores.trouble(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,

@@ -1,6 +1,5 @@
 //! How the computing part of an invocation hands over its cells, and says how far it has come.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
@@ -51,8 +50,6 @@ pub(super) struct Meter {
     opened: Notify,
     /// The file that is being decoded, if no other worker could take a part of what is left.
     undivided: Mutex<Option<String>>,
-    /// How many spills each split is known to have in the store.
-    spills: Mutex<BTreeMap<u32, u32>>,
 }
 
 impl Outbox {
@@ -106,18 +103,6 @@ impl Meter {
     pub fn undivided(&self) -> Option<String> {
         let undivided = self.undivided.lock();
         undivided.unwrap_or_else(PoisonError::into_inner).clone()
-    }
-
-    pub fn count_spill(&self, cell: u32) {
-        let mut spills = self.spills.lock().unwrap_or_else(PoisonError::into_inner);
-        *spills.entry(cell).or_default() += 1;
-    }
-
-    /// The spills of the splits that are not `done`.
-    pub fn spills(&self, done: &[u32]) -> Vec<(u32, u32)> {
-        let mut spills = self.spills.lock().unwrap_or_else(PoisonError::into_inner);
-        spills.retain(|cell, _| !done.contains(cell));
-        Vec::from_iter(spills.clone())
     }
 
     /// Returns once, when the sources are open.

@@ -107,7 +107,6 @@ impl SplitWriter {
             && let Some(spill) = stored.find(cell, &name, run.totals)?
         {
             self.count(run, spill.stored_bytes, spill.rows.index_bytes);
-            self.target.outbox.meter.count_spill(cell);
             return Ok(());
         }
         let intake = Intake {

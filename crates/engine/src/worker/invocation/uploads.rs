@@ -49,11 +49,7 @@ impl Invocation {
     async fn upload(&self, upload: Upload) -> Result<(), Stop> {
         match upload {
             Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
-            Upload::Spill { cell, name, object } => {
-                self.write(name, cell, object).await?;
-                self.meter.count_spill(cell);
-                Ok(())
-            }
+            Upload::Spill { cell, name, object } => self.write(name, cell, object).await.map(drop),
         }
     }
 
