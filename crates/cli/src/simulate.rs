@@ -141,7 +141,7 @@ impl Simulate {
                 figures: Figures {
                     records: run.records,
                     bytes: run.input_bytes,
-                    passes: plan.passes(),
+                    passes: plan.passes().max(run.passes.len()),
                     seconds,
                     bill,
                 },

@@ -115,6 +115,10 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
         .function
         .iter()
         .for_each(|name| flag("--function", name));
+    request
+        .workers
+        .iter()
+        .for_each(|count| flag("--workers", count));
     let layout = job.layout;
     if let Some(table) = &job.table {
         flag("--by", &Key::list(&table.keys));

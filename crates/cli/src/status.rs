@@ -174,7 +174,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
         figures: Figures {
             records: state::records(status),
             bytes: job.bytes(),
-            passes: job.plan.passes(),
+            passes: status.passes.len(),
             seconds: history.job_s(),
             bill: Bill::new(&status.bill, output.is_s3()),
         },

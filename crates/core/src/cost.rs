@@ -101,6 +101,23 @@ impl Requests {
 }
 
 impl Usage {
+    /// What is left of this without `part`.
+    #[must_use]
+    pub fn without(self, part: Self) -> Self {
+        let (all, some) = (self.requests, part.requests);
+        Self {
+            requests: Requests {
+                get: all.get.saturating_sub(some.get),
+                put: all.put.saturating_sub(some.put),
+                list: all.list.saturating_sub(some.list),
+                delete: all.delete.saturating_sub(some.delete),
+            },
+            throttled: self.throttled.saturating_sub(part.throttled),
+            invocations: self.invocations.saturating_sub(part.invocations),
+            gb_seconds: self.gb_seconds - part.gb_seconds,
+        }
+    }
+
     /// Adds `seconds` of a function with `memory_bytes`.
     pub fn add_time(&mut self, memory_bytes: u64, seconds: f64) {
         self.gb_seconds += gib(memory_bytes) * seconds;

@@ -9,9 +9,11 @@
 //! - [`planner`] chooses a [`plan::Plan`], and [`shape`] unfolds it into [`step::Step`]s made of
 //!   *cells*.
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
+//! - [`attempts`] is the one table of all invocations, and so the bill.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
 pub mod allowance;
+pub mod attempts;
 pub mod budget;
 pub mod commit;
 pub mod cost;

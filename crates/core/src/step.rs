@@ -34,6 +34,11 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// Whether what the work reads is a command's input.
+    pub fn reads_input(self) -> bool {
+        matches!(self, Self::Sort | Self::Scan)
+    }
+
     /// Whether the work moves records. The other kinds are brief, and hold up the work that does.
     pub fn is_bulk(self) -> bool {
         !matches!(

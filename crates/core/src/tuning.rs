@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-use crate::platform::Platform;
-use crate::step::{Span, Step};
-
 /// How many of a client's reads wait for their first byte at once. More would only queue, and take
 /// descriptors.
 pub const READS_AT_ONCE: usize = 64;
@@ -20,14 +17,6 @@ pub const LEASE_PERIOD: (Duration, Duration) =
 /// A frozen worker cannot be told from one that has vanished, so a silent one holds its slot for
 /// this long.
 pub const VANISHED: Duration = Duration::from_secs(60);
-/// How often the driver saves its session, and so how much of its cost a dead one can fail to
-/// count.
-pub const SESSION_PERIOD_S: f64 = 2.0;
-
-/// How long a worker's link needs for `span`.
-pub fn transfer_s(step: &Step, span: &Span, platform: &Platform) -> f64 {
-    (span.cells.len() + 1) as f64 * step.cell_bytes as f64 / platform.link_bytes_per_s
-}
 
 /// How long a worker waits to rewrite its record, once it has run for `elapsed`. The `period` of
 /// its lease rests on a guess, so one that takes much longer writes less often.

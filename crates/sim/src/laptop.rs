@@ -1,5 +1,8 @@
 //! The engine's driver on a laptop, with its link between it and the cloud.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -39,6 +42,8 @@ pub struct Command {
     client: Client,
     interrupt: CancellationToken,
     planned: Arc<Mutex<Option<(Plan, Forecast)>>>,
+    /// Its `--max-cost`.
+    pub max_dollars: Option<f64>,
 }
 
 #[derive(Clone)]
@@ -73,6 +78,7 @@ impl Command {
             laptop,
             interrupt,
             planned,
+            max_dollars: None,
         }
     }
 
@@ -85,6 +91,7 @@ impl Command {
             file_bytes: scenario.file_bytes,
             prefer: scenario.prefer,
             restart,
+            max_dollars: self.max_dollars,
             ..SortRequest::new(location(&tenant.input()), self.output())
         };
         request.inputs.table = scenario.table.map(Clicks::request);
@@ -166,6 +173,10 @@ impl Environment for Laptop {
 
     fn now(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + START + self.machine.world().elapsed()
+    }
+
+    fn uptime(&self) -> Duration {
+        self.machine.world().elapsed()
     }
 
     fn random(&self) -> u64 {

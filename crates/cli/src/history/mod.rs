@@ -1,10 +1,8 @@
 //! A job's past, pieced together from what its drivers stored. `status` and `report` both tell it.
 //!
-//! This module puts every invocation on one clock. [`incident`] says which of them were out of the
-//! ordinary and what that cost, and [`pass`] says what held each pass back, from the use of
-//! [`resources`].
+//! This module puts every invocation on one clock, and [`pass`] says what held each pass back, from
+//! the use of [`resources`].
 
-mod incident;
 mod pass;
 mod resources;
 #[cfg(test)]
@@ -13,9 +11,10 @@ pub mod samples;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+pub use skysort_core::attempts::{Incident, Setback};
+use skysort_core::attempts::{quantile, setbacks};
 use skysort_core::formats::session::{AttemptEntry, Session};
 
-pub use self::incident::{Incident, Setback};
 pub use self::pass::{Bottleneck, Diagnosis, Pass};
 
 /// The time in which at least one driver was at work. Drivers that overlap count once, and a night
@@ -61,10 +60,8 @@ impl<'a> History<'a> {
         let committed_s = committed.then(|| commits.fold(seconds, f64::min));
         let mut invocations = Vec::new();
         for (index, run) in runs.iter().enumerate() {
-            let reached_commit =
-                committed_s.is_some_and(|at| (run.start_s..=run.end_s).contains(&at));
             let attempts = &run.session.attempts;
-            let setbacks = incident::find(attempts, reached_commit);
+            let setbacks = setbacks(attempts);
             invocations.extend(attempts.iter().zip(setbacks).map(|(attempt, setback)| {
                 Invocation {
                     attempt,
@@ -102,7 +99,7 @@ impl<'a> History<'a> {
 }
 
 impl Run<'_> {
-    /// A moment of this session on the history's clock, which stops when the driver does.
+    /// A moment of this session on the history's clock, which stops when the run does.
     fn at(&self, seconds: f32) -> f64 {
         self.end_s.min(self.start_s + f64::from(seconds))
     }
@@ -129,10 +126,10 @@ fn lay_out(sessions: &[Session]) -> Vec<Run<'_>> {
     runs
 }
 
-/// A driver that was killed could not say when, but its workers carried the job on until they
-/// ended.
+/// The workers of a driver that was killed or interrupted carried the job on until they ended.
 fn length_s(session: &Session) -> f64 {
-    let carried_on = session.attempts.iter().filter(|_| !session.ended);
+    let is_over = session.committed_s.is_some();
+    let carried_on = session.attempts.iter().filter(|_| !is_over);
     carried_on
         .map(|attempt| attempt.end_s.into())
         .fold(session.seconds, f64::max)
@@ -162,14 +159,6 @@ fn most_at_once<'a>(invocations: impl IntoIterator<Item = &'a Invocation<'a>>) -
     rows(invocations).into_iter().max().map_or(0, |row| row + 1)
 }
 
-/// The value that `share` of `values` do not exceed.
-fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_by(f64::total_cmp);
-    let rank = (values.len().checked_sub(1)? as f64 * share).round();
-    Some(values[rank as usize])
-}
-
 #[cfg(test)]
 mod tests {
     use super::samples::{attempt, session};
@@ -188,6 +177,19 @@ mod tests {
         assert_eq!(starts, [0.0, 1.0, 5.0, 20.0]);
         assert_eq!(history.seconds, 25.0);
         assert_eq!(history.most_workers(), 3);
+    }
+
+    #[test]
+    fn workers_that_outlive_an_interrupted_driver_are_shown_to_their_ends() {
+        let sessions = [Session {
+            seconds: 6.8,
+            ..session(vec![attempt(0, 0.0, 12.0)])
+        }];
+        let history = History::new(&sessions, false);
+        assert_eq!(
+            (history.invocations[0].end_s, history.seconds),
+            (12.0, 12.0)
+        );
     }
 
     #[test]

@@ -6,7 +6,6 @@ use skysort_core::formats::session::Limit;
 use skysort_core::formats::session::{AttemptEntry, Fate, Limits};
 use skysort_core::step::Kind;
 
-use super::incident::seconds;
 use super::resources::{
     BRIEF_S, Processors, SATURATED, floor_s, serial_bytes, store_wait_s, total, working_s,
 };
@@ -137,7 +136,7 @@ impl Pass {
             quota_s: self.held_back_s(history, Limit::Quota),
             store_s: self
                 .held_back_s(history, Limit::Store)
-                .max(self.seconds() * waiting_s / total(&bulk, seconds).max(1e-3)),
+                .max(self.seconds() * waiting_s / total(&bulk, AttemptEntry::seconds).max(1e-3)),
             tail_s: self.mostly_idle_s(history, half_done_s),
         };
         let waits = [
@@ -149,7 +148,7 @@ impl Pass {
         let link_share = diagnosis.link_bytes_per_s / limits.link_bytes_per_s;
         diagnosis.bottleneck = match longest {
             Some((wait_s, wait)) if wait_s >= BRIEF_S.max(NOTABLE * self.seconds()) => wait,
-            _ if median(&seconds)? < BRIEF_S => Bottleneck::Latency,
+            _ if median(&AttemptEntry::seconds)? < BRIEF_S => Bottleneck::Latency,
             _ if diagnosis.processor_share >= SATURATED && link_share < SATURATED => {
                 Bottleneck::Processor
             }

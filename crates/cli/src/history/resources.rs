@@ -2,7 +2,6 @@
 
 use skysort_core::formats::session::{AttemptEntry, Limits};
 
-use super::incident::seconds;
 use super::{History, Invocation};
 
 /// A resource that is used to this share of its capacity is taken to be saturated.
@@ -52,7 +51,7 @@ impl Processors {
     pub fn of(history: &History, limits: &Limits) -> Self {
         let overran = |it: &Invocation| {
             let on_share_s = f64::from(it.attempt.cpu_s) / Self::Shared.cores(it.attempt);
-            on_share_s * SATURATED > seconds(it.attempt).max(BRIEF_S)
+            on_share_s * SATURATED > it.attempt.seconds().max(BRIEF_S)
         };
         match limits.on_lambda && !history.invocations.iter().any(overran) {
             true => Self::Shared,
@@ -84,7 +83,7 @@ pub fn serial_bytes(attempt: &AttemptEntry) -> f64 {
 }
 
 pub fn working_s(attempt: &AttemptEntry) -> f64 {
-    (seconds(attempt) - f64::from(attempt.opened_s)).max(1e-3)
+    (attempt.seconds() - f64::from(attempt.opened_s)).max(1e-3)
 }
 
 pub fn total(invocations: &[&Invocation], value: impl Fn(&AttemptEntry) -> f64) -> f64 {

@@ -11,6 +11,7 @@ pub const CELL_BYTES: u64 = 2_000_000;
 /// An invocation that stored its five cells, which takes 12 s if nothing is in its way.
 pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
     AttemptEntry {
+        session: None,
         ticket: 0,
         copy: 0,
         billed_s: end_s - start_s,

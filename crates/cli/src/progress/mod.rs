@@ -68,8 +68,8 @@ impl Display {
         match event {
             Event::Notice(notice) => note(&notice),
             Event::OtherDriver => note(
-                "another driver is at work on this job. The two share the work and the bill, and \
-                 either can be stopped",
+                "another driver is at work on this job. This one shows its progress, and takes \
+                 over if it stops",
             ),
             Event::Leftovers(error) => screen.leftovers = Some(error),
             Event::Holds(counted) => note(&format!(

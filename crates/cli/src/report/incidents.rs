@@ -1,8 +1,7 @@
 //! The table of the incidents that cost most.
 
 use maud::{Markup, html};
-use skysort_core::formats::session::Reason;
-use skysort_core::formats::session::{AttemptEntry, Fate};
+use skysort_core::formats::session::{AttemptEntry, Reason};
 use skysort_core::step::Kind;
 
 use crate::history::{History, Incident, Invocation, Setback};
@@ -78,13 +77,13 @@ fn cause(attempt: &AttemptEntry, setback: &Setback) -> String {
         brief.extend((brief.len() < error.len()).then_some('…'));
         human::printable(&brief)
     });
-    let mut cause = match (setback.incident, setback.slowness, attempt.fate) {
+    let mut cause = match (setback.incident, setback.slowness) {
         (Incident::Killed | Incident::Failed, ..) => {
             return error.unwrap_or_else(|| "it stopped, and gave no reason".to_owned());
         }
-        (Incident::Straggler, Some(times), _) => format!("it took {times:.1} times the usual time"),
-        (Incident::Straggler, None, Fate::Outlived) => "the job was committed without it".into(),
-        (Incident::Straggler, None, _) => "it was overtaken, or ran out of time".into(),
+        (Incident::Straggler, times) => {
+            format!("it took {:.1} times the usual time", times.unwrap_or(1.0))
+        }
         (Incident::Repair, ..) if attempt.reason == Reason::Repair => {
             "a temporary file was lost or damaged, and was made again".into()
         }

@@ -39,7 +39,7 @@ pub fn render(output: &Location, status: &Status) -> Markup {
                 }
                 @if state != State::Committed { (standing(output, status)) }
                 (headline(output, status, &history))
-                (gaps(&history))
+                (gaps(&history, status.bill.usage.invocations))
                 @if !passes.is_empty() {
                     (stages::section(&history, &passes, output.is_s3()))
                     (workers(&history, &costly[..costly.len().min(incidents::SHOWN)]))
@@ -107,12 +107,7 @@ fn headline(output: &Location, status: &Status, history: &History) -> Markup {
 }
 
 /// Says so if the pictures lack invocations that the bill counts.
-fn gaps(history: &History) -> Markup {
-    let billed: u64 = history
-        .runs
-        .iter()
-        .map(|run| run.session.usage.invocations)
-        .sum();
+fn gaps(history: &History, billed: u64) -> Markup {
     let missing = billed.saturating_sub(history.invocations.len() as u64);
     html! {
         @if missing > 0 {
@@ -129,7 +124,7 @@ fn workers(history: &History, numbered: &[&Invocation]) -> Markup {
         h2 { "Workers" }
         (timeline::draw(history, numbered))
         p.note {
-            "Each bar is one invocation of a worker. A straggler was slow or overtaken. "
+            "Each bar is one invocation of a worker. A straggler was far slower than its peers. "
             "A repair took over what another had left. "
             "A backup ran beside a worker in case that failed, and was not needed."
             @if !numbered.is_empty() { " The numbers are those of the table below." }

@@ -1,7 +1,6 @@
 //! What a scheduler, and whoever reads its mail, need: failures that can be told apart, and advice
 //! that works when it is followed.
 
-use std::collections::BTreeSet;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -116,22 +115,9 @@ fn a_second_sort_on_a_live_job_says_so_and_both_report_the_whole_cost() {
     let world = World::cloud("");
     let expected = world.input(1000);
     let first = world.start_until_upload("sort @in @out --json", "/part-");
-    let uploaders = || {
-        let refused = world
-            .requests()
-            .into_iter()
-            .filter(|it| it["fault"] == "request-timeout");
-        refused
-            .map(|it| it["worker"].to_string())
-            .collect::<BTreeSet<_>>()
-            .len()
-    };
-    let before = uploaders();
     let second = world.start("sort @in @out --json --log second.log");
-    until(|| {
-        let log = std::fs::read_to_string(world.path("second.log")).unwrap_or_default();
-        log.contains("another driver") && uploaders() > before
-    });
+    let log = || std::fs::read_to_string(world.path("second.log")).unwrap_or_default();
+    until(|| log().contains("another driver"));
     world.set_faults("");
     let ran = [
         first.wait().ok(),
@@ -139,6 +125,7 @@ fn a_second_sort_on_a_live_job_says_so_and_both_report_the_whole_cost() {
     ];
     world.assert_result("out", &expected);
 
+    assert!(!log().contains("invoking"), "it started workers too");
     let whole = world.run("status @out --json").ok().json();
     for ran in ran {
         assert_eq!(ran.json()["invocations"], whole["invocations"]);

@@ -75,18 +75,13 @@ impl World {
         for name in self.names("/attempts/") {
             self.reseal(&name, |record: &mut Report| record.phase = Phase::Ended);
         }
-        let is_page = |name: &String| name.matches('.').count() > 2;
+        let is_session = |name: &String| name.matches('.').count() == 2 && !name.contains("lease");
         for name in self
             .names(".session-")
             .into_iter()
-            .filter(|name| !is_page(name))
+            .filter(is_session)
         {
-            self.reseal(&name, |session: &mut Session| {
-                session
-                    .attempts
-                    .iter_mut()
-                    .for_each(|it| it.estimated = false);
-            });
+            self.reseal(&name, |session: &mut Session| session.running.clear());
         }
     }
 

@@ -4,15 +4,19 @@
 //! A driver rewrites its [`Session`] every few seconds. To keep that write small, it moves
 //! finished attempts into [`AttemptPage`]s, which are written once.
 
-use serde::{Deserialize, Deserializer, Serialize};
+mod migration;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cost::{InputReads, Prices, Requests, Usage};
 use crate::input::Waivers;
-use crate::names::{JobId, Scratch};
+use crate::names::{Generation, JobId, Scratch, Series};
 use crate::step::Kind;
 
-/// One run of the driver. Version 0.1 wrote only its first five fields.
+/// One run of the driver.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Session {
     /// When it began, in Unix seconds.
     pub started_at: f64,
@@ -20,21 +24,19 @@ pub struct Session {
     pub seconds: f64,
     /// Whether the driver has stopped.
     pub ended: bool,
-    /// What it and its workers have used.
-    pub usage: Usage,
-    /// Its invocations. As stored, those that are in no page.
+    /// Its attempts. As stored, those that it has seen end and that are in no page.
     pub attempts: Vec<AttemptEntry>,
+    /// Its workers that may be running, unless they are many, and any whose records it has deleted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub running: Vec<Running>,
     /// When it saw the manifest stored, in seconds from its start.
     #[serde(default, skip_serializing_if = "is_default")]
     pub committed_s: Option<f32>,
-    /// How many running invocations are left out of `attempts`, because there are many.
-    #[serde(default)]
-    pub unlisted: u32,
-    /// How much of `usage` is the driver's own requests.
-    pub driver_usage: Option<Usage>,
-    /// Its workers' reads of the input.
-    #[serde(default)]
-    pub input: InputReads,
+    /// What its running workers have used, if they are too many to list.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unlisted: Unlisted,
+    /// The driver's own requests.
+    pub driver_usage: Usage,
     /// The prices that it pays.
     pub prices: Option<Prices>,
     /// Where the job's files are, so that they can be found even if the job's record is damaged.
@@ -50,6 +52,34 @@ pub struct Session {
     /// The bytes that are done and the bytes in all, for each pass.
     #[serde(default)]
     pub progress: Vec<(u64, u64)>,
+}
+
+/// A worker that may be running.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Running {
+    /// How it was started.
+    pub launch: Launch,
+    /// What its record said, if that has been deleted to stop it. This says whose worker it is.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub known: Option<AttemptEntry>,
+}
+
+/// The sum over some running workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unlisted {
+    /// What they have used.
+    pub usage: Usage,
+    /// Their reads of the input.
+    pub input: InputReads,
+}
+
+/// The lease of a job, which names the driver that may invoke workers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Leader {
+    /// That driver's session.
+    pub session: u32,
+    /// When its present term began, in Unix seconds. This makes each renewal's ETag a new one.
+    pub since: f64,
 }
 
 /// The parts of a request to sort that the job's record does not show.
@@ -68,6 +98,8 @@ pub struct Request {
     pub function: Option<String>,
     /// The most that the job was to cost.
     pub max_dollars: Option<f64>,
+    /// The most workers that were to run at once.
+    pub workers: Option<u32>,
 }
 
 /// All that is needed to find the files that a job has made.
@@ -86,9 +118,9 @@ pub struct Limits {
     pub workers: u32,
     /// The speed of each one's link.
     pub link_bytes_per_s: f64,
-    /// The reads that the store serves.
+    /// The reads that the job's buckets serve between them.
     pub reads_per_s: f64,
-    /// The writes that the store serves.
+    /// Likewise, the writes.
     pub writes_per_s: f64,
     /// Whether the workers were functions, and not local processes.
     pub on_lambda: bool,
@@ -105,7 +137,7 @@ pub struct Hold {
     pub end_s: f32,
 }
 
-/// Attempts of one session. One that appears again may [supersede](AttemptEntry::supersedes) the
+/// Attempts that one session has seen end. One that appears again may [supersede](AttemptEntry::supersedes) the
 /// first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPage {
@@ -137,14 +169,34 @@ pub struct Launch {
     pub start_s: f32,
     /// How often it rewrites its record.
     pub lease_s: f32,
+    /// Whether it keeps a record at all.
+    #[serde(default = "yes")]
+    pub keeps_record: bool,
+    /// What it stores. Unlike the number of its step, this is the same for every driver.
+    #[serde(default)]
+    pub series: Option<Series>,
+    /// The work in each of its cells.
+    #[serde(default)]
+    pub cell_bytes: u64,
+    /// How many sources it opens.
+    #[serde(default)]
+    pub opens: u32,
+    /// How long the scheduler expected it to take.
+    #[serde(default)]
+    pub usual_s: f32,
+    /// The most that it may cost, if that is limited.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dollars: Option<f64>,
 }
 
 /// One invocation, as a line of the bill and of the report. The fields that it shares with
 /// [`Launch`] have the same meaning.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttemptEntry {
-    /// Its number in the session.
-    #[serde(default)]
+    /// The session that started it, if that is not the one that has stored it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub session: Option<u32>,
+    /// Its number in that session.
     pub ticket: u64,
     /// 0, unless the function service ran the same invocation again.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -162,7 +214,6 @@ pub struct AttemptEntry {
     /// How many cells it was given.
     pub cells: u32,
     /// Why it was started.
-    #[serde(alias = "repeat", deserialize_with = "reason_or_repeat")]
     pub reason: Reason,
     /// The memory that it is billed for.
     #[serde(default)]
@@ -182,7 +233,6 @@ pub struct AttemptEntry {
     #[serde(default, skip_serializing_if = "is_default")]
     pub estimated: bool,
     /// Its store requests.
-    #[serde(deserialize_with = "requests_or_count")]
     pub requests: Requests,
     /// The 503 answers that it got.
     pub throttled: u32,
@@ -218,6 +268,8 @@ pub enum Fate {
     Failed,
     /// It died.
     Lost,
+    /// It fell silent, and was never seen to end.
+    Vanished,
     /// It was still running when it was last heard of.
     Outlived,
 }
@@ -253,6 +305,7 @@ impl From<Launch> for AttemptEntry {
     /// An invocation of which nothing has been heard.
     fn from(launch: Launch) -> Self {
         Self {
+            session: None,
             ticket: launch.ticket,
             copy: 0,
             kind: launch.kind,
@@ -281,6 +334,11 @@ impl From<Launch> for AttemptEntry {
 }
 
 impl AttemptEntry {
+    /// The time from its invocation to its end.
+    pub fn seconds(&self) -> f64 {
+        f64::from(self.end_s - self.start_s).max(0.0)
+    }
+
     /// What it used.
     pub fn usage(&self) -> Usage {
         let mut usage = Usage {
@@ -295,19 +353,63 @@ impl AttemptEntry {
 
     /// Whether these figures are better than those that were `known` of the same attempt.
     pub fn supersedes(&self, known: &Self) -> bool {
-        known.estimated || (!self.estimated && self.billed_s > known.billed_s)
+        match (known.estimated, self.estimated) {
+            (true, true) => self.billed_s >= known.billed_s || known.fate == Fate::Outlived,
+            (false, false) => self.billed_s > known.billed_s,
+            (is_guess, _) => is_guess,
+        }
     }
 
     /// What it read of the input.
     pub fn input(&self) -> InputReads {
-        match self.kind {
-            Kind::Sort | Kind::Scan => InputReads {
+        match self.kind.reads_input() {
+            true => InputReads {
                 bytes: self.read_bytes.max(self.record_bytes),
                 // It also looks for the job's outcome, at its start and at its end.
                 requests: self.requests.get.saturating_sub(2),
             },
-            _ => InputReads::default(),
+            false => InputReads::default(),
         }
+    }
+}
+
+impl Generation {
+    /// The name of its [`Session`] with this `id`.
+    pub fn session(self, id: u32) -> String {
+        format!("{}{id:08x}.json", self.sessions())
+    }
+
+    /// The name of an [`AttemptPage`] of that session.
+    pub fn page(self, id: u32, number: u32) -> String {
+        format!("{}{id:08x}.{number:06}.json", self.sessions())
+    }
+
+    /// The name of its [`Leader`], which is listed with its sessions.
+    pub fn lease(self) -> String {
+        format!("{}lease.json", self.sessions())
+    }
+}
+
+impl Unlisted {
+    /// Counts `entry` too.
+    pub fn add(&mut self, entry: &AttemptEntry) {
+        self.usage += entry.usage();
+        self.input += entry.input();
+    }
+}
+
+impl Serialize for Session {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Session {
+    /// Reads a session of any format.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut stored = serde_json::Map::deserialize(deserializer)?;
+        migration::upgrade(&mut stored).map_err(D::Error::custom)?;
+        Self::deserialize(serde_json::Value::Object(stored)).map_err(D::Error::custom)
     }
 }
 
@@ -315,28 +417,6 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// A field that version 0.1 stored in another form.
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Form<Now, Old> {
-    Now(Now),
-    Old(Old),
-}
-
-fn reason_or_repeat<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Reason, D::Error> {
-    Ok(match Form::deserialize(deserializer)? {
-        Form::Now(reason) => reason,
-        Form::Old(true) => Reason::Retry,
-        Form::Old(false) => Reason::First,
-    })
-}
-
-fn requests_or_count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Requests, D::Error> {
-    Ok(match Form::deserialize(deserializer)? {
-        Form::Now(requests) => requests,
-        Form::Old(get) => Requests {
-            get,
-            ..Requests::default()
-        },
-    })
+fn yes() -> bool {
+    true
 }

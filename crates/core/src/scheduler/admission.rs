@@ -11,23 +11,12 @@
 use std::time::Duration;
 
 use super::Tuning;
-use super::attempt::Attempt;
 use super::congestion::{Congestion, Load};
 use super::refusals::{Outcomes, requests_between};
+use crate::attempts::{Attempt, Demand};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::Step;
-
-/// What an attempt asks of the store.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Demand {
-    /// Reads before it gets going, which its first record acknowledges.
-    pub opening: f64,
-    /// Reads for as long as it runs.
-    pub per_s: f64,
-    /// The part of those that is only expected, since no record has shown it yet.
-    pub expected_per_s: f64,
-}
 
 #[derive(Debug)]
 pub(super) struct Admission {
@@ -77,6 +66,11 @@ impl Admission {
             base_opening_time: opening_time,
             overhead: Duration::from_secs_f64(platform.invoke_s + platform.latency_s),
         }
+    }
+
+    /// Takes in that the run begins `now`.
+    pub fn begin(&mut self, now: Duration) {
+        self.congestion.begin(now);
     }
 
     /// Whether an attempt at `step` may start. If not, the store is taken to be holding work back.

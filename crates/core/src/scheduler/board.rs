@@ -232,6 +232,25 @@ impl Board {
         }
     }
 
+    /// Hands out what is open of `span` to a worker that is already at it, up to the first cell that
+    /// another has or that is damaged. Gives nothing if that leaves it no work.
+    pub fn adopt(&mut self, span: &Span) -> Option<Span> {
+        let (step, states) = (span.step, &self.cells[span.step].states);
+        let is_free =
+            |&cell: &u32| states[cell as usize] != State::Claimed && !self.is_damaged(step, cell);
+        let free = span.cells.clone().take_while(is_free);
+        let open: Vec<_> = free
+            .filter(|&cell| states[cell as usize] == State::Open)
+            .collect();
+        let last = *open.last().filter(|_| self.is_wanted(step))?;
+        for cell in open {
+            self.cells[step].set(cell, State::Claimed);
+        }
+        self.requeue(step);
+        let cells = span.cells.start..last + 1;
+        Some(Span { step, cells })
+    }
+
     fn count_undamaged(&self, step: StepId, start: u32) -> u32 {
         let cells = self.cells[step].states[start as usize..]
             .iter()

@@ -27,6 +27,7 @@ pub(super) struct Concurrency {
     /// The sizes of worker that have been asked for, and when the latest first was.
     sizes: BTreeSet<u64>,
     resized: Duration,
+    began: Duration,
 }
 
 impl Concurrency {
@@ -43,7 +44,18 @@ impl Concurrency {
             paused_until: Duration::ZERO,
             sizes: BTreeSet::new(),
             resized: Duration::ZERO,
+            began: Duration::ZERO,
         }
+    }
+
+    /// Takes in that the run begins `now`, and the function with it begins to scale up.
+    pub fn begin(&mut self, now: Duration) {
+        (self.began, self.resized) = (now, now);
+    }
+
+    /// How many slots are free beside those `running`.
+    pub fn free(&self, running: u32) -> u32 {
+        self.most.saturating_sub(running)
     }
 
     /// How many workers new work can be spread over. Beside other jobs, that is a quarter more than
@@ -72,6 +84,10 @@ impl Concurrency {
 
     /// When the function will have scaled up to `count` workers.
     pub fn scaled_up_at(&self, count: u32) -> Duration {
+        self.began + self.scale_up_time(count)
+    }
+
+    fn scale_up_time(&self, count: u32) -> Duration {
         let beyond_burst = count.saturating_sub(self.platform.burst_workers);
         Duration::from_secs_f64(f64::from(beyond_burst) / self.platform.new_workers_per_s)
     }
@@ -103,7 +119,7 @@ impl Concurrency {
     pub fn on_refusal(&mut self, now: Duration, running: u32) {
         // An early refusal may only mean that the function scales up a little late: by an
         // eighth of its workers at most.
-        if now > self.resized + self.scaled_up_at(running + self.most / 8) {
+        if now > self.resized + self.scale_up_time(running + self.most / 8) {
             self.crowded = Some((now, running));
         }
         if running < self.limit {

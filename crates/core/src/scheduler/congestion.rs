@@ -75,6 +75,11 @@ impl Congestion {
         }
     }
 
+    /// Takes in that the run, and so its first round, begins `now`.
+    pub fn begin(&mut self, now: Duration) {
+        self.round.started = now;
+    }
+
     /// How many reads a second may be started.
     pub fn rate(&self) -> f64 {
         self.rate

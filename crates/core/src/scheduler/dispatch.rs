@@ -4,23 +4,27 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::admission::Demand;
-use super::attempt::{Attempt, Role};
 use super::board::Claim;
 use super::sizing::Inputs;
 use super::{Action, Assignment, Scheduler};
-use crate::report::{Phase, Report};
-use crate::step::{Step, StepId};
+use crate::attempts::{Demand, Role};
+use crate::formats::session::{Launch, Reason};
+use crate::step::{Span, Step, StepId};
 use crate::tuning::LEASE_PERIOD;
 
-impl Scheduler {
+impl Scheduler<'_> {
     /// Starts the most urgent work that has a slot and that the store can take.
     pub(super) fn dispatch(&mut self) -> Option<Action> {
-        let running = self.running();
-        if !self.concurrency.has_room(self.now, running) {
+        let running = self.table.running();
+        if !self.leads || !self.concurrency.has_room(self.now, running) {
             return None;
         }
-        if self.board.ready().next().is_none() {
+        let has_work = self.board.ready().next().is_some();
+        if !self.can_afford() {
+            // Running workers give back what they do not need of their allowances.
+            return (has_work && running == 0).then_some(Action::Overspent);
+        }
+        if !has_work {
             return self.use_idle_slot();
         }
         let only_spares = self.concurrency.only_spares_left(running);
@@ -33,10 +37,46 @@ impl Scheduler {
         Some(self.start_owner(step))
     }
 
+    /// Whether the cost limit leaves enough for a worker to store a cell of any step that is wanted.
+    fn can_afford(&self) -> bool {
+        let Some(spare) = self.table.spare_dollars() else {
+            return true;
+        };
+        let mut wanted = (0..self.board.steps().len()).filter(|&step| self.board.is_wanted(step));
+        wanted.all(|step| {
+            let launch = self.launch(0, &Span { step, cells: 0..1 }, Reason::First);
+            self.table.least_dollars(&launch) <= spare
+        })
+    }
+
+    fn launch(&self, ticket: u64, span: &Span, reason: Reason) -> Launch {
+        let step = &self.board.steps()[span.step];
+        let usual = self.speeds.span_time(step, span.count());
+        let memory_bytes = step.memory_bytes.unwrap_or(self.config.memory_bytes);
+        Launch {
+            ticket,
+            kind: step.kind,
+            pass: step.pass,
+            step: span.step as u32,
+            first_cell: span.cells.start,
+            cells: span.count(),
+            reason,
+            memory_bytes: self.headroom.size(span, memory_bytes, &self.platform),
+            start_s: self.table.seconds() as f32,
+            lease_s: self.lease_period(usual).as_secs_f32(),
+            keeps_record: self.config.has_records,
+            series: step.series,
+            cell_bytes: step.cell_bytes,
+            opens: step.opens,
+            usual_s: usual.as_secs_f32(),
+            dollars: None,
+        }
+    }
+
     fn start_owner(&mut self, step: StepId) -> Action {
         let inputs = Inputs {
             board: &self.board,
-            attempts: &self.attempts,
+            attempts: &self.table.open,
             concurrency: &self.concurrency,
             admission: &self.admission,
             speeds: &self.speeds,
@@ -54,7 +94,9 @@ impl Scheduler {
             reason,
             replace,
         } = claim;
-        let ticket = self.ticket();
+        let ticket = self.table.new_ticket();
+        let mut launch = self.launch(ticket.number, &span, reason);
+        launch.dollars = (self.table).allot(&launch, self.concurrency.free(self.table.running()));
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);
@@ -74,43 +116,30 @@ impl Scheduler {
             && rate < self.tuning.most_worker_reads_per_s)
             .then_some(rate / 2.0);
         debug!(
-            ticket = ticket.0,
+            %ticket,
             kind = ?step.kind,
             pass = step.pass,
             ?span,
             ?reason,
             ?usual,
-            running = self.running(),
+            running = self.table.running(),
             reads_per_s = self.admission.reads_per_s() as u64,
             "invoking"
         );
-        let attempt = Attempt {
-            span: span.clone(),
-            role,
-            started: self.now,
-            tries,
-            slow_tries,
-            replace,
-            lease_period,
-            demand,
-            report: Report {
-                phase: Phase::Opening,
-                ..Report::default()
-            },
-            heard: self.now + self.speeds.lead_time(step),
-            missed: Duration::ZERO,
-            advanced: self.now,
-            lost: None,
-        };
+        let attempt = self.table.launch(ticket, launch);
+        (attempt.span, attempt.role) = (span.clone(), role);
+        (attempt.tries, attempt.slow_tries) = (tries, slow_tries);
+        (attempt.replace, attempt.demand) = (replace, demand);
+        attempt.heard += self.speeds.lead_time(step);
         self.admission.on_start(self.now, step.opens.into(), demand);
         if let Some(memory_bytes) = step.memory_bytes.filter(|_| step.kind.is_bulk()) {
             self.concurrency.on_start(self.now, memory_bytes);
         }
-        self.attempts.insert(ticket, attempt);
         self.schedule_check(ticket);
         Action::Invoke(Assignment {
             ticket,
             span,
+            launch,
             reason,
             replace,
             lease_period,

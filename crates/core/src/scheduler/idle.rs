@@ -5,14 +5,14 @@
 
 use tracing::{debug, info};
 
-use super::attempt::{Attempt, Role};
 use super::board::Claim;
 use super::speeds::Basis;
 use super::{Action, Reason, Scheduler, Ticket};
+use crate::attempts::{Attempt, Role};
 use crate::report::Phase;
 use crate::step::Span;
 
-impl Scheduler {
+impl Scheduler<'_> {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
         if !self.admission.is_idle(self.now) {
             return None;
@@ -35,10 +35,11 @@ impl Scheduler {
     /// worker too. That saves the time to notice a failure. A step can ask for it from the start.
     fn start_backup(&mut self) -> Option<Action> {
         let is_young = |attempt: &&mut Attempt| {
-            let step = &self.board.steps()[attempt.span.step];
-            self.now < attempt.started + self.speeds.span_time(step, 0)
+            let step = || &self.board.steps()[attempt.span.step];
+            attempt.role != Role::Stray
+                && self.now < attempt.started + self.speeds.span_time(step(), 0)
         };
-        let mut young = self.attempts.values_mut().rev().take_while(is_young);
+        let mut young = self.table.open.values_mut().rev().take_while(is_young);
         let owner = young.find(|attempt| {
             (self.has_faults || self.board.steps()[attempt.span.step].is_backed_up)
                 && attempt.role == Role::Owner { has_backup: false }
@@ -66,7 +67,7 @@ impl Scheduler {
         let overdue = self.comparable().filter(|(_, attempt)| is_overdue(attempt));
         for ticket in Vec::from_iter(overdue.map(|(ticket, _)| ticket)) {
             if self.speculation.take_budget(self.now) {
-                info!(ticket = ticket.0, "copying an overdue worker");
+                info!(%ticket, "copying an overdue worker");
                 self.dismiss(ticket, Reason::Speculation, None);
             }
         }
@@ -78,7 +79,7 @@ impl Scheduler {
     /// The victim cannot be told. It is revoked once the cells that it keeps are stored, or yields
     /// when it finds the thief's.
     fn steal(&mut self) -> Option<Action> {
-        if self.concurrency.only_spares_left(self.running()) {
+        if self.concurrency.only_spares_left(self.table.running()) {
             return None;
         }
         let step_of = |attempt: &Attempt| &self.board.steps()[attempt.span.step];
@@ -95,7 +96,7 @@ impl Scheduler {
                 )
             })
             .max()?;
-        let victim = &self.attempts[&ticket];
+        let victim = &self.table.open[&ticket];
         let step = step_of(victim);
         // The thief would need this long for no cells at all, and the two share the rest.
         let overhead = self.speeds.span_time(step, 0) + self.admission.round_trip();
@@ -106,13 +107,13 @@ impl Scheduler {
         if stolen_time.min(shared.saturating_sub(stolen_time)) < self.tuning.least_gain {
             return None;
         }
-        let span = &mut self.attempts.get_mut(&ticket)?.span;
+        let span = &mut self.table.open.get_mut(&ticket)?.span;
         let stolen = Span {
             step: span.step,
             cells: span.cells.end - cells..span.cells.end,
         };
         span.cells.end -= cells;
-        debug!(ticket = ticket.0, ?stolen, "shortening a span");
+        debug!(%ticket, ?stolen, "shortening a span");
         let claim = Claim {
             span: stolen,
             tries: 0,
@@ -126,7 +127,8 @@ impl Scheduler {
     /// The attempts that are alone with their cells, and whose peers' speed is known.
     fn comparable(&self) -> impl Iterator<Item = (Ticket, &Attempt)> {
         let attempts = self
-            .attempts
+            .table
+            .open
             .iter()
             .map(|(&ticket, attempt)| (ticket, attempt));
         attempts.filter(|(_, attempt)| {

@@ -21,14 +21,16 @@
 //! | May another worker run? | `concurrency` |
 //! | Can the store take its reads? | `admission`, `congestion`, `refusals` |
 //! | How many cells should it get? | `sizing`, `speeds` |
+//! | How much memory? | `headroom` |
 //! | Should a running one be replaced? | `speculation` |
 //! | Is it time to give up? | `patience` |
 //!
 //! Their numbers are all in [`Tuning`].
 //!
-//! Four modules put them together, in the order of an attempt's life: `dispatch` starts it,
-//! `monitor` follows its record, `idle` gives it help when slots are free, and `recovery` deals
-//! with what it leaves undone. An attempt has cells, a worker and a slot, and loses them thus:
+//! Five modules put them together, in the order of an attempt's life: `dispatch` starts it or
+//! `adoption` takes it over, `monitor` follows its record, `idle` gives it help when slots are free,
+//! and `recovery` deals with what it leaves undone. All that is known of it is in its row of the
+//! [`Table`]. An attempt has cells, a worker and a slot, and loses them thus:
 //!
 //! | verb | cells | worker | slot |
 //! | --- | --- | --- | --- |
@@ -38,12 +40,14 @@
 //! | forget | | ended or vanished, with no reply | freed |
 
 mod admission;
-mod attempt;
+mod adoption;
 mod board;
 mod checks;
 mod concurrency;
 mod congestion;
 mod dispatch;
+mod estimates;
+mod headroom;
 mod idle;
 mod monitor;
 mod patience;
@@ -59,23 +63,25 @@ mod testing;
 mod tests;
 mod tuning;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use admission::Admission;
-use attempt::Attempt;
 use board::Board;
 pub use board::PassProgress;
 use checks::Checks;
 use concurrency::Concurrency;
+use headroom::Headroom;
 use patience::Patience;
-pub use protocol::{Action, Assignment, Reply, Ticket};
+pub use protocol::{Action, Assignment, Reply};
 use recovery::Listing;
 use sizing::Sizing;
 use speculation::Speculation;
 use speeds::Speeds;
 pub use tuning::{Tuning, TuningError};
 
+pub use crate::attempts::Ticket;
+use crate::attempts::{LONGEST_GAP, Role, Table};
 pub use crate::formats::session::{Limit, Reason};
 use crate::platform::Platform;
 use crate::step::{PassOutlook, Step, StepId};
@@ -93,13 +99,15 @@ pub struct Config {
     pub patience: Duration,
     /// Whether workers keep attempt records. Without them, they are judged by their age alone.
     pub has_records: bool,
-    /// Tickets are numbered from this one.
-    pub first_ticket: Ticket,
+    /// The memory of a worker whose step asks for no less.
+    pub memory_bytes: u64,
 }
 
 /// The scheduler of one job.
 #[derive(Debug)]
-pub struct Scheduler {
+pub struct Scheduler<'t> {
+    table: &'t mut Table,
+    platform: Platform,
     config: Config,
     tuning: Tuning,
     board: Board,
@@ -109,27 +117,25 @@ pub struct Scheduler {
     speeds: Speeds,
     speculation: Speculation,
     patience: Patience,
-    /// Every invocation whose worker may be running.
-    attempts: BTreeMap<Ticket, Attempt>,
-    /// The workers of other drivers of the job, which hold slots too.
-    orphans: u32,
-    /// Attempts without records that have long been due. They hold no slot, but may yet reply.
-    unanswered: BTreeSet<Ticket>,
+    headroom: Headroom,
     checks: Checks,
     listings: BTreeMap<Ticket, Listing>,
     actions: VecDeque<Action>,
-    tickets: u64,
     now: Duration,
     next_search: Duration,
+    /// Whether the driver may invoke workers.
+    leads: bool,
     /// Whether any worker has died, fallen silent or been slow.
     has_faults: bool,
     /// What each pass is expected to be, for as long as steps are still to be added.
     outlook: Vec<PassOutlook>,
 }
 
-impl Scheduler {
-    /// Schedules `steps`, of which the cells in `stored` are already done.
+impl<'t> Scheduler<'t> {
+    /// Schedules `steps`, of which the cells in `stored` are already done, from the present time
+    /// of `table`. The workers that are running there are adopted.
     pub fn new(
+        table: &'t mut Table,
         steps: Vec<Step>,
         stored: impl IntoIterator<Item = (StepId, u32)>,
         platform: &Platform,
@@ -140,7 +146,11 @@ impl Scheduler {
         let longest_span = Duration::from_secs_f64(platform.longest_span_s());
         let mut sizing = Sizing::new(concurrency.usable(), longest_span, tuning);
         sizing.replan(&steps, &[]);
-        Self {
+        let mut scheduler = Self {
+            now: table.now(),
+            table,
+            platform: *platform,
+            leads: true,
             config,
             tuning,
             board: Board::new(steps, stored),
@@ -154,18 +164,23 @@ impl Scheduler {
                 Duration::from_secs_f64(platform.timeout_s),
                 tuning,
             ),
-            attempts: BTreeMap::new(),
-            orphans: 0,
-            unanswered: BTreeSet::new(),
+            headroom: Headroom::default(),
             checks: Checks::default(),
             listings: BTreeMap::new(),
             actions: VecDeque::new(),
-            tickets: config.first_ticket.0,
-            now: Duration::ZERO,
             next_search: Duration::ZERO,
             has_faults: false,
             outlook: Vec::new(),
-        }
+        };
+        scheduler.concurrency.begin(scheduler.now);
+        scheduler.admission.begin(scheduler.now);
+        scheduler.adopt(scheduler.table.open.keys().copied().collect());
+        scheduler
+    }
+
+    /// The attempts.
+    pub fn table(&self) -> &Table {
+        self.table
     }
 
     /// All the steps that there now are.
@@ -181,12 +196,12 @@ impl Scheduler {
         self.outlook = outlook;
     }
 
-    /// Takes in how many workers of the job's other drivers are running.
-    pub fn set_orphans(&mut self, orphans: u32) {
-        self.orphans = orphans;
+    /// Takes in whether the driver `leads` its job, and so may invoke workers.
+    pub fn set_leads(&mut self, leads: bool) {
+        self.leads = leads;
     }
 
-    /// The next thing to do at `now`, the time since the scheduler was made.
+    /// The next thing to do at `now`, by the table's clock.
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
         self.advance(now);
         if let Some(step) = self.board.take_completed() {
@@ -202,7 +217,8 @@ impl Scheduler {
             return Some(Action::Release(step));
         }
         let healthy = self
-            .attempts
+            .table
+            .open
             .values()
             .filter(|attempt| attempt.is_healthy());
         if let Some(stop) = self
@@ -230,7 +246,7 @@ impl Scheduler {
     /// speed.
     pub fn progress(&self) -> Vec<PassProgress> {
         let mut passes = self.board.progress(&self.outlook);
-        for attempt in self.attempts.values() {
+        for attempt in self.table.open.values().filter(|it| it.role != Role::Stray) {
             let step = &self.board.steps()[attempt.span.step];
             let pass = &mut passes[usize::from(step.pass)];
             pass.running += 1;
@@ -246,29 +262,21 @@ impl Scheduler {
 
     fn advance(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.now);
-        if passed < self.tuning.longest_tick {
+        self.table.advance(now);
+        if passed < LONGEST_GAP {
             self.patience.on_tick(passed);
-        } else {
-            self.attempts
-                .values_mut()
-                .for_each(|attempt| attempt.heard += passed);
+            // If the driver cannot renew its lease, the workers may not get through either.
+            if !self.leads {
+                self.table.excuse(passed);
+            }
         }
-        self.now = now;
-    }
-
-    fn running(&self) -> u32 {
-        (self.attempts.len() - self.unanswered.len()) as u32 + self.orphans
+        self.now = self.table.now();
     }
 
     fn stop_on(&mut self, verdict: Result<(), Stop>) {
         if verdict.is_err() {
             self.actions.push_front(Action::Finish(verdict));
         }
-    }
-
-    fn ticket(&mut self) -> Ticket {
-        self.tickets += 1;
-        Ticket(self.tickets - 1)
     }
 }
 

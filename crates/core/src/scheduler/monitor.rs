@@ -8,70 +8,82 @@ use std::time::Duration;
 
 use tracing::{debug, info};
 
-use super::attempt::{Attempt, Role};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
+use crate::attempts::{Attempt, Event, Role};
 use crate::report::{Phase, Report};
 use crate::task::Stop;
 use crate::tuning::{LEASE_PERIOD, VANISHED};
 
-impl Scheduler {
+impl Scheduler<'_> {
     /// Takes in the end of an invocation.
     pub fn handle_reply(&mut self, now: Duration, ticket: Ticket, reply: Reply) {
         self.advance(now);
-        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+        if !self.table.is_open(ticket) {
+            if let Reply::Reported(report) = &reply {
+                self.table.correct_for_reply(ticket, report);
+            }
             return;
-        };
-        match reply {
+        }
+        match &reply {
             Reply::Reported(report) => {
                 // Only a reply can say that the job has ended.
                 if report.stop == Some(Stop::Ended) {
                     self.stop_on(Err(Stop::Ended));
                 }
-                self.take_report(ticket, *report);
+                self.take_report(ticket, report);
             }
             Reply::Died(error) => {
                 self.has_faults = true;
-                self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error)));
+                self.dismiss(ticket, Reason::Retry, Some(Stop::Retry(error.clone())));
             }
-            Reply::Refused => return self.handle_refusal(ticket),
+            Reply::Refused => self.withdraw(ticket),
             Reply::NotStarted(error) => {
-                info!(ticket = ticket.0, error, "no worker started");
+                info!(%ticket, error, "no worker started");
                 self.concurrency.on_failure(now);
-                self.patience.on_outage(Some(error));
-                return self.withdraw(ticket);
+                self.patience.on_outage(Some(error.clone()));
+                self.withdraw(ticket);
             }
             Reply::Lost(error) => {
-                info!(ticket = ticket.0, error, "a reply was lost");
+                info!(%ticket, error, "a reply was lost");
                 self.concurrency.on_failure(now);
-                attempt.lost = Some(error.clone());
-                if !self.config.has_records {
-                    self.dismiss(ticket, Reason::Retry, Some(Stop::Wait(error)));
-                    self.forget(ticket);
-                }
-                return;
             }
         }
-        self.remove(ticket);
+        self.table.apply(ticket, Event::Replied(&reply));
+        match reply {
+            Reply::Refused => self.handle_refusal(),
+            Reply::Lost(error) if !self.config.has_records => {
+                self.dismiss(ticket, Reason::Retry, Some(Stop::Wait(error)));
+                self.forget(ticket);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes in that the worker of `ticket` has run out of memory, before its reply is handled.
+    pub fn handle_out_of_memory(&mut self, ticket: Ticket) {
+        if let Some(attempt) = self.table.open.get(&ticket) {
+            (self.headroom).on_out_of_memory(attempt.span.clone(), attempt.launch.memory_bytes);
+        }
     }
 
     /// Takes in the `record` of an attempt, or that it has none.
     pub fn handle_record(&mut self, now: Duration, ticket: Ticket, record: Option<Report>) {
         self.advance(now);
         let asked = self.checks.end(ticket).unwrap_or(now);
-        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+        let Some(attempt) = self.table.open.get_mut(&ticket) else {
             return;
         };
         match record.filter(|record| record.elapsed > attempt.report.elapsed) {
             Some(record) => {
                 self.speculation.on_record(attempt.lateness());
-                self.take_report(ticket, record);
+                self.take_report(ticket, &record);
                 self.judge(ticket);
             }
             None => {
-                attempt.missed = asked;
                 if now > asked + self.tuning.slow_check {
                     attempt.heard = (attempt.heard + (now - asked)).min(now);
                 }
+                self.table.apply(ticket, Event::Missed(asked));
                 self.handle_silence(ticket, asked);
             }
         }
@@ -81,12 +93,14 @@ impl Scheduler {
     /// Starts the checks that are due.
     pub(super) fn start_checks(&mut self) {
         while let Some(ticket) = self.checks.begin(self.now, &self.tuning) {
-            match self.attempts.get(&ticket) {
+            match self.table.open.get(&ticket) {
                 Some(attempt) if attempt.has_ended() => {
                     self.checks.end(ticket);
                     self.forget(ticket);
                 }
-                Some(_) if self.config.has_records => self.actions.push_back(Action::Check(ticket)),
+                Some(attempt) if attempt.launch.keeps_record => {
+                    self.actions.push_back(Action::Check(ticket))
+                }
                 _ => self.handle_record(self.now, ticket, None),
             }
         }
@@ -94,11 +108,13 @@ impl Scheduler {
 
     /// Has the record of `ticket` read when it should next have news.
     pub(super) fn schedule_check(&mut self, ticket: Ticket) {
-        let Some(attempt) = self.attempts.get(&ticket) else {
+        let Some(attempt) = self.table.open.get(&ticket) else {
             return;
         };
         let due = if attempt.has_ended() {
             self.now + self.tuning.exit
+        } else if attempt.role == Role::Stray {
+            self.now + attempt.renewal_pause().max(LEASE_PERIOD.0)
         } else if attempt.demand.opening > 0.0 {
             let age = self.now.saturating_sub(attempt.started);
             let pause = (age / 4).min(LEASE_PERIOD.1);
@@ -113,7 +129,7 @@ impl Scheduler {
                 (false, true) => silent.min(self.now + attempt.renewal_pause()),
                 (false, false) => {
                     let pause = attempt.renewal_pause().max((self.now - silent) / 4);
-                    (self.now + pause).min(self.timed_out_at(attempt))
+                    (self.now + pause).min(attempt.deadline(self.patience.function_timeout()))
                 }
             }
         };
@@ -129,31 +145,34 @@ impl Scheduler {
     fn next_routine_check(&self, attempt: &Attempt) -> Duration {
         let checks_per_s = self.tuning.check_share * self.admission.reads_per_s();
         let turn =
-            attempt.heard + Duration::from_secs_f64(f64::from(self.running()) / checks_per_s);
+            attempt.heard + Duration::from_secs_f64(f64::from(self.table.running()) / checks_per_s);
         turn.min(attempt.estimated_end(&self.board.steps()[attempt.span.step], &self.speeds))
     }
 
     /// Learns what a new record or a reply has to tell.
-    fn take_report(&mut self, ticket: Ticket, report: Report) {
-        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+    fn take_report(&mut self, ticket: Ticket, report: &Report) {
+        let Some(attempt) = self.table.open.get_mut(&ticket) else {
             return;
         };
         if attempt.has_ended() {
             return;
         }
+        if attempt.role == Role::Stray {
+            return self.table.apply(ticket, Event::Heard(report));
+        }
         let opens = self.board.steps()[attempt.span.step].opens;
-        self.admission.on_report(self.now, attempt, opens, &report);
+        self.admission.on_report(self.now, attempt, opens, report);
         if let (Some(error), _) | (_, Some(Stop::Wait(error))) = (&report.trouble, &report.stop) {
             self.patience.on_trouble(error, report.held_up);
         }
-        attempt.update(self.now, report.clone());
         let span = attempt.span.clone();
         let has_replaced = attempt.replace;
+        self.table.apply(ticket, Event::Heard(report));
         self.speeds
-            .on_report(ticket, &self.board.steps()[span.step], &span, &report);
+            .on_report(ticket, &self.board.steps()[span.step], &span, report);
         self.mark_done(span.step, &report.done, has_replaced);
         if report.phase == Phase::Ended {
-            let stop = report.stop.unwrap_or(Stop::Yield);
+            let stop = report.stop.clone().unwrap_or(Stop::Yield);
             let reason = if stop == Stop::Yield {
                 Reason::Continuation
             } else {
@@ -165,8 +184,8 @@ impl Scheduler {
 
     /// Decides whether an attempt that has just been heard of should go on.
     fn judge(&mut self, ticket: Ticket) {
-        let attempt = &self.attempts[&ticket];
-        if attempt.has_ended() {
+        let attempt = &self.table.open[&ticket];
+        if attempt.has_ended() || attempt.role == Role::Stray {
             return;
         }
         let step = &self.board.steps()[attempt.span.step];
@@ -182,7 +201,7 @@ impl Scheduler {
             .is_slow(attempt, step, &self.speeds, is_refusing)
             && self.speculation.take_budget(self.now)
         {
-            info!(ticket = ticket.0, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
+            info!(%ticket, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
             self.has_faults = true;
             if left <= self.tuning.raced_cells {
                 self.dismiss(ticket, Reason::Speculation, None);
@@ -194,20 +213,26 @@ impl Scheduler {
 
     /// Takes in that an attempt had no news when it was `asked`.
     fn handle_silence(&mut self, ticket: Ticket, asked: Duration) {
-        let attempt = &self.attempts[&ticket];
-        let Some(silence) = asked.checked_sub(self.silent_at(attempt)) else {
+        let attempt = &self.table.open[&ticket];
+        if attempt.role == Role::Stray {
+            if attempt.is_gone(self.patience.function_timeout()) {
+                self.forget(ticket);
+            }
             return;
-        };
-        let has_vanished = silence >= VANISHED;
+        }
+        let has_timed_out = asked >= attempt.deadline(self.patience.function_timeout());
+        let silence = asked.checked_sub(self.silent_at(attempt));
+        if silence.is_none() && !has_timed_out {
+            return;
+        }
+        let has_vanished = silence >= Some(VANISHED);
         // Without records, a worker whose cell is far larger than the others is silent too.
-        let is_gone = match self.config.has_records {
-            true => has_vanished || asked >= self.timed_out_at(attempt),
-            false => asked >= attempt.started + self.patience.function_timeout(),
-        };
+        let is_gone = has_timed_out || has_vanished && self.config.has_records;
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);
         if has_cells && (has_vanished || is_gone || self.speculation.take_budget(self.now)) {
-            info!(ticket = ticket.0, span = ?attempt.span, "replacing a silent worker");
-            if self.config.has_records {
+            info!(%ticket, span = ?attempt.span, "replacing a silent worker");
+            // What became of another driver's workers says nothing of the services now.
+            if self.config.has_records && ticket.session == self.table.session() {
                 self.patience.on_outage(attempt.lost.clone());
             }
             self.has_faults = true;
@@ -219,15 +244,8 @@ impl Scheduler {
             }
             self.forget(ticket);
         } else if has_vanished {
-            self.unanswered.insert(ticket);
+            self.table.apply(ticket, Event::Overdue);
         }
-    }
-
-    /// When the function's timeout has ended the worker of `attempt`. An invocation can be
-    /// delivered late, so this counts from the start that its record shows.
-    fn timed_out_at(&self, attempt: &Attempt) -> Duration {
-        let started = attempt.heard.saturating_sub(attempt.report.elapsed);
-        started + self.patience.function_timeout() + self.tuning.exit
     }
 
     fn silent_at(&self, attempt: &Attempt) -> Duration {
@@ -240,10 +258,9 @@ impl Scheduler {
         }
     }
 
-    fn handle_refusal(&mut self, ticket: Ticket) {
-        self.withdraw(ticket);
-        self.concurrency.on_refusal(self.now, self.running());
-        if self.attempts.is_empty() {
+    fn handle_refusal(&mut self) {
+        self.concurrency.on_refusal(self.now, self.table.running());
+        if self.table.open.is_empty() {
             let verdict = self.patience.on_starved();
             self.stop_on(verdict);
         }
@@ -251,11 +268,11 @@ impl Scheduler {
 
     /// Takes back the cells of an attempt that never began.
     fn withdraw(&mut self, ticket: Ticket) {
-        if let Some(attempt) = self.remove(ticket)
-            && attempt.owns()
-            && !self.promote_backup(&attempt.span)
-        {
-            self.board.unclaim(&attempt.span, None);
+        let attempt = self.table.open.get_mut(&ticket).expect("the row is open");
+        self.admission.on_end(std::mem::take(&mut attempt.demand));
+        let (owned, span) = (attempt.owns(), attempt.span.clone());
+        if owned && !self.promote_backup(&span) {
+            self.board.unclaim(&span, None);
         }
     }
 
@@ -268,15 +285,10 @@ impl Scheduler {
     }
 
     fn forget(&mut self, ticket: Ticket) {
-        let phase = self.remove(ticket).map(|attempt| attempt.report.phase);
-        debug!(ticket = ticket.0, ?phase, "freeing a slot without a reply");
+        let attempt = &self.table.open[&ticket];
+        assert!(!attempt.owns(), "its cells would never be handed out again");
+        debug!(%ticket, state = ?attempt.state, "freeing a slot without a reply");
+        self.table.apply(ticket, Event::Gone);
         self.actions.push_back(Action::Forget(ticket));
-    }
-
-    fn remove(&mut self, ticket: Ticket) -> Option<Attempt> {
-        let attempt = self.attempts.remove(&ticket)?;
-        self.unanswered.remove(&ticket);
-        self.admission.on_end(attempt.demand);
-        Some(attempt)
     }
 }

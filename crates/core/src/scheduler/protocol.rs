@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use crate::formats::session::Reason;
+use crate::attempts::Ticket;
+use crate::formats::session::{Launch, Reason};
 use crate::report::Report;
 use crate::step::{Span, StepId};
 use crate::task::Stop;
-
-/// Names an attempt or a listing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub u64);
 
 /// Something for the caller to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,8 +18,16 @@ pub enum Action {
     Check(Ticket),
     /// Delete an attempt's record, which stops its worker.
     Revoke(Ticket),
-    /// Stop waiting for an attempt's reply. Its worker has ended, or has long been silent.
+    /// An attempt's worker has ended, or has long been silent. A reply would only correct the bill.
     Forget(Ticket),
+    /// Look for the cells that a worker has stored since its last record, which are at the start of
+    /// `span`, and answer with [`handle_listing`](super::Scheduler::handle_listing).
+    Peek {
+        /// What to answer with.
+        ticket: Ticket,
+        /// The cells.
+        span: Span,
+    },
     /// List which cells of `span` are stored, and answer with
     /// [`handle_listing`](super::Scheduler::handle_listing). A step that stores nothing has none.
     List {
@@ -35,6 +40,8 @@ pub enum Action {
     Complete(StepId),
     /// Delete the objects of a step. It does no harm if some stay.
     Release(StepId),
+    /// Stop, since the work that is left cannot be done within the cost limit.
+    Overspent,
     /// Stop: every step is complete, or the job cannot go on.
     Finish(Result<(), Stop>),
 }
@@ -46,6 +53,8 @@ pub struct Assignment {
     pub ticket: Ticket,
     /// Its cells.
     pub span: Span,
+    /// What its worker is to repeat in its record.
+    pub launch: Launch,
     /// Why the first of them is handed out.
     pub reason: Reason,
     /// Whether it may write over them.

@@ -1,13 +1,15 @@
 //! What an attempt leaves undone goes back on the board, and what it found damaged is made again.
 //!
-//! A record can be a few cells out of date, so a *listing* first lists which cells are stored.
+//! A record can be a few cells out of date, so the store is first asked for the next few by name.
+//! Only a lost object calls for a listing, of its whole step.
 
 use std::time::Duration;
 
 use tracing::{info, warn};
 
-use super::attempt::Role;
 use super::{Action, Reason, Scheduler, Ticket};
+use crate::attempts::Role;
+use crate::formats::session::Launch;
 use crate::step::{Span, StepId};
 use crate::task::Stop;
 
@@ -22,6 +24,8 @@ pub(super) enum Listing {
 /// The span of an attempt that will not finish it.
 #[derive(Debug)]
 pub(super) struct Leftover {
+    ticket: Ticket,
+    launch: Launch,
     span: Span,
     started: Duration,
     /// Why its cells go back on the board, unless another attempt has them.
@@ -30,13 +34,15 @@ pub(super) struct Leftover {
     stop: Option<Stop>,
 }
 
-impl Scheduler {
+impl Scheduler<'_> {
     /// Takes in the answer to a listing: the cells that are `stored`.
     pub fn handle_listing(&mut self, now: Duration, ticket: Ticket, stored: &[u32]) {
         self.advance(now);
         match self.listings.remove(&ticket) {
             Some(Listing::Leftover(leftover)) => {
                 self.mark_done(leftover.span.step, stored, false);
+                let missing = leftover.span.count() - self.board.count_done(&leftover.span);
+                (self.table).correct_for_missing(leftover.ticket, &leftover.launch, missing);
                 let verdict = self.recover(leftover);
                 self.stop_on(verdict);
             }
@@ -71,7 +77,7 @@ impl Scheduler {
 
     /// Ends the claim of attempt `ticket` to its cells. Its worker has ended if there is a `stop`.
     pub(super) fn dismiss(&mut self, ticket: Ticket, reason: Reason, stop: Option<Stop>) {
-        let Some(attempt) = self.attempts.get_mut(&ticket) else {
+        let Some(attempt) = self.table.open.get_mut(&ticket) else {
             return;
         };
         if let Some(error) = attempt.report.trouble.clone() {
@@ -81,10 +87,10 @@ impl Scheduler {
         attempt.role = Role::Dismissed;
         self.admission.on_end(std::mem::take(&mut attempt.demand));
         let span = attempt.span.clone();
-        let started = attempt.started;
-        if self.board.first_undone(&span).is_none() {
+        let (started, launch) = (attempt.started, attempt.launch);
+        let Some(first_undone) = self.board.first_undone(&span) else {
             return;
-        }
+        };
         // What made it yield will make its backup yield too.
         let has_yielded = stop == Some(Stop::Yield);
         let is_orphaned = owned && (has_yielded || !self.promote_backup(&span));
@@ -92,18 +98,23 @@ impl Scheduler {
         // The error of a worker that was replaced may be all that the job ever hears.
         if reason.is_some() || stop.is_some() && !has_yielded {
             let leftover = Leftover {
+                ticket,
+                launch,
                 span: span.clone(),
                 started,
                 reason,
                 stop,
             };
-            self.list(span, Listing::Leftover(leftover));
+            let ticket = self.note_listing(Listing::Leftover(leftover));
+            let cells = first_undone..span.cells.end;
+            let span = Span { cells, ..span };
+            self.actions.push_back(Action::Peek { ticket, span });
         }
     }
 
     /// Makes the backup of `span` its owner, if it has one.
     pub(super) fn promote_backup(&mut self, span: &Span) -> bool {
-        let mut attempts = self.attempts.values_mut();
+        let mut attempts = self.table.open.values_mut();
         let backup = attempts.find(|attempt| attempt.role == Role::Backup && attempt.span == *span);
         backup
             .map(|backup| backup.role = Role::Owner { has_backup: false })
@@ -116,6 +127,7 @@ impl Scheduler {
             started,
             reason,
             stop,
+            ..
         } = leftover;
         if reason.is_some() {
             self.board.unclaim(&span, reason);
@@ -168,14 +180,18 @@ impl Scheduler {
             |listing: &Listing| matches!(listing, Listing::Recount(other) if *other == step);
         if !self.listings.values().any(is_recount) {
             let cells = 0..self.board.steps()[step].cells;
-            self.list(Span { step, cells }, Listing::Recount(step));
+            let (ticket, span) = (
+                self.note_listing(Listing::Recount(step)),
+                Span { step, cells },
+            );
+            self.actions.push_back(Action::List { ticket, span });
         }
         Ok(())
     }
 
-    fn list(&mut self, span: Span, listing: Listing) {
-        let ticket = self.ticket();
+    fn note_listing(&mut self, listing: Listing) -> Ticket {
+        let ticket = self.table.new_ticket();
         self.listings.insert(ticket, listing);
-        self.actions.push_back(Action::List { ticket, span });
+        ticket
     }
 }

@@ -15,11 +15,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::admission::Admission;
-use super::attempt::{Attempt, Role};
 use super::board::Board;
 use super::concurrency::Concurrency;
 use super::speeds::Speeds;
 use super::{Ticket, Tuning};
+use crate::attempts::{Attempt, Role};
 use crate::step::{Kind, PassOutlook, Step, StepId};
 
 /// What a horizon is worked out from.
@@ -263,7 +263,7 @@ fn margin(is_paced: bool, shortest: f64, tuning: &Tuning) -> f64 {
 
 fn slot_free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {
     let due = match attempt.role {
-        Role::Dismissed => attempt.heard + attempt.renewal_pause(),
+        Role::Dismissed | Role::Stray => attempt.heard + attempt.renewal_pause(),
         _ => attempt.estimated_end(&inputs.board.steps()[attempt.span.step], inputs.speeds),
     };
     // What has outlasted its time is likely to last as long again.

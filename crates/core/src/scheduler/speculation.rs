@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::Tuning;
-use super::attempt::Attempt;
 use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
+use crate::attempts::Attempt;
 use crate::platform::Platform;
 use crate::report::Phase;
 use crate::step::{Kind, Step};
@@ -193,7 +193,7 @@ mod tests {
         };
         for ticket in 0..3 {
             speeds.on_report(
-                Ticket(ticket),
+                Ticket::from(ticket),
                 &merge(10),
                 &attempt.span,
                 &working(2.0, 2.0),

@@ -213,7 +213,7 @@ mod tests {
             cells: 0..10,
         };
         speeds.on_report(
-            Ticket(ticket),
+            Ticket::from(ticket),
             &merge(10),
             &span,
             &working(cells_read, seconds),
@@ -246,7 +246,7 @@ mod tests {
             done: vec![0],
             ..working(8.0, 3.0)
         };
-        speeds.on_report(Ticket(0), &merge(10), &span, &report);
+        speeds.on_report(Ticket::from(0), &merge(10), &span, &report);
         assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 1);
     }
 
@@ -261,7 +261,7 @@ mod tests {
             opened_after: Some(Duration::from_secs(2)),
             ..working(1.0, 2.0)
         };
-        speeds.on_report(Ticket(0), &merge(10), &span, &report);
+        speeds.on_report(Ticket::from(0), &merge(10), &span, &report);
         assert_eq!(speeds.cell_time(&merge(10)).as_secs(), 2);
     }
 

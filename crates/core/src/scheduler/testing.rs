@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Tuning;
-use super::admission::Demand;
-use super::attempt::{Attempt, Role};
+use crate::attempts::tests::launch;
+use crate::attempts::{Attempt, Role};
+use crate::formats::session::Launch;
 use crate::names::Series;
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
@@ -41,19 +42,14 @@ pub fn working(cells_read: f64, seconds: f64) -> Report {
 }
 
 pub fn attempt(cells: Range<u32>) -> Attempt {
+    let launch = Launch {
+        lease_s: 1.0,
+        ..launch(0, cells.len() as u32)
+    };
     Attempt {
         span: Span { step: 0, cells },
         role: Role::Owner { has_backup: false },
-        started: Duration::ZERO,
-        tries: 0,
-        slow_tries: 0,
-        replace: false,
-        lease_period: Duration::from_secs(1),
-        demand: Demand::default(),
         report: working(0.0, 0.0),
-        heard: Duration::ZERO,
-        missed: Duration::ZERO,
-        advanced: Duration::ZERO,
-        lost: None,
+        ..Attempt::new(launch, Duration::ZERO)
     }
 }

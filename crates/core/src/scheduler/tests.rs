@@ -4,13 +4,16 @@ use std::ops::Range;
 
 use super::testing::{TUNING, merge, platform, working};
 use super::*;
+use crate::attempts::tests::launch;
+use crate::cost::{Architecture, Prices};
+use crate::formats::session::Launch;
 use crate::report::{Phase, Report};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// A scheduler, and a store in which nothing changes unless the test says so.
 struct Rig {
-    scheduler: Scheduler,
+    scheduler: Scheduler<'static>,
     now: Duration,
     records: BTreeMap<Ticket, Report>,
     invoked: Vec<Assignment>,
@@ -20,14 +23,19 @@ struct Rig {
 
 impl Rig {
     fn new(cells: u32, workers: u32) -> Self {
+        Self::with_table(table(), cells, workers)
+    }
+
+    fn with_table(table: Table, cells: u32, workers: u32) -> Self {
+        let table = Box::leak(Box::new(table));
         let config = Config {
             workers,
             patience: PATIENCE,
             has_records: true,
-            first_ticket: Ticket(0),
+            memory_bytes: platform().memory_bytes,
         };
         Self {
-            scheduler: Scheduler::new(vec![merge(cells)], [], &platform(), config, TUNING),
+            scheduler: Scheduler::new(table, vec![merge(cells)], [], &platform(), config, TUNING),
             now: Duration::ZERO,
             records: BTreeMap::new(),
             invoked: Vec::new(),
@@ -47,9 +55,10 @@ impl Rig {
                     self.scheduler.handle_record(self.now, ticket, record);
                 }
                 Some(Action::Revoke(ticket)) => self.revoked.push(ticket),
-                Some(Action::List { ticket, .. }) => {
+                Some(Action::Peek { ticket, .. } | Action::List { ticket, .. }) => {
                     self.scheduler.handle_listing(self.now, ticket, &[])
                 }
+                Some(Action::Overspent) => self.verdict = Some(Err(Stop::Yield)),
                 Some(Action::Finish(verdict)) => self.verdict = Some(verdict),
                 Some(Action::Forget(_) | Action::Complete(_) | Action::Release(_)) => {}
             }
@@ -57,7 +66,36 @@ impl Rig {
     }
 
     fn reply(&mut self, ticket: u64, reply: Reply) {
-        self.scheduler.handle_reply(self.now, Ticket(ticket), reply);
+        self.scheduler
+            .handle_reply(self.now, Ticket::from(ticket), reply);
+    }
+}
+
+fn table() -> Table {
+    let prices = Prices::lambda(Architecture::X86_64);
+    Table::new(0, Duration::ZERO, prices, Duration::from_secs(900))
+}
+
+/// A table in which another driver's workers are at `spans` of the merge, oldest first.
+fn inherited(spans: impl IntoIterator<Item = Range<u32>>) -> Table {
+    let mut table = table();
+    for (cells, number) in spans.into_iter().zip(0..) {
+        let record = Report {
+            launch: Some(Launch {
+                first_cell: cells.start,
+                ..launch(number, cells.len() as u32)
+            }),
+            ..working(0.1, 0.1)
+        };
+        table.replay_record(of_another(number), &record, Duration::ZERO);
+    }
+    table
+}
+
+fn of_another(number: u64) -> Ticket {
+    Ticket {
+        session: 9,
+        ..number.into()
     }
 }
 
@@ -73,7 +111,7 @@ fn ended(done: Range<u32>, stop: Option<Stop>) -> Report {
 #[test]
 fn a_final_record_counts_as_a_reply() {
     let mut rig = Rig::new(4, 1);
-    rig.records.insert(Ticket(0), ended(0..4, None));
+    rig.records.insert(Ticket::from(0), ended(0..4, None));
     rig.run(5.0);
     assert_eq!((rig.verdict, rig.invoked.len()), (Some(Ok(())), 1));
 }
@@ -85,7 +123,7 @@ fn a_worker_whose_reply_is_lost_keeps_its_cells_and_its_slot() {
     rig.reply(0, Reply::Lost("the connection closed".to_owned()));
     for second in 1..30 {
         rig.records
-            .insert(Ticket(0), working(second.into(), second.into()));
+            .insert(Ticket::from(0), working(second.into(), second.into()));
         rig.run(1.0);
     }
     assert_eq!((rig.invoked.len(), rig.revoked.len()), (1, 0));
@@ -96,7 +134,7 @@ fn a_silent_worker_loses_its_cells_soon_but_its_slot_only_after_a_minute() {
     let mut rig = Rig::new(4, 1);
     rig.scheduler.patience = Patience::new(10 * PATIENCE, Duration::from_secs(900), TUNING);
     rig.run(5.0);
-    assert_eq!(rig.revoked, [Ticket(0)]);
+    assert_eq!(rig.revoked, [Ticket::from(0)]);
     rig.run(55.0);
     assert_eq!(rig.invoked.len(), 1);
     rig.run(20.0);
@@ -146,10 +184,56 @@ fn the_error_of_a_replaced_worker_is_the_jobs() {
 
 #[test]
 fn another_drivers_workers_hold_slots() {
-    let mut rig = Rig::new(40, 4);
-    rig.scheduler.set_orphans(3);
+    let mut rig = Rig::with_table(inherited([0..10, 10..20, 20..30]), 40, 4);
     rig.run(1.0);
     assert_eq!(rig.invoked.len(), 1);
+    assert_eq!(rig.invoked[0].span.cells.start, 30);
+}
+
+#[test]
+fn what_another_drivers_worker_stores_is_kept() {
+    let mut rig = Rig::with_table(inherited([0..5, 5..10]), 10, 4);
+    rig.records.insert(of_another(0), ended(0..5, None));
+    rig.records.insert(of_another(1), ended(5..10, None));
+    rig.run(5.0);
+    assert_eq!((rig.verdict, rig.invoked.len()), (Some(Ok(())), 0));
+}
+
+#[test]
+fn the_cells_of_another_drivers_silent_worker_are_handed_out_again() {
+    let mut rig = Rig::with_table(inherited([0..10, 5..10]), 10, 3);
+    rig.records.insert(of_another(1), ended(5..10, None));
+    rig.run(4.0);
+    assert_eq!(rig.revoked, [of_another(0)]);
+    assert_eq!(rig.invoked[0].span.cells.start, 0);
+    assert!(rig.invoked.iter().all(|it| it.span.cells.end <= 5));
+}
+
+#[test]
+fn a_driver_whose_lease_has_run_out_invokes_nothing_and_blames_no_worker() {
+    let mut rig = Rig::new(400, 4);
+    rig.scheduler.set_leads(false);
+    rig.run(1.0);
+    assert_eq!(rig.invoked.len(), 0);
+    rig.scheduler.set_leads(true);
+    rig.run(0.1);
+    rig.scheduler.set_leads(false);
+    rig.run(100.0);
+    assert_eq!((rig.revoked.len(), rig.scheduler.table.running()), (0, 4));
+}
+
+#[test]
+fn under_a_cost_limit_work_waits_for_what_running_workers_give_back() {
+    let mut table = table();
+    table.set_limit(Some(0.001));
+    let mut rig = Rig::with_table(table, 400, 4);
+    rig.run(0.1);
+    let allowed: f64 = rig.invoked.iter().filter_map(|it| it.launch.dollars).sum();
+    assert!(allowed > 0.0 && allowed <= 0.001 && rig.invoked.len() < 4);
+    let started = rig.invoked.len();
+    rig.reply(0, Reply::Reported(ended(0..1, Some(Stop::Yield)).into()));
+    rig.run(0.1);
+    assert!(rig.invoked.len() > started && rig.verdict.is_none());
 }
 
 #[test]
@@ -165,7 +249,7 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
     );
     let opened_after = Some(Duration::from_millis(240));
     rig.records.insert(
-        Ticket(0),
+        Ticket::from(0),
         Report {
             opened_after,
             ..working(0.0, 0.24)
@@ -180,7 +264,7 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
         ..working(0.0, 0.24)
     };
     refused.usage.throttled = 1;
-    rig.records.insert(Ticket(1), refused);
+    rig.records.insert(Ticket::from(1), refused);
     rig.run(5.0);
     assert_eq!(rig.invoked.len(), window + 1);
 }
@@ -189,20 +273,24 @@ fn mergers_start_only_as_earlier_ones_acknowledge_their_openings() {
 fn a_check_that_spans_the_laptops_sleep_does_not_count_it_twice() {
     let mut rig = Rig::new(4, 1);
     rig.run(0.1);
-    while rig.scheduler.poll(rig.now) != Some(Action::Check(Ticket(0))) {
+    while rig.scheduler.poll(rig.now) != Some(Action::Check(Ticket::from(0))) {
         rig.now += TICK;
     }
-    rig.now += Duration::from_secs(3600);
-    rig.scheduler.handle_record(rig.now, Ticket(0), None);
+    rig.now += Duration::from_secs(800);
+    rig.scheduler.handle_record(rig.now, Ticket::from(0), None);
     rig.run(15.0);
-    assert_eq!(rig.revoked, [Ticket(0)]);
+    assert_eq!(rig.revoked, [Ticket::from(0)]);
 }
 
 #[test]
 fn the_laptops_sleep_uses_up_no_patience_and_frees_no_slot() {
     let mut rig = Rig::new(4, 1);
     rig.run(5.0);
+    rig.now += Duration::from_secs(800);
+    rig.run(5.0);
+    assert_eq!((&rig.verdict, rig.invoked.len()), (&None, 1));
+    // Only the function's timeout shows that the worker is gone.
     rig.now += Duration::from_secs(3600);
     rig.run(5.0);
-    assert_eq!((rig.verdict, rig.invoked.len()), (None, 1));
+    assert_eq!((rig.verdict, rig.invoked.len()), (None, 2));
 }

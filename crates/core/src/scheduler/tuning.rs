@@ -276,9 +276,6 @@ tuning! {
     most_repairs: u32 = 5,
     /// A quota that other jobs are using up is waited for this many times as long as a service.
     quota_patience: u32 = 6,
-    /// A longer gap between polls means that the laptop slept, which says nothing of the services
-    /// or the workers.
-    longest_tick: Duration = Duration::from_secs(5),
 }
 
 /// Why a setting cannot be changed.

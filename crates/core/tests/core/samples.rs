@@ -100,16 +100,19 @@ pub fn session() -> Session {
         first_cell: 0,
         memory_bytes: 0,
         lease_s: 0.0,
+        keeps_record: true,
+        series: None,
+        cell_bytes: 0,
+        opens: 0,
+        usual_s: 0.0,
+        dollars: None,
     };
     let attempt = AttemptEntry {
         done: 3,
         end_s: 2.25,
         fate: Fate::Yielded,
         estimated: false,
-        requests: skysort_core::cost::Requests {
-            get: 9,
-            ..Default::default()
-        },
+        billed_s: 1.75,
         throttled: 1,
         ..launch.into()
     };

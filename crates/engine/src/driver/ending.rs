@@ -10,8 +10,8 @@ use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, MANIFEST, Series};
 
 use super::input::result_files;
-use super::ledger::History;
 use super::output::{Output, StoredJob};
+use super::sessions::Sessions;
 use super::stages::Stages;
 use crate::commit::{Parts, check_manifest};
 use crate::error::{Error, ErrorKind, Result};
@@ -29,7 +29,7 @@ impl Output {
         let Some(job) = stored.id() else {
             return Ok(0);
         };
-        History::new(&self.store, stored.generation, job)
+        Sessions::new(&self.store, stored.generation, job)
             .archive(writer)
             .await?;
         self.clean(job, outcome).await

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use rustix::time::{ClockId, clock_gettime};
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler;
@@ -21,8 +22,8 @@ const DEFAULT_FUNCTION: &str = "skysort";
 
 /// The store, the workers, the calendar and the random numbers of a [`Client`](super::Client).
 ///
-/// The driver measures all lengths of time with [`tokio::time`], so under a paused clock its
-/// behaviour depends on nothing but this.
+/// The driver waits with [`tokio::time`], so under a paused clock its behaviour depends on nothing
+/// but this.
 #[async_trait]
 pub trait Environment: Send + Sync {
     /// A way to the store that holds `location`, with a new count of requests. It retries for
@@ -39,6 +40,9 @@ pub trait Environment: Send + Sync {
 
     /// The time of day. It dates records, and no result depends on it.
     fn now(&self) -> SystemTime;
+
+    /// The time since some fixed moment. It runs on while the machine is suspended.
+    fn uptime(&self) -> Duration;
 
     /// A random number, from which jobs and sessions are named.
     fn random(&self) -> u64;
@@ -121,6 +125,15 @@ impl Environment for Host {
 
     fn now(&self) -> SystemTime {
         SystemTime::now()
+    }
+
+    fn uptime(&self) -> Duration {
+        // On macOS, the monotonic clock is the one that counts sleep.
+        #[cfg(not(target_os = "linux"))]
+        let clock = ClockId::Monotonic;
+        #[cfg(target_os = "linux")]
+        let clock = ClockId::Boottime;
+        clock_gettime(clock).try_into().expect("uptime is positive")
     }
 
     fn random(&self) -> u64 {

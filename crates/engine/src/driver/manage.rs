@@ -11,8 +11,9 @@ use skysort_core::names::Generation;
 use skysort_core::scheduler::{self, PassProgress};
 
 use super::Client;
-use super::ledger::{Account, History};
+use super::lease::LAPSE;
 use super::output::{Output, StoredJob};
+use super::sessions::{Purpose, Sessions};
 use super::stages::Stages;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
@@ -93,28 +94,27 @@ impl JobHandle<'_> {
     pub async fn status(&self) -> Result<Status> {
         self.with_latest(async |output, stored| {
             let job = stored.job()?;
-            let mut history = History::new(&output.store, stored.generation, job.id);
-            let accounts = async { Ok(history.look().await?) };
+            let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
+            let reader = self.client.new_session_id();
+            let table = async { Ok(sessions.table(reader, Purpose::Look).await?) };
             let manifest = async {
                 match stored.is_committed() {
                     true => output.manifest().await,
                     false => Ok(None),
                 }
             };
-            let (accounts, manifest) = tokio::try_join!(accounts, manifest)?;
+            let (table, manifest) = tokio::try_join!(table, manifest)?;
+            let silence = sessions.silence();
             let state = match stored.outcome {
                 Some(Outcome::Cancelled) => State::Cancelled,
                 Some(Outcome::Failed { .. }) => State::Failed,
                 _ if manifest.is_some() => State::Committed,
-                _ if accounts.iter().any(Account::is_live) => State::Running,
+                _ if silence.is_some_and(|silence| silence < LAPSE) => State::Running,
                 Some(Outcome::Committed { .. }) => State::Publishing,
                 None => State::Abandoned,
             };
-            let silence = accounts.iter().filter_map(Account::silence).min();
-            let bill = accounts.iter().map(Account::bill).sum();
-            let mut sessions: Vec<_> = accounts.into_iter().map(Account::into_session).collect();
-            sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
-            let (passes, held_bytes) = progress(output, stored, &sessions).await?;
+            let sessions = sessions.with_rows(&table);
+            let (passes, held_bytes) = progress(output, stored, &sessions, table.passes()).await?;
             Ok(Status {
                 passes,
                 held_bytes,
@@ -124,7 +124,7 @@ impl JobHandle<'_> {
                 outcome: stored.outcome.clone(),
                 manifest,
                 sessions,
-                bill,
+                bill: table.bill(),
             })
         })
         .await
@@ -193,6 +193,7 @@ async fn progress(
     output: &Output,
     stored: &StoredJob,
     sessions: &[Session],
+    passes_run: usize,
 ) -> Result<(Vec<PassProgress>, Option<u64>)> {
     let job = stored.job()?;
     // Nothing is decided here, so the workers' limits do not matter.
@@ -211,6 +212,12 @@ async fn progress(
         }
     };
     let mut passes = scheduler::progress(stages.shape().steps().to_vec(), cells, &outlook);
+    // The stages that add passes to the plan's may not have been read.
+    let added = PassProgress {
+        done_bytes: 0,
+        ..passes.last().copied().unwrap_or_default()
+    };
+    passes.resize(passes.len().max(passes_run), added);
     if stored.is_committed() {
         passes
             .iter_mut()

@@ -5,21 +5,26 @@
 //! - [`committing`] sees that job to its end, through [`stages`] that [`run`] gives to workers.
 //! - [`output`] holds the records that decide what a job is and how it ended, and [`ending`] acts
 //!   on them.
-//! - [`ledger`] keeps the bill.
+//! - [`leading`] lets one driver at a time do that, by a [`lease`].
+//! - [`ledger`] holds a command's table of attempts, and [`sessions`] replays other drivers' into it.
 //! - [`sort`], [`generate`], [`verify`], [`cat`] and [`manage`] are the commands.
 
 mod cat;
+mod clock;
 mod committing;
 mod ending;
 mod environment;
 mod generate;
 mod input;
+mod leading;
+mod lease;
 mod ledger;
 mod manage;
 mod opening;
 mod output;
 mod probe;
 mod run;
+mod sessions;
 mod sort;
 mod stages;
 mod verify;
@@ -32,6 +37,7 @@ use std::time::{Duration, SystemTime};
 pub use cat::KeyBounds;
 use environment::Host;
 pub use environment::{Environment, Fleet};
+use futures::FutureExt;
 pub use generate::{Content, GenerateRequest, Generated};
 pub use manage::{Cleaned, JobHandle, State, Status};
 use output::Output;
@@ -48,6 +54,7 @@ use skysort_core::table::Table;
 use skysort_units as units;
 pub use sort::{Preview, SortRequest, Sorted};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 pub use verify::Verified;
 
 use crate::aws;
@@ -126,7 +133,7 @@ pub enum Event {
         /// The keys of a few of them, by which to tell whether that is right.
         keys: Vec<Vec<u8>>,
     },
-    /// Another driver is at work on the same job. The two share the work.
+    /// Another driver leads the same job. This one shows its progress, and takes over if it stops.
     OtherDriver,
     /// The job has ended, but this kept its intermediates from being deleted.
     Leftovers(Error),
@@ -286,6 +293,13 @@ impl Client {
             .unwrap_or(u32::MAX)
             .min(platform.concurrency)
     }
+}
+
+/// The result of a background task that has finished, which is then forgotten.
+fn take_finished<T>(task: &mut Option<AbortOnDropHandle<T>>) -> Option<T> {
+    task.take_if(|task| task.is_finished())?
+        .now_or_never()?
+        .ok()
 }
 
 fn mixed_locations(input: &Location, output: &Location) -> Error {

@@ -1,7 +1,7 @@
 //! Running steps on workers.
 
 mod event_loop;
-mod headroom;
+mod reads;
 
 use std::collections::BTreeMap;
 
@@ -93,10 +93,11 @@ impl Client {
         &'a self,
         fleet: &'a Fleet,
         run: Run<'a>,
-        ledger: &'a mut Ledger,
+        ledger: &mut Ledger,
     ) -> Result<Result<RunResults, Stop>> {
         let result = EventLoop::new(self, fleet, run, ledger).run().await;
         fleet.invoker.stop().await;
+        ledger.end_run();
         result
     }
 
@@ -105,7 +106,7 @@ impl Client {
         &'a self,
         fleet: &'a Fleet,
         run: Run<'a>,
-        ledger: &'a mut Ledger,
+        ledger: &mut Ledger,
     ) -> Result<RunResults> {
         Ok(self.run(fleet, run, ledger).await??)
     }

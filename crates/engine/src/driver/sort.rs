@@ -16,10 +16,10 @@ use skysort_core::shape::Shape;
 use skysort_core::table::Table;
 use skysort_units as units;
 
-use super::committing::{Committer, Ending, PROOF_FAILED};
-use super::ledger::{Account, CostLimit, History, Ledger};
+use super::committing::{Ending, PROOF_FAILED};
+use super::ledger::Ledger;
 use super::opening::{Estimate, Intent, OpenJob, with_retrieval};
-use super::output::files_of;
+use super::sessions::{Purpose, Sessions};
 use super::{Client, Event};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
@@ -161,7 +161,7 @@ impl Client {
     pub async fn sort(&self, request: &SortRequest) -> Result<Sorted> {
         let (mut open, mut ledger) = self.interruptible(self.open(request, Intent::Sort)).await?;
         self.interruptible(self.begin(&mut open, request)).await?;
-        let sorted = self.conclude(&open, request, &mut ledger).await;
+        let sorted = self.conclude(&mut open, request, &mut ledger).await;
         ledger.close().await;
         sorted.map(|sorted| Sorted {
             bill: ledger.bill(),
@@ -172,22 +172,22 @@ impl Client {
     /// Brings the job to its end, and cleans up after it.
     async fn conclude(
         &self,
-        open: &OpenJob,
+        open: &mut OpenJob,
         request: &SortRequest,
         ledger: &mut Ledger,
     ) -> Result<Sorted> {
-        let output = &open.output;
-        let job = open.stored.job()?;
+        let already = open.stored.outcome.is_some();
         let ending = self.interruptible(self.work(open, request, ledger)).await;
+        let (output, job) = (&open.output, open.stored.job()?);
         // Whatever stops a job short of its outcome and its manifest leaves it to be taken up
         // again.
         let Ending {
             outcome,
             manifest,
             at,
-        } = ending.map_err(|error| match ledger.session() {
-            Some(_) => error.resumable(),
-            None => error,
+        } = ending.map_err(|error| match ledger.recorder.has_job() {
+            true => error.resumable(),
+            false => error,
         })?;
         let seconds = ledger.seconds() - at.elapsed().as_secs_f64();
         if matches!(outcome, Outcome::Committed { .. }) {
@@ -202,7 +202,7 @@ impl Client {
             }
         };
         let clean = async {
-            if ledger.session().is_none() {
+            if !ledger.recorder.has_job() {
                 return output
                     .finish(&open.stored, &outcome, self.new_session_id())
                     .await;
@@ -223,10 +223,10 @@ impl Client {
                 return Ok(Sorted {
                     manifest_path: output.store.url(MANIFEST),
                     manifest: manifest?.ok_or_else(|| output.removed())?,
-                    passes: job.plan.passes(),
+                    passes: job.plan.passes().max(ledger.table.passes()),
                     seconds,
                     bill: ledger.bill(),
-                    already: open.stored.outcome.is_some(),
+                    already,
                 });
             }
             Outcome::Cancelled => {
@@ -245,43 +245,26 @@ impl Client {
 
     async fn work(
         &self,
-        open: &OpenJob,
+        open: &mut OpenJob,
         request: &SortRequest,
         ledger: &mut Ledger,
     ) -> Result<Ending> {
-        let OpenJob { output, stored, .. } = open;
+        let OpenJob { output, stored, .. } = &*open;
         let job = stored.job()?;
         let platform = &open.fleet.platform;
-        let mut history = History::new(&output.store, stored.generation, job.id);
-        let others = match open.is_new {
-            true => Vec::new(),
-            false => history.look().await?,
-        };
-        let is_shared = others.iter().any(Account::is_live);
-        ledger.set_others(others);
+        let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
+        if !open.is_new {
+            ledger.replay(&mut sessions, Purpose::Look).await?;
+        }
         let resumable = check_resumable(job, platform);
-        if let Some(outcome) = stored.outcome.clone() {
-            let Outcome::Committed { manifest_crc32 } = outcome else {
-                return Ok(Ending::now(outcome, None));
-            };
-            // Only a commit that has not been seen through can call for workers.
-            if resumable.is_err() || output.is_clean(job.id).await? {
-                let manifest = output.result(stored, manifest_crc32).await?;
-                return Ok(Ending::now(outcome, Some(manifest)));
-            }
+        let may_work = resumable.is_ok() && !sessions.have_committed();
+        if let Some(ending) = open.ending(may_work).await? {
+            return Ok(ending);
         }
         resumable?;
         let Estimate { forecast, bill } =
             Estimate::new(job, &open.input.problem, platform, ledger.prices());
         if stored.outcome.is_none() {
-            if is_shared {
-                (self.observer)(Event::OtherDriver);
-            } else if !open.is_new {
-                let url = output.url();
-                self.notice(format!(
-                    "resuming the job at {url}, by the plan that it began with"
-                ));
-            }
             let plan = job.plan.clone();
             (self.observer)(Event::Planned {
                 plan,
@@ -294,20 +277,15 @@ impl Client {
             });
         }
         ledger.set_prices(with_retrieval(ledger.prices(), job));
-        ledger.limit = request.max_dollars.map(|dollars| CostLimit {
-            dollars,
-            forecast_dollars: bill.dollars(),
-        });
+        let place = (&output.store, stored.generation);
         ledger.join(
-            &output.store,
-            stored.generation,
-            files_of(job),
+            place,
+            job,
             self.record_of(request),
-            history,
+            sessions,
+            bill.dollars(),
         );
-        Committer::new(self, open, request.waivers, ledger)?
-            .run()
-            .await
+        self.take_part(open, request.waivers, ledger).await
     }
 
     fn record_of(&self, request: &SortRequest) -> Request {
@@ -321,6 +299,7 @@ impl Client {
             waivers: request.waivers,
             function: self.settings.function.clone(),
             max_dollars: request.max_dollars,
+            workers: self.settings.workers,
         }
     }
 }

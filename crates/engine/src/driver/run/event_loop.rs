@@ -5,73 +5,63 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
-use skysort_core::formats::sealed::unseal;
 use skysort_core::names::Series;
 use skysort_core::report::Report;
 use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
-use skysort_core::step::{Kind, PassOutlook, Span, Step};
+use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
-use skysort_core::tuning::{SESSION_PERIOD_S, WORKER_PATIENCE_S};
+use skysort_core::tuning::{VANISHED, WORKER_PATIENCE_S};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
 
-use super::headroom::Headroom;
+use super::reads::Reads;
 use super::{Run, RunResults};
-use crate::driver::ledger::Ledger;
+use crate::driver::lease::PERIOD;
+use crate::driver::ledger::{Ledger, Recorder};
+use crate::driver::sessions::CLOSING_PATIENCE;
 use crate::driver::workflow::{Change, Workflow};
-use crate::driver::{Client, Event, Fleet};
-use crate::error::Result;
+use crate::driver::{Check, Client, Event, Fleet, Progress};
+use crate::error::{Error, Result};
 use crate::invoker::ran_out_of_memory;
-use crate::store::{END, Store, StoreError};
+use crate::store::StoreError;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
 
-pub(super) struct EventLoop<'a> {
+pub(super) struct EventLoop<'a, 'l> {
     client: &'a Client,
     fleet: &'a Fleet,
-    output: &'a Store,
+    reads: Reads,
     workflow: &'a mut dyn Workflow,
-    ledger: &'a mut Ledger,
+    recorder: &'l mut Recorder,
+    check: Option<Check>,
     context: Context,
-    /// The session that the workers' records are named for, if they keep any.
-    session: Option<u32>,
-    scheduler: Scheduler,
-    origin: Instant,
-    /// The invocations whose workers may be running.
+    scheduler: Scheduler<'l>,
+    /// The invocations of this run that have not been seen to end.
     invocations: BTreeMap<Ticket, Invocation>,
     answers: JoinSet<Answer>,
-    /// Deletions, which nothing waits for. What stays is deleted when the job ends.
+    /// Deletions and the like, which nothing waits for. What stays is deleted when the job ends.
     chores: JoinSet<()>,
     damaged_etags: BTreeMap<u32, String>,
-    headroom: Headroom,
     results: RunResults,
     /// Whether its progress is worth showing.
     moves_records: bool,
 }
 
 struct Invocation {
-    span: Span,
-    /// The memory of its worker.
-    size: u64,
+    step: StepId,
     reply: AbortHandle,
 }
 
 enum Answer {
     Reply(Ticket, Result<Reply, Stop>),
-    Record(Ticket, Result<Box<Report>, StoreError>),
-    Listing(Ticket, Span, Result<Stored, StoreError>),
+    Record(Ticket, Option<Box<Report>>),
+    /// The cells that were found, and of the first split that was not, how many spills.
+    Peek(Ticket, Vec<u32>, Option<(StepId, u32, u32)>),
+    Listing(Ticket, Result<Vec<u32>, StoreError>),
 }
 
-/// What a listing has found of a span.
-#[derive(Default)]
-struct Stored {
-    cells: Vec<u32>,
-    /// The first split that is not stored, and how many of its spills are.
-    spills: Option<(u32, u32)>,
-}
-
-impl<'a> EventLoop<'a> {
-    pub fn new(client: &'a Client, fleet: &'a Fleet, run: Run<'a>, ledger: &'a mut Ledger) -> Self {
+impl<'a, 'l> EventLoop<'a, 'l> {
+    pub fn new(client: &'a Client, fleet: &'a Fleet, run: Run<'a>, ledger: &'l mut Ledger) -> Self {
         let patience = client.settings.patience;
         let context = Context {
             engine: ENGINE_VERSION.to_owned(),
@@ -91,15 +81,16 @@ impl<'a> EventLoop<'a> {
             .steps
             .iter()
             .any(|step| matches!(step.kind, Kind::List | Kind::Probe));
-        let session = ledger.session().filter(|_| !precedes_job);
         let config = Config {
             workers: run.workers,
             patience,
-            has_records: session.is_some(),
-            first_ticket: Ticket(ledger.next_ticket()),
+            has_records: ledger.recorder.has_job() && !precedes_job,
+            memory_bytes: run.memory_bytes,
         };
         let (steps, tuning) = (run.steps.to_vec(), client.environment.tuning());
-        let mut scheduler = Scheduler::new(steps, run.stored, &fleet.platform, config, tuning);
+        let table = ledger.recorder.advance(&mut ledger.table);
+        let mut scheduler =
+            Scheduler::new(table, steps, run.stored, &fleet.platform, config, tuning);
         for (series, cell) in run.damaged {
             if let Some(step) = run
                 .steps
@@ -109,22 +100,22 @@ impl<'a> EventLoop<'a> {
                 scheduler.redo(step, cell, "it is not as it was written".to_owned());
             }
         }
-        scheduler.set_orphans(ledger.orphans());
         Self {
             client,
             fleet,
-            output: run.output,
+            reads: Reads {
+                output: run.output.clone(),
+                term: ledger.recorder.term.clone(),
+            },
             workflow: run.workflow,
-            ledger,
+            recorder: &mut ledger.recorder,
+            check: ledger.check,
             context,
-            session,
             scheduler,
-            origin: Instant::now(),
             invocations: BTreeMap::new(),
             answers: JoinSet::new(),
             chores: JoinSet::new(),
             damaged_etags: run.damaged_etags,
-            headroom: Headroom::default(),
             results: RunResults::default(),
             moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
@@ -134,16 +125,23 @@ impl<'a> EventLoop<'a> {
         self.add_steps(Vec::new());
         let mut tick = interval(TICK);
         let mut progress_tick = interval(PROGRESS_PERIOD);
-        let mut session_tick = interval(Duration::from_secs_f64(SESSION_PERIOD_S));
+        let mut session_tick = interval(PERIOD);
         let verdict = loop {
-            if let Some(verdict) = self.act()? {
-                break verdict;
+            match self.act() {
+                Some(Action::Finish(verdict)) => break verdict,
+                Some(_) => return Err(self.stop_at_limit().await),
+                None => {}
             }
             let mut handled = Ok(());
             tokio::select! {
                 biased;
                 _ = session_tick.tick() => self.checkpoint(),
-                _ = progress_tick.tick() => self.show_progress(),
+                _ = progress_tick.tick() => {
+                    self.show_progress();
+                    if self.scheduler.table().is_at_limit() {
+                        return Err(self.stop_at_limit().await);
+                    }
+                }
                 change = self.workflow.next_change() => handled = change.map(|change| self.apply(change)),
                 Some(answer) = self.answers.join_next() => handled = self.handle_answer(answer),
                 Some(_) = self.chores.join_next() => {}
@@ -157,26 +155,41 @@ impl<'a> EventLoop<'a> {
         Ok(verdict.map(|()| self.results))
     }
 
-    /// Does all that the scheduler asks for now, and returns its verdict if it has one.
-    fn act(&mut self) -> Result<Option<Result<(), Stop>>> {
-        while let Some(action) = self.scheduler.poll(self.origin.elapsed()) {
-            match action {
-                Action::Invoke(assignment) => self.invoke(assignment)?,
+    /// Does all that the scheduler asks for now, but for an action that ends the run.
+    fn act(&mut self) -> Option<Action> {
+        loop {
+            self.scheduler.set_leads(self.recorder.leads());
+            match self.scheduler.poll(self.recorder.clock.now())? {
+                Action::Invoke(assignment) => self.invoke(assignment),
                 Action::Check(ticket) => self.check(ticket),
-                Action::Revoke(ticket) => self.delete(Vec::from_iter(self.record_name(ticket))),
+                Action::Revoke(ticket) => self.delete(vec![ticket.record(self.context.job)]),
                 Action::Forget(ticket) => self.forget(ticket),
+                Action::Peek { ticket, span } => self.peek(ticket, span),
                 Action::List { ticket, span } => self.list(ticket, span),
                 Action::Complete(step) => self.workflow.handle_complete(step),
                 Action::Release(step) => self.delete(self.workflow.objects(step)),
-                Action::Finish(verdict) => return Ok(Some(verdict)),
+                end @ (Action::Overspent | Action::Finish(_)) => return Some(end),
             }
         }
-        Ok(None)
+    }
+
+    /// Stops every worker by deleting its record, and says why.
+    async fn stop_at_limit(&mut self) -> Error {
+        let table = self.scheduler.table();
+        let running = table.open_tickets().map(|it| it.record(self.context.job));
+        let _ = timeout(
+            CLOSING_PATIENCE,
+            self.reads.output.delete(&Vec::from_iter(running)),
+        )
+        .await;
+        self.recorder.cost_limit(table)
     }
 
     fn checkpoint(&mut self) {
-        self.ledger.checkpoint();
-        self.scheduler.set_orphans(self.ledger.orphans());
+        self.scheduler.with_table(|table| {
+            self.recorder.save(table);
+            self.recorder.look_around(table);
+        });
     }
 
     fn apply(&mut self, change: Change) {
@@ -194,25 +207,22 @@ impl<'a> EventLoop<'a> {
         self.scheduler.add_steps(steps, outlook);
     }
 
-    fn invoke(&mut self, assignment: Assignment) -> Result<()> {
+    fn invoke(&mut self, assignment: Assignment) {
         let Assignment {
             ticket,
             span,
-            reason,
+            launch,
             replace,
             lease_period,
             reads_per_s,
+            ..
         } = assignment;
         let step = &self.scheduler.steps()[span.step];
         let memory_bytes = step.memory_bytes.unwrap_or(self.context.memory_bytes);
-        let size = (self.headroom).size(&span, memory_bytes, &self.fleet.platform);
-        let launch = self
-            .ledger
-            .start(ticket, step, &span, reason, size, lease_period)?;
         let damaged = self.damaged_etags.range(span.cells.clone());
         let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
-            allowance: None,
+            allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
             reads_per_s,
             damaged: damaged.map(|(&cell, etag)| (cell, etag.clone())).collect(),
             context: Context {
@@ -220,113 +230,134 @@ impl<'a> EventLoop<'a> {
                 ..self.context.clone()
             },
             work: self.workflow.work(&span),
-            cells: span.cells.clone(),
+            cells: span.cells,
             replace,
-            lease: self.record_name(ticket).map(|name| Lease {
-                name,
+            lease: launch.keeps_record.then(|| Lease {
+                name: ticket.record(self.context.job),
                 period: lease_period,
                 launch: Some(launch),
             }),
         };
         let task = serde_json::to_vec(&task).expect("a task serializes");
+        let size = launch.memory_bytes;
         let invoker = self.fleet.invoker.clone();
         let reply = self
             .answers
             .spawn(async move { Answer::Reply(ticket, invoker.invoke_sized(size, task).await) });
-        self.invocations
-            .insert(ticket, Invocation { span, size, reply });
-        Ok(())
-    }
-
-    fn record_name(&self, ticket: Ticket) -> Option<String> {
-        Some(self.context.job.attempt(self.session?, ticket.0))
+        self.invocations.insert(
+            ticket,
+            Invocation {
+                step: span.step,
+                reply,
+            },
+        );
     }
 
     fn check(&mut self, ticket: Ticket) {
-        let name = self
-            .record_name(ticket)
-            .expect("only runs with records are checked");
-        let output = self.output.clone();
-        self.answers.spawn(async move {
-            Answer::Record(
-                ticket,
-                output.fetch(&name, 0..END, unseal).await.map(Box::new),
-            )
-        });
+        let (reads, name) = (self.reads.clone(), ticket.record(self.context.job));
+        let read = async move { Answer::Record(ticket, reads.record(&name).await.map(Box::new)) };
+        self.answers.spawn(read);
     }
 
     fn forget(&mut self, ticket: Ticket) {
         if let Some(invocation) = self.invocations.remove(&ticket) {
-            invocation.reply.abort();
+            // A worker can be frozen after its last record, and only its reply shows for how long.
+            self.chores.spawn(async move {
+                sleep(VANISHED).await;
+                invocation.reply.abort();
+            });
         }
-        self.ledger.expire(ticket);
+    }
+
+    fn peek(&mut self, ticket: Ticket, span: Span) {
+        let series = self.scheduler.steps()[span.step].series;
+        // A part that has no records is stored as a blank.
+        let blanks = series
+            .filter(|&it| it == Series::Parts)
+            .map(|_| Series::Blanks);
+        let (reads, job, table) = (
+            self.reads.clone(),
+            self.context.job,
+            self.context.table.clone(),
+        );
+        let has_rows = table.is_some();
+        let names = move |cell| {
+            let homes = series.into_iter().chain(blanks);
+            homes
+                .map(|it| it.file_name(job, cell, table.as_ref()))
+                .collect()
+        };
+        let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
+        self.answers.spawn(async move {
+            let stored = reads.stored(span.cells.clone(), names).await;
+            let mut spills = None;
+            if let Some((series, cell)) =
+                spilling.zip(span.cells.clone().find(|it| !stored.contains(it)))
+            {
+                let count = reads.output.spills(job, series, cell).await;
+                spills = count.ok().map(|count| (span.step, cell, count));
+            }
+            Answer::Peek(ticket, stored, spills)
+        });
     }
 
     fn list(&mut self, ticket: Ticket, span: Span) {
         let series = self.scheduler.steps()[span.step].series;
-        let output = self.output.clone();
+        let output = self.reads.output.clone();
         let job = self.context.job;
-        let may_spill = self.context.table.is_some() && matches!(series, Some(Series::Runs(_)));
-        let mut wanted = span.cells.clone();
-        let stored = async move {
-            let Some(series) = series else {
-                return Ok(Stored::default());
+        self.answers.spawn(async move {
+            let stored = match series {
+                Some(series) => output.stored(job, series, span.cells).await,
+                None => Ok(Vec::new()),
             };
-            let cells = output.stored(job, series, wanted.clone()).await?;
-            let spills = match wanted.find(|cell| may_spill && !cells.contains(cell)) {
-                Some(cell) => Some((cell, output.spills(job, series, cell).await?)),
-                None => None,
-            };
-            Ok(Stored { cells, spills })
-        };
-        (self.answers).spawn(async move { Answer::Listing(ticket, span, stored.await) });
+            Answer::Listing(ticket, stored)
+        });
     }
 
     fn delete(&mut self, names: Vec<String>) {
-        let output = self.output.clone();
+        let output = self.reads.output.clone();
         self.chores
             .spawn(async move { drop(output.delete(&names).await) });
     }
 
     fn handle_answer(&mut self, answer: Result<Answer, JoinError>) -> Result<(), Stop> {
-        let now = self.origin.elapsed();
+        let now = self.recorder.clock.now();
         match answer {
             Ok(Answer::Reply(ticket, reply)) => {
-                self.ledger
-                    .reply(ticket, reply.as_ref().unwrap_or(&Reply::Refused));
-                let reply = reply?;
+                // An invocation that fails so has started no worker.
+                let reply = reply.inspect_err(|stop| {
+                    let reply = Reply::NotStarted(stop.to_string());
+                    self.scheduler.handle_reply(now, ticket, reply);
+                })?;
                 if let Reply::Reported(report) = &reply {
                     self.handle_report(ticket, report);
                 }
-                if !matches!(reply, Reply::Lost(_))
-                    && let Some(Invocation { span, size, .. }) = self.invocations.remove(&ticket)
-                    && ran_out_of_memory(&reply)
-                {
-                    self.headroom.on_out_of_memory(span, size);
+                if !matches!(reply, Reply::Lost(_)) {
+                    self.invocations.remove(&ticket);
+                }
+                if ran_out_of_memory(&reply) {
+                    self.scheduler.handle_out_of_memory(ticket);
                 }
                 self.scheduler.handle_reply(now, ticket, reply);
             }
             Ok(Answer::Record(ticket, record)) => {
-                let record = match record {
-                    Ok(record) => Some(*record),
-                    Err(
-                        StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..),
-                    ) => None,
-                    Err(error) => return Err(stop(error)),
-                };
                 if let Some(record) = &record {
-                    self.ledger.record(ticket, record);
                     self.handle_report(ticket, record);
                 }
-                self.scheduler.handle_record(now, ticket, record);
+                self.scheduler
+                    .handle_record(now, ticket, record.map(|it| *it));
+                self.scheduler
+                    .with_table(|table| self.recorder.save_if_behind(table));
             }
-            Ok(Answer::Listing(ticket, span, stored)) => {
-                let Stored { cells, spills } = stored.map_err(stop)?;
-                if let Some((cell, count)) = spills {
-                    self.scheduler.handle_spills(span.step, cell, count);
+            Ok(Answer::Peek(ticket, stored, spills)) => {
+                if let Some((step, cell, count)) = spills {
+                    self.scheduler.handle_spills(step, cell, count);
                 }
-                self.ledger.survey(span, &cells);
-                self.scheduler.handle_listing(now, ticket, &cells);
+                self.scheduler.handle_listing(now, ticket, &stored);
+            }
+            Ok(Answer::Listing(ticket, stored)) => {
+                self.scheduler
+                    .handle_listing(now, ticket, &stored.map_err(stop)?);
             }
             Err(error) if error.is_cancelled() => {}
             Err(panic) => return Err(Stop::Halt(panic.to_string())),
@@ -334,22 +365,27 @@ impl<'a> EventLoop<'a> {
         Ok(())
     }
 
-    /// Takes in what a worker has said, in its record or in its reply.
+    /// Takes in what a worker has said, in its record or in its reply. An adopted worker may
+    /// speak of objects that have been made again since, so only their labels count.
     fn handle_report(&mut self, ticket: Ticket, report: &Report) {
         let Some(invocation) = self.invocations.get(&ticket) else {
             return;
         };
-        self.workflow.handle_report(invocation.span.step, report);
+        self.workflow.handle_report(invocation.step, report);
         self.results.add(report);
     }
 
     fn show_progress(&mut self) {
-        if self.moves_records {
-            let progress = self
-                .ledger
-                .progress(self.scheduler.progress(), self.scheduler.limit());
-            (self.client.observer)(Event::Progress(progress));
-        }
+        let (passes, limit) = (self.scheduler.progress(), self.scheduler.limit());
+        self.scheduler.with_table(|table| {
+            self.recorder.advance(table);
+            if self.moves_records {
+                (self.client.observer)(Event::Progress(Progress {
+                    phase: self.check,
+                    ..self.recorder.progress(table, passes, limit)
+                }));
+            }
+        });
     }
 }
 

@@ -2,24 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skysort_core::formats::session::Reason;
-use skysort_core::formats::session::{AttemptEntry, Fate};
-use skysort_core::step::Kind;
-
-use super::quantile;
+use super::peers::{Norm, Peers};
+use crate::formats::session::{AttemptEntry, Fate, Reason};
 
 /// An invocation is slow if it takes this many times as long as is usual for what it did. That is
 /// halfway to the five times of the slow workers that the scheduler is designed for.
 const SLOW: f64 = 2.5;
+/// A delay that any worker can meet, such as a request that is hedged. It makes none slow.
+const JITTER_S: f64 = 0.5;
 
 /// What was out of the ordinary about an invocation, from the least grave to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Incident {
-    /// It ran beside another in case that failed, and that one finished.
+    /// It ran beside another in case either failed, and that one finished.
     Backup,
     /// It took over what another had left, and was itself neither slow nor lost.
     Repair,
-    /// It was slow, another worker overtook it, or the job was committed without it.
+    /// It was far slower than its peers.
     Straggler,
     /// It reported an error.
     Failed,
@@ -28,6 +27,7 @@ pub enum Incident {
 }
 
 impl Incident {
+    /// All of them, the gravest first.
     pub const ALL: [Self; 5] = [
         Self::Killed,
         Self::Failed,
@@ -36,6 +36,7 @@ impl Incident {
         Self::Backup,
     ];
 
+    /// What to call one.
     pub fn noun(self) -> &'static str {
         match self {
             Self::Straggler => "straggler",
@@ -50,6 +51,7 @@ impl Incident {
 /// An incident and its cost.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setback {
+    /// What happened.
     pub incident: Incident,
     /// How many times as long as usual it took, if that makes it slow.
     pub slowness: Option<f64>,
@@ -60,44 +62,50 @@ pub struct Setback {
 }
 
 /// The setback of each of one session's `attempts`.
-pub(super) fn find(attempts: &[AttemptEntry], reached_commit: bool) -> Vec<Option<Setback>> {
-    let norms = norms(attempts);
+pub fn setbacks(attempts: &[AttemptEntry]) -> Vec<Option<Setback>> {
+    let mut peers = Peers::default();
+    attempts.iter().for_each(|attempt| peers.add(attempt));
     let mut successors = BTreeMap::<_, Vec<_>>::new();
     for attempt in attempts {
         if attempt.reason != Reason::First && attempt.fate == Fate::Finished {
             successors.entry(attempt.step).or_default().push(attempt);
         }
     }
-    let norm = |attempt: &AttemptEntry| norms.get(&(attempt.kind, attempt.pass));
+    let norm = |attempt: &AttemptEntry| peers.norm(attempt.kind, attempt.pass);
     let slowness = |attempt: &AttemptEntry| {
-        let slowness = seconds(attempt) / norm(attempt)?.usual_s(attempt);
-        (slowness > SLOW).then_some(slowness)
+        let (taken_s, usual_s) = (
+            f64::from(attempt.billed_s),
+            usual_s(norm(attempt)?, attempt),
+        );
+        (taken_s > (SLOW * usual_s).max(usual_s + JITTER_S)).then_some(taken_s / usual_s)
     };
     let span = |attempt: &AttemptEntry| (attempt.step, attempt.first_cell, attempt.cells);
-    let untroubled: BTreeSet<_> = attempts
-        .iter()
-        .filter(|it| it.reason != Reason::Speculation && it.fate == Fate::Finished)
-        .filter(|it| slowness(it).is_none())
+    let finished = attempts.iter().filter(|it| it.fate == Fate::Finished);
+    let untroubled: BTreeSet<_> = finished
+        .filter(|it| it.reason != Reason::Speculation && slowness(it).is_none())
         .map(span)
         .collect();
     let judge = |attempt: &AttemptEntry| {
         let slowness = slowness(attempt);
-        let was_spare =
-            attempt.reason == Reason::Speculation && untroubled.contains(&span(attempt));
-        let incident = match classify(attempt, slowness.is_some(), reached_commit)? {
-            Incident::Repair if was_spare => Incident::Backup,
-            incident => incident,
+        let incident = match (attempt.fate, attempt.reason) {
+            (Fate::Lost | Fate::Vanished, _) => Incident::Killed,
+            (Fate::Failed, _) => Incident::Failed,
+            _ if slowness.is_some() => Incident::Straggler,
+            // One that kept pace is none the worse for having been helped, or beaten by its backup.
+            (_, Reason::First) => return None,
+            (_, Reason::Speculation) if untroubled.contains(&span(attempt)) => Incident::Backup,
+            _ => Incident::Repair,
         };
-        let norm = norm(attempt).copied().unwrap_or_default();
+        let norm = norm(attempt).unwrap_or_default();
         let successors = successors.get(&attempt.step).map_or(&[][..], Vec::as_slice);
         let (late_s, wasted_s) = match (incident, attempt.reason) {
-            (Incident::Repair, Reason::Repair) => (seconds(attempt), seconds(attempt)),
+            (Incident::Repair, Reason::Repair) => (attempt.seconds(), attempt.seconds()),
             // The delay is put down to the invocation that this one took over from.
             (Incident::Repair, _) if attempt.done > 0 => (0.0, 0.0),
-            (Incident::Repair | Incident::Backup, _) => (0.0, seconds(attempt)),
+            (Incident::Repair | Incident::Backup, _) => (0.0, attempt.seconds()),
             _ => (
                 stored_after_s(attempt, successors) - norm.storing_s(attempt.cells),
-                seconds(attempt) - norm.storing_s(attempt.done),
+                attempt.seconds() - norm.storing_s(attempt.done),
             ),
         };
         Some(Setback {
@@ -108,18 +116,6 @@ pub(super) fn find(attempts: &[AttemptEntry], reached_commit: bool) -> Vec<Optio
         })
     };
     attempts.iter().map(judge).collect()
-}
-
-fn classify(attempt: &AttemptEntry, slow: bool, reached_commit: bool) -> Option<Incident> {
-    match attempt.fate {
-        Fate::Lost => Some(Incident::Killed),
-        Fate::Failed => Some(Incident::Failed),
-        _ if slow => Some(Incident::Straggler),
-        _ if attempt.reason != Reason::First => Some(Incident::Repair),
-        Fate::Yielded => Some(Incident::Straggler),
-        Fate::Outlived if reached_commit => Some(Incident::Straggler),
-        Fate::Outlived | Fate::Finished => None,
-    }
 }
 
 /// The time from the start of `attempt` until it, or the last that took over from it, finished.
@@ -134,74 +130,29 @@ fn stored_after_s(attempt: &AttemptEntry, successors: &[&AttemptEntry]) -> f64 {
     f64::from(ends.reduce(f32::max).unwrap_or(attempt.end_s) - attempt.start_s)
 }
 
-/// The medians of the invocations that finished one kind of work in one pass.
-#[derive(Clone, Copy, Default)]
-struct Norm {
-    opening_s: f64,
-    /// The time to download one cell, or to upload it.
-    cell_s: f64,
-    cell_bytes: f64,
-}
-
-impl Norm {
-    /// The usual time to store `cells`. Each is uploaded while the next is downloaded, so n of them
-    /// take as long as n + 1 transfers.
-    fn storing_s(&self, cells: u32) -> f64 {
-        match cells {
-            0 => 0.0,
-            _ => self.opening_s + f64::from(cells + 1) * self.cell_s,
-        }
-    }
-
-    /// The usual time to get as far as `attempt` did.
-    fn usual_s(&self, attempt: &AttemptEntry) -> f64 {
-        // Workers report now and then, so one that stopped early had always begun another cell.
-        let taken_in = (attempt.record_bytes as f64 / self.cell_bytes.max(1.0)).max(1.0);
-        self.storing_s(attempt.done)
-            .max(self.opening_s + taken_in * self.cell_s)
-    }
-}
-
-fn norms(attempts: &[AttemptEntry]) -> BTreeMap<(Kind, u8), Norm> {
-    let mut peers = BTreeMap::<_, Vec<_>>::new();
-    for attempt in attempts.iter().filter(|it| it.fate == Fate::Finished) {
-        let work = (attempt.kind, attempt.pass);
-        peers.entry(work).or_default().push(attempt);
-    }
-    let norm = |peers: &[&AttemptEntry]| {
-        let median = |value: fn(&AttemptEntry) -> f64| {
-            quantile(peers.iter().map(|peer| value(peer)), 0.5).unwrap_or_default()
-        };
-        Norm {
-            opening_s: median(|it| it.opened_s.into()),
-            cell_s: median(|it| (seconds(it) - f64::from(it.opened_s)) / f64::from(it.cells + 1)),
-            cell_bytes: median(|it| it.record_bytes as f64 / f64::from(it.cells.max(1))),
-        }
-    };
-    let norms = peers.iter().map(|(work, peers)| (*work, norm(peers)));
-    norms.collect()
-}
-
-pub(super) fn seconds(attempt: &AttemptEntry) -> f64 {
-    f64::from(attempt.end_s - attempt.start_s).max(0.0)
+/// The usual time to get as far as `attempt` did.
+fn usual_s(norm: Norm, attempt: &AttemptEntry) -> f64 {
+    // Workers report now and then, so one that stopped early had always begun another cell.
+    let taken_in = (attempt.record_bytes as f64 / norm.cell_bytes.max(1.0)).max(1.0);
+    (norm.storing_s(attempt.done)).max(norm.opening_s + taken_in * norm.cell_s)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::samples::{CELL_BYTES, attempt};
+    use super::super::tests::{CELL_BYTES, finished as attempt};
     use super::*;
 
     /// The setbacks of `odd`, beside invocations that store their five cells in 12 s.
-    fn among_peers(odd: &[AttemptEntry], reached_commit: bool) -> Vec<Option<Setback>> {
+    fn among_peers(odd: &[AttemptEntry]) -> Vec<Option<Setback>> {
         let mut attempts = odd.to_vec();
-        attempts.extend(vec![attempt(0, 0.0, 12.0); 9]);
-        let mut setbacks = find(&attempts, reached_commit);
+        attempts.extend(vec![attempt(0.0, 12.0); 9]);
+        let mut setbacks = super::setbacks(&attempts);
         assert_eq!(setbacks.split_off(odd.len()), [None; 9]);
         setbacks
     }
 
-    fn incident(odd: AttemptEntry, reached_commit: bool) -> Option<Incident> {
-        among_peers(&[odd], reached_commit)[0].map(|setback| setback.incident)
+    fn incident(odd: AttemptEntry) -> Option<Incident> {
+        among_peers(&[odd])[0].map(|setback| setback.incident)
     }
 
     fn stopped(fate: Fate, end_s: f32, done: u32) -> AttemptEntry {
@@ -209,7 +160,7 @@ mod tests {
             fate,
             done,
             record_bytes: u64::from(done) * CELL_BYTES,
-            ..attempt(0, 0.0, end_s)
+            ..attempt(0.0, end_s)
         }
     }
 
@@ -217,11 +168,11 @@ mod tests {
     fn a_slow_worker_is_a_straggler_whatever_it_was_started_for_and_however_it_ended() {
         for reason in [Reason::First, Reason::Retry, Reason::Speculation] {
             for slow in [
-                attempt(0, 0.0, 60.0),
+                attempt(0.0, 60.0),
                 stopped(Fate::Yielded, 25.0, 1),
                 stopped(Fate::Outlived, 8.0, 0),
             ] {
-                let found = incident(AttemptEntry { reason, ..slow }, false);
+                let found = incident(AttemptEntry { reason, ..slow });
                 assert_eq!(found, Some(Incident::Straggler), "{reason:?}");
             }
         }
@@ -239,7 +190,7 @@ mod tests {
             late_s: 0.0,
             wasted_s: 3.0,
         };
-        assert_eq!(among_peers(&[copy], true), [Some(expected)]);
+        assert_eq!(among_peers(&[copy]), [Some(expected)]);
     }
 
     #[test]
@@ -251,17 +202,16 @@ mod tests {
         let copy = AttemptEntry {
             reason: Reason::Speculation,
             first_cell: 5,
-            ..attempt(0, 1.0, 13.0)
+            ..attempt(1.0, 13.0)
         };
-        let setbacks = among_peers(&[killed, copy], true);
+        let setbacks = among_peers(&[killed, copy]);
         assert_eq!(setbacks[1].unwrap().incident, Incident::Repair);
     }
 
     #[test]
-    fn only_a_commit_makes_stragglers_of_those_still_running() {
-        let running = stopped(Fate::Outlived, 6.0, 2);
-        assert_eq!(incident(running.clone(), false), None);
-        assert_eq!(incident(running, true), Some(Incident::Straggler));
+    fn a_worker_that_kept_pace_is_no_straggler_though_another_took_its_last_cells() {
+        assert_eq!(incident(stopped(Fate::Outlived, 6.0, 2)), None);
+        assert_eq!(incident(stopped(Fate::Yielded, 8.0, 3)), None);
     }
 
     #[test]
@@ -271,10 +221,10 @@ mod tests {
             first_cell,
             cells: 3,
             done: 3,
-            ..attempt(0, 11.0, end_s)
+            ..attempt(11.0, end_s)
         };
         let killed = stopped(Fate::Lost, 7.0, 2);
-        let setbacks = among_peers(&[killed, successor(2, 19.0), successor(5, 21.0)], true);
+        let setbacks = among_peers(&[killed, successor(2, 19.0), successor(5, 21.0)]);
         let costs: Vec<_> = setbacks
             .iter()
             .flatten()

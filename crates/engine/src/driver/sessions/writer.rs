@@ -8,28 +8,27 @@ use skysort_core::formats::session::{AttemptEntry, AttemptPage, Session};
 use skysort_core::names::Generation;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::history::{page_name, session_name};
-use super::persistence::take_finished;
+use crate::driver::take_finished;
 use crate::store::{Condition, Payload, Store};
 
 /// At about 400 bytes each, this many take 2% of a 20 Mbit/s link when they are saved every 2 s.
-pub(super) const ATTEMPTS_PER_PAGE: usize = 256;
+pub(in crate::driver) const ATTEMPTS_PER_PAGE: usize = 256;
 /// How long a driver that is leaving waits to save its session, which no result depends on.
-pub(super) const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
+pub(in crate::driver) const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Writes the record and the pages of one session.
-pub(super) struct SessionWriter {
+pub(in crate::driver) struct Writer {
     store: Store,
     generation: Generation,
     id: u32,
     pages: u32,
-    /// Settled attempts that are in no stored page.
+    /// The entries of closed rows that are in no stored page.
     unpaged: Vec<AttemptEntry>,
     /// The save that is under way. It gives back the attempts of a page that it could not store.
     saving: Option<AbortOnDropHandle<Vec<AttemptEntry>>>,
 }
 
-impl SessionWriter {
+impl Writer {
     pub fn new(store: &Store, generation: Generation, id: u32) -> Self {
         Self {
             store: store.clone(),
@@ -41,7 +40,7 @@ impl SessionWriter {
         }
     }
 
-    /// Includes settled attempts in the next save.
+    /// Includes the entries of closed rows in the next save.
     pub fn extend(&mut self, attempts: Vec<AttemptEntry>) {
         self.unpaged.extend(attempts);
     }
@@ -54,7 +53,7 @@ impl SessionWriter {
         self.saving.is_none()
     }
 
-    /// Starts to save `session`, to whose running attempts the settled ones are added.
+    /// Starts to save `session`, with the entries that are in no page.
     pub fn start(&mut self, mut session: Session) {
         let mut page = AttemptPage::default();
         if self.unpaged.len() >= ATTEMPTS_PER_PAGE {
@@ -63,8 +62,8 @@ impl SessionWriter {
         }
         session.attempts.splice(..0, self.unpaged.iter().cloned());
         let store = self.store.clone();
-        let page_name = page_name(self.generation, self.id, &format!("{:06}", self.pages));
-        let name = session_name(self.generation, self.id);
+        let page_name = self.generation.page(self.id, self.pages);
+        let name = self.generation.session(self.id);
         let save = async move {
             let put = async |name, record: Vec<u8>| {
                 let payload = Payload {

@@ -2,11 +2,11 @@
 //!
 //! The task stays as it was, so its cells keep their bytes, and all the added memory is spare.
 
-use skysort_core::platform::Platform;
-use skysort_core::step::Span;
+use crate::platform::Platform;
+use crate::step::Span;
 
 /// The spans whose workers have run out of memory, each with that worker's size.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Headroom(Vec<(Span, u64)>);
 
 impl Headroom {

@@ -1,0 +1,261 @@
+//! The cost of a job, as a sum over its rows, and what the next worker may spend.
+//!
+//! A row's figures are its worker's own, from its reply or its record. Only the time since a
+//! worker's last record is an estimate.
+//!
+//! Under a cost limit each worker is given an allowance, which it keeps to by itself. The closed
+//! rows and the allowances of the open ones never add up to more than the limit.
+
+use super::attempt::{Attempt, State};
+use super::table::Table;
+use crate::allowance::Allowance;
+use crate::cost::{Bill, InputReads, Prices, Usage};
+use crate::formats::session::{AttemptEntry, Fate, Launch};
+use crate::report::Report;
+
+/// A worker is allowed at least this many times what it is expected to cost.
+const MARGIN: f64 = 1.5;
+/// The share of what is left that is not given to workers, since the driver makes requests too.
+const DRIVER_SHARE: f64 = 0.1;
+
+/// What one session has used.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Account {
+    pub prices: Prices,
+    /// What is in no row: its driver's own requests, and workers that were too many to list.
+    pub unlisted: (Usage, InputReads),
+    /// The sum over its closed rows.
+    closed: (Usage, InputReads),
+}
+
+/// What became of the workers that went silent. One that is frozen is billed and one that has
+/// vanished is not, and only time tells them apart.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Silences {
+    count: u32,
+    /// How many of them spoke again.
+    frozen: u32,
+    /// How long those had been silent, in all.
+    billed_s: f64,
+}
+
+impl Account {
+    pub fn new(prices: Prices) -> Self {
+        Self {
+            prices,
+            unlisted: Default::default(),
+            closed: Default::default(),
+        }
+    }
+
+    pub fn book(&mut self, entry: &AttemptEntry) {
+        self.closed.0 += entry.usage();
+        self.closed.1 += entry.input();
+    }
+
+    pub fn unbook(&mut self, entry: &AttemptEntry) {
+        self.closed.0 = self.closed.0.without(entry.usage());
+        self.closed.1.bytes -= entry.input().bytes;
+        self.closed.1.requests -= entry.input().requests;
+    }
+
+    fn bill(&self) -> Bill {
+        let parts = [self.unlisted, self.closed].into_iter();
+        parts
+            .map(|(usage, input)| self.prices.bill(usage, input))
+            .sum()
+    }
+}
+
+impl Silences {
+    pub fn on_heard(&mut self, attempt: &Attempt, report: &Report) {
+        if attempt.is_silent() && !attempt.has_ended() {
+            self.count += 1;
+            self.frozen += 1;
+            self.billed_s += report.elapsed.as_secs_f64() - f64::from(attempt.entry.billed_s);
+        }
+    }
+
+    pub fn on_gone(&mut self, attempt: &Attempt) {
+        self.count += u32::from(attempt.is_silent());
+    }
+
+    fn share_frozen(&self) -> f64 {
+        f64::from(self.frozen) / f64::from(self.count.max(1))
+    }
+
+    fn mean_s(&self) -> f64 {
+        self.billed_s.max(0.0) / f64::from(self.count.max(1))
+    }
+}
+
+impl Table {
+    /// What this session pays.
+    pub fn prices(&self) -> Prices {
+        self.accounts[&self.session].prices
+    }
+
+    /// Sets what this session pays. Nothing may have read the input at other prices.
+    pub fn set_prices(&mut self, prices: Prices) {
+        let account = self.account(self.session);
+        account.prices = prices;
+    }
+
+    /// Takes in all the requests that this driver has made itself.
+    pub fn set_driver_usage(&mut self, usage: Usage) {
+        self.account(self.session).unlisted.0 = usage;
+    }
+
+    /// Keeps the job to a cost of `dollars`.
+    pub fn set_limit(&mut self, dollars: Option<f64>) {
+        self.limit = dollars;
+    }
+
+    /// What the job has cost so far.
+    pub fn bill(&self) -> Bill {
+        let open = self
+            .billable()
+            .map(|(id, it)| self.price(id, &self.so_far(it)));
+        self.accounts.values().map(Account::bill).chain(open).sum()
+    }
+
+    /// Whether the job would pass its limit unless its workers were stopped now. Allowances prevent
+    /// that, but a worker may have been started without one, or have been run twice.
+    pub fn is_at_limit(&self) -> bool {
+        let Some(limit) = self.limit else {
+            return false;
+        };
+        let when_stopped = |(session, attempt): (u32, &Attempt)| {
+            // It learns of it at its next record, and the driver may be as late again.
+            let seconds = self.age_s(attempt) + 2.0 * attempt.renewal_pause().as_secs_f64();
+            let entry = match attempt.has_ended() || attempt.is_silent() {
+                true => self.so_far(attempt),
+                false => (self.peers.course(&attempt.launch)).extend(&attempt.entry, seconds),
+            };
+            let dollars = self.price(session, &entry).dollars();
+            dollars.min(attempt.launch.dollars.unwrap_or(dollars))
+        };
+        self.booked_dollars() + self.billable().map(when_stopped).sum::<f64>() > limit
+    }
+
+    /// The part of the limit that is neither spent nor promised to a running worker.
+    pub(crate) fn spare_dollars(&self) -> Option<f64> {
+        let limit = self.limit?;
+        let promised = |(ticket, attempt): (&super::Ticket, &Attempt)| {
+            let spent = || self.price(ticket.session, &attempt.entry).dollars();
+            match attempt.launch.dollars {
+                _ if attempt.has_ended() => spent(),
+                Some(dollars) => dollars,
+                None => self.least_dollars(&attempt.launch).max(spent()),
+            }
+        };
+        Some(limit - self.booked_dollars() - self.open.iter().map(promised).sum::<f64>())
+    }
+
+    /// The least allowance with which `launch` is likely to do all its cells.
+    pub(crate) fn least_dollars(&self, launch: &Launch) -> f64 {
+        let course = self.peers.course(launch);
+        let whole = course.extend(&(*launch).into(), course.seconds);
+        let closing = self.allowance(launch, 0.0).closing_dollars();
+        self.price(self.session, &whole).dollars() * MARGIN + closing
+    }
+
+    /// What `launch` may cost, if so many `slots` are free. It gets its share of all that is spare,
+    /// since it may be far slower than expected, and what it does not need comes back.
+    pub(crate) fn allot(&self, launch: &Launch, slots: u32) -> Option<f64> {
+        let spare = self.spare_dollars()?.max(0.0);
+        let share = spare * (1.0 - DRIVER_SHARE) / f64::from(slots.max(1));
+        Some(share.max(self.least_dollars(launch)).min(spare))
+    }
+
+    /// What the worker of `launch` must be told to keep to a cost of `dollars`.
+    pub fn allowance(&self, launch: &Launch, dollars: f64) -> Allowance {
+        Allowance {
+            dollars,
+            prices: self.prices(),
+            billed_bytes: launch.memory_bytes,
+            reads_input: launch.kind.reads_input(),
+        }
+    }
+
+    /// The entry of an open row, with what its worker has probably used by now.
+    pub(super) fn so_far(&self, attempt: &Attempt) -> AttemptEntry {
+        if attempt.has_ended() {
+            return attempt.entry.clone();
+        }
+        if attempt.is_silent() {
+            let mut entry = self.vanished(attempt);
+            entry.billed_s += self.silences.mean_s() as f32;
+            return entry;
+        }
+        let course = self.peers.course(&attempt.launch);
+        let next_record_s = (attempt.report.elapsed + attempt.renewal_pause()).as_secs_f64();
+        let seconds = self.age_s(attempt).min(course.seconds.max(next_record_s));
+        course.extend(&attempt.entry, seconds)
+    }
+
+    /// The entry of a worker that died at some time between its last record and the next.
+    pub(super) fn vanished(&self, attempt: &Attempt) -> AttemptEntry {
+        let seconds = match attempt.launch.keeps_record {
+            true => (attempt.report.elapsed + attempt.renewal_pause() / 2).as_secs_f64(),
+            false => self.age_s(attempt),
+        };
+        let course = self.peers.course(&attempt.launch);
+        AttemptEntry {
+            fate: Fate::Vanished,
+            ..course.extend(&attempt.entry, seconds.min(course.seconds))
+        }
+    }
+
+    /// The entry of a worker that is left to stop by itself, which it does at its next write.
+    pub(super) fn stopped(&self, attempt: &Attempt) -> AttemptEntry {
+        let so_far = self.so_far(attempt);
+        if attempt.has_ended() {
+            return so_far;
+        }
+        let course = self.peers.course(&attempt.launch);
+        let seconds = match attempt.is_heard() {
+            true => (attempt.report.elapsed + attempt.renewal_pause()).as_secs_f64(),
+            // It goes on to read its first cell.
+            false => course.seconds / f64::from(so_far.cells + 1),
+        };
+        let (mut entry, chance) = match attempt.is_silent() {
+            true => (so_far, self.silences.share_frozen()),
+            false => (course.extend(&so_far, seconds.min(course.seconds)), 1.0),
+        };
+        // Nothing stops a worker before its sources are open.
+        if entry.opened_s == 0.0 {
+            let unopened = u64::from(attempt.launch.opens).saturating_sub(entry.requests.get);
+            entry.requests.get += (unopened as f64 * chance) as u64;
+        }
+        entry
+    }
+
+    pub(super) fn age_s(&self, attempt: &Attempt) -> f64 {
+        (self.now.saturating_sub(attempt.started).min(self.timeout)).as_secs_f64()
+    }
+
+    /// The account of `session`. One whose own record is lost pays what this one does.
+    pub(super) fn account(&mut self, session: u32) -> &mut Account {
+        let usual = Account::new(self.prices());
+        self.accounts.entry(session).or_insert(usual)
+    }
+
+    /// The open rows whose workers are known to have started, each with its session.
+    fn billable(&self) -> impl Iterator<Item = (u32, &Attempt)> {
+        let open = self.open.iter().map(|(ticket, it)| (ticket.session, it));
+        open.filter(|(_, attempt)| attempt.state != State::Doubtful)
+    }
+
+    fn booked_dollars(&self) -> f64 {
+        self.accounts.values().map(|it| it.bill().dollars()).sum()
+    }
+
+    fn price(&self, session: u32, entry: &AttemptEntry) -> Bill {
+        let prices = self
+            .accounts
+            .get(&session)
+            .map_or(self.prices(), |it| it.prices);
+        prices.bill(entry.usage(), entry.input())
+    }
+}

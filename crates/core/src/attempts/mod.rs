@@ -1,0 +1,32 @@
+//! The table of attempts: one row for each invocation of a job, whichever driver started it.
+//!
+//! The scheduler reads the [`Table`] and feeds it [`Event`]s. A driver stores its rows, and a
+//! resume, `status` and `report` replay them into a table of their own. So all of them agree on
+//! which workers may be running, and on what the job has cost.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `attempt` | an *open* row, whose worker may be running |
+//! | `table` | all rows, and the events that change them |
+//! | `replay` | rows on their way to the store, and back |
+//! | `peers` | what is usual for each kind of work |
+//! | `bill` | the cost as a sum over the rows, and what the next worker may spend |
+//! | `incidents` | what went wrong, and what that cost |
+//!
+//! Times are Unix times, from a clock that runs on while the laptop sleeps.
+
+mod attempt;
+mod bill;
+mod incidents;
+mod peers;
+mod replay;
+mod table;
+#[cfg(test)]
+pub(crate) mod tests;
+
+pub use attempt::Ticket;
+pub(crate) use attempt::{Attempt, Demand, Role};
+pub use incidents::{Incident, Setback, setbacks};
+pub use peers::quantile;
+pub(crate) use table::LONGEST_GAP;
+pub use table::{Event, Table};

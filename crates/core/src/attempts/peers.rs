@@ -1,0 +1,157 @@
+//! What is usual for an attempt, judged by its *peers*: those that finished the same kind of work
+//! in the same pass. That fills in what a worker never reported, and shows which were slow.
+
+use std::collections::BTreeMap;
+
+use crate::cost::Requests;
+use crate::formats::session::{AttemptEntry, Launch};
+use crate::step::Kind;
+
+/// Beyond this many peers, the medians are taken again only after as many more.
+const FEW: usize = 64;
+/// A worker writes its record at least twice: when its sources are open, and at its end.
+const RECORD_PUTS: f64 = 2.0;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Peers(BTreeMap<(Kind, u8), Group>);
+
+#[derive(Clone, Debug, Default)]
+struct Group {
+    samples: Vec<Norm>,
+    median: Norm,
+}
+
+/// How one kind of work goes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Norm {
+    /// The time to open the sources.
+    pub opening_s: f64,
+    /// The time to download one cell, or to upload it.
+    pub cell_s: f64,
+    /// The size of a cell's records.
+    pub cell_bytes: f64,
+    cell_read_bytes: f64,
+    /// Most reads are openings, of which there are as many for one cell as for several.
+    gets: f64,
+    /// The writes that are not of cells.
+    other_puts: f64,
+}
+
+/// What an attempt uses from its start to its end, if it goes as usual.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Course {
+    pub seconds: f64,
+    pub gets: f64,
+    pub puts: f64,
+    read_bytes: f64,
+}
+
+impl Peers {
+    /// Takes in an attempt that has ended. Estimates are not made from estimates.
+    pub fn add(&mut self, entry: &AttemptEntry) {
+        if entry.estimated || entry.done < entry.cells {
+            return;
+        }
+        let group = self.0.entry((entry.kind, entry.pass)).or_default();
+        group.samples.push(Norm::of(entry));
+        if group.samples.len() <= FEW || group.samples.len().is_multiple_of(FEW) {
+            group.median = Norm::median(&group.samples);
+        }
+    }
+
+    pub fn norm(&self, kind: Kind, pass: u8) -> Option<Norm> {
+        self.0.get(&(kind, pass)).map(|group| group.median)
+    }
+
+    /// The course of `launch`: as its peers went, or if it has none, as the scheduler expected.
+    pub fn course(&self, launch: &Launch) -> Course {
+        let cells = f64::from(launch.cells);
+        match self.norm(launch.kind, launch.pass) {
+            Some(norm) => Course {
+                seconds: norm.storing_s(launch.cells),
+                gets: norm.gets,
+                puts: norm.other_puts + cells,
+                read_bytes: norm.cell_read_bytes * cells,
+            },
+            None => Course {
+                seconds: launch.usual_s.into(),
+                gets: launch.opens.into(),
+                puts: launch.series.map_or(0.0, |_| cells + RECORD_PUTS),
+                read_bytes: launch.cell_bytes as f64 * cells,
+            },
+        }
+    }
+}
+
+impl Norm {
+    fn of(entry: &AttemptEntry) -> Self {
+        let cells = f64::from(entry.cells.max(1));
+        Self {
+            opening_s: entry.opened_s.into(),
+            cell_s: f64::from(entry.billed_s - entry.opened_s) / transfers(entry.cells),
+            cell_bytes: entry.record_bytes as f64 / cells,
+            cell_read_bytes: entry.read_bytes as f64 / cells,
+            gets: entry.requests.get as f64,
+            other_puts: entry.requests.put as f64 - cells,
+        }
+    }
+
+    fn median(samples: &[Self]) -> Self {
+        let median =
+            |field: fn(&Self) -> f64| quantile(samples.iter().map(field), 0.5).unwrap_or_default();
+        Self {
+            opening_s: median(|it| it.opening_s),
+            cell_s: median(|it| it.cell_s),
+            cell_bytes: median(|it| it.cell_bytes),
+            cell_read_bytes: median(|it| it.cell_read_bytes),
+            gets: median(|it| it.gets),
+            other_puts: median(|it| it.other_puts),
+        }
+    }
+
+    /// The usual time to store `cells`.
+    pub fn storing_s(&self, cells: u32) -> f64 {
+        match cells {
+            0 => 0.0,
+            _ => self.opening_s + transfers(cells) * self.cell_s,
+        }
+    }
+}
+
+impl Course {
+    /// `known`, which is as its last record left it, after it has run for `seconds` in all. It is
+    /// taken to have gone on evenly from there towards these totals.
+    pub fn extend(&self, known: &AttemptEntry, seconds: f64) -> AttemptEntry {
+        let known_s = f64::from(known.billed_s);
+        if seconds <= known_s {
+            return known.clone();
+        }
+        let share = (seconds - known_s) / (self.seconds.max(seconds) - known_s);
+        let towards =
+            |known: u64, end: f64| known + ((end - known as f64).max(0.0) * share).round() as u64;
+        AttemptEntry {
+            end_s: known.end_s.max(known.start_s + seconds as f32),
+            billed_s: seconds as f32,
+            requests: Requests {
+                get: towards(known.requests.get, self.gets),
+                put: towards(known.requests.put, self.puts),
+                ..known.requests
+            },
+            read_bytes: towards(known.read_bytes, self.read_bytes),
+            ..known.clone()
+        }
+    }
+}
+
+/// Each cell is uploaded while the next is downloaded, so n of them take as long as n + 1 transfers.
+fn transfers(cells: u32) -> f64 {
+    f64::from(cells) + 1.0
+}
+
+/// The value that `share` of `values` do not exceed.
+pub fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
+    let rank = (values.len().checked_sub(1)? as f64 * share).round();
+    let (_, value, _) = values.select_nth_unstable_by(rank as usize, f64::total_cmp);
+    Some(*value)
+}

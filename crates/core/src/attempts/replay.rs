@@ -1,0 +1,199 @@
+//! Rows on their way to the store, and back.
+//!
+//! A driver stores the entries of closed rows, and only the launches of open ones, whose figures
+//! are in their workers' records. Each record repeats its launch, so a row is found even if its
+//! driver died before it could save it. What is replayed twice, or out of order, counts once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::attempt::{Attempt, CLOCK_SLACK, Role, State, Ticket, duration, reported};
+use super::table::{Event, Table};
+use crate::formats::session::{AttemptEntry, Fate, Launch, Running, Session, Unlisted};
+use crate::report::{Phase, Report};
+
+impl Table {
+    /// The entries that have been booked since the last call, to be stored by this session.
+    pub fn take_unsaved(&mut self) -> Vec<AttemptEntry> {
+        let unsaved = std::mem::take(&mut self.unsaved).into_iter();
+        unsaved
+            .map(|it| self.stored(it, &self.closed[&it]))
+            .collect()
+    }
+
+    /// Writes this session's account and its open rows into `session`. If they are more than
+    /// `most`, only their sum is written.
+    pub fn save(&self, session: &mut Session, most: usize) {
+        let account = &self.accounts[&self.session];
+        session.seconds = self.seconds();
+        session.prices = Some(account.prices);
+        session.driver_usage = account.unlisted.0;
+        let is_own = |ticket: &Ticket| ticket.session == self.session && ticket.copy == 0;
+        let has_many = self.open.keys().filter(|it| is_own(it)).count() > most;
+        for (ticket, attempt) in &self.open {
+            let (launch, known) = (attempt.launch, self.stored(*ticket, &attempt.entry));
+            if attempt.role == Role::Dismissed && known.estimated && known.billed_s > 0.0 {
+                // A worker that was replaced has lost its record.
+                let known = Some(known);
+                session.running.push(Running { launch, known });
+            } else if !is_own(ticket) || attempt.state == State::Doubtful {
+                continue;
+            } else if has_many {
+                session.unlisted.add(&self.so_far(attempt));
+            } else if attempt.has_ended() {
+                session.attempts.push(known);
+            } else {
+                let known = None;
+                session.running.push(Running { launch, known });
+            }
+        }
+    }
+
+    /// Takes in the account and the open rows of the session `id`, which was saved `age` ago.
+    /// Unless it `is_trusted` for the workers that it does not list, their records must follow.
+    pub fn replay_session(&mut self, id: u32, session: &Session, age: Duration, is_trusted: bool) {
+        assert_ne!(id, self.session, "a driver knows its own session best");
+        let account = self.account(id);
+        account.prices = session.prices.unwrap_or(account.prices);
+        account.unlisted = (session.driver_usage, Default::default());
+        if is_trusted {
+            let Unlisted { usage, input } = session.unlisted;
+            account.unlisted.0 += usage;
+            account.unlisted.1 += input;
+        }
+        for Running { launch, known } in &session.running {
+            let own = Ticket {
+                session: id,
+                ..launch.ticket.into()
+            };
+            let ticket = known.as_ref().map_or(own, |known| Ticket::of(id, known));
+            if !self.is_open(ticket) && !self.closed.contains_key(&ticket) {
+                // Another session's launch is not on this one's clock, but it came before this save.
+                let before_s = match ticket.session == id {
+                    true => session.seconds - f64::from(launch.start_s),
+                    false => known.as_ref().map_or(0.0, |known| known.billed_s.into()),
+                };
+                let ago = age.saturating_add(duration(before_s));
+                self.reopen(ticket, *launch, self.now.saturating_sub(ago))
+                    .heard += CLOCK_SLACK;
+            }
+            if let Some((attempt, known)) = self.open.get_mut(&ticket).zip(known.as_ref())
+                && known.estimated
+                && known.billed_s > attempt.entry.billed_s
+                && !attempt.is_heard()
+            {
+                attempt.report.elapsed = duration(known.billed_s);
+                attempt.heard = attempt.reported_at() + CLOCK_SLACK;
+                attempt.entry = known.clone();
+            }
+        }
+    }
+
+    /// Takes in an `entry` that the session `writer` has stored.
+    pub fn replay_entry(&mut self, writer: u32, entry: &AttemptEntry) {
+        let ticket = Ticket::of(writer, entry);
+        if self.is_open(ticket) {
+            self.remove(ticket);
+        }
+        if (self.closed.get(&ticket)).is_none_or(|known| entry.supersedes(known)) {
+            self.close(ticket, entry.clone());
+            self.unsaved.remove(&ticket);
+        }
+    }
+
+    /// Takes in the record of the worker of `ticket`, which was written `age` ago.
+    pub fn replay_record(&mut self, ticket: Ticket, report: &Report, age: Duration) {
+        let Some(launch) = report.launch else {
+            return;
+        };
+        let written = self.now.saturating_sub(age);
+        if let Some(known) = self.closed.get(&ticket) {
+            let latest = reported(known, report);
+            let has_outlasted = report.phase != Phase::Ended && latest.billed_s > known.billed_s;
+            if !known.estimated || !has_outlasted || known.fate == Fate::Lost {
+                return self.amend(ticket, latest);
+            }
+            self.unbook(ticket);
+        }
+        if !self.is_open(ticket) {
+            self.reopen(ticket, launch, written.saturating_sub(report.elapsed));
+        }
+        let attempt = &self.open[&ticket];
+        if !attempt.has_ended() && report.elapsed > attempt.report.elapsed {
+            self.apply(ticket, Event::Heard(report));
+            let attempt = self.open.get_mut(&ticket).expect("it is still open");
+            attempt.heard = self.now.min(written + CLOCK_SLACK);
+            attempt.begun_by = written.saturating_sub(report.elapsed) + CLOCK_SLACK;
+        }
+    }
+
+    /// Takes in that all records have been replayed, but for those of the `skipped` attempts.
+    pub fn end_replay(&mut self, skipped: &BTreeSet<Ticket>) {
+        let open = self.open.keys().filter(|ticket| !skipped.contains(ticket));
+        for ticket in Vec::from_iter(open.copied()) {
+            self.apply(ticket, Event::Missed(self.now));
+            if self.open[&ticket].is_gone(self.timeout) {
+                self.apply(ticket, Event::Gone);
+            }
+        }
+    }
+
+    /// The entries of `session` by now, in order of their tickets.
+    pub fn entries_of(&self, session: u32) -> Vec<AttemptEntry> {
+        let closed = self.closed.iter().map(|(ticket, it)| (ticket, it.clone()));
+        let open = self
+            .open
+            .iter()
+            .map(|(ticket, it)| (ticket, self.so_far(it)));
+        let mut all: Vec<_> = closed.chain(open).collect();
+        all.retain(|(ticket, _)| ticket.session == session);
+        all.sort_by_key(|(ticket, _)| **ticket);
+        all.into_iter().map(|(_, entry)| entry).collect()
+    }
+
+    /// The sessions that have rows.
+    pub fn sessions(&self) -> BTreeSet<u32> {
+        let tickets = self.closed.keys().chain(self.open.keys());
+        tickets.map(|ticket| ticket.session).collect()
+    }
+
+    /// `entry` as this session stores it.
+    fn stored(&self, ticket: Ticket, entry: &AttemptEntry) -> AttemptEntry {
+        AttemptEntry {
+            session: Some(ticket.session).filter(|&session| session != self.session),
+            ..entry.clone()
+        }
+    }
+
+    fn reopen(&mut self, ticket: Ticket, launch: Launch, started: Duration) -> &mut Attempt {
+        let mut attempt = Attempt::new(launch, started);
+        attempt.entry.copy = ticket.copy;
+        self.insert(ticket, attempt)
+    }
+
+    /// Corrects the estimates of a closed row by the `latest` that its worker has said.
+    fn amend(&mut self, ticket: Ticket, mut latest: AttemptEntry) {
+        let known = &self.closed[&ticket];
+        if latest.estimated {
+            // The estimate reaches further than the record, which is only a floor.
+            latest.billed_s = latest.billed_s.max(known.billed_s);
+            latest.requests.get = latest.requests.get.max(known.requests.get);
+            latest.requests.put = latest.requests.put.max(known.requests.put);
+            latest.read_bytes = latest.read_bytes.max(known.read_bytes);
+        }
+        if latest != *known && latest.supersedes(known) {
+            self.close(ticket, latest);
+        }
+    }
+}
+
+impl Ticket {
+    /// The ticket of an `entry` that the session `writer` has stored.
+    pub fn of(writer: u32, entry: &AttemptEntry) -> Self {
+        Self {
+            number: entry.ticket,
+            session: entry.session.unwrap_or(writer),
+            copy: entry.copy,
+        }
+    }
+}

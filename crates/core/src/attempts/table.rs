@@ -1,0 +1,370 @@
+//! The rows, and the events that change them.
+//!
+//! ```text
+//! launch ─▶ Launched ─┬─ Heard ─▶ Running ─ Heard ─▶ Exiting
+//!                     └─ Replied(Lost) ─▶ Doubtful ─ Heard ─▶ Running
+//! ```
+//!
+//! `Replied` and `Gone` close a row from any state. A closed row is only its [`AttemptEntry`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::attempt::{Attempt, State, Ticket, reported, shorten};
+use super::bill::{Account, Silences};
+use super::peers::Peers;
+use crate::cost::Prices;
+use crate::formats::session::{AttemptEntry, Fate, Launch};
+use crate::report::Report;
+use crate::scheduler::Reply;
+use crate::step::Kind;
+
+/// A longer gap means that the laptop slept, which says nothing of the services or the workers.
+pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(5);
+/// The most that an invocation and its reply spend on the way, queued on the driver's link.
+const LONGEST_TRANSIT_S: f32 = 10.0;
+
+/// News of an open row.
+#[derive(Clone, Copy, Debug)]
+pub enum Event<'a> {
+    /// Its worker has a newer record.
+    Heard(&'a Report),
+    /// It had none when it was asked for at this time. A record that cannot be read counts as none.
+    Missed(Duration),
+    /// Its invocation has ended.
+    Replied(&'a Reply),
+    /// It keeps no record and has long been due, so its slot is needed.
+    Overdue,
+    /// Its worker can be running no more, and no reply will be waited for.
+    Gone,
+}
+
+/// Every attempt of one job, as one command knows them.
+#[derive(Clone, Debug)]
+pub struct Table {
+    /// This command's own session.
+    pub(super) session: u32,
+    /// When that began.
+    pub(super) origin: Duration,
+    pub(super) now: Duration,
+    /// When the driver last woke, in seconds from its start.
+    woke_s: f32,
+    /// How long a worker may run.
+    pub(super) timeout: Duration,
+    /// Past every number that any session is known to have used.
+    pub(super) next_number: u64,
+    pub(crate) open: BTreeMap<Ticket, Attempt>,
+    /// How many of those are [`State::Overdue`].
+    overdue: usize,
+    opened: u64,
+    pub(super) closed: BTreeMap<Ticket, AttemptEntry>,
+    /// Those among them that the store may not have as they are.
+    pub(super) unsaved: BTreeSet<Ticket>,
+    pub(super) accounts: BTreeMap<u32, Account>,
+    /// The most that the job may cost.
+    pub(super) limit: Option<f64>,
+    pub(super) peers: Peers,
+    pub(super) silences: Silences,
+}
+
+impl Table {
+    /// The empty table of a `session` that begins `now`, and pays `prices` for workers that may run
+    /// for `timeout`.
+    pub fn new(session: u32, now: Duration, prices: Prices, timeout: Duration) -> Self {
+        Self {
+            session,
+            origin: now,
+            now,
+            woke_s: 0.0,
+            timeout,
+            next_number: 0,
+            open: BTreeMap::new(),
+            overdue: 0,
+            opened: 0,
+            closed: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            accounts: BTreeMap::from([(session, Account::new(prices))]),
+            limit: None,
+            peers: Peers::default(),
+            silences: Silences::default(),
+        }
+    }
+
+    /// This command's own session.
+    pub fn session(&self) -> u32 {
+        self.session
+    }
+
+    /// The time that it was last told.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// The time since its session began.
+    pub fn seconds(&self) -> f64 {
+        (self.now - self.origin).as_secs_f64()
+    }
+
+    /// Moves the clock on. Time in which nobody watched the workers is no silence of theirs.
+    pub fn advance(&mut self, now: Duration) {
+        let passed = now.saturating_sub(self.now);
+        if passed >= LONGEST_GAP {
+            self.excuse(passed);
+            self.woke_s = (now - self.origin).as_secs_f32();
+        }
+        self.now += passed;
+    }
+
+    /// Has so much `time` not count towards any worker's silence.
+    pub(crate) fn excuse(&mut self, time: Duration) {
+        for attempt in self.open.values_mut() {
+            attempt.heard += time;
+            attempt.missed += time;
+        }
+    }
+
+    /// How many rows have ever been opened.
+    pub(crate) fn opened(&self) -> u64 {
+        self.opened
+    }
+
+    /// How many workers hold a slot, whoever started them.
+    pub fn running(&self) -> u32 {
+        (self.open.len() - self.overdue) as u32
+    }
+
+    /// Whether the worker of `ticket` may be running.
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        self.open.contains_key(&ticket)
+    }
+
+    /// The attempts whose workers may be running.
+    pub fn open_tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.open.keys().copied()
+    }
+
+    /// A ticket that nothing else has.
+    pub fn new_ticket(&mut self) -> Ticket {
+        self.next_number += 1;
+        Ticket {
+            number: self.next_number - 1,
+            session: self.session,
+            copy: 0,
+        }
+    }
+
+    /// Opens the row of an invocation that this driver makes now.
+    pub(crate) fn launch(&mut self, ticket: Ticket, launch: Launch) -> &mut Attempt {
+        assert_eq!(
+            (ticket.session, ticket.number),
+            (self.session, launch.ticket)
+        );
+        self.insert(ticket, Attempt::new(launch, self.now))
+    }
+
+    /// Takes in an `event` of the open row `ticket`.
+    pub fn apply(&mut self, ticket: Ticket, event: Event<'_>) {
+        let attempt = self.open.get_mut(&ticket).expect("the row is open");
+        match event {
+            Event::Heard(report) => {
+                self.silences.on_heard(attempt, report);
+                self.overdue -= usize::from(attempt.state == State::Overdue);
+                attempt.hear(self.now, report);
+            }
+            Event::Missed(asked) => attempt.missed = asked,
+            Event::Replied(Reply::Lost(error)) => {
+                if attempt.state == State::Launched && attempt.launch.keeps_record {
+                    attempt.state = State::Doubtful;
+                }
+                attempt.lost = Some(error.clone());
+                attempt.entry.error = Some(shorten(error));
+            }
+            Event::Replied(Reply::Refused | Reply::NotStarted(_)) => drop(self.remove(ticket)),
+            Event::Replied(Reply::Reported(report)) => {
+                self.silences.on_heard(attempt, report);
+                let attempt = self.remove(ticket);
+                self.close(ticket, self.replied(ticket, &attempt.entry, report));
+            }
+            Event::Replied(Reply::Died(error)) => {
+                let attempt = self.remove(ticket);
+                self.close(ticket, self.died(ticket, &attempt, error));
+            }
+            Event::Overdue => {
+                assert!(!attempt.launch.keeps_record, "its record would tell");
+                self.overdue += usize::from(attempt.state != State::Overdue);
+                attempt.state = State::Overdue;
+            }
+            Event::Gone => match self.remove(ticket) {
+                attempt if attempt.has_ended() => self.close(ticket, attempt.entry),
+                attempt if attempt.state == State::Doubtful => {}
+                attempt => {
+                    self.silences.on_gone(&attempt);
+                    self.close(ticket, self.vanished(&attempt));
+                }
+            },
+        }
+        debug_assert!(self.open.len() > 64 || self.is_consistent());
+    }
+
+    /// Takes in a reply that has come after the row `ticket` was closed. Its worker was frozen.
+    pub(crate) fn correct_for_reply(&mut self, ticket: Ticket, report: &Report) {
+        if let Some(known) = self.closed.get(&ticket) {
+            self.close(ticket, self.replied(ticket, known, report));
+        }
+    }
+
+    /// Takes in that `missing` cells of the closed row `ticket` are not in the store. A worker that
+    /// died did not write those, nor its last record, however long it ran.
+    pub(crate) fn correct_for_missing(&mut self, ticket: Ticket, launch: &Launch, missing: u32) {
+        let most_puts = (self.peers.course(launch).puts - f64::from(missing) - 1.0).round() as u64;
+        if let Some(entry) = self.closed.get(&ticket)
+            && entry.estimated
+            && missing > 0
+            && entry.requests.put > most_puts
+        {
+            let mut entry = entry.clone();
+            entry.requests.put = most_puts;
+            self.close(ticket, entry);
+        }
+    }
+
+    /// Closes the rows of `session`, whose workers have ended with their driver.
+    pub fn end_workers_of(&mut self, session: u32) {
+        self.close_where(|ticket, _| ticket.session == session);
+    }
+
+    /// Closes every row, since the job has ended and the workers' records are about to be deleted.
+    pub fn end_job(&mut self) {
+        self.close_where(|_, _| true);
+    }
+
+    /// The attempts that are `wanted`, open or closed.
+    pub fn tickets(&self, wanted: impl Fn(&AttemptEntry) -> bool) -> Vec<Ticket> {
+        let open = self.open.iter().map(|(ticket, it)| (ticket, &it.entry));
+        let all = self.closed.iter().chain(open);
+        all.filter(|(_, entry)| wanted(entry))
+            .map(|(ticket, _)| *ticket)
+            .collect()
+    }
+
+    /// How many passes have run, which a job's stages can make more than its plan says.
+    pub fn passes(&self) -> usize {
+        let entries = self
+            .closed
+            .values()
+            .chain(self.open.values().map(|it| &it.entry));
+        let passes = entries
+            .filter(|it| it.kind.is_bulk())
+            .map(|it| usize::from(it.pass) + 1);
+        passes.max().unwrap_or(0)
+    }
+
+    /// How many workers are running in `pass`.
+    pub fn running_in(&self, pass: usize) -> u32 {
+        let is_in = |it: &&Attempt| usize::from(it.launch.pass) == pass;
+        self.open.values().filter(is_in).count() as u32
+    }
+
+    pub(super) fn insert(&mut self, ticket: Ticket, mut attempt: Attempt) -> &mut Attempt {
+        assert!(
+            !self.closed.contains_key(&ticket),
+            "a row is open or closed"
+        );
+        assert!(!self.open.contains_key(&ticket), "a row is opened once");
+        self.next_number = self.next_number.max(ticket.number.saturating_add(1));
+        attempt.serial = self.opened;
+        self.opened += 1;
+        self.open.entry(ticket).or_insert(attempt)
+    }
+
+    pub(super) fn remove(&mut self, ticket: Ticket) -> Attempt {
+        let attempt = self.open.remove(&ticket).expect("the row is open");
+        self.overdue -= usize::from(attempt.state == State::Overdue);
+        attempt
+    }
+
+    /// Books `entry`, in place of any that `ticket` had.
+    pub(super) fn close(&mut self, ticket: Ticket, mut entry: AttemptEntry) {
+        assert!(!self.open.contains_key(&ticket), "a row is open or closed");
+        entry.copy = ticket.copy;
+        entry.session = None;
+        let was = self.unbook(ticket);
+        if was.is_none_or(|was| was.estimated) {
+            self.peers.add(&entry);
+        }
+        self.account(ticket.session).book(&entry);
+        self.closed.insert(ticket, entry);
+        self.unsaved.insert(ticket);
+        self.next_number = self.next_number.max(ticket.number.saturating_add(1));
+    }
+
+    pub(super) fn unbook(&mut self, ticket: Ticket) -> Option<AttemptEntry> {
+        let entry = self.closed.remove(&ticket)?;
+        self.account(ticket.session).unbook(&entry);
+        self.unsaved.remove(&ticket);
+        Some(entry)
+    }
+
+    fn close_where(&mut self, has_ended: impl Fn(Ticket, &Attempt) -> bool) {
+        let ended = self.open.iter().filter(|(id, it)| has_ended(**id, it));
+        for ticket in Vec::from_iter(ended.map(|(ticket, _)| *ticket)) {
+            let attempt = self.remove(ticket);
+            if attempt.state != State::Doubtful {
+                self.close(ticket, self.stopped(&attempt));
+            }
+        }
+    }
+
+    /// The entry of a worker whose reply has come.
+    fn replied(&self, ticket: Ticket, known: &AttemptEntry, report: &Report) -> AttemptEntry {
+        let mut entry = reported(known, report);
+        if self.has_timed(ticket, known) {
+            entry.end_s = self.seconds() as f32;
+            // A worker cannot count the time for which it is frozen after its last report.
+            let observed_s = entry.end_s - entry.start_s;
+            if observed_s > entry.billed_s + LONGEST_TRANSIT_S {
+                entry.billed_s = observed_s;
+            }
+        }
+        entry
+    }
+
+    /// The entry of a worker that has been seen to die of `error`.
+    fn died(&self, ticket: Ticket, attempt: &Attempt, error: &str) -> AttemptEntry {
+        if attempt.has_ended() {
+            return attempt.entry.clone();
+        }
+        let course = self.peers.course(&attempt.launch);
+        let mut entry = match self.has_timed(ticket, &attempt.entry) {
+            true => course.extend(&attempt.entry, self.age_s(attempt)),
+            false => self.vanished(attempt),
+        };
+        // A merger makes most of its reads before its first record, so one that has left none died
+        // among them.
+        if entry.kind == Kind::Merge && entry.opened_s == 0.0 {
+            entry.requests.get = entry.requests.get.max((course.gets / 2.0) as u64);
+        }
+        AttemptEntry {
+            fate: Fate::Lost,
+            error: Some(shorten(error)),
+            ..entry
+        }
+    }
+
+    /// Whether this driver started the attempt, and has been awake since.
+    fn has_timed(&self, ticket: Ticket, entry: &AttemptEntry) -> bool {
+        ticket.session == self.session && entry.start_s >= self.woke_s
+    }
+
+    /// What every event keeps true, and is too costly to check each time in a large job.
+    fn is_consistent(&self) -> bool {
+        let overdue = self.open.values().filter(|it| it.state == State::Overdue);
+        let is_sound = |(ticket, attempt): (&Ticket, &Attempt)| {
+            ticket.number < self.next_number
+                && !self.closed.contains_key(ticket)
+                && attempt.entry.estimated != attempt.has_ended()
+                && attempt.started <= self.now
+        };
+        overdue.count() == self.overdue && self.open.iter().all(is_sound)
+    }
+}

@@ -1,0 +1,333 @@
+//! The table, its bill and its replay, against scripted workers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::*;
+use crate::cost::{Architecture, Prices};
+use crate::formats::session::{AttemptEntry, Fate, Launch, Reason, Session};
+use crate::names::Series;
+use crate::report::{Phase, Report};
+use crate::scheduler::Reply;
+use crate::step::Kind;
+use crate::tuning::VANISHED;
+
+/// A link moves one cell in 2 s.
+pub const CELL_BYTES: u64 = 2_000_000;
+const START: Duration = Duration::from_secs(1_800_000_000);
+const TIMEOUT: Duration = Duration::from_secs(900);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A merger of 1 GiB that is expected to take 10 s, and writes a record every 2 s.
+pub fn launch(ticket: u64, cells: u32) -> Launch {
+    Launch {
+        ticket,
+        kind: Kind::Merge,
+        pass: 1,
+        step: 2,
+        first_cell: 0,
+        cells,
+        reason: Reason::First,
+        memory_bytes: 1 << 30,
+        start_s: 0.0,
+        lease_s: 2.0,
+        keeps_record: true,
+        series: Some(Series::Parts),
+        cell_bytes: CELL_BYTES,
+        opens: 24,
+        usual_s: 10.0,
+        dollars: None,
+    }
+}
+
+/// An invocation that stored its five cells, which takes 12 s if nothing is in its way.
+pub fn finished(start_s: f32, end_s: f32) -> AttemptEntry {
+    AttemptEntry {
+        start_s,
+        end_s,
+        billed_s: end_s - start_s,
+        done: 5,
+        fate: Fate::Finished,
+        estimated: false,
+        record_bytes: 5 * CELL_BYTES,
+        ..launch(0, 5).into()
+    }
+}
+
+fn report(phase: Phase, seconds: u64, cells: u32, gets: u64) -> Report {
+    let mut report = Report {
+        launch: Some(launch(0, 4)),
+        phase,
+        elapsed: Duration::from_secs(seconds),
+        opened_after: Some(SECOND),
+        done: (0..cells).collect(),
+        ..Report::default()
+    };
+    report.usage.requests.get = gets;
+    report.usage.requests.put = cells.into();
+    report
+}
+
+fn table(session: u32) -> Table {
+    Table::new(
+        session,
+        START,
+        Prices::lambda(Architecture::X86_64),
+        TIMEOUT,
+    )
+}
+
+fn start(table: &mut Table, launch: Launch) -> Ticket {
+    let ticket = table.new_ticket();
+    let launch = Launch {
+        ticket: ticket.number,
+        ..launch
+    };
+    table.launch(ticket, launch).role = Role::Owner { has_backup: false };
+    ticket
+}
+
+fn stay_awake_until(table: &mut Table, end_s: u32) {
+    (table.seconds() as u32..=end_s).for_each(|now_s| table.advance(START + now_s * SECOND));
+}
+
+/// `count` workers that have run for 4 s, and have just said so.
+fn at_work(count: u64) -> Table {
+    let mut table = table(0);
+    (0..count).for_each(|_| _ = start(&mut table, launch(0, 4)));
+    stay_awake_until(&mut table, 4);
+    let record = report(Phase::Working, 4, 1, 9);
+    (0..count).for_each(|number| table.apply(number.into(), Event::Heard(&record)));
+    table
+}
+
+fn die(table: &mut Table, number: u64) {
+    table.apply(
+        number.into(),
+        Event::Replied(&Reply::Died("killed".to_owned())),
+    );
+}
+
+fn gb_seconds(table: &Table) -> f64 {
+    table.bill().usage.gb_seconds
+}
+
+#[test]
+fn a_death_is_timed_by_the_driver_unless_it_slept() {
+    let mut awake = at_work(1);
+    stay_awake_until(&mut awake, 7);
+    die(&mut awake, 0);
+    assert_eq!(gb_seconds(&awake), 7.0);
+
+    let mut asleep = at_work(1);
+    asleep.advance(START + 3600 * SECOND);
+    die(&mut asleep, 0);
+    assert_eq!(gb_seconds(&asleep), 5.0);
+}
+
+#[test]
+fn a_killed_worker_is_billed_from_its_last_record_towards_its_peers() {
+    let killed_at = |seconds| {
+        let mut table = table(0);
+        let [peer, killed] = [0, 1].map(|_| start(&mut table, launch(0, 8)));
+        table.apply(killed, Event::Heard(&report(Phase::Working, 2, 0, 100)));
+        let reply = Reply::Reported(report(Phase::Ended, 10, 8, 120).into());
+        table.apply(peer, Event::Replied(&reply));
+        stay_awake_until(&mut table, seconds);
+        die(&mut table, 1);
+        let entry = &table.entries_of(0)[1];
+        (entry.requests.get, entry.requests.put, entry.billed_s)
+    };
+    assert_eq!(killed_at(6), (110, 4, 6.0));
+    assert_eq!(killed_at(50), (120, 8, 50.0));
+}
+
+#[test]
+fn estimates_are_not_made_from_estimates() {
+    let mut peers = super::peers::Peers::default();
+    peers.add(&AttemptEntry {
+        estimated: true,
+        ..finished(0.0, 12.0)
+    });
+    assert!(peers.norm(Kind::Merge, 1).is_none());
+}
+
+#[test]
+fn a_dead_worker_is_not_billed_for_cells_that_the_store_lacks() {
+    let mut table = table(0);
+    let ticket = start(&mut table, launch(0, 40));
+    stay_awake_until(&mut table, 15);
+    die(&mut table, 0);
+    table.correct_for_missing(ticket, &launch(0, 40), 0);
+    assert_eq!(table.bill().usage.requests.put, 42);
+    table.correct_for_missing(ticket, &launch(0, 40), 35);
+    assert_eq!(table.bill().usage.requests.put, 6);
+}
+
+#[test]
+fn a_lost_reply_costs_what_the_record_says_and_nothing_without_one() {
+    let mut table = at_work(1);
+    start(&mut table, launch(0, 4));
+    let cut = Reply::Lost("cut".to_owned());
+    (0..2).for_each(|number| table.apply(number.into(), Event::Replied(&cut)));
+    stay_awake_until(&mut table, 60);
+    table.apply(0.into(), Event::Heard(&report(Phase::Ended, 9, 4, 12)));
+    table.apply(1.into(), Event::Gone);
+    assert_eq!(gb_seconds(&table), 9.0);
+    assert_eq!(table.bill().usage.invocations, 1);
+}
+
+#[test]
+fn a_copy_that_has_just_begun_when_the_job_ends_is_billed_for_its_openings() {
+    let mut table = table(0);
+    start(&mut table, launch(0, 4));
+    table.end_job();
+    assert_eq!(
+        (table.bill().usage.requests.get, gb_seconds(&table)),
+        (24, 2.0)
+    );
+}
+
+#[test]
+fn a_merger_that_dies_before_its_first_record_is_billed_for_half_of_its_openings() {
+    let mut table = table(0);
+    start(&mut table, launch(0, 4));
+    stay_awake_until(&mut table, 1);
+    die(&mut table, 0);
+    assert_eq!(table.bill().usage.requests.get, 12);
+}
+
+#[test]
+fn silence_is_billed_as_earlier_silences_turned_out() {
+    let mut table = at_work(3);
+    stay_awake_until(&mut table, 34);
+    (0..3).for_each(|number| table.apply(number.into(), Event::Missed(table.now())));
+    assert_eq!(gb_seconds(&table), 3.0 * 5.0);
+    table.apply(0.into(), Event::Heard(&report(Phase::Ended, 34, 1, 9)));
+    assert_eq!(gb_seconds(&table), 34.0 + 2.0 * (5.0 + 30.0));
+    table.apply(1.into(), Event::Gone);
+    assert_eq!(gb_seconds(&table), 34.0 + 5.0 + (5.0 + 15.0));
+}
+
+/// A new driver's table, once it has read what `old` saved `age` ago, and these `records`.
+fn replayed(old: &mut Table, age: Duration, records: &[(u64, Phase, u64, Duration)]) -> Table {
+    let mut session = Session::default();
+    old.save(&mut session, usize::MAX);
+    let entries = old.take_unsaved();
+    let mut table = table(7);
+    // The second time changes nothing.
+    for _ in 0..2 {
+        table.replay_session(0, &session, age, false);
+        entries.iter().for_each(|it| table.replay_entry(0, it));
+        for &(number, phase, seconds, age) in records {
+            table.replay_record(number.into(), &report(phase, seconds, 4, 100), age);
+        }
+        table.end_replay(&BTreeSet::new());
+    }
+    table
+}
+
+#[test]
+fn workers_that_a_dead_driver_never_saved_are_billed_from_their_records() {
+    let long_ago = 2 * VANISHED;
+    let records = [
+        (0, Phase::Ended, 10, long_ago),
+        (1, Phase::Ended, 10, long_ago),
+        (2, Phase::Working, 4, long_ago),
+        (3, Phase::Working, 6, SECOND),
+    ];
+    let table = replayed(&mut at_work(1), long_ago, &records);
+    assert_eq!(table.running(), 1);
+    assert_eq!(gb_seconds(&table), 10.0 + 10.0 + 5.0 + 7.0);
+    assert_eq!(table.bill().usage.requests.get, 400);
+    let fates = table.entries_of(0).into_iter().map(|it| it.fate);
+    assert!(fates.eq([
+        Fate::Finished,
+        Fate::Finished,
+        Fate::Vanished,
+        Fate::Outlived
+    ]));
+}
+
+#[test]
+fn a_silent_worker_keeps_its_slot_until_it_must_have_vanished() {
+    let running = |age| replayed(&mut at_work(1), age, &[(1, Phase::Working, 4, age)]).running();
+    assert_eq!(running(VANISHED / 2), 2);
+    assert_eq!(running(VANISHED + 5 * SECOND), 0);
+}
+
+#[test]
+fn what_a_driver_learns_of_anothers_workers_is_stored_as_theirs() {
+    let mut second = replayed(&mut at_work(1), SECOND, &[(0, Phase::Ended, 10, SECOND)]);
+    let mut third = table(8);
+    let entries = second.take_unsaved();
+    entries.iter().for_each(|it| third.replay_entry(7, it));
+    assert_eq!((third.entries_of(0).len(), gb_seconds(&third)), (1, 10.0));
+    assert_eq!(third.take_unsaved(), []);
+}
+
+#[test]
+fn a_dead_worker_whose_record_was_deleted_is_billed_by_the_driver_after_next() {
+    let mut first = at_work(1);
+    let mut second = replayed(&mut first, SECOND, &[(0, Phase::Working, 30, SECOND)]);
+    second
+        .open
+        .values_mut()
+        .for_each(|it| it.role = Role::Dismissed);
+    let mut session = Session::default();
+    second.save(&mut session, usize::MAX);
+    let mut third = table(8);
+    third.replay_session(7, &session, 2 * VANISHED, false);
+    third.end_replay(&BTreeSet::new());
+    assert_eq!((third.entries_of(0).len(), gb_seconds(&third)), (1, 30.0));
+}
+
+#[test]
+fn a_worker_that_was_given_up_and_speaks_again_holds_a_slot_again() {
+    let mut old = at_work(1);
+    old.apply(0.into(), Event::Gone);
+    let running = |seconds| {
+        let record = [(0, Phase::Working, seconds, SECOND)];
+        replayed(&mut old.clone(), SECOND, &record).running()
+    };
+    assert_eq!((running(4), running(70)), (0, 1));
+}
+
+#[test]
+fn allowances_never_add_up_to_more_than_the_limit() {
+    let mut table = table(0);
+    let least = table.least_dollars(&launch(0, 4));
+    table.set_limit(Some(10.5 * least));
+    let mut allotted = 0.0;
+    for slots in (1..=20).rev() {
+        let dollars = table.allot(&launch(0, 4), slots);
+        start(
+            &mut table,
+            Launch {
+                dollars,
+                ..launch(0, 4)
+            },
+        );
+        allotted += dollars.unwrap();
+    }
+    assert!((allotted / least - 10.5).abs() < 1e-9);
+    stay_awake_until(&mut table, 800);
+    table.set_limit(Some(10.6 * least));
+    assert!(!table.is_at_limit(), "they stop by themselves");
+}
+
+#[test]
+fn workers_without_allowances_are_stopped_before_they_pass_the_limit() {
+    let mut table = at_work(4);
+    let limit = 4.0 * table.bill().dollars();
+    table.set_limit(Some(limit));
+    let stopped_s = (4..100).find(|&second| {
+        stay_awake_until(&mut table, second);
+        let record = report(Phase::Working, second.into(), 1, 9);
+        (0..4).for_each(|number| table.apply(number.into(), Event::Heard(&record)));
+        table.is_at_limit()
+    });
+    assert!(stopped_s > Some(8), "{stopped_s:?}");
+    table.end_job();
+    assert!(table.bill().dollars() <= limit);
+}

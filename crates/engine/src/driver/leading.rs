@@ -1,0 +1,169 @@
+//! Taking part in a job: as its leader, or by following the driver that leads.
+//!
+//! ```text
+//! look ─▶ follow, until the lease is free ─▶ take it ─▶ lead ─▶ the job's end
+//!  ▲                                            │         │
+//!  └────────────────────────────────────────────┴─────────┘  another driver has the lease
+//! ```
+
+use std::time::Duration;
+
+use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::input::Waivers;
+use skysort_core::scheduler::PassProgress;
+use tokio::time::sleep;
+
+use super::committing::{Committer, Ending};
+use super::lease::{LAPSE, Lease, PERIOD};
+use super::ledger::Ledger;
+use super::opening::OpenJob;
+use super::sessions::{Purpose, Sessions};
+use super::{Client, Event};
+use crate::error::Result;
+
+/// The least time between two looks at the lease.
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Sees the job that `ledger` has joined to its end.
+    pub(super) async fn take_part(
+        &self,
+        open: &mut OpenJob,
+        waivers: Waivers,
+        ledger: &mut Ledger,
+    ) -> Result<Ending> {
+        let mut is_following = false;
+        let mut watch = Watch::new(open.stored.job()?, ledger.recorder.clock.now());
+        loop {
+            let now = ledger.recorder.clock.now();
+            let left = watch.time_left(ledger.recorder.sessions(), now);
+            if let Some(left) = left.filter(|_| !open.is_new) {
+                if !std::mem::replace(&mut is_following, true) {
+                    (self.observer)(Event::OtherDriver);
+                }
+                self.show_leaders_progress(ledger);
+                sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
+            } else if let Some(ending) = self.lead(open, waivers, ledger).await? {
+                return Ok(ending);
+            } else {
+                is_following = false;
+                open.is_new = false;
+            }
+            let (output, stored) = (&open.output, &open.stored);
+            let look = async { ledger.look(Purpose::Look).await.map(drop) };
+            ((), (), open.stored.outcome) =
+                tokio::try_join!(look, output.confirm(stored), output.outcome(stored))?;
+            let may_work = !ledger.recorder.sessions().have_committed();
+            if let Some(ending) = open.ending(may_work).await? {
+                return Ok(ending);
+            }
+        }
+    }
+
+    /// Takes the lease and does the job, unless another driver has the lease or takes it.
+    async fn lead(
+        &self,
+        open: &OpenJob,
+        waivers: Waivers,
+        ledger: &mut Ledger,
+    ) -> Result<Option<Ending>> {
+        let etag = (ledger.recorder.sessions().lease.as_ref()).map(|it| it.etag.clone());
+        let (store, generation) = (&open.output.store, open.stored.generation);
+        let session = ledger.table.session();
+        let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
+        if !open.is_new {
+            if !lease.renew().await? {
+                return Ok(None);
+            }
+            if open.stored.outcome.is_none() {
+                let url = open.output.url();
+                self.notice(format!(
+                    "resuming the job at {url}, by the plan that it began with"
+                ));
+            }
+        }
+        ledger.recorder.term = Some(lease.term());
+        let committer = Committer::new(self, open, waivers, ledger)?;
+        let ending = tokio::select! {
+            biased;
+            ending = Box::pin(committer.run()) => Some(ending?),
+            kept = lease.keep() => kept.map(|()| None)?,
+        };
+        if ending.is_none() {
+            tracing::info!("another driver has taken the lease");
+            open.fleet.invoker.stop().await;
+            ledger.end_run();
+            ledger.recorder.term = None;
+        }
+        Ok(ending)
+    }
+
+    fn show_leaders_progress(&self, ledger: &mut Ledger) {
+        let Ledger {
+            table, recorder, ..
+        } = ledger;
+        let leader = recorder.sessions().leader();
+        let unlisted = leader.map_or(0, |it| it.unlisted.usage.invocations as u32);
+        let saved = leader.into_iter().flat_map(|it| &it.progress);
+        let pass = |(pass, &(done_bytes, total_bytes))| PassProgress {
+            done_bytes,
+            total_bytes,
+            running: table.running_in(pass),
+        };
+        let passes: Vec<_> = saved.enumerate().map(pass).collect();
+        if !passes.is_empty() {
+            let mut progress = recorder.progress(table, passes, None);
+            progress.running = progress.running.max(unlisted);
+            (self.observer)(Event::Progress(progress));
+        }
+        recorder.save(table);
+    }
+}
+
+impl OpenJob {
+    /// How the job has ended, if nothing is left to do for it. Only a commit that has not been seen
+    /// through can call for workers, and only if this driver `may_work`.
+    pub(super) async fn ending(&self, may_work: bool) -> Result<Option<Ending>> {
+        let Some(outcome) = self.stored.outcome.clone() else {
+            return Ok(None);
+        };
+        let Outcome::Committed { manifest_crc32 } = outcome else {
+            return Ok(Some(Ending::now(outcome, None)));
+        };
+        if may_work && !self.output.is_clean(self.stored.job()?.id).await? {
+            return Ok(None);
+        }
+        let manifest = self.output.result(&self.stored, manifest_crc32).await?;
+        Ok(Some(Ending::now(outcome, Some(manifest))))
+    }
+}
+
+/// Since when a lease has been seen not to change.
+struct Watch {
+    etag: Option<String>,
+    since: Duration,
+}
+
+impl Watch {
+    /// The driver that creates a `job` leads it from then on, and stores its lease a moment later.
+    fn new(job: &Job, now: Duration) -> Self {
+        let started_at = Duration::try_from_secs_f64(job.started_at).unwrap_or(now);
+        Self {
+            etag: None,
+            since: started_at.min(now),
+        }
+    }
+
+    /// For how long the lease that `sessions` have just seen keeps this driver from leading.
+    fn time_left(&mut self, sessions: &Sessions, now: Duration) -> Option<Duration> {
+        let lease = sessions.lease.as_ref();
+        let etag = lease.map(|lease| lease.etag.clone());
+        if etag != self.etag {
+            *self = Self { etag, since: now };
+        }
+        let age = lease.and_then(|lease| lease.age).unwrap_or_default();
+        let left = LAPSE.saturating_sub(age.max(now - self.since));
+        let is_handed_back = sessions.leader().is_some_and(|leader| leader.ended);
+        (!is_handed_back && !left.is_zero()).then_some(left)
+    }
+}

@@ -1,0 +1,128 @@
+//! One driver leads a job: the one that holds its lease.
+//!
+//! Each write of the lease reserves all the job's slots for one term, and a driver invokes workers
+//! only within its term. Another takes over by a conditional write, once the lease has lapsed or
+//! its holder's session has ended. By then each worker that the holder started has a record.
+//!
+//! The lease only saves work. The result is right however many drivers think that they lead.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use skysort_core::formats::sealed::seal;
+use skysort_core::formats::session::Leader;
+use skysort_core::names::Generation;
+use tokio::time::sleep;
+
+use super::clock::Clock;
+use crate::commit::read_if_sound;
+use crate::store::{Condition, Payload, Store, StoreError, Written};
+
+/// How often the lease is renewed, and the session saved.
+pub(super) const PERIOD: Duration = Duration::from_secs(2);
+/// For how long after it sent a renewal the leader may invoke workers.
+const TERM: Duration = Duration::from_secs(5);
+/// The age at which a lease may be taken. Beyond the term, that allows for a worker's first record,
+/// and for the store's clock, which tells only whole seconds.
+pub(super) const LAPSE: Duration = Duration::from_secs(7);
+
+/// A driver's hold on the lease of its job.
+pub(super) struct Lease {
+    store: Store,
+    name: String,
+    leader: Leader,
+    /// Of the lease as it was last seen, if there was one.
+    etag: Option<String>,
+    term: Term,
+}
+
+/// The time in which a driver may invoke workers. Clones share it.
+#[derive(Clone)]
+pub(super) struct Term {
+    clock: Clock,
+    start_ms: Arc<AtomicU64>,
+}
+
+impl Term {
+    pub fn is_running(&self) -> bool {
+        self.age() < TERM
+    }
+
+    fn age(&self) -> Duration {
+        let start = Duration::from_millis(self.start_ms.load(Relaxed));
+        self.clock.now().saturating_sub(start)
+    }
+}
+
+impl Lease {
+    /// The claim of `session` to a lease that now has `etag`. The driver that has just created a
+    /// job leads it without more ado, which saves a round trip. Any other must [`renew`](Self::renew)
+    /// it first.
+    pub fn new(
+        store: &Store,
+        generation: Generation,
+        session: u32,
+        etag: Option<String>,
+        clock: &Clock,
+    ) -> Self {
+        Self {
+            store: store.clone(),
+            name: generation.lease(),
+            leader: Leader {
+                session,
+                since: clock.now().as_secs_f64(),
+            },
+            etag,
+            term: Term {
+                clock: clock.clone(),
+                start_ms: Arc::new((clock.now().as_millis() as u64).into()),
+            },
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term.clone()
+    }
+
+    /// Renews the lease until another driver has taken it.
+    pub async fn keep(&mut self) -> Result<(), StoreError> {
+        loop {
+            if self.etag.is_some() {
+                sleep(PERIOD.saturating_sub(self.term.age())).await;
+            }
+            if !self.renew().await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Begins a new term, unless another driver has written the lease since this one saw it.
+    pub async fn renew(&mut self) -> Result<bool, StoreError> {
+        let sent = self.term.clock.now();
+        self.leader.since = sent.as_secs_f64();
+        let payload = Payload {
+            durable: false,
+            ..seal(&self.leader).into()
+        };
+        let condition = (self.etag.clone()).map_or(Condition::Absent, Condition::Matches);
+        self.etag = match self.store.write(&self.name, &payload, &condition).await? {
+            Written::Stored { etag } => Some(etag),
+            Written::Missing => None,
+            Written::Conflict => self.own_etag().await?,
+        };
+        if self.etag.is_some() {
+            self.term.start_ms.store(sent.as_millis() as u64, Relaxed);
+        }
+        Ok(self.etag.is_some())
+    }
+
+    /// The ETag of the lease if it is this driver's after all, because a try whose reply was lost
+    /// took effect.
+    async fn own_etag(&self) -> Result<Option<String>, StoreError> {
+        let head = self.store.head(&self.name).await?;
+        let leader = read_if_sound::<Leader>(&self.store, &self.name).await?;
+        let is_own = leader.is_some_and(|leader| leader.session == self.leader.session);
+        Ok(head.filter(|_| is_own).map(|head| head.etag))
+    }
+}

@@ -1,0 +1,376 @@
+//! One command's [`Table`] of attempts, and the session in which it stores that.
+//!
+//! A run lends the table to its scheduler. So the two are separate fields, and what a
+//! [`Recorder`] does meanwhile takes the table as an argument.
+
+use std::time::Duration;
+
+use skysort_core::attempts::Table;
+use skysort_core::cost::{Bill, Prices, Requests, Usage};
+use skysort_core::formats::job::Job;
+use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
+use skysort_core::names::Generation;
+use skysort_core::platform::Platform;
+use skysort_core::scheduler::PassProgress;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::clock::Clock;
+use super::lease::{PERIOD, Term};
+use super::output::files_of;
+use super::sessions::{
+    ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Known, News, Purpose, Sessions, Writer,
+};
+use super::{Access, Check, Client, Progress, take_finished};
+use crate::error::{Error, ErrorKind, Remedy, Result};
+use crate::store::{Store, Stores};
+
+/// How far a forecast may be under the true cost, with some to spare.
+pub(super) const FORECAST_MARGIN: f64 = 1.5;
+/// The writes and listings that a driver makes to end a job, and for each scratch bucket.
+const CLOSING_WRITES: (u64, u64) = (16, 3);
+/// A look at the store waits this many times as long as the last one took, so that it takes a
+/// twentieth of the driver's link at most.
+const LOOK_PAUSE_FACTOR: u32 = 20;
+/// A killed driver's own requests since its last save are in no record. It saves early once they
+/// are this share of the job's, which leaves room for the other estimates within 5%.
+const UNSAVED_SHARE: f64 = 0.02;
+/// Fewer requests than this are not worth the one that saves them.
+const FEWEST_UNSAVED: u32 = 4;
+
+pub(super) struct Ledger {
+    pub table: Table,
+    pub recorder: Recorder,
+    /// What `verify` is reading.
+    pub check: Option<Check>,
+}
+
+/// Keeps a table in step with the clock and the store.
+pub(super) struct Recorder {
+    pub clock: Clock,
+    /// When this driver may invoke workers, if that takes a lease.
+    pub term: Option<Term>,
+    stores: Stores,
+    /// The parts of the session's record that do not follow from the table.
+    session: Session,
+    /// What all of the job is expected to cost, if it is done once.
+    forecast_dollars: f64,
+    /// Only a sort keeps records.
+    job: Option<Joined>,
+}
+
+/// The saves and the looks at the store that are under way, and when the next are due.
+struct Joined {
+    writer: Writer,
+    /// How many requests the driver itself may have made before it saves again.
+    next_save_requests: u64,
+    sessions: Sessions,
+    looking: Option<AbortOnDropHandle<Option<(Sessions, News, Duration)>>>,
+    next_look: Instant,
+}
+
+impl Ledger {
+    /// The ledger of a command that began at `started`.
+    pub fn new(client: &Client, started: Instant, access: &Access, platform: &Platform) -> Self {
+        let on_lambda = platform.billed_memory_bytes > 0;
+        let prices = match access.location.is_s3() {
+            true if on_lambda => Prices::lambda(platform.architecture),
+            true => Prices::s3(),
+            false => Prices::default(),
+        };
+        let buckets = f64::from(platform.scratch_buckets.max(1));
+        let limits = Limits {
+            workers: client.most_workers(platform),
+            link_bytes_per_s: platform.link_bytes_per_s,
+            reads_per_s: platform.reads_per_s * buckets,
+            writes_per_s: platform.writes_per_s * buckets,
+            on_lambda,
+        };
+        let clock = Clock::new(client);
+        let origin = clock.now().saturating_sub(started.elapsed());
+        let timeout = Duration::try_from_secs_f64(platform.timeout_s).unwrap_or(Duration::MAX);
+        Self {
+            table: Table::new(client.new_session_id(), origin, prices, timeout),
+            recorder: Recorder {
+                clock,
+                term: None,
+                stores: access.stores.clone(),
+                session: Session {
+                    started_at: origin.as_secs_f64(),
+                    limits: Some(limits),
+                    ..Session::default()
+                },
+                forecast_dollars: 0.0,
+                job: None,
+            },
+            check: None,
+        }
+    }
+
+    pub fn prices(&self) -> Prices {
+        self.table.prices()
+    }
+
+    /// For all that follows. Nothing may have read the input yet.
+    pub fn set_prices(&mut self, prices: Prices) {
+        self.table.set_prices(prices);
+    }
+
+    /// The time since the command began.
+    pub fn seconds(&mut self) -> f64 {
+        self.recorder.advance(&mut self.table).seconds()
+    }
+
+    /// What the whole job has cost so far.
+    pub fn bill(&mut self) -> Bill {
+        self.recorder.advance(&mut self.table).bill()
+    }
+
+    /// Whether another worker can be started without waiting for one that is running.
+    pub fn has_free_slot(&self) -> bool {
+        let limits = self.recorder.session.limits;
+        self.table.running() < limits.map_or(1, |limits| limits.workers.max(1))
+    }
+
+    /// Notes that a run is over. Functions run on, but local workers end with it.
+    pub fn end_run(&mut self) {
+        let limits = self.recorder.session.limits;
+        if limits.is_some_and(|limits| !limits.on_lambda) {
+            let table = self.recorder.advance(&mut self.table);
+            table.end_workers_of(table.session());
+        }
+    }
+
+    /// Forgets the progress of one run, before another with other passes.
+    pub fn reset_progress(&mut self) {
+        self.recorder.session.progress.clear();
+    }
+
+    /// Notes that the manifest was stored after so many `seconds`. What follows is clean-up.
+    pub fn note_commit(&mut self, seconds: f64) {
+        self.recorder.session.committed_s = Some(seconds as f32);
+    }
+
+    /// The names of the records of the job's attempts that are `wanted`, within their folder.
+    pub fn record_names(&self, wanted: impl Fn(&AttemptEntry) -> bool) -> Vec<String> {
+        let tickets = self.table.tickets(wanted);
+        tickets.iter().map(ToString::to_string).collect()
+    }
+
+    /// Makes this a session of `job`, which is expected to cost `forecast_dollars`.
+    pub fn join(
+        &mut self,
+        (output, generation): (&Store, Generation),
+        job: &Job,
+        request: Request,
+        sessions: Sessions,
+        forecast_dollars: f64,
+    ) {
+        let put = CLOSING_WRITES.0 + CLOSING_WRITES.1 * u64::from(job.scratch.count);
+        let closing_dollars = self.prices().dollars(&Usage {
+            requests: Requests {
+                put,
+                ..Requests::default()
+            },
+            ..Usage::default()
+        });
+        let limit = request.max_dollars.map(|limit| limit - closing_dollars);
+        self.table.set_limit(limit);
+        let recorder = &mut self.recorder;
+        recorder.forecast_dollars = forecast_dollars;
+        recorder.session.files = Some(files_of(job));
+        recorder.session.request = Some(request);
+        recorder.job = Some(Joined {
+            writer: Writer::new(output, generation, self.table.session()),
+            next_save_requests: u64::MAX,
+            sessions,
+            looking: None,
+            next_look: Instant::now() + PERIOD,
+        });
+    }
+
+    /// Takes in what `sessions` have stored since they were last read.
+    pub async fn replay(&mut self, sessions: &mut Sessions, purpose: Purpose) -> Result<()> {
+        let news = sessions.read(Known::new(&self.table, purpose)).await?;
+        sessions.replay(news, self.recorder.advance(&mut self.table));
+        Ok(())
+    }
+
+    /// Looks at the job that this session has joined, and gives its other sessions.
+    pub async fn look(&mut self, purpose: Purpose) -> Result<&Sessions> {
+        let mut sessions = self.recorder.joined().sessions.clone();
+        self.replay(&mut sessions, purpose).await?;
+        let job = self.recorder.joined();
+        job.looking = None;
+        job.sessions = sessions;
+        Ok(&job.sessions)
+    }
+
+    /// Closes every row by its worker's record, and saves them, so that the records can be deleted.
+    pub async fn archive(&mut self) -> Result<()> {
+        self.look(Purpose::Archive).await?;
+        self.table.end_job();
+        self.save_and_wait().await;
+        Ok(())
+    }
+
+    /// Saves the session for the last time, which hands back the lease.
+    pub async fn close(&mut self) {
+        if self.recorder.has_job() {
+            self.end_run();
+            self.recorder.session.ended = true;
+            // A store that has stopped renewing the lease has had the user's patience already.
+            let patience = match self.recorder.leads() {
+                true => 2 * CLOSING_PATIENCE,
+                false => PERIOD,
+            };
+            let close = async {
+                self.save_and_wait().await;
+                self.recorder.joined().sessions.prune().await;
+            };
+            let _ = timeout(patience, close).await;
+        }
+    }
+
+    async fn save_and_wait(&mut self) {
+        let session = self.recorder.snapshot(&mut self.table, usize::MAX);
+        let writer = &mut self.recorder.joined().writer;
+        writer.extend(self.table.take_unsaved());
+        writer.save(session).await;
+    }
+}
+
+impl Recorder {
+    /// Whether the command has joined a job, and so keeps records.
+    pub fn has_job(&self) -> bool {
+        self.job.is_some()
+    }
+
+    /// The job's other sessions, as they were last read.
+    pub fn sessions(&mut self) -> &Sessions {
+        &self.joined().sessions
+    }
+
+    /// Whether workers may be invoked now.
+    pub fn leads(&self) -> bool {
+        self.term.as_ref().is_none_or(Term::is_running)
+    }
+
+    /// Tells `table` the time, and what the driver itself has used.
+    pub fn advance<'t>(&self, table: &'t mut Table) -> &'t mut Table {
+        table.advance(self.clock.now());
+        table.set_driver_usage(self.stores.usage());
+        table
+    }
+
+    /// Notes how far the `passes` have come and what holds them back, and gives that with the bill.
+    pub fn progress(
+        &mut self,
+        table: &mut Table,
+        mut passes: Vec<PassProgress>,
+        limit: Option<Limit>,
+    ) -> Progress {
+        // Running workers' progress is an estimate, and a correction must not take back what was
+        // shown.
+        for (pass, (shown, _)) in passes.iter_mut().zip(&self.session.progress) {
+            pass.done_bytes = pass.done_bytes.max(*shown).min(pass.total_bytes);
+        }
+        let shown = passes.iter().map(|it| (it.done_bytes, it.total_bytes));
+        self.session.progress = shown.collect();
+        let start_s = self.session.seconds as f32;
+        self.session.seconds = self.advance(table).seconds();
+        let end_s = self.session.seconds as f32;
+        match (limit, self.session.held_back.last_mut()) {
+            (None, _) => {}
+            (Some(limit), Some(hold)) if hold.limit == limit && hold.end_s == start_s => {
+                hold.end_s = end_s;
+            }
+            (Some(limit), _) => self.session.held_back.push(Hold {
+                limit,
+                start_s,
+                end_s,
+            }),
+        }
+        self.save_if_behind(table);
+        Progress {
+            passes,
+            running: table.running(),
+            seconds: self.session.seconds,
+            bill: table.bill(),
+            limit,
+            phase: None,
+        }
+    }
+
+    /// Saves early if the driver has made many requests since it last did.
+    pub fn save_if_behind(&mut self, table: &mut Table) {
+        let requests = self.stores.usage().requests.total();
+        if (self.job.as_ref()).is_some_and(|job| requests >= job.next_save_requests) {
+            self.save(table);
+        }
+    }
+
+    /// Starts to save the session, unless that is under way.
+    pub fn save(&mut self, table: &mut Table) {
+        if !self.job.as_mut().is_some_and(|job| job.writer.is_idle()) {
+            return;
+        }
+        let session = self.snapshot(table, ATTEMPTS_PER_PAGE);
+        // A save grows with the running workers, so many of them make early ones rarer.
+        let fewest = FEWEST_UNSAVED.max(table.running() / 2);
+        let share = table.bill().usage.requests.total() as f64 * UNSAVED_SHARE;
+        let requests = self.stores.usage().requests.total();
+        let job = self.joined();
+        job.next_save_requests = requests + (share as u64).max(fewest.into());
+        job.writer.extend(table.take_unsaved());
+        job.writer.start(session);
+    }
+
+    /// Looks in the background for workers that `table` lacks: those that another driver never
+    /// saved, and those that were run twice, which matter sooner under a cost limit.
+    pub fn look_around(&mut self, table: &mut Table) {
+        let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
+        let Some(job) = &mut self.job else {
+            return;
+        };
+        if let Some((sessions, news, took)) = take_finished(&mut job.looking).flatten() {
+            sessions.replay(news, table);
+            job.sessions = sessions;
+            job.next_look = Instant::now() + took * LOOK_PAUSE_FACTOR;
+        }
+        let is_due = job.looking.is_none() && Instant::now() >= job.next_look;
+        if is_due && (is_limited || job.sessions.is_shared()) {
+            let (mut sessions, known) = (job.sessions.clone(), Known::new(table, Purpose::Run));
+            job.looking = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                let started = Instant::now();
+                let news = sessions.read(known).await.ok()?;
+                Some((sessions, news, started.elapsed()))
+            })));
+        }
+    }
+
+    /// The error of a job that cannot go on within its cost limit.
+    pub fn cost_limit(&self, table: &Table) -> Error {
+        let request = self.session.request.as_ref();
+        let limit = request.and_then(|it| it.max_dollars).unwrap_or_default();
+        let spent = table.bill().dollars();
+        tracing::warn!(spent, limit, "stopping at the cost limit");
+        let enough = spent.max(limit) + self.forecast_dollars * FORECAST_MARGIN;
+        ErrorKind::CostLimit
+            .error(format!(
+                "the job was stopped at a cost of ${spent:.4}, because more work could pass its limit of ${limit}"
+            ))
+            .with_remedy(Remedy::CostLimit(enough))
+    }
+
+    /// The session without its closed rows. It lists the open ones if they are `most` or fewer.
+    fn snapshot(&self, table: &mut Table, most: usize) -> Session {
+        let mut session = self.session.clone();
+        self.advance(table).save(&mut session, most);
+        session
+    }
+
+    fn joined(&mut self) -> &mut Joined {
+        self.job.as_mut().expect("the command has joined a job")
+    }
+}

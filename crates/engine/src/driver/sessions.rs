@@ -1,0 +1,354 @@
+//! What a job's drivers have stored of its attempts, and replaying that into a [`Table`].
+//!
+//! A *session* is one run of a driver. It rewrites its own record every few seconds, through a
+//! [`writer`]. What its workers have done since is in their records, and nowhere else.
+
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use serde::de::DeserializeOwned;
+use skysort_core::attempts::{Table, Ticket};
+use skysort_core::cost::{Architecture, Prices};
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, Session};
+use skysort_core::names::{Generation, JobId};
+use skysort_core::report::Report;
+use tokio::time::timeout;
+pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Writer};
+
+use super::lease::LAPSE;
+use crate::commit::read_if_sound;
+use crate::store::{Condition, END, Object, Store, StoreError};
+
+type Result<T> = std::result::Result<T, StoreError>;
+
+/// A worker's record that takes longer to read, from a store that answers otherwise, counts as
+/// missing. Its worker is then a silent one.
+pub(super) const RECORD_PATIENCE: Duration = Duration::from_secs(5);
+/// Few enough that none of the reads waits its turn within the store's client.
+const RECORDS_AT_ONCE: usize = 32;
+
+/// Reads the sessions of one job. Each object is fetched again only when it has changed.
+#[derive(Clone)]
+pub(super) struct Sessions {
+    store: Store,
+    generation: Generation,
+    job: JobId,
+    /// By name, of all that has been read.
+    etags: BTreeMap<String, String>,
+    /// The other drivers' sessions, each with the time since it was saved.
+    stored: BTreeMap<u32, (Session, Duration)>,
+    /// The lease as it was listed.
+    pub lease: Option<Object>,
+    /// The session that holds it, unless it is damaged.
+    leader: Option<u32>,
+}
+
+/// What the workers' records are read for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// To find the workers that the scheduler is not following.
+    Run,
+    /// To know the job as it stands. The leader's word is taken for workers that are many.
+    Look,
+    /// To keep what they say, since they are about to be deleted.
+    Archive,
+}
+
+/// The records that a reading of the store can do without.
+pub(super) struct Known {
+    purpose: Purpose,
+    session: u32,
+    /// The attempts whose figures are final.
+    settled: BTreeSet<Ticket>,
+    /// This session's rows that are closed with an estimate.
+    estimated: BTreeSet<Ticket>,
+}
+
+/// What has changed in the store since it was last read.
+pub(super) struct News {
+    purpose: Purpose,
+    /// Each with the session that stored it.
+    entries: Vec<(u32, AttemptEntry)>,
+    /// Each with its age.
+    records: Vec<(Ticket, Report, Duration)>,
+}
+
+impl Known {
+    pub fn new(table: &Table, purpose: Purpose) -> Self {
+        let is_followed = |ticket: &Ticket| table.is_open(*ticket);
+        let estimated = table.tickets(|it| it.estimated).into_iter();
+        Self {
+            purpose,
+            session: table.session(),
+            settled: table.tickets(|it| !it.estimated).into_iter().collect(),
+            estimated: estimated.filter(|it| !is_followed(it)).collect(),
+        }
+    }
+
+    fn wants(&self, ticket: Ticket, trusted: Option<u32>) -> bool {
+        let is_followed = self.purpose == Purpose::Run
+            && ticket.session == self.session
+            && !self.estimated.contains(&ticket);
+        // Nobody knows of a worker that was run twice, but by its record.
+        let is_told = ticket.copy == 0 && (is_followed || trusted == Some(ticket.session));
+        !is_told && !self.settled.contains(&ticket)
+    }
+}
+
+impl Sessions {
+    pub fn new(store: &Store, generation: Generation, job: JobId) -> Self {
+        Self {
+            store: store.clone(),
+            generation,
+            job,
+            etags: BTreeMap::new(),
+            stored: BTreeMap::new(),
+            lease: None,
+            leader: None,
+        }
+    }
+
+    /// The table of a command that starts no workers, and has the name `session`.
+    pub async fn table(&mut self, session: u32, purpose: Purpose) -> Result<Table> {
+        // These are the prices of sessions that do not say what they paid.
+        let prices = match self.store.is_local() {
+            true => Prices::default(),
+            false => Prices::lambda(Architecture::X86_64),
+        };
+        // The store tells only ages, so any time will do that is later than they reach back.
+        let now = Duration::from_secs(u32::MAX.into());
+        let mut table = Table::new(session, now, prices, Duration::MAX);
+        let news = self.read(Known::new(&table, purpose)).await?;
+        let mut sessions = self.stored.values();
+        table.set_prices(sessions.find_map(|(it, _)| it.prices).unwrap_or(prices));
+        self.replay(news, &mut table);
+        Ok(table)
+    }
+
+    /// Keeps what the workers' records say, in a page of `session`, so that they can be deleted.
+    pub async fn archive(&mut self, session: u32) -> Result<()> {
+        let mut table = self.table(session, Purpose::Archive).await?;
+        table.end_job();
+        let page = table.take_unsaved();
+        if !page.is_empty() {
+            let name = self.generation.page(session, 1);
+            let payload = seal(&AttemptPage { page }).into();
+            self.store.put(&name, &payload, &Condition::Any).await?;
+        }
+        self.prune().await;
+        Ok(())
+    }
+
+    /// A versioned bucket keeps every save of a session. This deletes all but the last, if the
+    /// caller has the right to. They are small, so it is no failure if they stay.
+    pub async fn prune(&self) {
+        let sessions = self.generation.sessions();
+        if let Err(error) = self.store.delete_old_versions(&sessions).await {
+            tracing::info!(%error, "old versions of the sessions stay");
+        }
+    }
+
+    /// Whether another driver has ever been at work on the job.
+    pub fn is_shared(&self) -> bool {
+        !self.stored.is_empty() || self.leader.is_some()
+    }
+
+    /// Whether another driver has seen the job's commit through to its last check.
+    pub fn have_committed(&self) -> bool {
+        (self.stored.values()).any(|(session, _)| session.committed_s.is_some())
+    }
+
+    /// How long ago a driver that has not stopped was last heard from.
+    pub fn silence(&self) -> Option<Duration> {
+        let going = self.stored.values().filter(|(session, _)| !session.ended);
+        going.map(|(_, age)| *age).min()
+    }
+
+    /// The session of the lease's holder, if that is another driver.
+    pub fn leader(&self) -> Option<&Session> {
+        self.stored.get(&self.leader?).map(|(session, _)| session)
+    }
+
+    /// Every session, oldest first, with its rows of `table`.
+    pub fn with_rows(&self, table: &Table) -> Vec<Session> {
+        let starts = self.stored.values().map(|(it, _)| it.started_at);
+        // This stands in for a session that is damaged, or whose driver died before it saved it.
+        let unsaved = Session {
+            started_at: starts.reduce(f64::min).unwrap_or_default(),
+            ended: true,
+            ..Session::default()
+        };
+        let mut ids = table.sessions();
+        ids.extend(self.stored.keys());
+        let whole = |id| Session {
+            attempts: table.entries_of(id),
+            running: Vec::new(),
+            ..self.stored.get(&id).map_or(&unsaved, |(it, _)| it).clone()
+        };
+        let mut sessions: Vec<_> = ids.into_iter().map(whole).collect();
+        sessions.sort_by(|a, b| a.started_at.total_cmp(&b.started_at));
+        sessions
+    }
+
+    /// Reads what is new, beyond what is `known`.
+    pub async fn read(&mut self, mut known: Known) -> Result<News> {
+        let folder = self.job.attempts_folder();
+        let prefix = self.generation.sessions();
+        let (listed, records) =
+            tokio::try_join!(self.store.objects(&prefix), self.store.objects(&folder))?;
+        let entries = self.read_sessions(&listed, known.session).await?;
+        let settled = entries.iter().filter(|(_, entry)| !entry.estimated);
+        known
+            .settled
+            .extend(settled.map(|(writer, entry)| Ticket::of(*writer, entry)));
+
+        let trusted = self.trusted(known.purpose);
+        let wanted = records.into_iter().filter_map(|object| {
+            let ticket = Ticket::parse(object.path.strip_prefix(&folder)?)?;
+            let is_new = known.purpose == Purpose::Archive || self.has_changed(&object);
+            (is_new && known.wants(ticket, trusted)).then_some((ticket, object))
+        });
+        let read = |(ticket, object): (Ticket, Object)| {
+            let store = self.store.clone();
+            async move {
+                let record = timeout(RECORD_PATIENCE, read_record(&store, &object.path)).await;
+                Some((ticket, record.ok()??, object))
+            }
+        };
+        let reads = stream::iter(Vec::from_iter(wanted.map(read)));
+        let found: Vec<_> = reads.buffer_unordered(RECORDS_AT_ONCE).collect().await;
+        let mut records = Vec::new();
+        for (ticket, report, object) in found.into_iter().flatten() {
+            records.push((ticket, report, object.age.unwrap_or_default()));
+            self.etags.insert(object.path, object.etag);
+        }
+        Ok(News {
+            purpose: known.purpose,
+            entries,
+            records,
+        })
+    }
+
+    /// Takes `news` into `table`.
+    pub fn replay(&self, news: News, table: &mut Table) {
+        let mut followed = BTreeSet::new();
+        if news.purpose == Purpose::Run {
+            followed.extend(table.open_tickets());
+        }
+        let trusted = self.trusted(news.purpose);
+        for (&id, (session, age)) in &self.stored {
+            table.replay_session(id, session, *age, trusted == Some(id));
+        }
+        for (writer, entry) in &news.entries {
+            if !followed.contains(&Ticket::of(*writer, entry)) {
+                table.replay_entry(*writer, entry);
+            }
+        }
+        for (ticket, report, age) in &news.records {
+            if !followed.contains(ticket) {
+                table.replay_record(*ticket, report, *age);
+            }
+        }
+        table.end_replay(&followed);
+        for (&id, (session, age)) in &self.stored {
+            let is_local = session.limits.is_some_and(|limits| !limits.on_lambda);
+            if is_local && (session.ended || *age >= LAPSE) && news.purpose != Purpose::Run {
+                table.end_workers_of(id);
+            }
+        }
+    }
+
+    /// Reads the lease, and the sessions and pages that are not of `own`. Gives their entries.
+    async fn read_sessions(
+        &mut self,
+        listed: &[Object],
+        own: u32,
+    ) -> Result<Vec<(u32, AttemptEntry)>> {
+        let prefix = self.generation.sessions();
+        let (mut sessions, mut pages) = (Vec::new(), Vec::new());
+        for object in listed {
+            match split_id(&object.path, &prefix).filter(|(id, _)| *id != own) {
+                Some((id, ".json")) => sessions.push((id, object)),
+                Some((id, _)) => pages.push((id, object)),
+                None => {}
+            }
+        }
+        let lease = self.generation.lease();
+        let lease = listed.iter().find(|object| object.path == lease);
+        let leases = Vec::from_iter(lease.map(|object| (0, object)));
+        let (leaders, read, pages) = tokio::try_join!(
+            self.read_changed::<Leader>(&leases),
+            self.read_changed::<Session>(&sessions),
+            self.read_changed::<AttemptPage>(&pages),
+        )?;
+        if lease.is_none_or(|lease| self.has_changed(lease)) {
+            self.leader = leaders
+                .first()
+                .map(|(_, it)| it.session)
+                .filter(|&it| it != own);
+        }
+        self.lease = lease.cloned();
+        let mut entries = Vec::new();
+        for (id, mut session) in read {
+            entries.extend(session.attempts.drain(..).map(|entry| (id, entry)));
+            self.stored.insert(id, (session, Duration::ZERO));
+        }
+        for (id, AttemptPage { page }) in pages {
+            entries.extend(page.into_iter().map(|entry| (id, entry)));
+        }
+        for (id, object) in sessions {
+            if let Some((_, age)) = self.stored.get_mut(&id) {
+                *age = object.age.unwrap_or_default();
+            }
+        }
+        let etags = listed.iter().map(|it| (it.path.clone(), it.etag.clone()));
+        self.etags.extend(etags);
+        Ok(entries)
+    }
+
+    /// No result depends on these `objects`, so one that is damaged or gone is left out.
+    async fn read_changed<T: DeserializeOwned>(
+        &self,
+        objects: &[(u32, &Object)],
+    ) -> Result<Vec<(u32, T)>> {
+        let mut changed = objects.to_vec();
+        changed.retain(|(_, object)| self.has_changed(object));
+        let reads = changed
+            .iter()
+            .map(|(_, it)| read_if_sound(&self.store, &it.path));
+        let values = try_join_all(Vec::from_iter(reads)).await?;
+        let with_ids = changed.iter().zip(values);
+        Ok(with_ids
+            .filter_map(|((id, _), value)| Some((*id, value?)))
+            .collect())
+    }
+
+    fn has_changed(&self, object: &Object) -> bool {
+        self.etags.get(&object.path) != Some(&object.etag)
+    }
+
+    /// The leader, if it has more workers than it lists. Reading all their records would take much
+    /// of a laptop's link.
+    fn trusted(&self, purpose: Purpose) -> Option<u32> {
+        let is_held = self.lease.as_ref()?.age.unwrap_or_default() < LAPSE;
+        let has_many = self.leader()?.unlisted.usage.invocations > 0;
+        self.leader
+            .filter(|_| purpose == Purpose::Look && is_held && has_many)
+    }
+}
+
+/// The record of a worker, if it is there and can be read.
+pub(super) async fn read_record(store: &Store, name: &str) -> Option<Report> {
+    store.fetch(name, 0..END, unseal).await.ok()
+}
+
+/// The session's id that follows `prefix` in `name`, and the rest.
+fn split_id<'a>(name: &'a str, prefix: &str) -> Option<(u32, &'a str)> {
+    let (id, rest) = name.strip_prefix(prefix)?.split_at_checked(8)?;
+    Some((u32::from_str_radix(id, 16).ok()?, rest))
+}

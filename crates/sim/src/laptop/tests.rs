@@ -1,0 +1,167 @@
+//! One job, with drivers that are killed, interrupted, put to sleep and run side by side.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+
+use futures::future::join;
+use skysort_core::cost::{Architecture, Prices};
+use skysort_engine::ErrorKind;
+use skysort_local_cloud::Conditions;
+
+use super::*;
+use crate::scenario::Scenario;
+use crate::time::run;
+use crate::world::World;
+
+const WORKERS: u32 = 8;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A job of two passes that take about 15 s each, if links are as fast as its driver assumes.
+fn job(link: f64) -> Arc<Tenant> {
+    let mut conditions = Conditions {
+        link,
+        client_round_trip: Duration::from_millis(80),
+        ..Conditions::default()
+    };
+    conditions.functions.memory_bytes = 128 << 20;
+    let scenario = Scenario {
+        workers: Some(WORKERS),
+        worker_link: Some(10e6),
+        passes: Some(2),
+        whole_cores: true,
+        ..Scenario::new(1_000_000_000, conditions)
+    };
+    Tenant::new(&World::new(scenario), 0, true)
+}
+
+/// What the job has truly cost, once its workers have ended.
+async fn dollars(job: &Tenant) -> f64 {
+    job.world.settle().await;
+    Prices::lambda(Architecture::X86_64).dollars(&job.bill.lock())
+}
+
+fn most_workers(job: &Tenant) -> u32 {
+    let (mut running, mut most) = (BTreeSet::new(), 0);
+    for event in job.log() {
+        match event {
+            Event::Started { worker, .. } => running.insert(worker.record),
+            Event::Stopped(worker) => running.remove(&worker.record),
+            _ => continue,
+        };
+        most = most.max(running.len() as u32);
+    }
+    most
+}
+
+/// Has `drivers` finish a job, which must take no more workers and little more of their time than
+/// it does with one driver, and no more than `delay` longer.
+fn assert_as_with_one_driver(delay: Duration, drivers: impl AsyncFnOnce(&Arc<Tenant>)) {
+    let measure = async |job: &Tenant| {
+        let time = job.world.elapsed();
+        job.world.settle().await;
+        (time, job.bill.lock().gb_seconds, most_workers(job))
+    };
+    let (calm_time, calm_gb_seconds, _) = run(async {
+        let job = job(10e6);
+        Command::new(&job).sort(false).await.unwrap();
+        measure(&job).await
+    });
+    let (time, gb_seconds, workers) = run(async {
+        let job = job(10e6);
+        drivers(&job).await;
+        measure(&job).await
+    });
+    assert!(workers <= WORKERS, "{workers} workers ran at once");
+    assert!(
+        gb_seconds < 1.05 * calm_gb_seconds,
+        "{gb_seconds} GB-seconds, not {calm_gb_seconds}"
+    );
+    assert!(time < calm_time + delay, "{time:?}, not {calm_time:?}");
+}
+
+#[test]
+fn a_prompt_resume_after_a_kill_redoes_nothing() {
+    for killed_s in [1, 4, 9, 20] {
+        assert_as_with_one_driver(8 * SECOND, async |job| {
+            assert!(
+                within(killed_s * SECOND, Command::new(job).sort(false))
+                    .await
+                    .is_none()
+            );
+            Command::new(job).sort(false).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_prompt_resume_after_an_interrupt_does_not_even_wait() {
+    for interrupted_s in [1, 4, 9, 20] {
+        assert_as_with_one_driver(4 * SECOND, async |job| {
+            let first = Command::new(job);
+            let press = async {
+                sleep(interrupted_s * SECOND).await;
+                first.interrupt();
+            };
+            join(first.sort(false), press).await.0.unwrap_err();
+            Command::new(job).sort(false).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_second_driver_follows_the_first() {
+    for later_ms in [0, 100, 300, 5000] {
+        assert_as_with_one_driver(4 * SECOND, async |job| {
+            let second = async {
+                sleep(Duration::from_millis(later_ms)).await;
+                Command::new(job).sort(false).await
+            };
+            let (first, second) = join(Command::new(job).sort(false), second).await;
+            assert_eq!(first.unwrap().manifest, second.unwrap().manifest);
+        });
+    }
+}
+
+#[test]
+fn a_driver_that_wakes_to_find_another_leading_starts_no_workers() {
+    for asleep_s in [10, 14, 20] {
+        assert_as_with_one_driver(8 * SECOND, async |job| {
+            let sleeper = Command::new(job);
+            let mut first = pin!(sleeper.sort(false));
+            assert!(within(3 * SECOND, &mut first).await.is_none());
+            let wake = async {
+                sleep(asleep_s * SECOND).await;
+                first.await
+            };
+            let (first, second) = join(wake, Command::new(job).sort(false)).await;
+            assert_eq!(first.unwrap().manifest, second.unwrap().manifest);
+        });
+    }
+}
+
+#[test]
+fn the_cost_limit_holds_when_links_are_far_slower_than_assumed() {
+    let calm = run(async {
+        let job = job(10e6);
+        Command::new(&job).sort(false).await.unwrap();
+        dollars(&job).await
+    });
+    let limited = |link, limit| {
+        run(async {
+            let job = job(link);
+            let mut command = Command::new(&job);
+            command.max_dollars = Some(limit);
+            let error = command.sort(false).await.err().map(|error| error.kind());
+            (error, dollars(&job).await / limit)
+        })
+    };
+    assert_eq!(limited(10e6, 1.3 * calm).0, None);
+    for link in [1e6, 3e6] {
+        let (error, share) = limited(link, 1.3 * calm);
+        assert_eq!(error, Some(ErrorKind::CostLimit));
+        assert!(
+            (0.7..=1.0).contains(&share),
+            "{share} of the limit was spent"
+        );
+    }
+}
