@@ -56,6 +56,8 @@ another version's, because that same command is the advice for a worker that is 
 
 - Names are a hash of account, region and function, since those do not fit in 63 characters. Anyone could make a bucket that
   matches the policy's wildcard, so the policy also demands that the bucket be in this account.
+- A first `deploy` makes 16, since one bucket's request rate is what holds a large job back. If it may not, it plans again with none,
+  which also removes any that it had finished. A later `deploy` keeps the number: it cannot tell a chosen 0 from an old default.
 - A bucket gets its tag last. One that is empty and untagged is an interrupted `deploy`, and is finished.
 - Only names under one job's own `_work/JOB/` are sent to scratch buckets. With the shorter prefix `_work/`, a clean-up of one
   output could have deleted other outputs' intermediates.

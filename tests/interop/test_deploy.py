@@ -304,6 +304,30 @@ def test_a_change_to_a_busy_bucket_is_repeated(deploy, moto):
     assert buckets(moto) == ["data", variables(moto)["SKYSORT_SCRATCH"]]
 
 
+def test_a_new_deployment_has_sixteen_scratch_buckets_until_told_otherwise(deploy, moto):
+    deploy(*LOCATIONS, "--memory", "384MiB", "--role", foreign_role(moto, "given"))
+    assert len(variables(moto)["SKYSORT_SCRATCH"].split(",")) == 16 == len(buckets(moto)) - 1
+    deploy("--scratch-buckets", 0)
+    deploy(*LOCATIONS)
+    assert buckets(moto) == ["data"]
+
+
+@pytest.mark.parametrize("method", ["GET", "PUT"])
+def test_without_rights_on_buckets_there_are_no_scratch_buckets(deploy, moto, method):
+    def deny(exchange):
+        if exchange.command == method and "scratch" in exchange.path:
+            return exchange.reply(403, s3_error("AccessDenied"))
+        return exchange.forward(moto["AWS_ENDPOINT_URL"])
+
+    arguments = [*LOCATIONS, "--memory", "512MiB", "--role", foreign_role(moto, "given")]
+    with serving(deny) as url:
+        env = moto | {"AWS_ENDPOINT_URL_S3": url}
+        assert "lack a permission" in deploy(*arguments, "--scratch-buckets", 2, env=env, status=1).stderr
+        assert "no scratch buckets" in deploy(*arguments, env=env).stderr
+    assert "SKYSORT_SCRATCH" not in variables(moto)
+    assert buckets(moto) == ["data"]
+
+
 def test_an_endpoint_that_is_not_aws_is_named_as_such(deploy, moto):
     with serving(lambda exchange: exchange.reply(404, b"<html>Not found</html>")) as url:
         error = deploy(*LOCATIONS, env=moto | {"AWS_ENDPOINT_URL": url}, status=1).stderr

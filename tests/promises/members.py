@@ -18,7 +18,7 @@ from pathlib import Path
 
 ROLES = ["store", "store", "store", "both", "launcher", "launcher"]
 INDEX, STORE, BOTH, LAUNCHER, FRONT = 0, 2, 3, 4, 5
-CLOUD = "--memory 64MiB --concurrency 18 --link 2MiB --kill 1% --slow 1%"
+CLOUD = "--memory 64MiB --concurrency 18 --link 2MiB --kill 1% --slow 1% --scratch-buckets 0"
 SORT = "--workers 18 --passes 3 --worker-link 2MiB --patience 30s"
 MEGABYTES = 300
 DOWN_SECONDS = 20

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anstream::{eprintln, println};
 use clap::Args;
 use skysort_deploy::{
-    Access, Architecture, Deployer, FunctionName, Location, Plan, Policy, Request,
+    Access, Architecture, Deployer, Error, FunctionName, Location, Plan, Policy, Request,
 };
 use skysort_engine::aws;
 
@@ -43,7 +43,7 @@ pub struct Deploy {
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_mib)]
     memory: Option<i32>,
     /// Buckets to keep for intermediates; each adds its own request rate [default: unchanged, at
-    /// first 0]
+    /// first 16]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=MOST_SCRATCH_BUCKETS))]
     scratch_buckets: Option<u32>,
     /// The workers' processor, x86_64 or arm64 [default: unchanged, at first this machine's on
@@ -92,7 +92,25 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
     } = arguments.target;
     let config = aws::load(&aws.into()).await?;
     let deployer = Deployer::connect(&config, function).await?;
-    let plan = deployer.plan_deploy(&request).await?;
+    match meet(&deployer, &request, dry_run).await {
+        Err(Error::NoScratch(cause)) => {
+            eprintln!(
+                "Going on with no scratch buckets, so large jobs will be slower. --scratch-buckets \
+                 adds them once this is put right: {cause}"
+            );
+            let request = Request {
+                scratch_buckets: Some(0),
+                ..request
+            };
+            Ok(meet(&deployer, &request, dry_run).await?)
+        }
+        done => Ok(done?),
+    }
+}
+
+/// Makes the deployment as `request` asks.
+async fn meet(deployer: &Deployer, request: &Request, dry_run: bool) -> Result<(), Error> {
+    let plan = deployer.plan_deploy(request).await?;
     match &plan.policy {
         Some(Policy::Needed(policy)) => {
             println!("The role is not skysort's to change. It needs this policy:\n{policy}")
@@ -101,7 +119,7 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         _ => {}
     }
     plan.notes.iter().for_each(|note| eprintln!("{note}"));
-    carry_out(&deployer, plan, dry_run, "is up to date").await
+    carry_out(deployer, plan, dry_run, "is up to date").await
 }
 
 /// Removes the function, its role and its scratch buckets.
@@ -113,13 +131,8 @@ pub async fn undeploy(
     }: Target,
 ) -> anyhow::Result<()> {
     let deployer = Deployer::connect(&aws::load(&aws.into()).await?, function).await?;
-    carry_out(
-        &deployer,
-        deployer.plan_undeploy().await?,
-        dry_run,
-        "is gone",
-    )
-    .await
+    let plan = deployer.plan_undeploy().await?;
+    Ok(carry_out(&deployer, plan, dry_run, "is gone").await?)
 }
 
 async fn carry_out(
@@ -127,7 +140,7 @@ async fn carry_out(
     plan: Plan,
     dry_run: bool,
     result: &str,
-) -> anyhow::Result<()> {
+) -> Result<(), Error> {
     if dry_run && !plan.steps.is_empty() {
         println!("For the function {deployer}, this would:");
         plan.steps.iter().for_each(|step| println!("- {step}"));

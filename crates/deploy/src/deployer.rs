@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use aws_config::SdkConfig;
 use skysort_core::names::Scratch;
+use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_core::platform::MemorySizes;
 use skysort_engine::invoker::offer::Offer;
 
@@ -61,20 +62,27 @@ impl Deployer {
             self.buckets.check_region(bucket).await?;
         }
         let deployed = self.function.describe().await?;
-        let had_scratch = deployed
-            .as_ref()
-            .map_or(0, |it| it.settings.offer.scratch.count);
+        let had_scratch = deployed.as_ref().map(|it| it.settings.offer.scratch.count);
+        let count = request.scratch_buckets.or(had_scratch);
         let scratch = self
             .buckets
-            .scratch(request.scratch_buckets.unwrap_or(had_scratch));
+            .scratch(count.unwrap_or(SUGGESTED_SCRATCH_BUCKETS));
 
-        let mut plan = Plan::default();
+        let mut plan = Plan {
+            is_scratch_optional: count.is_none(),
+            ..Plan::default()
+        };
         let access = self
             .plan_role(&mut plan, request, deployed.as_ref(), &scratch)
             .await?;
         let mut surplus = Vec::new();
-        if request.scratch_buckets.is_some() || had_scratch > 0 {
-            surplus = self.plan_buckets(&mut plan, &scratch, &access).await?;
+        if request.scratch_buckets.is_some() || scratch.count > 0 {
+            let is_unused = scratch.count == 0 && had_scratch.unwrap_or(0) == 0;
+            surplus = match self.plan_buckets(&mut plan, &scratch, &access).await {
+                // Whoever has none and wants none needs no right to look for them.
+                Err(Error::Denied { .. }) if is_unused => Vec::new(),
+                planned => planned.map_err(|error| plan.scratch_error(error))?,
+            };
         }
         let is_new = deployed.is_none();
         self.plan_function(&mut plan, request, deployed, scratch)
@@ -348,10 +356,14 @@ impl Deployer {
                 *worker = Source::Ready(worker.package().await?);
             }
         }
-        let mut role_arn = plan.role_arn.unwrap_or_default();
+        let mut role_arn = plan.role_arn.take().unwrap_or_default();
         for step in &plan.steps {
             starting(step);
-            self.make(&step.0, &mut role_arn).await?;
+            let made = self.make(&step.0, &mut role_arn).await;
+            made.map_err(|error| match step.0 {
+                Change::SetUpBucket { .. } => plan.scratch_error(error),
+                _ => error,
+            })?;
         }
         Ok(())
     }

@@ -76,6 +76,10 @@ pub enum Error {
          pass --kms-key with the ARN that `aws kms describe-key --key-id {alias}` gives"
     )]
     KeyAlias { bucket: String, alias: String },
+    /// The scratch buckets that a new deployment gets unasked cannot be had. The same request for
+    /// none can still succeed.
+    #[error("scratch buckets cannot be made: {0}")]
+    NoScratch(Box<Error>),
     #[error("{} cannot be the worker: {reason}", path.display())]
     BadWorker { path: PathBuf, reason: String },
     #[error("{0}; use the release archive, which holds the workers, or pass --worker-binary")]

@@ -7,7 +7,7 @@ use aws_sdk_s3::types::ServerSideEncryptionRule;
 
 use crate::function::Settings;
 use crate::worker::Source;
-use crate::{Access, Architecture};
+use crate::{Access, Architecture, Error};
 
 /// What the user asks of a deployment. Whatever is left out stays as it is.
 #[derive(Clone, Debug, Default)]
@@ -20,7 +20,7 @@ pub struct Request {
     pub role_arn: Option<String>,
     /// The largest worker's memory.
     pub memory_mib: Option<i32>,
-    /// How many buckets to keep for intermediates.
+    /// How many buckets to keep for intermediates. A new deployment gets some unasked.
     pub scratch_buckets: Option<u32>,
     /// The workers' processor.
     pub architecture: Option<Architecture>,
@@ -37,6 +37,8 @@ pub struct Plan {
     pub policy: Option<Policy>,
     /// What the plan leaves undone.
     pub notes: Vec<Note>,
+    /// Whether its scratch buckets are only the default.
+    pub(crate) is_scratch_optional: bool,
     /// The function's role, where it exists already.
     pub(crate) role_arn: Option<String>,
 }
@@ -119,6 +121,19 @@ pub(crate) enum Change {
 impl Plan {
     pub(crate) fn add(&mut self, change: Change) {
         self.steps.push(Step(change));
+    }
+
+    /// What `error`, met in making the scratch buckets, means for the deploy.
+    pub(crate) fn scratch_error(&self, error: Error) -> Error {
+        let is_lasting = error.code() == Some("TooManyBuckets")
+            || matches!(
+                error,
+                Error::Denied { .. } | Error::MixedEncryption(..) | Error::NoOutput
+            );
+        match self.is_scratch_optional && is_lasting {
+            true => Error::NoScratch(Box::new(error)),
+            false => error,
+        }
     }
 }
 

@@ -92,7 +92,8 @@ pub struct Charge {
 /// What a member tells its own front, or that of an annex.
 #[derive(Clone, Deserialize, Serialize)]
 pub enum Order {
-    Enrol(String),
+    /// A worker's name and the bytes of its memory.
+    Enrol(String, u64),
     Slow(String, f64),
     WatchUploads(String),
     Dismiss(String),

@@ -99,9 +99,9 @@ impl Workers {
 
     /// Registers a worker. `name` appears in the request log; it holds only letters, digits, `-`,
     /// `_` and `.`.
-    pub async fn enrol(&self, name: &str) -> anyhow::Result<WorkerPass> {
+    pub async fn enrol(&self, name: &str, memory_bytes: u64) -> anyhow::Result<WorkerPass> {
         let desk = self.free_desk().await?;
-        desk.tell(Order::Enrol(name.to_owned()));
+        desk.tell(Order::Enrol(name.to_owned(), memory_bytes));
         let access_key = format!("{WORKER_KEY_PREFIX}{name}");
         let mut env = desk.env.clone();
         env.insert(

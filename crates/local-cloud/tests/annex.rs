@@ -52,8 +52,8 @@ async fn annexes_serve_the_same_store_and_end_with_the_cloud() {
     let laptop = Bucket::new(&cloud.env(), "data").create().await;
     let workers = cloud.workers().unwrap();
     let (first, second) = (
-        workers.enrol("first").await.unwrap(),
-        workers.enrol("second").await.unwrap(),
+        workers.enrol("first", 1 << 30).await.unwrap(),
+        workers.enrol("second", 1 << 30).await.unwrap(),
     );
     assert_eq!(
         first.env["AWS_ENDPOINT_URL"],
@@ -88,7 +88,7 @@ async fn annexes_serve_the_same_store_and_end_with_the_cloud() {
 
     drop(second);
     assert_eq!(
-        workers.enrol("third").await.unwrap().env["AWS_ENDPOINT_URL"],
+        workers.enrol("third", 1 << 30).await.unwrap().env["AWS_ENDPOINT_URL"],
         annexed.env["AWS_ENDPOINT_URL"]
     );
     cloud.stop().await;

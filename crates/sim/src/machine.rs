@@ -27,10 +27,15 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// A worker whose link runs at `speed` times the usual.
-    pub fn worker(tenant: &Arc<Tenant>, speed: f64, kill_switch: CancellationToken) -> Arc<Self> {
+    /// A worker whose link runs at `speed` times the usual for its `memory_bytes`.
+    pub fn worker(
+        tenant: &Arc<Tenant>,
+        memory_bytes: u64,
+        speed: f64,
+        kill_switch: CancellationToken,
+    ) -> Arc<Self> {
         let conditions = tenant.world.conditions();
-        let link = || Arc::new(Link::new(conditions.link * speed));
+        let link = || Arc::new(Link::new(conditions.link_of(memory_bytes) * speed));
         let down = link();
         Arc::new(Self {
             tenant: tenant.clone(),

@@ -99,8 +99,13 @@ impl World {
             false => "--memory 256MiB",
         };
         let limits = format!("--latency 0ms --link unlimited {memory} --concurrency 8");
+        // Tests look for intermediates under OUTPUT, unless they ask for scratch buckets.
+        let scratch = match options.contains("--scratch-buckets") {
+            true => "",
+            false => "--scratch-buckets 0",
+        };
         let line = format!(
-            "local-cloud --dir cloud --bucket {BUCKET} --request-log requests {limits} {options}"
+            "local-cloud --dir cloud --bucket {BUCKET} --request-log requests {limits} {scratch} {options}"
         );
         let mut process = Running::start(self.command(&line), Stdio::piped());
         let ready = BufReader::new(process.child.stdout.as_mut().unwrap())

@@ -30,7 +30,7 @@ use crate::table::{Format, Table};
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
 /// With this many, 2,000 workers wait for their links and no longer for the store.
-pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 8;
+pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 16;
 /// Query engines read smaller files of Parquet slowly.
 const LEAST_PARQUET_BYTES: f64 = 100e6;
 /// A split looks at the text around each of its ends, or at the footers of its Parquet files. Each

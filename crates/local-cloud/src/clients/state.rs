@@ -62,12 +62,10 @@ impl FrontState {
 
     pub fn obey(&self, order: Order) {
         match order {
-            Order::Enrol(name) => drop(
-                self.workers
-                    .write()
-                    .unwrap()
-                    .insert(name.clone(), self.new_worker(name)),
-            ),
+            Order::Enrol(name, memory_bytes) => {
+                let worker = self.new_worker(name.clone(), self.conditions.link_of(memory_bytes));
+                self.workers.write().unwrap().insert(name, worker);
+            }
             Order::Slow(name, factor) => self.client(Some(&name)).link.set_slowdown(factor),
             Order::WatchUploads(name) => self
                 .client(Some(&name))
@@ -92,7 +90,7 @@ impl FrontState {
             .unwrap()
             .get(name)
             .cloned()
-            .unwrap_or_else(|| self.new_worker(name.to_owned()))
+            .unwrap_or_else(|| self.new_worker(name.to_owned(), self.conditions.link))
     }
 
     pub fn round_trip(&self, client: &Client) -> Duration {
@@ -115,8 +113,8 @@ impl FrontState {
         }
     }
 
-    fn new_worker(&self, name: String) -> Arc<Client> {
-        let link = Arc::new(Link::new(self.conditions.link, self.conditions.shared_link));
+    fn new_worker(&self, name: String, link_bytes_per_s: f64) -> Arc<Client> {
+        let link = Arc::new(Link::new(link_bytes_per_s, self.conditions.shared_link));
         Arc::new(Client {
             worker: Some(name),
             link,

@@ -260,7 +260,7 @@ impl Launcher {
             .as_ref()
             .filter(|_| draw.other_version);
         let blueprint = Blueprint {
-            pass: self.store.enrol(&name).await?,
+            pass: self.store.enrol(&name, version.memory_bytes).await?,
             name,
             program: other.unwrap_or(&self.program),
             version,

@@ -19,6 +19,10 @@ pub struct Conditions {
     #[arg(long, default_value = "75MiB", value_parser = parse_rate, value_name = "RATE")]
     #[serde(with = "rate")]
     pub link: f64,
+    /// Make a worker's link this times its memory in GiB, up to --link
+    #[arg(long, default_value = "unlimited", value_parser = parse_rate, value_name = "RATE")]
+    #[serde(with = "rate")]
+    pub link_per_gib: f64,
     /// Make a worker's downloads and uploads share one --link
     #[arg(long)]
     pub shared_link: bool,
@@ -48,6 +52,9 @@ pub struct Conditions {
     /// Number of rate limits that folders are hashed onto, or `per-prefix` for one each
     #[arg(long, default_value = "1", value_name = "N|per-prefix")]
     pub partitions: Partitions,
+    /// Make all buckets draw on one pair of rate limits, and the rival with them
+    #[arg(long)]
+    pub shared_limits: bool,
     /// Reads a second that someone else takes from each partition, except in scratch buckets
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub rival_reads: u32,
@@ -58,7 +65,7 @@ pub struct Conditions {
     #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
     pub rival_off: Duration,
     /// Buckets for intermediates that come with the function, each with rate limits of its own
-    #[arg(long, default_value_t = 0, value_name = "N")]
+    #[arg(long, default_value_t = 16, value_name = "N")]
     pub scratch_buckets: u32,
     /// Close a store connection on which the client neither reads nor writes for this long
     #[arg(long, default_value = "20s", value_parser = parse_time, value_name = "TIME")]
@@ -76,6 +83,12 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The bytes a second that a worker with `memory_bytes` can move each way.
+    pub fn link_of(&self, memory_bytes: u64) -> f64 {
+        let gib = memory_bytes as f64 / f64::from(1 << 30);
+        self.link.min(self.link_per_gib * gib)
+    }
+
     /// The reads a second that the rival takes from a partition, `elapsed` after the cloud's start.
     pub fn rival_reads_at(&self, elapsed: Duration) -> u32 {
         let period = self.rival_off + self.rival_on;

@@ -44,6 +44,12 @@ pub struct RateLimits {
 
 impl RateLimits {
     pub fn partition(&self, bucket: &str, key: &str) -> Partition {
+        // Shared limits are those of one bucket that holds everything.
+        let bucket = if self.conditions.shared_limits {
+            ""
+        } else {
+            bucket
+        };
         let has_rival = !self.conditions.is_scratch_bucket(bucket);
         let folder = key.rsplit_once('/').map_or("", |(folder, _)| folder);
         let bucket = XxHash3_64::oneshot(bucket.as_bytes());

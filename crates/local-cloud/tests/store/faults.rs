@@ -231,7 +231,7 @@ async fn a_worker_killed_during_an_upload_stores_all_or_nothing() {
             .cloud
             .workers()
             .unwrap()
-            .enrol("doomed")
+            .enrol("doomed", 1 << 30)
             .await
             .unwrap();
         pass.handle

@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use aws_sdk_s3::types::{Delete, ObjectIdentifier};
 use futures::future::join_all;
 use skysort_local_cloud::{Conditions, from_arguments};
 
@@ -20,7 +21,13 @@ async fn seconds(work: impl Future) -> f64 {
 #[tokio::test]
 async fn a_workers_streams_share_its_link() {
     let machine = Machine::start("--link 4MB").await;
-    let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
+    let pass = machine
+        .cloud
+        .workers()
+        .unwrap()
+        .enrol("w1", 1 << 30)
+        .await
+        .unwrap();
     let bucket = Bucket::new(&pass.env, "data");
     let uploads = || {
         join_all(
@@ -46,7 +53,13 @@ async fn other_clients_have_the_laptops_link() {
 #[tokio::test]
 async fn workers_can_be_spared_tls() {
     let machine = Machine::start("--tls --plain-workers").await;
-    let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
+    let pass = machine
+        .cloud
+        .workers()
+        .unwrap()
+        .enrol("w1", 1 << 30)
+        .await
+        .unwrap();
     assert!(pass.env["AWS_ENDPOINT_URL"].starts_with("http:"));
     Bucket::new(&pass.env, "data")
         .put("key", pattern(10))
@@ -80,7 +93,13 @@ async fn a_bulk_delete_exhausts_only_its_own_folders_writes() {
 #[tokio::test]
 async fn one_stream_is_held_to_its_own_rate() {
     let machine = Machine::start("--link unlimited --stream-rate 4MB").await;
-    let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
+    let pass = machine
+        .cloud
+        .workers()
+        .unwrap()
+        .enrol("w1", 1 << 30)
+        .await
+        .unwrap();
     let bucket = Bucket::new(&pass.env, "data");
     assert!(seconds(bucket.put("key", pattern(1_000_000)).send()).await > 0.22);
     assert!(seconds(bucket.read("key")).await > 0.22);
@@ -96,7 +115,13 @@ async fn a_download_moves_one_window_each_round_trip() {
         .send()
         .await
         .unwrap();
-    let pass = machine.cloud.workers().unwrap().enrol("w1").await.unwrap();
+    let pass = machine
+        .cloud
+        .workers()
+        .unwrap()
+        .enrol("w1", 1 << 30)
+        .await
+        .unwrap();
 
     // The SDK cannot size its sockets, so its request is relayed through one with a window of at
     // most 32 kB.
@@ -133,4 +158,40 @@ fn the_rival_stays_away_and_then_comes_by_turns() {
     let reads =
         [0, 1, 2, 3, 4, 5].map(|second| conditions.rival_reads_at(Duration::from_secs(second)));
     assert_eq!(reads, [0, 0, 7, 0, 0, 7]);
+}
+
+#[tokio::test]
+async fn a_link_grows_with_its_workers_memory() {
+    let options = "--link 8MB --link-per-gib 8MB";
+    let conditions: Conditions = from_arguments(options.split(' ')).unwrap();
+    assert_eq!(
+        [1 << 28, 1 << 31].map(|it| conditions.link_of(it)),
+        [2e6, 8e6]
+    );
+
+    let machine = Machine::start(options).await;
+    let workers = machine.cloud.workers().unwrap();
+    let pass = workers.enrol("small", 1 << 28).await.unwrap();
+    let bucket = Bucket::new(&pass.env, "data");
+    assert!(seconds(bucket.put("key", pattern(1_000_000)).send()).await > 0.47);
+}
+
+#[tokio::test]
+async fn buckets_can_share_their_limits() {
+    for (option, answer) in [("", "ok"), ("--shared-limits", "SlowDown")] {
+        let options = format!("--writes-per-second 4 --scratch-buckets 1 {option}");
+        let Machine { bucket, cloud, .. } = &Machine::start(&options).await;
+        // This leaves a debt of many minutes.
+        let key = |number: u32| {
+            ObjectIdentifier::builder()
+                .key(number.to_string())
+                .build()
+                .unwrap()
+        };
+        let keys = Delete::builder().set_objects(Some((0..1000).map(key).collect()));
+        let request = bucket.s3.delete_objects().bucket("data");
+        request.delete(keys.build().unwrap()).send().await.unwrap();
+        let scratch = Bucket::new(&cloud.env(), "skysort-scratch-0");
+        assert_eq!(code(scratch.put("key", "").send().await), answer);
+    }
 }

@@ -132,7 +132,7 @@ async fn live(call: &Call, kill_switch: CancellationToken) -> Option<Reply> {
         1.0
     };
     let host = Host {
-        machine: Machine::worker(&call.tenant, speed, kill_switch),
+        machine: Machine::worker(&call.tenant, call.memory_bytes, speed, kill_switch),
         memory_bytes: call.memory_bytes,
         speed,
     };

@@ -21,6 +21,7 @@ fn job(link: f64) -> Arc<Tenant> {
     let mut conditions = Conditions {
         link,
         client_round_trip: Duration::from_millis(80),
+        scratch_buckets: 0,
         ..Conditions::default()
     };
     conditions.functions.memory_bytes = 128 << 20;

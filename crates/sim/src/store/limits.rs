@@ -61,7 +61,7 @@ impl RateLimits {
         let conditions = &self.conditions;
         let (limit, taken) = match access {
             // The rival knows nothing of scratch buckets.
-            Access::Read if key.starts_with(BUCKET) => {
+            Access::Read if key.starts_with(BUCKET) || conditions.shared_limits => {
                 (conditions.reads_per_second, conditions.rival_reads_at(now))
             }
             Access::Read => (conditions.reads_per_second, 0),
@@ -100,7 +100,10 @@ impl RateLimits {
             Partitions::Hashed(count) => folder() % count.get(),
             Partitions::PerPrefix => folder(),
         };
-        (hash(bucket), number)
+        match self.conditions.shared_limits {
+            true => (0, number),
+            false => (hash(bucket), number),
+        }
     }
 }
 

@@ -1,0 +1,37 @@
+//! Conditions that the planner is not told of bind a simulated job.
+
+use skysort_local_cloud::{Conditions, from_arguments};
+use skysort_sim::{Figures, Scenario, simulate};
+
+const BYTES: u64 = 2_000_000_000;
+
+fn run(options: &str) -> Figures {
+    let options = format!("--memory 128MiB --concurrency 16 {options}");
+    let conditions = from_arguments(options.split_whitespace()).unwrap();
+    simulate(&Scenario {
+        passes: Some(2),
+        whole_cores: true,
+        ..Scenario::new(BYTES, conditions)
+    })
+    .unwrap()
+}
+
+#[test]
+fn a_small_worker_has_a_small_link() {
+    let floor_s = 2.0 * BYTES as f64 / 16.0 / 5e6;
+    assert!(run("").seconds < floor_s);
+    assert!(run("--link-per-gib 40MB").seconds > floor_s);
+}
+
+#[test]
+fn scratch_buckets_add_no_reads_if_their_limits_are_shared() {
+    let reads_per_s = |figures: Figures| figures.usage.requests.get as f64 / figures.seconds;
+    let options = "--reads-per-second 50 --scratch-buckets 16";
+    assert!(reads_per_s(run(options)) > 100.0);
+    assert!(reads_per_s(run(&format!("{options} --shared-limits"))) < 55.0);
+}
+
+#[test]
+fn a_cloud_has_sixteen_scratch_buckets_unasked() {
+    assert_eq!(Conditions::default().scratch_bucket_names().len(), 16);
+}
