@@ -32,6 +32,18 @@ fn scratch_buckets_add_no_reads_if_their_limits_are_shared() {
 }
 
 #[test]
+fn a_job_cannot_end_while_all_its_intermediates_or_parts_are_dead() {
+    assert!(run("").seconds < 30.0);
+    for dead in [
+        "--dead-names 100% --fault-keys _work/",
+        "--dead-names 100% --fault-keys /part-",
+    ] {
+        let seconds = run(&format!("{dead} --dead-after 100ms --dead-for 30s")).seconds;
+        assert!(seconds > 30.0, "{dead}: {seconds}");
+    }
+}
+
+#[test]
 fn a_cloud_has_sixteen_scratch_buckets_unasked() {
     assert_eq!(Conditions::default().scratch_bucket_names().len(), 16);
 }

@@ -10,9 +10,9 @@ use rand::Rng;
 use s3s::Body;
 use tokio::time::{Instant, sleep_until};
 
+use super::Front;
 use crate::{
     clients::{Client, FrontState, HangUp, Line},
-    credentials::Secret,
     functions::{self, Functions},
 };
 
@@ -20,13 +20,13 @@ use crate::{
 const MAX_REQUEST_BYTES: usize = 8 << 20;
 
 pub async fn handle(
-    state: &FrontState,
-    secret: &Secret,
+    front: &Front,
     functions: &Arc<Functions>,
     client: &Client,
     line: &Line,
     request: Request<Incoming>,
 ) -> Result<Response<Body>, HangUp> {
+    let Front { state, secret, .. } = front;
     let refuse =
         |status, kind, message| Ok(functions::error(status, kind, message).map(Body::from));
     let (head, body) = request.into_parts();
@@ -60,6 +60,10 @@ pub async fn handle(
             "AccessDeniedException",
             "The role defined for the function cannot be assumed by Lambda.",
         );
+    }
+
+    if is_invoke {
+        front.s3.note_invocation();
     }
 
     // An invocation runs on when its caller disconnects.

@@ -60,8 +60,7 @@ impl Front {
         let response = match for_lambda {
             true => {
                 Box::pin(invoke::handle(
-                    &self.state,
-                    &self.secret,
+                    &self,
                     &self.member.as_ref().ok_or(HangUp)?.functions,
                     &client,
                     &line,

@@ -1,12 +1,13 @@
 //! The options that set the faults of requests.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use skysort_units::{parse_share, parse_time};
+use twox_hash::XxHash3_64;
 
-use super::parse::from_arguments;
+use super::{conditions::Conditions, parse::from_arguments};
 
 /// The faults of the store, and of the way to the function. They can be switched while the cloud
 /// runs.
@@ -63,6 +64,21 @@ pub struct StoreFaults {
     /// Uploads to --damage-keys that are stored with one bit flipped
     #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
     pub corrupt_object: f64,
+    /// Names, chosen by hash, for which every request is answered 500 InternalError
+    #[arg(long, default_value = "0%", value_parser = parse_share, value_name = "SHARE")]
+    pub dead_names: f64,
+    /// The first N scratch buckets answer every request with 500 InternalError
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub dead_buckets: u32,
+    /// How long after the first invocation those names and buckets die [default: from the start]
+    #[arg(long, default_value = "0ms", hide_default_value = true, value_parser = parse_time, value_name = "TIME")]
+    pub dead_after: Duration,
+    /// How long they stay dead [default: for good]
+    #[arg(long, value_parser = parse_time, value_name = "TIME")]
+    pub dead_for: Option<Duration>,
+    /// The stand-in's first invocation under these faults, once there has been one.
+    #[arg(skip)]
+    pub first_invocation: Option<SystemTime>,
     /// Objects can be lost or corrupted only if their key contains this text
     #[arg(long, default_value = "_work/", value_name = "TEXT")]
     pub damage_keys: String,
@@ -97,8 +113,67 @@ pub struct StoreFaults {
     pub role_delay: Duration,
 }
 
+impl StoreFaults {
+    /// The option that makes a request dead, if any does. A request for no one object, such as a
+    /// listing, has no `key`. `elapsed` is the time since the first invocation, or zero before it.
+    pub fn death(
+        &self,
+        conditions: &Conditions,
+        bucket: &str,
+        key: Option<&str>,
+        elapsed: impl FnOnce() -> Duration,
+    ) -> Option<&'static str> {
+        let is_dead_bucket = self.dead_buckets > 0
+            && (conditions.scratch_bucket_names().iter())
+                .take(self.dead_buckets as usize)
+                .any(|name| name == bucket);
+        let is_dead_name = |key: &str| {
+            let seed = XxHash3_64::oneshot_with_seed(conditions.seed, bucket.as_bytes());
+            let hash = XxHash3_64::oneshot_with_seed(seed, key.as_bytes());
+            key.contains(&self.fault_keys) && hash as f64 <= self.dead_names * u64::MAX as f64
+        };
+        let fault = if is_dead_bucket {
+            "dead-buckets"
+        } else if self.dead_names > 0.0 && key.is_some_and(is_dead_name) {
+            "dead-names"
+        } else {
+            return None;
+        };
+        let dead_since = elapsed().checked_sub(self.dead_after)?;
+        let lasts = self.dead_for.is_none_or(|length| dead_since < length);
+        lasts.then_some(fault)
+    }
+}
+
 impl Default for StoreFaults {
     fn default() -> Self {
         from_arguments([]).expect("the defaults parse")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn dead_seconds(options: &str) -> Vec<u64> {
+        let conditions: Conditions = from_arguments(options.split_whitespace()).unwrap();
+        let is_dead = |&second: &u64| {
+            let elapsed = || Duration::from_secs(second);
+            (conditions.faults)
+                .death(&conditions, "bucket", Some("key"), elapsed)
+                .is_some()
+        };
+        (0..5).filter(is_dead).collect()
+    }
+
+    #[test]
+    fn a_death_lasts_from_the_start_for_good_unless_it_is_timed() {
+        assert_eq!(dead_seconds("--dead-names 100%"), [0, 1, 2, 3, 4]);
+        assert_eq!(dead_seconds("--dead-names 100% --dead-for 2s"), [0, 1]);
+        assert_eq!(dead_seconds("--dead-names 100% --dead-after 3s"), [3, 4]);
+        assert_eq!(
+            dead_seconds("--dead-names 100% --dead-after 1s --dead-for 2s"),
+            [1, 2]
+        );
     }
 }

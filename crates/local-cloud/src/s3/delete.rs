@@ -123,6 +123,9 @@ async fn admit_keys(
         for object in objects {
             if charge.is_err() {
                 errors.push(failure(object, "SlowDown"));
+            } else if let Some(fault) = exchange.death(bucket, Some(&object.key)) {
+                exchange.note(|record| record.fault = Some(fault));
+                errors.push(failure(object, "InternalError"));
             } else if exchange.strikes("failed-delete", exchange.faults.failed_delete) {
                 errors.push(failure(object, "InternalError"));
             } else {

@@ -127,6 +127,15 @@ impl Exchange {
         strikes
     }
 
+    /// The option that makes this bucket or this key dead just now, if any does.
+    pub fn death(&self, bucket: &str, key: Option<&str>) -> Option<&'static str> {
+        let elapsed = || {
+            let first = self.faults.first_invocation;
+            first.and_then(|at| at.elapsed().ok()).unwrap_or_default()
+        };
+        (self.faults).death(&self.shared.state.conditions, bucket, key, elapsed)
+    }
+
     /// Rolls for a fault that strikes one of `count` places, and returns the place.
     pub fn strikes_at(&self, fault: &'static str, share: f64, count: u64) -> Option<u64> {
         (count > 0 && self.strikes(fault, share))
@@ -152,9 +161,16 @@ impl Exchange {
     pub fn screen(&self, op: &str, access: Access) -> Result<()> {
         self.is_write.store(access == Access::Write, Relaxed);
         let mut is_conditional = false;
+        let mut death = None;
         self.note(|record| {
             record.op = op.to_owned();
             is_conditional = record.if_match.is_some() || record.if_none_match.is_some();
+            // A listing's key is a prefix, and the keys of a bulk delete fail one by one.
+            let is_for_one_object = !record.key.is_empty()
+                && record.keys.is_none()
+                && !matches!(op, "list" | "list-versions" | "list-multipart");
+            death = self.death(&record.bucket, is_for_one_object.then_some(&record.key));
+            record.fault = death.or(record.fault);
         });
         if self.faults.expired_credentials && self.client.worker.is_none() {
             self.note(|record| record.fault = Some("expired-credentials"));
@@ -162,13 +178,12 @@ impl Exchange {
                 S3ErrorCode::ExpiredToken,
                 "The security token has expired.",
             ))
+        } else if death.is_some() {
+            Err(internal_error())
         } else if self.strikes("slow-down", self.faults.slow_down) {
             Err(slow_down())
         } else if self.strikes("internal-error", self.faults.internal_error) {
-            Err(Refusal::new(
-                S3ErrorCode::InternalError,
-                "The store failed. Try again.",
-            ))
+            Err(internal_error())
         } else if access == Access::Write
             && is_conditional
             && self.strikes("conflict", self.faults.conflict)
@@ -260,6 +275,10 @@ impl Drop for Exchange {
             log.write(record);
         }
     }
+}
+
+fn internal_error() -> Refusal {
+    Refusal::new(S3ErrorCode::InternalError, "The store failed. Try again.")
 }
 
 fn slow_down() -> Refusal {

@@ -90,6 +90,11 @@ impl S3Endpoint {
         self.shared.buckets.create(bucket).await
     }
 
+    /// Some of the store's faults are timed from the first invocation.
+    pub fn note_invocation(&self) {
+        control::start_clock(&self.shared);
+    }
+
     pub async fn handle(
         &self,
         client: Arc<Client>,

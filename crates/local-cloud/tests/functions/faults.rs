@@ -188,6 +188,18 @@ pub async fn cut_connections_leave_their_workers_running() {
     assert_eq!(rig.log(2).await[1]["fate"], "ok");
 }
 
+pub async fn the_first_invocation_starts_the_clock_of_dead_buckets() {
+    let rig = Rig::start("--scratch-buckets 1 --dead-buckets 1 --dead-after 1ms").await;
+    let s3 = crate::harness::s3_client(&rig.cloud.env());
+    let list = || s3.list_objects_v2().bucket("skysort-scratch-0").send();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    list().await.unwrap();
+    rig.invoke(json!({})).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let refusal = list().await.unwrap_err().into_service_error();
+    assert_eq!(refusal.meta().code(), Some("InternalError"));
+}
+
 pub async fn a_new_role_is_refused_at_first() {
     let rig = Rig::start("--role-delay 1h").await;
     let refusal = rig.refusal(json!({})).await;

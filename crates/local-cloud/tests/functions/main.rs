@@ -55,6 +55,7 @@ fn main() {
         faults::a_swallowed_reply_never_comes_though_the_worker_finishes,
         faults::cut_connections_leave_their_workers_running,
         faults::a_new_role_is_refused_at_first,
+        faults::the_first_invocation_starts_the_clock_of_dead_buckets,
         faults::a_duplicate_runs_once_more,
         faults::upload_kills_fall_on_either_side_of_the_write,
         faults::a_mass_kill_strikes_once,

@@ -3,6 +3,7 @@
 mod buckets;
 mod checksums;
 mod conformance;
+mod dead;
 mod faults;
 mod fleet;
 mod harness;

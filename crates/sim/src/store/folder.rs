@@ -259,9 +259,9 @@ impl Backend for Folder {
         let keys = names.len() as u64;
         self.machine.up.pass(DELETED_KEY_BYTES * keys).await;
         request.admit(Op::Delete { keys }).await?;
-        let (failed, doomed): (Vec<_>, Vec<_>) = names
-            .iter()
-            .partition(|_| request.strikes(|faults| faults.failed_delete));
+        let (failed, doomed): (Vec<_>, Vec<_>) = names.iter().partition(|name| {
+            request.is_dead(&self.key(name), true) || request.strikes(|faults| faults.failed_delete)
+        });
         let doomed = doomed.into_iter().map(|name| self.key(name)).collect();
         unstoppable(remove(request.clone(), doomed)).await;
         request.acknowledge().await?;

@@ -68,6 +68,19 @@ impl Request {
         self.machine.world().chance_at(share, 0..bytes)
     }
 
+    /// Whether `key`'s bucket is dead just now, or with `by_name` the object itself.
+    pub fn is_dead(&self, key: &str, by_name: bool) -> bool {
+        let world = self.machine.world();
+        let (bucket, key) = key.split_once('/').unwrap_or((key, ""));
+        let elapsed = || {
+            let first = world.launcher.first_start();
+            first.map_or(Duration::ZERO, |at| world.elapsed().saturating_sub(at))
+        };
+        (self.faults.store)
+            .death(world.conditions(), bucket, by_name.then_some(key), elapsed)
+            .is_some()
+    }
+
     /// Sends the headers. If the store refuses the request, waits for it to say so.
     pub async fn admit(&self, op: Op) -> Result<(), Fault> {
         self.machine.up.pass(REQUEST_BYTES).await;
@@ -138,7 +151,10 @@ impl Request {
         if faults.expired_credentials && !self.machine.is_worker() {
             return Err(Fault::Doubtful("400 ExpiredToken".to_owned()));
         }
-        if self.strikes(|faults| faults.internal_error) {
+        // A listing's key is a prefix, and the keys of a bulk delete fail one by one.
+        if self.is_dead(&self.key, matches!(op, Op::Get | Op::Put))
+            || self.strikes(|faults| faults.internal_error)
+        {
             return Err(transient("500 InternalError"));
         }
         if matches!(op, Op::Put) && self.strikes(|faults| faults.conflict) {
