@@ -43,9 +43,13 @@ impl JobId {
         format!("{}attempts/", self.work_folder())
     }
 
-    /// The name of the [`FileProfile`](crate::table::FileProfile)s that have `id`.
-    pub fn profiles(self, id: u64) -> String {
-        format!("{}profiles/{id:016x}", self.work_folder())
+    /// The name of the [`FileProfile`](crate::table::FileProfile)s of the split `cell` of `runs`,
+    /// which have `id`. Other splits share that id, but name other files.
+    pub fn profiles(self, runs: Series, cell: u32, id: u64) -> String {
+        let Series::Runs(batch) = runs else {
+            unreachable!("only splits of the input have profiles");
+        };
+        format!("{}profiles/{batch}-{cell}-{id:016x}", self.work_folder())
     }
 
     /// The name of the record of the invocation that had `ticket` in the driver's `session`.

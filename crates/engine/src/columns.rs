@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use skysort_core::facts::SplitFacts;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::JobId;
+use skysort_core::names::{JobId, Series};
 use skysort_core::table::{Column, FileProfile, Format, Profile, Table};
 
 use crate::store::{END, Store, StoreError};
@@ -66,10 +66,11 @@ pub(crate) enum Unread {
     Store(StoreError),
 }
 
-/// The profiles that `splits` name, in order. Each stored list is read once.
+/// The profiles of the `splits` of `batch`, in order. Of those with one id, the first is read.
 pub(crate) async fn read(
     store: &Store,
     job: JobId,
+    batch: u32,
     splits: &[SplitFacts],
 ) -> Result<Vec<FileProfile>, Unread> {
     let mut seen = BTreeSet::new();
@@ -78,7 +79,7 @@ pub(crate) async fn read(
         .filter_map(|(cell, facts)| Some((cell, facts.rows.profiles?)));
     let distinct: Vec<_> = named.filter(|&(_, id)| seen.insert(id)).collect();
     let read = async |(cell, id): (u32, u64)| {
-        let name = job.profiles(id);
+        let name = job.profiles(Series::Runs(batch), cell, id);
         let list = store.fetch(&name, 0..END, unseal::<Vec<FileProfile>>).await;
         list.map_err(|error| match error {
             StoreError::Missing(_) | StoreError::Damaged(..) => Unread::Lost { cell },

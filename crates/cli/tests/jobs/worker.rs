@@ -151,3 +151,18 @@ fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
     world.run(line).ok();
     world.assert_result("out", &expected);
 }
+
+/// Profiles name their files, so a name that two splits shared would have two possible contents.
+#[test]
+fn splits_with_the_same_columns_store_their_own_profiles() {
+    let mut world = World::cloud("");
+    let rows: String = (0..100_000).map(|id| format!("{id},text\n")).collect();
+    for name in ["in/a.csv", "in/b.csv", "in/c.csv"] {
+        world.put(name, format!("id,note\n{rows}").as_bytes());
+    }
+    let line = "sort @in @out --by id --to parquet --workers 3 --worker-link 256KiB";
+    world.run_until_upload(line, "/cuts-");
+    let splits = world.names("/runs-").len();
+    assert!(splits > 1);
+    assert_eq!(world.names("/profiles/").len(), splits);
+}

@@ -180,7 +180,7 @@ impl<'a> Stages<'a> {
         let request = async move {
             if let Some(table) = table {
                 let mut profiles = std::mem::take(&mut stage.profiles);
-                match columns::read(&store, job, &stage.splits).await {
+                match columns::read(&store, job, stage.id.batch, &stage.splits).await {
                     Ok(read) => profiles.extend(read),
                     Err(Unread::Lost { cell }) => {
                         return Ok(Answer::NoProfiles(first_split + cell));

@@ -80,12 +80,11 @@ impl SplitWriter {
         }
     }
 
-    /// Stores the `profiles` of the files of the split `cell`. Many splits have the same
-    /// profiles, and so share one object.
+    /// Stores the `profiles` of the files of the split `cell`.
     pub fn write_profiles(&mut self, cell: u32, profiles: &[FileProfile]) -> Result<(), Stop> {
         let id = FileProfile::id(profiles);
         self.facts.rows.profiles = Some(id);
-        let name = self.target.job.profiles(id);
+        let name = self.target.job.profiles(self.target.series, cell, id);
         (self.target.outbox).send_spill(cell, name, seal(&profiles).into())
     }
 

@@ -67,7 +67,9 @@ impl Worker<'_> {
             let file = "clicks".to_owned();
             let profiles = [FileProfile { file, profile }];
             let id = FileProfile::id(&profiles);
-            let name = self.invocation.task.context.job.profiles(id);
+            let task = &self.invocation.task;
+            let runs = task.work.series().expect("runs are stored");
+            let name = task.context.job.profiles(runs, cell, id);
             (self.outbox).send_spill(cell, name, seal(&&profiles[..]).into())?;
             facts.profiles = Some(id);
         }
