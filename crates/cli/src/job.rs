@@ -34,10 +34,10 @@ impl Job {
                     "The job in {output} is cancelled. `skysort sort --restart` starts a new one."
                 )
             }
-            Outcome::Failed { error } => {
+            Outcome::Failed(failure) => {
                 println!(
                     "The job in {output} had already failed: {}",
-                    human::printable(&error)
+                    human::printable(&failure.error)
                 )
             }
             Outcome::Committed { .. } => {

@@ -43,7 +43,7 @@ pub fn explanation(status: &Status) -> Option<String> {
         (State::Publishing, ..) => {
             Some("the files are complete, but the manifest is not stored".to_owned())
         }
-        (_, Some(Outcome::Failed { error }), _) => Some(human::printable(error)),
+        (_, Some(Outcome::Failed(failure)), _) => Some(human::printable(&failure.error)),
         _ => None,
     }
 }

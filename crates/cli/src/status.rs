@@ -163,7 +163,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
         state: state::name(state),
         running: state == State::Running,
         error: match &status.outcome {
-            Some(Outcome::Failed { error }) => Some(error),
+            Some(Outcome::Failed(failure)) => Some(&failure.error),
             _ => None,
         },
         job: job.id,

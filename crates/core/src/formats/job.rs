@@ -53,10 +53,52 @@ pub enum Outcome {
     /// Someone cancelled the job, or started afresh.
     Cancelled,
     /// The job can never succeed.
-    Failed {
-        /// Why not.
-        error: String,
-    },
+    Failed(Failure),
+}
+
+/// Why a job can never succeed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredFailure")]
+pub struct Failure {
+    /// For programs.
+    pub cause: Cause,
+    /// For people.
+    pub error: String,
+}
+
+/// What a [`Failure`] is due to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Cause {
+    /// The input has changed, is malformed, or cannot be sorted as was asked.
+    Input,
+    /// What the job has stored is wrong: its parts are not its input, or its outcome is unreadable.
+    Damage,
+}
+
+/// Before 0.3.0 a failure had no cause, and only its first words told the two apart.
+#[derive(Deserialize)]
+struct StoredFailure {
+    cause: Option<Cause>,
+    error: String,
+}
+
+impl From<StoredFailure> for Failure {
+    fn from(StoredFailure { cause, error }: StoredFailure) -> Self {
+        let cause = cause.unwrap_or(match error.starts_with("the proof failed") {
+            true => Cause::Damage,
+            false => Cause::Input,
+        });
+        Self { cause, error }
+    }
+}
+
+impl Outcome {
+    /// The outcome of a job that has failed.
+    pub fn failed(cause: Cause, error: impl ToString) -> Self {
+        let error = error.to_string();
+        Self::Failed(Failure { cause, error })
+    }
 }
 
 impl Job {

@@ -5,9 +5,9 @@
 use std::path::{Path, PathBuf};
 
 use skysort_core::formats::frame::Codec;
-use skysort_core::formats::job::Outcome;
+use skysort_core::formats::job::{Cause, Outcome};
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::formats::sealed::unseal;
+use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::Session;
 use skysort_core::names::{Generation, GroupId, JobId, Series};
 use skysort_core::records::{Generator, Keys, Layout, Summary};
@@ -51,6 +51,15 @@ fn records_of_format_1_open() {
     );
     let summary = Summary::try_from(String::from_utf8(golden("summary.txt")).unwrap());
     assert_eq!(summary, Ok(samples::summary(&samples::records())));
+}
+
+#[test]
+fn only_a_failure_with_no_cause_is_judged_by_its_words() {
+    let error = "the proof failed: a record is lost";
+    let old = seal(&serde_json::json!({"outcome": "failed", "error": error}));
+    assert_eq!(unseal(&old), Ok(Outcome::failed(Cause::Damage, error)));
+    let new = Outcome::failed(Cause::Input, error);
+    assert_eq!(unseal(&seal(&new)), Ok(new));
 }
 
 #[test]

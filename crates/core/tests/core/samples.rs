@@ -7,7 +7,7 @@ use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::{Codec, Framer};
 use skysort_core::formats::index::{self, Index};
-use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, Fate, Launch, Session};
@@ -82,9 +82,7 @@ pub fn outcomes() -> Vec<Outcome> {
     vec![
         Outcome::Committed { manifest_crc32: 7 },
         Outcome::Cancelled,
-        Outcome::Failed {
-            error: "why".into(),
-        },
+        Outcome::failed(Cause::Input, "why"),
     ]
 }
 

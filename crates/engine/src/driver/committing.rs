@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use skysort_core::commit::{CommitTask, Finding, Receipt};
-use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::session::AttemptEntry;
 use skysort_core::input::Waivers;
@@ -48,10 +48,6 @@ const PART_MEMORY_BYTES: u64 = 4000;
 /// A worker's link must save this much time to make up for two invocations. Simulated, the two ways
 /// are level at a little over 1,500 parts (journal/checking-the-parts.md).
 const DELEGATION_S: f64 = 0.4;
-
-/// What the error of a job starts with if its parts are not its input. Any other job that has
-/// failed has done so because of its input.
-pub(super) const PROOF_FAILED: &str = "the proof failed";
 
 /// How a job has ended.
 pub(super) struct Ending {
@@ -192,7 +188,7 @@ impl<'a> Committer<'a> {
     async fn work(&mut self, start: Start) -> Result<Phase> {
         match self.run_stages(start, Some(self.stored.generation)).await? {
             Ok(()) => Ok(Phase::Decide),
-            Err(Stop::Abort(error)) => self.fail(error).await,
+            Err(Stop::Abort(error)) => self.fail(Cause::Input, error).await,
             Err(Stop::Ended) => {
                 let outcome = self.output.outcome(self.stored).await?;
                 outcome
@@ -216,7 +212,9 @@ impl<'a> Committer<'a> {
                 };
             }
             Finding::Disproved(damage) => {
-                return self.fail(format!("{PROOF_FAILED}: {damage}")).await;
+                return self
+                    .fail(Cause::Damage, format!("the proof failed: {damage}"))
+                    .await;
             }
         };
         let tallied = Instant::now();
@@ -235,8 +233,8 @@ impl<'a> Committer<'a> {
         Ok(Phase::Publish { crc32, fresh })
     }
 
-    async fn fail(&self, error: String) -> Result<Phase> {
-        let outcome = self.output.end(self.stored, Outcome::Failed { error });
+    async fn fail(&self, cause: Cause, error: String) -> Result<Phase> {
+        let outcome = self.output.end(self.stored, Outcome::failed(cause, error));
         outcome.await.map(Phase::after)
     }
 

@@ -4,7 +4,7 @@
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::{JobFiles, Session};
@@ -265,9 +265,7 @@ impl Output {
             }
         }
         Ok(recorded.map(|recorded| {
-            recorded.unwrap_or_else(|damage| Outcome::Failed {
-                error: damage.to_string(),
-            })
+            recorded.unwrap_or_else(|damage| Outcome::failed(Cause::Damage, damage))
         }))
     }
 

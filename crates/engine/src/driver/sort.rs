@@ -3,7 +3,7 @@
 use serde::Serialize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
-use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Request;
 use skysort_core::input::{Input, Share, Waivers};
@@ -16,7 +16,7 @@ use skysort_core::shape::Shape;
 use skysort_core::table::Table;
 use skysort_units as units;
 
-use super::committing::{Ending, PROOF_FAILED};
+use super::committing::Ending;
 use super::ledger::Ledger;
 use super::opening::{Estimate, Intent, OpenJob, with_retrieval};
 use super::sessions::{Purpose, Sessions};
@@ -232,10 +232,10 @@ impl Client {
             Outcome::Cancelled => {
                 ErrorKind::Cancelled.error(format!("the job at {url} was cancelled"))
             }
-            Outcome::Failed { error } => {
-                let kind = match error.starts_with(PROOF_FAILED) {
-                    true => ErrorKind::Damaged,
-                    false => ErrorKind::Input,
+            Outcome::Failed(Failure { cause, error }) => {
+                let kind = match cause {
+                    Cause::Damage => ErrorKind::Damaged,
+                    Cause::Input => ErrorKind::Input,
                 };
                 kind.error(format!("the job at {url} failed: {error}"))
             }
