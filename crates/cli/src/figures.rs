@@ -225,12 +225,8 @@ pub fn reading(
         Some(table) => ("Table", human::printable(&table.to_string())),
         None => ("Layout", layout.to_string()),
     }];
-    for title in table.iter().flat_map(|table| &table.guesses.titles) {
-        let title = human::printable(title);
-        lines.push((
-            "Title",
-            format!("{title} is above the table, and is left out"),
-        ));
+    for note in table.iter().flat_map(|table| &table.guesses.notes) {
+        lines.push(("Note", human::printable(note)));
     }
     if !keys.is_empty() {
         lines.push((

@@ -7,7 +7,7 @@ use skysort_core::input::{Share, Waivers};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::{Checksum, Ties, Totals};
-use skysort_core::table::Table;
+use skysort_core::table::{Column, Format, Table};
 use skysort_engine::{Error, ErrorKind, Location, Preview, SortRequest, Sorted};
 
 use crate::advice::Adviser;
@@ -150,6 +150,8 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
         dropped: Option<Totals>,
         #[serde(skip_serializing_if = "Option::is_none")]
         table: Option<&'a Table>,
+        #[serde(skip_serializing_if = "<[_]>::is_empty")]
+        schema: &'a [Column],
         skipped: &'a [String],
         #[serde(flatten)]
         figures: Figures,
@@ -162,6 +164,7 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
             checksum: manifest.checksum,
             dropped: manifest.dropped,
             table: manifest.table.as_ref(),
+            schema: &manifest.schema,
             skipped: &manifest.skipped,
             figures: Figures {
                 records: manifest.records,
@@ -188,7 +191,28 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
             human::count(dropped.records, "record")
         );
     }
+    let converts = |table: &Table| table.output == Format::Parquet && table.format != table.output;
+    if manifest.table.as_ref().is_some_and(converts) {
+        print_types(&manifest.schema);
+    }
     println!("Manifest: {}", sorted.manifest_path);
+}
+
+/// The types that the `columns` of text were given, and the rows that kept some of them text.
+fn print_types(columns: &[Column]) {
+    const SHOWN: usize = 100;
+    let show = |column: &Column| format!("{} {}", column.name, column.column_type);
+    let mut types: Vec<String> = columns.iter().take(SHOWN).map(show).collect();
+    if columns.len() > SHOWN {
+        types.push(format!("and {} more", columns.len() - SHOWN));
+    }
+    println!("Columns: {}", human::printable(&types.join(", ")));
+    for column in columns {
+        if let Some(because) = &column.text_because {
+            let line = format!("`{}` is text because of {because}", column.name);
+            println!("  {}", human::printable(&line));
+        }
+    }
 }
 
 fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {

@@ -53,6 +53,7 @@ pub(crate) fn schema(table: &Table, profile: Option<&Profile>) -> Result<Vec<Col
     let column = |name: &String| Column {
         name: name.clone(),
         column_type: "text".to_owned(),
+        text_because: None,
     };
     Ok(names.map(column).collect())
 }

@@ -16,6 +16,7 @@ mod io;
 mod parquet;
 mod print;
 mod text;
+mod types;
 
 pub use decoder::{Decoder, align};
 pub use encoder::{Converter, Encoder};
@@ -26,6 +27,7 @@ pub use infer::{Inferred, Sample, infer, infer_in};
 pub use io::{File, Rows};
 pub use parquet::{Profiler, columns, merge_profiles};
 pub use print::print;
+pub use text::Duplicates;
 
 /// The largest record of the input, in bytes.
 pub const MAX_RECORD_BYTES: usize = 2 << 20;

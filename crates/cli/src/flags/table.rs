@@ -2,7 +2,7 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
-use skysort_core::table::{Compression, Format, KeyRequest, Quote, Request, Separator};
+use skysort_core::table::{Compression, Format, GivenType, KeyRequest, Quote, Request, Separator};
 use skysort_engine::{Error, ErrorKind};
 
 use super::LayoutFlags;
@@ -62,6 +62,12 @@ pub struct TableFlags {
     /// Convert the result to this format [default: the input's]
     #[arg(long, value_name = "FORMAT", value_parser = ["parquet"])]
     to: Option<String>,
+    /// A column's type in a Parquet result: text, int64, double, boolean, date, timestamp,
+    /// timestamp[us], decimal(P,S) or json. May be repeated [default: the narrowest that loses
+    /// nothing]
+    #[arg(long = "type", value_name = "COLUMN=TYPE", requires = "to")]
+    #[allow(rustdoc::broken_intra_doc_links)]
+    types: Vec<GivenType>,
     /// The result's compression [default: the input's; zstd for Parquet]
     #[arg(long, value_name = "CODEC", value_parser = compression())]
     compress: Option<Compression>,
@@ -103,6 +109,7 @@ impl TableFlags {
                     no_folder_columns: self.no_folder_columns,
                     separator: self.separator,
                     quote: self.quote,
+                    types: self.types.clone(),
                 }))
             }
         }

@@ -4,5 +4,6 @@ mod bad_input;
 mod commands;
 mod files;
 mod folders;
+mod guesses;
 mod rows;
 mod sorting;

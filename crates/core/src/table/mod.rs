@@ -4,6 +4,7 @@
 //! a job pins. Only the first pass and the last know either. Between them a record is a
 //! [row](crate::records::Row): a key that compares as bytes, and a payload.
 
+mod column_type;
 mod dialect;
 mod folders;
 pub mod key;
@@ -11,6 +12,7 @@ mod words;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::column_type::{ColumnType, GivenType};
 pub use self::dialect::{Dialect, Quote, Separator};
 pub use self::folders::FolderColumn;
 
@@ -82,6 +84,8 @@ pub struct Request {
     pub quote: Option<Quote>,
     /// Whether the values of folders such as `dt=2026-12-21/` are left out.
     pub no_folder_columns: bool,
+    /// The types of columns of a Parquet result that are not to be inferred.
+    pub types: Vec<GivenType>,
 }
 
 /// A column to sort by, as the input has it.
@@ -115,6 +119,9 @@ pub struct Table {
     pub output: Format,
     /// The result's compression.
     pub compression: Compression,
+    /// The types that the user gave columns of a Parquet result, which are spelt as in the input.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub types: Vec<GivenType>,
     /// What a sample suggested, and the user did not say.
     #[serde(default, skip_serializing_if = "Guesses::is_empty")]
     pub guesses: Guesses,
@@ -134,9 +141,10 @@ pub struct Guesses {
     /// Whether fields are taken to have no quoting only because the sample showed none.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_quoting: bool,
-    /// The start of each different line that was taken for a title, and so is left out.
+    /// What a user might not expect: the lines that are left out as a title, and the values that
+    /// make a key text.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub titles: Vec<String>,
+    pub notes: Vec<String>,
 }
 
 impl Guesses {
@@ -153,12 +161,31 @@ pub struct Column {
     /// Its Arrow type, or `text`.
     #[serde(rename = "type")]
     pub column_type: String,
+    /// The row that kept it from having a narrower type than text, if it came near to one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text_because: Option<String>,
 }
 
 /// What some rows have shown of their columns and types, which a Parquet result must have room
-/// for. Only the `tables` crate can read it. The same columns give the same text.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// for. Only the `tables` crate can read it.
+///
+/// The same columns give the same first line. A second line may name rows as examples, and does not
+/// make profiles differ.
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct Profile(pub String);
+
+impl Profile {
+    /// Its columns and its examples, either of which may be empty.
+    pub fn lines(&self) -> (&str, &str) {
+        self.0.split_once('\n').unwrap_or((&self.0, ""))
+    }
+}
+
+impl PartialEq for Profile {
+    fn eq(&self, other: &Self) -> bool {
+        self.lines().0 == other.lines().0
+    }
+}
 
 /// A profile, and the first file that was seen to have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,11 +197,12 @@ pub struct FileProfile {
 }
 
 impl FileProfile {
-    /// A number that lists of `profiles` share only if they differ in no more than their files.
+    /// A number that lists of `profiles` share only if they differ in no more than their files
+    /// and examples.
     pub fn id(profiles: &[Self]) -> u64 {
         let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
         for next in profiles {
-            digest.update(next.profile.0.as_bytes());
+            digest.update(next.profile.lines().0.as_bytes());
             digest.update(&[0]);
         }
         digest.finalize()
@@ -257,6 +285,7 @@ impl Table {
             keys: Vec::new(),
             output: format,
             compression: Compression::None,
+            types: Vec::new(),
             guesses: Guesses::default(),
             is_result: false,
         }
@@ -271,6 +300,12 @@ impl Table {
                 no_folder_columns: self.no_folder_columns,
                 ..other.clone()
             }
+    }
+
+    /// The type that the user gave the column `name`.
+    pub fn given_type(&self, name: &str) -> Option<ColumnType> {
+        let given = self.types.iter().find(|given| given.name == name);
+        given.map(|given| given.column_type)
     }
 
     /// How the input's fields are quoted.

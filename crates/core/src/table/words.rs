@@ -131,6 +131,8 @@ impl Display for Table {
             Compression::None if self.output == self.format => Ok(()),
             Compression::None => write!(f, ", to {}", self.output),
             compression => write!(f, ", to {compression} {}", self.output),
-        }
+        }?;
+        let mut types = self.types.iter();
+        types.try_for_each(|given| write!(f, ", {given}"))
     }
 }

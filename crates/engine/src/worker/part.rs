@@ -8,7 +8,7 @@ use skysort_core::names::Series;
 use skysort_core::records::{Block, Encoded, Ending, Layout, Merger, Summary, Ties, Totals};
 use skysort_core::table::{Profile, Table, key};
 use skysort_core::task::{Group, Stop};
-use skysort_tables::{Converter, Encoder};
+use skysort_tables::{Converter, Duplicates, Encoder};
 
 use super::cell::{PageWriter, labelled};
 use super::invocation::Invocation;
@@ -77,11 +77,15 @@ impl PartWriter {
         let table = self.table.as_ref();
         let converter = table.map(|table| Converter::new(table, self.profile.as_ref()));
         let mut converter = converter.transpose().map_err(table_stop)?;
+        let mut duplicates = table.filter(|_| ties.unique).and_then(Duplicates::new);
         // No key is empty, so the first record of all is not taken for a duplicate.
         let mut last_key = Vec::new();
         if cells.start > 0 {
             let skip = |record: &[u8]| {
                 layout.key(record).clone_into(&mut last_key);
+                if let Some(duplicates) = &mut duplicates {
+                    duplicates.keep(layout.payload(record));
+                }
                 Ok(())
             };
             ties.take_cell(
@@ -107,6 +111,13 @@ impl PartWriter {
                         .advance(std::mem::take(&mut uncounted_bytes) as u64);
                 }
                 let payload = layout.payload(record);
+                match &mut duplicates {
+                    Some(duplicates) if is_dropped => {
+                        duplicates.check(payload).map_err(table_stop)?
+                    }
+                    Some(duplicates) => duplicates.keep(payload),
+                    None => {}
+                }
                 let converted = match &mut converter {
                     Some(converter) => converter.convert(payload).map_err(table_stop)?,
                     None => None,

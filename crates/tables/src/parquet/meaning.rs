@@ -8,7 +8,7 @@ use super::schema::physical;
 /// The Julian day of 1970-01-01.
 const EPOCH_DAY: i128 = 2_440_588;
 
-pub(super) const DAY_NANOS: i128 = 86_400 * 1_000_000_000;
+pub(super) use crate::types::value::DAY_NANOS;
 
 /// The logical type of `field`. Old writers give only a converted type, and some annotate plain
 /// integers while others do not.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use skysort_core::table::{Column, Profile, Table};
 
 use super::fault::Fault;
-use super::from_text::{self, Fields};
+use super::from_text::{self, Causes, Fields};
 use super::notes::arrow_fields;
 use super::schema::Schema;
 use super::union::union;
@@ -32,8 +32,8 @@ impl Seen {
     }
 
     fn parse(profile: &Profile) -> io::Result<Option<Self>> {
-        let text = Some(&profile.0).filter(|text| !text.is_empty());
-        Ok(text.map(|text| serde_json::from_str(text)).transpose()?)
+        let text = Some(profile.lines().0).filter(|text| !text.is_empty());
+        Ok(text.map(serde_json::from_str).transpose()?)
     }
 
     pub fn into_profile(self) -> Profile {
@@ -41,6 +41,17 @@ impl Seen {
             Self::Schemas(schemas) if schemas.is_empty() => Profile::default(),
             seen => Profile(serde_json::to_string(&seen).expect("a profile is plain data")),
         }
+    }
+
+    /// Its profile, with these `causes` as the examples.
+    pub fn into_profile_with(self, causes: &Causes) -> Profile {
+        let is_text = !matches!(self, Self::Schemas(_));
+        let mut profile = self.into_profile();
+        if is_text {
+            profile.0.push('\n');
+            profile.0 += &serde_json::to_string(causes).expect("causes are plain data");
+        }
+        profile
     }
 
     /// The schemas of the input's files, if they are Parquet.
@@ -63,6 +74,14 @@ impl Seen {
     }
 }
 
+/// The causes in `profile`. One of Parquet files has none.
+fn causes(profile: &Profile) -> io::Result<Causes> {
+    match profile.lines().1 {
+        "" => Ok(Causes::default()),
+        text => Ok(serde_json::from_str(text)?),
+    }
+}
+
 /// The error for a `fault` of the input as a whole.
 pub(super) fn of_input(fault: Fault) -> Error {
     match fault {
@@ -81,7 +100,7 @@ pub(super) fn add_schema(schemas: &mut Vec<String>, schema: &str) {
 /// What the rows behind all the `profiles` show, which are in the order of the input. Merging in
 /// stages gives the same answer. Without any, it is the profile of no rows.
 pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, Error> {
-    let mut merged = None;
+    let (mut merged, mut all_causes) = (None, Causes::default());
     for profile in profiles {
         let seen = Seen::parse(profile)?.map(|seen| match seen {
             Seen::Renamed { fields, .. } => Seen::Fields(fields),
@@ -89,11 +108,13 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
         });
         match (&mut merged, seen) {
             (_, None) => {}
-            (None, seen) => merged = seen,
+            (None, seen) => (merged, all_causes) = (seen, causes(profile)?),
             (Some(Seen::Schemas(all)), Some(Seen::Schemas(more))) => {
                 more.iter().for_each(|schema| add_schema(all, schema));
             }
-            (Some(Seen::Fields(all)), Some(Seen::Fields(more))) => all.merge(more),
+            (Some(Seen::Fields(all)), Some(Seen::Fields(more))) => {
+                all_causes.merge(all, more, causes(profile)?);
+            }
             _ => return Err(io::Error::other("profiles of Parquet and of text are mixed").into()),
         }
     }
@@ -104,7 +125,8 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
         },
         other => other,
     });
-    let merged = merged.map(Seen::into_profile).unwrap_or_default();
+    let merged = merged.map(|seen| seen.into_profile_with(&all_causes));
+    let merged = merged.unwrap_or_default();
     // Files that disagree are reported now, and not when the last pass begins.
     Seen::of(table, &merged)?.schema()?;
     Ok(merged)
@@ -113,9 +135,11 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
 /// The columns of the Parquet result of `table`, whose rows have this `profile`.
 pub fn columns(table: &Table, profile: &Profile) -> Result<Vec<Column>, Error> {
     let fields = arrow_fields(&Seen::of(table, profile)?.schema()?).map_err(of_input)?;
+    let causes = causes(profile)?;
     let columns = fields.iter().map(|field| Column {
         name: field.name().clone(),
         column_type: field.data_type().to_string(),
+        text_because: causes.notable(field.name()),
     });
     Ok(columns.collect())
 }

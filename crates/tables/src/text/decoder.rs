@@ -57,7 +57,9 @@ impl Decoder {
                 (Source::plain(&mut *body), Some(own))
             }
         };
-        match self.read(source, file.path(), own, |row| rows.push(row)) {
+        match self.read(source, file.as_ref(), range.start, own, |row| {
+            rows.push(row)
+        }) {
             Ok(()) => Ok(()),
             Err(Stop::Fault { at, what }) if range != (0..file.bytes()) => {
                 // If the bytes were damaged on the way, their end says so.
@@ -73,12 +75,13 @@ impl Decoder {
         self.profiler.as_mut().map(Profiler::take)
     }
 
-    /// Gives `take` the rows of `source`, which is from the file at `path`. That is the file's
+    /// Gives `take` the rows of `source`, which is `file` from `offset` on. That is the file's
     /// start, unless its `own` table is known. Then it starts with a record.
     fn read(
         &mut self,
         mut source: Source<'_>,
-        path: &str,
+        file: &dyn File,
+        offset: u64,
         own: Option<Table>,
         mut take: impl FnMut(Row<'_>) -> io::Result<()>,
     ) -> Result<(), Stop> {
@@ -89,6 +92,7 @@ impl Decoder {
             profiler,
             ..
         } = self;
+        let (name, path) = (file.name(), file.path());
         window.clear();
         let (mut scanner, mut start) = loop {
             window.advance(0, &mut source)?;
@@ -105,6 +109,7 @@ impl Decoder {
                 if let Some(profiler) = profiler {
                     (profiler.observe(row.payload))
                         .map_err(|what| Stop::fault(record.start(), what))?;
+                    profiler.locate(|| format!("{name}, {}", window.place(offset, record.start())));
                 }
                 Ok(take(row)?)
             };
@@ -137,7 +142,7 @@ impl Decoder {
                     range: 0..end,
                 },
             );
-            match self.read(Source::plain(again), file.path(), None, |_| Ok(())) {
+            match self.read(Source::plain(again), file, 0, None, |_| Ok(())) {
                 // A record that was cut at `end` is no fault of the file's.
                 Err(Stop::Fault { at, .. })
                     if end < file.bytes()

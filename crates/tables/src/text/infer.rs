@@ -1,21 +1,17 @@
 //! Completing a request from the first bytes of a few files of text.
 
-use std::collections::HashSet;
-
 use skysort_core::table::{
-    Compression, Format, Key, KeyRequest, KeyType, Quote, Request, Separator, Table, find_columns,
-    is_same_name,
+    Compression, Format, Key, KeyRequest, KeyType, Quote, Request, Separator, Table, is_same_name,
 };
 
 use super::csv::dialect::Detector;
 use super::csv::{Syntax, quoting};
-use super::fault::list;
 use super::folders::{first_head, with_columns};
 use super::guess::guess_types;
 use super::head::Head;
 use super::keys::RowMaker;
+use super::names::{column_names, key_type, name_column, name_types};
 use super::scanner::Record;
-use super::{json, lines};
 use crate::{Error, Folders, Inferred};
 
 /// How many bytes of rows are returned, from all the files together.
@@ -38,7 +34,7 @@ pub fn infer(
     } else {
         compressed
     };
-    let asked = request.keys_or_line();
+    let mut asked = request.keys_or_line();
     for head in heads.iter().filter(|_| format != Format::Jsonl) {
         head.check_line_endings()?;
     }
@@ -50,7 +46,20 @@ pub fn infer(
         table.output = Format::Parquet;
     }
     table.compression = request.compression.or(usual).unwrap_or(Compression::None);
-    table.keys = name_keys(&table, &asked, heads)?;
+    let names = column_names(&table, request, heads)?;
+    let file = heads.first().map_or("the input", Head::name);
+    let in_file = |what| Error::Input(format!("{file}: {what}"));
+    table.types = name_types(&table, &request.types, &names).map_err(in_file)?;
+    for key in &mut asked {
+        key.name = name_column(&table, &key.name, &names).map_err(in_file)?;
+        key.key_type = key_type(key, table.given_type(&key.name)).map_err(Error::Input)?;
+        table.keys.push(Key {
+            name: key.name.clone(),
+            // Until it is guessed.
+            key_type: key.key_type.unwrap_or(KeyType::Text),
+            descending: key.descending,
+        });
+    }
     guess_types(&mut table, &asked, heads)?;
     let (rows, expansion) = sample_rows(&table, heads)?;
     let is_compressed = compressed.is_some();
@@ -103,13 +112,11 @@ fn delimited_table(
     if request.quote.is_none() && !syntax.has_quotes() {
         quoting::guess(&mut table, heads);
     }
-    for line in heads
-        .iter()
-        .flat_map(|head| head.title(&table))
-        .collect::<Vec<_>>()
-    {
-        if !table.guesses.titles.contains(&line) {
-            table.guesses.titles.push(line);
+    let titles: Vec<_> = heads.iter().flat_map(|head| head.title(&table)).collect();
+    for line in titles {
+        let note = format!("{line} is left out as a title");
+        if !table.guesses.notes.contains(&note) {
+            table.guesses.notes.push(note);
         }
     }
     Ok(table)
@@ -139,68 +146,6 @@ fn syntaxes(request: &Request, named: Option<Format>, text: &[u8]) -> Vec<Syntax
         quotes.map(move |quote| Syntax { separator, quote })
     };
     separators.into_iter().flat_map(with_quotes).collect()
-}
-
-/// The keys that were `asked` for, spelt as in the input. One without a type is text for now.
-fn name_keys(table: &Table, asked: &[KeyRequest], heads: &[Head<'_>]) -> Result<Vec<Key>, Error> {
-    let names = match (&table.dialect, table.format) {
-        (Some(dialect), _) => dialect.names.clone(),
-        (None, Format::Jsonl) => member_names(table, asked, heads)?,
-        (None, _) => lines::names(table),
-    };
-    let file = heads.first().map_or("the input", Head::name);
-    let name_key = |key: &KeyRequest| {
-        let wanted = &key.name;
-        let name = match find_columns(&names, wanted)[..] {
-            [column] => Ok(names[column].clone()),
-            // Without a whole record to look at, the user's word stands.
-            [] if names.is_empty() => Ok(wanted.clone()),
-            [] if table.format == Format::Lines => Err(format!(
-                "lines have no column `{wanted}`. Their one column is named `line`"
-            )),
-            [] => Err(format!(
-                "no column is named `{wanted}`. The records that were sampled have {}. A key must \
-                 be at their top level",
-                list(&names)
-            )),
-            ref columns => {
-                let same: Vec<String> = columns.iter().map(|&i| names[i].clone()).collect();
-                let same = list(&same);
-                Err(format!(
-                    "`{wanted}` could be any of the columns {same}. Spell it exactly, or rename one"
-                ))
-            }
-        };
-        Ok(Key {
-            name: name.map_err(|what| Error::Input(format!("{file}: {what}")))?,
-            key_type: key.key_type.unwrap_or(KeyType::Text),
-            descending: key.descending,
-        })
-    };
-    asked.iter().map(name_key).collect()
-}
-
-/// The names of the members of JSON records, until all that were `asked` for are among them.
-fn member_names(
-    table: &Table,
-    asked: &[KeyRequest],
-    heads: &[Head<'_>],
-) -> Result<Vec<String>, Error> {
-    let (mut names, mut seen) = (Vec::new(), HashSet::new());
-    for head in heads {
-        head.scan(table, |record: Record<'_>| {
-            if !asked.iter().all(|key| seen.contains(key.name.as_bytes())) {
-                for (name, _) in json::members(record.bytes()) {
-                    if !seen.contains(name.as_ref()) {
-                        names.push(String::from_utf8_lossy(&name).into_owned());
-                        seen.insert(name.into_owned());
-                    }
-                }
-            }
-            Ok(())
-        })?;
-    }
-    Ok(names)
 }
 
 /// The first rows of each file, and how many bytes of rows a stored byte gives.

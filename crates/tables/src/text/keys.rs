@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 
 use skysort_core::records::Row;
-use skysort_core::table::{Format, Key, KeyType, Quote, Table, key};
+use skysort_core::table::{ColumnType, Format, Key, KeyType, Quote, Table, key};
 
 use super::csv::header::repeats_header;
 use super::csv::{Field, quoting};
 use super::fault::{Stop, excerpt};
 use super::json::unescape;
 use super::scanner::Record;
+use crate::types::{Type, Types, given};
 
 /// The value of a key in one record.
 pub enum Value<'a> {
@@ -17,7 +18,7 @@ pub enum Value<'a> {
     Null,
     /// A field, a line, or a JSON number, `true` or `false`. It is of any type that it reads as.
     Untyped(Cow<'a, [u8]>),
-    /// A JSON string, which is never a number.
+    /// A JSON string.
     String(Cow<'a, [u8]>),
     /// A JSON object or array.
     Nested,
@@ -37,42 +38,64 @@ impl<'a> Value<'a> {
         }
     }
 
-    /// Appends it as `key`. If it is not of that type, appends nothing and returns false.
-    #[inline(always)]
-    pub fn encode(&self, key: &Key, out: &mut Vec<u8>) -> bool {
+    /// Those of `types` that it fits.
+    pub fn fitting(&self, types: Types) -> Types {
         match self {
-            Self::Null => {
-                key::null(out);
-                true
-            }
-            Self::String(_) if key.key_type == KeyType::Number => false,
-            Self::Untyped(text) | Self::String(text) => key::value(key, text, out),
-            Self::Nested => false,
+            Self::Null | Self::Nested => types,
+            Self::Untyped(text) => types.fitting(text),
+            Self::String(text) => types.fitting_string(text),
         }
     }
 
-    /// Whether it can be a value of `key_type`.
-    pub fn fits(&self, key_type: KeyType, scratch: &mut Vec<u8>) -> bool {
-        let key = Key {
-            name: String::new(),
-            key_type,
-            descending: false,
-        };
-        scratch.clear();
-        self.encode(&key, scratch)
+    /// Appends it as `key`, which is read by this `rule`. If it is not of that type, appends nothing
+    /// and returns false.
+    #[inline(always)]
+    fn encode(&self, key: &Key, rule: Rule, out: &mut Vec<u8>) -> bool {
+        match (self, rule) {
+            (Self::Null, _) => {
+                key::null(out);
+                true
+            }
+            (Self::Nested, _) | (Self::String(_), Rule::NoStrings) => false,
+            (Self::Untyped(text) | Self::String(text), Rule::Micros) => {
+                let time = given::timestamp(ColumnType::TimestampMicros, text);
+                (time.map(|time| key::instant(time.nanoseconds, key.descending, out))).is_some()
+            }
+            (Self::Untyped(text) | Self::String(text), _) => key::value(key, text, out),
+        }
     }
+}
+
+/// What is particular about how one key is read.
+#[derive(Clone, Copy)]
+enum Rule {
+    None,
+    /// It was guessed to be a number, which a JSON string is only if the user says so.
+    NoStrings,
+    /// Its column drops digits beyond microseconds, and a key must read back as it was sorted.
+    Micros,
 }
 
 /// Makes the rows of one table.
 pub struct RowMaker {
     table: Table,
+    /// That of each key.
+    rules: Vec<Rule>,
     key: Vec<u8>,
 }
 
 impl RowMaker {
     pub fn new(table: &Table) -> Self {
-        let (table, key) = (table.clone(), Vec::new());
-        Self { table, key }
+        let rule = |key: &Key| match (key.key_type, table.given_type(&key.name)) {
+            (KeyType::Number, _) if table.guesses.key_types.contains(&key.name) => Rule::NoStrings,
+            (_, Some(ColumnType::TimestampMicros)) => Rule::Micros,
+            _ => Rule::None,
+        };
+        Self {
+            table: table.clone(),
+            rules: table.keys.iter().map(rule).collect(),
+            key: Vec::new(),
+        }
     }
 
     /// The row of `record`.
@@ -92,7 +115,8 @@ impl RowMaker {
         }
         self.key.clear();
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
-            if !Value::new(written, &self.table, key.key_type).encode(key, &mut self.key) {
+            let value = Value::new(written, &self.table, key.key_type);
+            if !value.encode(key, self.rules[index], &mut self.key) {
                 return Err(Stop::fault(record.start(), self.misfit(index, written)));
             }
             if Row::HEADER_BYTES + self.key.len() + payload.len() > Row::MAX_BYTES {
@@ -113,22 +137,29 @@ impl RowMaker {
         let Key { name, key_type, .. } = &self.table.keys[index];
         let value = Value::new(written, &self.table, *key_type);
         let shown = excerpt(written);
-        let fault = match value {
+        let fault = match &value {
             Value::Nested => {
                 return format!(
                     "`{name}` is {shown}, and an object or an array cannot be a key. Sort by \
                      another column"
                 );
             }
-            Value::String(_) if *key_type == KeyType::Number => "a string, not a number".to_owned(),
-            _ => format!("not {}", key_type.form()),
+            Value::String(text) if Types::OF_KEY.fitting(text).key_type() == *key_type => {
+                let [text, number] = [KeyType::Text, KeyType::Number]
+                    .map(|key_type| by_with(&self.table.keys, index, key_type));
+                return format!(
+                    "`{name}` is {shown}, which is a string among numbers. Sort the column as \
+                     numbers with {number}, or as text with {text}"
+                );
+            }
+            _ => key_type.form(),
         };
         let by = by_with(&self.table.keys, index, KeyType::Text);
         let advice = format!(
-            "`{name}` is {shown}, which is {fault}. Correct it, or sort the column as text with {by}"
+            "`{name}` is {shown}, which is not {fault}. Correct it, or sort the column as text with {by}"
         );
         // A sample that has only nulls gives a number.
-        if *key_type == KeyType::Number && value.fits(KeyType::Timestamp, &mut Vec::new()) {
+        if *key_type == KeyType::Number && value.fitting(Types::OF_KEY).has(Type::Instant) {
             let by = by_with(&self.table.keys, index, KeyType::Timestamp);
             return format!("{advice}, or as timestamps with {by}");
         }

@@ -7,8 +7,9 @@
 mod align;
 pub(crate) mod csv;
 mod decoder;
+mod duplicates;
 mod encoder;
-mod fault;
+pub(crate) mod fault;
 mod folders;
 mod guess;
 mod gzip;
@@ -17,13 +18,14 @@ mod infer;
 pub(crate) mod json;
 mod keys;
 pub(crate) mod lines;
-mod lookalike;
+mod names;
 mod scanner;
 mod source;
 mod window;
 
 pub(crate) use align::align;
 pub(crate) use decoder::Decoder;
+pub use duplicates::Duplicates;
 pub(crate) use encoder::Encoder;
 pub(crate) use head::Head;
 pub(crate) use infer::infer;

@@ -36,6 +36,18 @@ impl Window {
         &self.buffer[..self.filled]
     }
 
+    /// Where its byte `at` is, in a file whose text was read from `offset` on. Lines can only be
+    /// counted from the file's start.
+    pub fn place(&self, offset: u64, at: usize) -> String {
+        match offset {
+            0 => format!(
+                "line {}",
+                self.lines_before + count_lines(&self.text()[..at]) + 1
+            ),
+            _ => format!("byte {}", offset + self.bytes_before + at as u64),
+        }
+    }
+
     /// Lets go of the first `bytes`, which must leave at most [`MAX_REST_BYTES`], and reads on.
     pub fn advance(&mut self, bytes: usize, source: &mut Source<'_>) -> Result<(), Stop> {
         self.bytes_before += bytes as u64;

@@ -9,5 +9,6 @@ mod memory;
 mod random;
 mod round_trip;
 mod support;
+mod types;
 mod unions;
 mod writing;

@@ -54,7 +54,10 @@ fn the_lines_of_a_title_are_named() {
     ];
     let text = title.join("\n") + "\n\nid,name,age\n2,cy,30\n";
     let table = inferred(&request("id"), &text).unwrap();
-    assert_eq!(table.guesses.titles, title.map(|line| format!("`{line}`")));
+    assert_eq!(
+        table.guesses.notes,
+        title.map(|line| format!("`{line}` is left out as a title"))
+    );
     assert_eq!(keys_of(&table, &text).unwrap(), ["2"]);
 }
 
@@ -63,7 +66,7 @@ fn comments_may_stand_above_rows_that_have_no_header() {
     let text = "#Format: 2\n#Columns: id path\n10\t/x\n9\t/y\n";
     assert_eq!(keys(&request("1"), text).unwrap(), ["9", "10"]);
     assert_eq!(
-        inferred(&request("1"), text).unwrap().guesses.titles.len(),
+        inferred(&request("1"), text).unwrap().guesses.notes.len(),
         2
     );
     assert_eq!(keys(&request("1"), "#f00\nred\n").unwrap(), ["#f00", "red"]);

@@ -84,8 +84,8 @@ fn a_malformed_record_is_named_wherever_the_file_is_divided() {
             "f, line 2: the byte 0xe9 after `{\"b\":\"caf` is not UTF-8",
         ),
         (
-            b"{}\n{\"a\":\"1\"}",
-            "f, line 2: `a` is `\"1\"`, which is a string…--by a:text,c:text:desc",
+            b"{}\n{\"a\":\"x\"}",
+            "f, line 2: `a` is `\"x\"`, which is not a number…--by a:text,c:text:desc",
         ),
         (
             b"{\"c\":[1]}",
@@ -249,6 +249,72 @@ fn ambiguous_values_are_never_guessed() {
             assert!(infer("b c:text:desc,a:number").is_ok());
         }
     }
+}
+
+#[test]
+fn one_stray_value_does_not_make_a_key_text_unnoticed() {
+    let infer = |text: &str| infer_from(&request("a"), &[("f", text.as_bytes())]);
+    for value in ["$", "[kg]", "#DIV/0!"] {
+        let message = infer(&format!("a,b\n{value},\n10,\n9,\n")).unwrap_err();
+        assert_says(
+            &message,
+            &format!("f, line 2: `a` is `{value}`…--by a:text"),
+        );
+    }
+    let notes = |text| infer(text).unwrap().table.guesses.notes.concat();
+    assert_says(
+        &notes("a\n10\nabout 5\n9\n"),
+        "f, line 3: `about 5` makes `a` sort as text",
+    );
+    assert_says(
+        &notes(r#"{"a":"10"}"#),
+        "f, line 1: `\"10\"` makes `a` sort as text",
+    );
+    assert_eq!(notes("a\nx\n7\ny\n") + &notes("a\n10\n9\n"), "");
+}
+
+#[test]
+fn a_json_string_contradicts_a_guess_of_numbers() {
+    let table = infer_from(&request("a"), &[("f", b"{\"a\":1}")])
+        .unwrap()
+        .table;
+    let rows = decode_everywhere(&table, b"{\"a\":1}\n{\"a\":\"1\"}");
+    let expected = "f, line 2: `a` is `\"1\"`, which is a string…--by a:number…--by a:text";
+    assert_says(&rows.unwrap_err(), expected);
+}
+
+#[test]
+fn times_that_cannot_be_read_are_not_sorted_as_text() {
+    let infer = |by, value| {
+        let text = format!("a;b\n{value};\n");
+        infer_from(&request(by), &[("f", text.as_bytes())]).map(|it| it.table.to_string())
+    };
+    for value in [
+        "2026-03-29 02:15:00 CEST",
+        "2026/03/29 02:15 Asia/Tokyo",
+        "2026-03-29T02:15:00.5+09:00[Asia/Tokyo]",
+        "2026-03-29 02:15:00 +0100 CET",
+        "2026-03-29 02:15:00 GMT+2",
+        "2026-03-29 02:15:00 Pacific Standard Time",
+        "20260329T021500+0100",
+        "02:15 PST",
+        "2:15",
+        "02:15:00 pm",
+    ] {
+        let expected = format!("f, line 2: `a` is `{value}`, which looks like a time…--by a:text");
+        assert_says(&infer("a", value).unwrap_err(), &expected);
+        assert!(infer("a:text", value).is_ok());
+    }
+    for value in [
+        "2026-03-29_report",
+        "2026-03-29 02:15:00 INFO up",
+        "20260329T021500Z",
+        "10:20:30:40:50:60",
+    ] {
+        assert_eq!(infer("a", value).unwrap(), "csv by a:text");
+    }
+    let mixed = infer("a", "10:15;\n9:30").unwrap_err();
+    assert_says(&mixed, "f, line 3: `a` is `9:30`");
 }
 
 #[test]

@@ -81,9 +81,11 @@ impl Case {
             self.compression.map(|name| format!("--compress {name}")),
             (self.passes).map(|passes| format!("--passes {passes} --file-size 200KB")),
         ];
+        // An amount has several spellings, which --unique takes for one value only if told to.
+        let amount = if self.unique { "amount:number" } else { "amount" };
         format!(
             "sort @in/ @out/ --by {} --workers {} {SMALL_CELLS} {}",
-            rows::by(&self.keys),
+            rows::by(&self.keys).replace("amount", amount),
             self.workers,
             Vec::from_iter(flags.into_iter().flatten()).join(" ")
         )

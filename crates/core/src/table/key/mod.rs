@@ -10,7 +10,7 @@ mod packed;
 mod text;
 mod timestamp;
 
-pub use number::{decimal, float, integer, number};
+pub use number::{decimal, float, integer, number, split_digits};
 pub use text::text;
 pub use timestamp::{Timestamp, instant, timestamp};
 

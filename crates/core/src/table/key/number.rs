@@ -168,7 +168,7 @@ fn split_sign(written: &[u8]) -> (bool, &[u8]) {
 
 /// The digits that `written` starts with, and the rest.
 #[inline]
-pub(super) fn split_digits(written: &[u8]) -> (&[u8], &[u8]) {
+pub fn split_digits(written: &[u8]) -> (&[u8], &[u8]) {
     written.split_at(written.iter().take_while(|b| b.is_ascii_digit()).count())
 }
 

@@ -3,6 +3,7 @@
 //! In the first pass a [`Profiler`] sees every record, and narrows down the types that each column
 //! could have. In the last, a [`Shredder`] parses each record as the types that were left.
 
+mod causes;
 mod names;
 mod profiler;
 mod scalar;
@@ -11,14 +12,15 @@ mod shredder;
 
 use skysort_core::table::{Format, KeyType, Table};
 
+pub(super) use self::causes::Causes;
 pub use self::profiler::Profiler;
-use self::scalar::Types;
 pub(super) use self::shape::Fields;
 use self::shape::Shape;
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
 use crate::text::lines;
+use crate::types::Types;
 
 /// Each leaf costs a writer memory whether or not it has values.
 const MAX_LEAVES: usize = 10_000;
@@ -31,15 +33,27 @@ pub(super) fn least_fields(table: &Table) -> Fields {
         None => Vec::new(),
     };
     let mut fields = Fields(names.into_iter().map(|name| (name, Shape::Null)).collect());
-    add_keys(table, &mut fields);
+    // A column may have been renamed.
+    let written = table.dialect.iter().flat_map(|dialect| &dialect.names);
+    for ((_, shape), name) in fields.0.iter_mut().zip(written) {
+        *shape = table.given_type(name).map_or(Shape::Null, Shape::given);
+    }
+    add_named(table, &mut fields);
     fields
 }
 
-/// Makes sure that `fields` has the keys of `table`, and that those which sort as text stay text.
-fn add_keys(table: &Table, fields: &mut Fields) {
+/// Makes sure that `fields` has the columns that the user named, with the types that were given.
+/// Keys that sort as text stay text.
+fn add_named(table: &Table, fields: &mut Fields) {
+    for given in table.types.iter().filter(|_| table.dialect.is_none()) {
+        let index = fields.find_or_add(&given.name, 0);
+        if fields.0[index].1 == Shape::Null {
+            fields.0[index].1 = Shape::given(given.column_type);
+        }
+    }
     for key in &table.keys {
         let index = fields.find_or_add(&key.name, 0);
-        if key.key_type == KeyType::Text {
+        if key.key_type == KeyType::Text && table.given_type(&key.name).is_none() {
             fields.0[index].1 = Shape::Scalar(Types::TEXT);
         }
     }
@@ -47,11 +61,22 @@ fn add_keys(table: &Table, fields: &mut Fields) {
 
 /// The schema of a result with these `fields`.
 pub(super) fn schema(fields: &Fields) -> Result<Schema> {
+    let is_torn = |(_, shape): &&(_, Shape)| matches!(shape, Shape::Given(_, Types::NONE));
+    if let Some((name, _)) = fields.0.iter().find(is_torn) {
+        return Err(Fault::Refused(no_common_unit(name)));
+    }
     let schema = Schema::new(fields.to_parquet()?, Vec::new())?;
     if schema.descriptor.num_columns() > MAX_LEAVES {
         return Err(Fault::Refused(too_many_columns()));
     }
     Ok(schema)
+}
+
+fn no_common_unit(name: &str) -> String {
+    format!(
+        "`{name}` has both nanoseconds and a year outside 1677 to 2262, and no timestamp holds \
+         both. To drop the nanoseconds, pass --type '{name}=timestamp[us]'"
+    )
 }
 
 fn too_many_columns() -> String {

@@ -2,14 +2,16 @@
 
 use std::borrow::Cow;
 
-use skysort_core::table::{Format, Profile, Table};
+use skysort_core::table::{ColumnType, Format, KeyType, Profile, Table};
 
-use super::scalar::Types;
-use super::shape::{Fields, MAX_STRUCT_FIELDS, Shape, position};
-use super::{MAX_LEAVES, add_keys, least_fields, too_many_columns};
+use super::causes::Causes;
+use super::shape::{Breadth, Fields, MAX_STRUCT_FIELDS, Shape, position};
+use super::{MAX_LEAVES, add_named, least_fields, no_common_unit, too_many_columns};
 use crate::parquet::profile::Seen;
 use crate::text::csv::Syntax;
+use crate::text::fault::excerpt;
 use crate::text::{json, lines};
+use crate::types::{Type, Types, given};
 
 /// Objects and arrays below this many others stay JSON.
 const MAX_DEPTH: usize = 16;
@@ -21,6 +23,7 @@ const MAX_TRACKED_FIELDS: usize = 10 * MAX_LEAVES;
 pub struct Profiler {
     table: Table,
     fields: Fields,
+    causes: Causes,
     /// How many fields there may be before they are counted again.
     spare_fields: usize,
 }
@@ -40,6 +43,7 @@ impl Profiler {
                 Format::Jsonl => Fields::default(),
                 _ => least_fields(table),
             },
+            causes: Causes::default(),
             spare_fields: MAX_TRACKED_FIELDS,
         }
     }
@@ -47,56 +51,99 @@ impl Profiler {
     /// Takes a well-formed `record` into account, or says why Parquet cannot hold it.
     #[inline]
     pub fn observe(&mut self, record: &[u8]) -> Result<(), String> {
-        let shapes = self.fields.0.iter_mut().map(|(_, shape)| shape);
-        let observe = |(shape, written): (&mut Shape, Cow<'_, [u8]>)| {
-            if !written.is_empty() {
-                shape.narrow(|types| types.fitting(&written));
-            }
-        };
         match (self.table.format, Syntax::of(&self.table)) {
-            (Format::Jsonl, _) => return self.observe_json(record),
-            (_, Some(syntax)) => {
-                let fields = syntax.fields(record);
-                shapes.zip(fields.map(|field| field.text)).for_each(observe);
-            }
-            _ => {
-                let fields = lines::fields(record, self.table.folders.len());
-                shapes.zip(fields.map(Cow::from)).for_each(observe);
+            (Format::Jsonl, _) => self.observe_json(record),
+            (_, Some(syntax)) => self.observe_flat(syntax.fields(record).map(|field| field.text)),
+            _ => self.observe_flat(lines::fields(record, self.table.folders.len()).map(Cow::from)),
+        }
+    }
+
+    /// Says where the last record is. `place` is called only if the record is worth naming.
+    #[inline]
+    pub fn locate(&mut self, place: impl FnOnce() -> String) {
+        self.causes.locate(place);
+    }
+
+    /// What the records since the last call have shown.
+    pub fn take(&mut self) -> Profile {
+        let Self {
+            mut fields, causes, ..
+        } = std::mem::replace(self, Self::new(&self.table));
+        add_named(&self.table, &mut fields);
+        Seen::Fields(fields).into_profile_with(&causes)
+    }
+
+    #[inline]
+    fn observe_flat<'a>(
+        &mut self,
+        values: impl Iterator<Item = Cow<'a, [u8]>>,
+    ) -> Result<(), String> {
+        for ((name, shape), written) in self.fields.0.iter_mut().zip(values) {
+            match (shape.breadth(), &mut *shape) {
+                _ if written.is_empty() => {}
+                (Breadth::Text, _) => {}
+                (_, Shape::Given(given, types)) => {
+                    observe_given(&self.table, name, *given, types, &written)?;
+                }
+                (was, _) => {
+                    shape.narrow(|types| types.fitting(&written));
+                    if shape.breadth() == Breadth::Text {
+                        self.causes.note(name, &written, was);
+                    }
+                }
             }
         }
         Ok(())
     }
 
-    /// What the records since the last call have shown.
-    pub fn take(&mut self) -> Profile {
-        let mut fields = std::mem::replace(self, Self::new(&self.table)).fields;
-        add_keys(&self.table, &mut fields);
-        Seen::Fields(fields).into_profile()
-    }
-
     fn observe_json(&mut self, record: &[u8]) -> Result<(), String> {
-        let is_key = |name: &str| self.table.keys.iter().any(|key| key.name == name);
         if json::has_half_pair(record) {
             return Err(unfit(
                 "the record has half of a surrogate pair, such as \\ud83d",
             ));
         }
+        let (table, causes) = (&self.table, &mut self.causes);
+        let mut misfit = Ok(());
         let outcome = observe_object(
             &mut self.fields,
             record,
             MAX_LEAVES,
             &mut self.spare_fields,
             |name, shape, written, spare| {
+                let was = shape.breadth();
+                if was == Breadth::Unknown
+                    && let Some(given) = table.given_type(name)
+                {
+                    *shape = Shape::given(given);
+                }
+                if let Shape::Given(given, types) = shape {
+                    let text = match written {
+                        [b'n', ..] => return,
+                        [b'"', ..] if *given != ColumnType::Json => json::unescape(written),
+                        _ => written.into(),
+                    };
+                    if misfit.is_ok() {
+                        misfit = observe_given(table, name, *given, types, &text);
+                    }
+                    return;
+                }
                 observe_value(shape, written, 0, spare);
+                let key = || table.keys.iter().find(|key| key.name == name);
                 // A key must read back as it was, so one that no narrower type holds is text, not
                 // JSON.
-                if matches!(shape, Shape::Scalar(types) if *types & Types::TEXT == Types::NONE)
-                    && is_key(name)
+                if matches!(shape, Shape::Scalar(types) if !types.has(Type::Text))
+                    && key().is_some()
                 {
                     shape.narrow(|types| types | Types::TEXT);
                 }
+                if shape.breadth() > was.max(Breadth::Narrow)
+                    && key().is_none_or(|key| key.key_type != KeyType::Text)
+                {
+                    causes.note(name, written, was);
+                }
             },
         );
+        misfit?;
         if self.spare_fields == 0 {
             self.spare_fields = MAX_TRACKED_FIELDS.saturating_sub(self.fields.leaf_count());
             if self.spare_fields < MAX_LEAVES {
@@ -113,6 +160,29 @@ impl Profiler {
 /// The fault of a record with `what` in it.
 fn unfit(what: &str) -> String {
     format!("{what}, which Parquet cannot hold. Correct it, or sort without --to parquet")
+}
+
+/// Narrows the `types` that may store the column `name` of `table`, which has a `given` type, to
+/// those that hold the `written` value.
+fn observe_given(
+    table: &Table,
+    name: &str,
+    given: ColumnType,
+    types: &mut Types,
+    written: &[u8],
+) -> Result<(), String> {
+    let is_key = table.keys.iter().any(|key| key.name == name);
+    let fitting = given::fitting(given, written, is_key);
+    *types = *types & fitting;
+    match (fitting, *types) {
+        (Types::NONE, _) => Err(format!(
+            "`{name}` is {}, which does not fit --type {name}={given}. Correct it, or give the \
+             column another type",
+            excerpt(written)
+        )),
+        (_, Types::NONE) => Err(no_common_unit(name)),
+        _ => Ok(()),
+    }
 }
 
 /// Calls `observe` with the name, shape and value of each member of `object`. Those that are new to
@@ -149,9 +219,7 @@ fn observe_object(
 fn observe_value(shape: &mut Shape, written: &[u8], depth: usize, spare: &mut usize) {
     match (written.first(), &mut *shape) {
         (None | Some(b'n'), _) | (_, Shape::Scalar(Types::NONE)) => {}
-        (Some(b'"'), _) => shape.narrow(|types| {
-            (types & (Types::TIMES | Types::TEXT)).fitting(&json::unescape(written))
-        }),
+        (Some(b'"'), _) => shape.narrow(|types| types.fitting_string(&json::unescape(written))),
         (Some(&bracket @ (b'{' | b'[')), Shape::Null) if depth < MAX_DEPTH => {
             *shape = match bracket {
                 b'{' => Shape::Struct(Fields::default()),
@@ -178,7 +246,7 @@ fn observe_value(shape: &mut Shape, written: &[u8], depth: usize, spare: &mut us
                 .for_each(|written| observe_value(element, written, depth + 1, spare));
         }
         (Some(b'{' | b'['), _) => *shape = Shape::JSON,
-        _ => shape.narrow(|types| (types & Types::BARE).fitting(written)),
+        _ => shape.narrow(|types| types.fitting_literal(written)),
     }
 }
 

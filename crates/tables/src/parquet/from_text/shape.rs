@@ -6,8 +6,10 @@ use parquet::basic::{LogicalType, Repetition};
 use parquet::errors::Result;
 use parquet::schema::types::{Type, TypePtr};
 use serde::{Deserialize, Serialize};
+use skysort_core::table::ColumnType;
 
-use super::scalar::{Scalar, Types};
+use super::scalar::Scalar;
+use crate::types::{Types, given};
 
 /// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same
 /// line.
@@ -24,8 +26,19 @@ pub(in crate::parquet) enum Shape {
     Null,
     /// Values that all fit these types.
     Scalar(Types),
+    /// Values of the type that the user gave, which all fit these ways to store it.
+    Given(ColumnType, Types),
     List(Box<Shape>),
     Struct(Fields),
+}
+
+/// How far a column is from a type of its own. More values never bring it nearer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Breadth {
+    Unknown,
+    Narrow,
+    Text,
+    Json,
 }
 
 /// The columns of a table, or the members of an object, in the order in which they first appeared.
@@ -46,12 +59,28 @@ impl Shape {
     /// Values that no one type holds, which stay as they were written.
     pub(super) const JSON: Self = Self::Scalar(Types::NONE);
 
+    /// That of a column of the `given` type, before any value.
+    pub(super) fn given(given: ColumnType) -> Self {
+        Self::Given(given, given::types(given))
+    }
+
+    /// How much has been given up so far.
+    #[inline]
+    pub(super) fn breadth(&self) -> Breadth {
+        match self {
+            Self::Null => Breadth::Unknown,
+            Self::Scalar(Types::TEXT) => Breadth::Text,
+            Self::Scalar(Types::NONE) => Breadth::Json,
+            _ => Breadth::Narrow,
+        }
+    }
+
     /// Becomes a single value of those `types` that it was so far, of which `narrow` may drop more.
     #[inline]
     pub(super) fn narrow(&mut self, narrow: impl FnOnce(Types) -> Types) {
         match self {
-            Self::Scalar(types) => *types = narrow(*types),
-            Self::Null => *self = Self::Scalar(narrow(Types::ALL)),
+            Self::Scalar(types) | Self::Given(_, types) => *types = narrow(*types),
+            Self::Null => *self = Self::Scalar(narrow(Types::OF_COLUMN)),
             Self::List(_) | Self::Struct(_) => *self = Self::JSON,
         }
     }
@@ -60,7 +89,8 @@ impl Shape {
         match (&mut *self, other) {
             (_, Self::Null) => {}
             (Self::Null, other) => *self = other,
-            (_, Self::Scalar(more)) => self.narrow(|types| types & more),
+            (_, Self::Given(_, more)) => self.narrow(|types| types & more),
+            (_, Self::Scalar(more)) => self.narrow(|types| types.shared_with(more)),
             (Self::List(element), Self::List(other)) => element.merge(*other),
             (Self::Struct(fields), Self::Struct(more)) => {
                 fields.merge(more);
@@ -74,7 +104,7 @@ impl Shape {
 
     fn leaf_count(&self) -> usize {
         match self {
-            Self::Null | Self::Scalar(_) => 1,
+            Self::Null | Self::Scalar(_) | Self::Given(..) => 1,
             Self::List(element) => element.leaf_count(),
             Self::Struct(fields) => fields.leaf_count().max(1),
         }
@@ -83,11 +113,15 @@ impl Shape {
     /// The type of the one leaf that holds it, unless it is nested in the result.
     pub(super) fn scalar(&self) -> Option<Scalar> {
         match self {
-            Self::Null => Some(Scalar::Text),
-            Self::Scalar(types) => Some(types.best()),
+            Self::Null => Some(Scalar::TEXT),
+            Self::Scalar(types) => Some(Scalar::inferred(types.best())),
+            &Self::Given(given, types) => Some(Scalar {
+                stored_as: types.best(),
+                given: Some(given),
+            }),
             // Parquet has no struct without fields.
-            Self::Struct(fields) if fields.0.is_empty() => Some(Scalar::Json),
-            _ => (self.leaf_count() > MAX_COLUMN_LEAVES).then_some(Scalar::Json),
+            Self::Struct(fields) if fields.0.is_empty() => Some(Scalar::JSON),
+            _ => (self.leaf_count() > MAX_COLUMN_LEAVES).then_some(Scalar::JSON),
         }
     }
 
@@ -106,12 +140,7 @@ impl Shape {
                     .build()
             }
             (None, Self::Struct(fields)) => group.with_fields(fields.to_parquet()?).build(),
-            (scalar, _) => {
-                let (physical, logical) = scalar.expect("the rest are single values").stored();
-                Type::primitive_type_builder(name, physical)
-                    .with_logical_type(logical)
-                    .build()
-            }
+            (scalar, _) => scalar.expect("the rest are single values").field(name),
         };
         field.map(Arc::new)
     }

@@ -11,6 +11,7 @@ use crate::parquet::cell::{ID_BYTES, Leaf};
 use crate::parquet::schema::Schema;
 use crate::text::csv::Syntax;
 use crate::text::{json, lines};
+use crate::types::Type;
 
 /// Its methods give nothing for a record that the profile did not foresee.
 pub(in crate::parquet) struct Shredder {
@@ -64,7 +65,7 @@ impl Shredder {
     /// For records of `table` that have these `fields`, which gave this `schema`.
     pub fn new(table: &Table, fields: &Fields, schema: &Schema) -> Self {
         let flat = fields.0.iter().map(|(name, shape)| Flat {
-            scalar: shape.scalar().unwrap_or(Scalar::Text),
+            scalar: shape.scalar().unwrap_or(Scalar::TEXT),
             is_key: table.keys.iter().any(|key| key.name == *name),
         });
         let records = match (table.format, Syntax::of(table)) {
@@ -133,14 +134,11 @@ const KEPT_CELL_BYTES: usize = 4 << 10;
 impl Flat {
     #[inline]
     fn put(&self, written: &[u8], can_be_empty_text: bool, out: &mut Vec<u8>) -> Option<()> {
-        match self.scalar {
-            Scalar::Text if can_be_empty_text || !written.is_empty() => {
-                TOP_LEVEL.put_bytes(written, out)
-            }
-            _ if written.is_empty() => out.push(0),
-            scalar => TOP_LEVEL.put_number(scalar.bits(written)?, out),
+        if written.is_empty() && !(can_be_empty_text && self.scalar.stored_as == Type::Text) {
+            out.push(0);
+            return Some(());
         }
-        Some(())
+        self.scalar.put(written, TOP_LEVEL, out)
     }
 }
 
@@ -199,13 +197,10 @@ impl Node {
                 let (leaf, cell) = &mut cells.of_leaves[self.leaves.start];
                 cell.extend((repetition > 0).then_some(repetition));
                 let text = match first {
-                    b'"' if *scalar != Scalar::Json => json::unescape(written),
+                    b'"' if scalar.stored_as != Type::Json => json::unescape(written),
                     _ => written.into(),
                 };
-                match scalar {
-                    Scalar::Text | Scalar::Json => leaf.put_bytes(&text, cell),
-                    scalar => leaf.put_number(scalar.bits(&text)?, cell),
-                }
+                scalar.put(&text, *leaf, cell)?;
             }
             (Kind::List(element), b'[') => {
                 let mut elements = json::elements(written);

@@ -1,0 +1,133 @@
+//! Keeping a guessed type from making `--unique` drop a row whose key is different.
+
+use std::borrow::Cow;
+
+use skysort_core::table::{Format, KeyType, Table};
+
+use super::fault::excerpt;
+use super::keys::{Value, by_with};
+use super::lines;
+use super::scanner::{Record, Scanner};
+use crate::Error;
+
+/// Watches rows in their sorted order, of which only the first of each key is kept.
+///
+/// `007` and `7` are one number, and `1` and `"1"` are one text. If only a guess says that the
+/// column is of that type, neither may be dropped for the other. They meet only once sorted.
+pub struct Duplicates {
+    table: Table,
+    scanner: Scanner,
+    /// The places of the keys whose types may have made different values equal.
+    watched: Vec<usize>,
+    /// The payload of the last row that was kept.
+    kept: Vec<u8>,
+    /// Its keys as they are written, once a duplicate has needed them.
+    kept_keys: Vec<Vec<u8>>,
+}
+
+impl Duplicates {
+    /// For the rows of `table`, unless no guess can make any of them equal.
+    pub fn new(table: &Table) -> Option<Self> {
+        let is_watched = |&index: &usize| {
+            let key = &table.keys[index];
+            table.guesses.key_types.contains(&key.name)
+                && match key.key_type {
+                    KeyType::Number => true,
+                    KeyType::Text => table.format == Format::Jsonl,
+                    KeyType::Timestamp => false,
+                }
+        };
+        let watched: Vec<usize> = (0..table.keys.len()).filter(is_watched).collect();
+        (!watched.is_empty()).then(|| Self {
+            table: table.clone(),
+            scanner: Scanner::new(table),
+            watched,
+            kept: Vec::new(),
+            kept_keys: Vec::new(),
+        })
+    }
+
+    /// Notes that the row with this `payload` is kept.
+    #[inline]
+    pub fn keep(&mut self, payload: &[u8]) {
+        payload.clone_into(&mut self.kept);
+        self.kept_keys.clear();
+    }
+
+    /// Refuses to drop the row with this `payload` unless its key is written as the kept one's is.
+    pub fn check(&mut self, payload: &[u8]) -> Result<(), Error> {
+        if payload == self.kept {
+            return Ok(());
+        }
+        if self.kept_keys.is_empty() {
+            self.kept_keys.resize(self.table.keys.len(), Vec::new());
+            visit(
+                &self.table,
+                &mut self.scanner,
+                &self.kept,
+                |index, written| {
+                    written.clone_into(&mut self.kept_keys[index]);
+                },
+            );
+        }
+        let mut clash = None;
+        visit(&self.table, &mut self.scanner, payload, |index, written| {
+            let kept = &self.kept_keys[index];
+            if written != kept
+                && self.watched.contains(&index)
+                && spelling(written, &self.table) != spelling(kept, &self.table)
+            {
+                clash.get_or_insert_with(|| refusal(&self.table, index, kept, written));
+            }
+        });
+        clash.map_or(Ok(()), Err)
+    }
+}
+
+/// Gives `take` the place and the written value of each key in `payload`.
+fn visit(table: &Table, scanner: &mut Scanner, payload: &[u8], mut take: impl FnMut(usize, &[u8])) {
+    if table.format == Format::Lines {
+        for (index, key) in table.keys.iter().enumerate() {
+            let folder = table.folders.iter().position(|it| it.name == key.name);
+            let column = folder.map_or(0, |folder| folder + 1);
+            let field = lines::fields(payload, table.folders.len()).nth(column);
+            take(index, field.unwrap_or_default());
+        }
+        return;
+    }
+    let scanned = scanner.scan(payload, 0, true, |record: Record<'_>| {
+        (record.values().enumerate()).for_each(|(index, written)| take(index, written));
+        Ok(())
+    });
+    scanned.expect("the first pass has checked every record");
+}
+
+/// Whether the `written` value is a JSON string, and its text without quotes or escapes.
+fn spelling<'a>(written: &'a [u8], table: &Table) -> Option<(bool, Cow<'a, [u8]>)> {
+    match Value::new(written, table, KeyType::Number) {
+        Value::Null | Value::Nested => None,
+        Value::Untyped(text) => Some((false, text)),
+        Value::String(text) => Some((true, text)),
+    }
+}
+
+fn refusal(table: &Table, index: usize, kept: &[u8], dropped: &[u8]) -> Error {
+    let (key, kept, dropped) = (&table.keys[index], excerpt(kept), excerpt(dropped));
+    let by = |key_type| by_with(&table.keys, index, key_type);
+    let advice = match key.key_type {
+        KeyType::Text => format!(
+            "as text. Correct one, or if they are one value, pass {}",
+            by(KeyType::Text)
+        ),
+        _ => format!(
+            "as numbers. To keep both, pass {}. If they are one value, pass {}",
+            by(KeyType::Text),
+            by(KeyType::Number)
+        ),
+    };
+    Error::Input(format!(
+        "`{}` has both {kept} and {dropped}, and --unique would drop one, since they are equal \
+         {advice}",
+        key.name
+    ))
+}

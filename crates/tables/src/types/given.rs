@@ -1,0 +1,93 @@
+//! Values of the types that users give with `--type`.
+//!
+//! The user has said what the column is, so any spelling of such a value will do, `007` included.
+
+use skysort_core::table::ColumnType;
+use skysort_core::table::key::Timestamp;
+
+use super::Type::{LocalMicros, LocalNanos, UtcMicros, UtcNanos};
+use super::{Type, Types, value};
+
+const NANOS_PER_MICRO: i128 = 1_000;
+
+/// The types that may store a column of `given` type. A decimal is stored as its digits.
+pub fn types(given: ColumnType) -> Types {
+    Types::of(match given {
+        ColumnType::Text => &[Type::Text],
+        ColumnType::Int64 | ColumnType::Decimal { .. } => &[Type::Signed],
+        ColumnType::Double => &[Type::Double],
+        ColumnType::Boolean => &[Type::Boolean],
+        ColumnType::Date => &[Type::Date],
+        ColumnType::Timestamp => &[LocalMicros, LocalNanos, UtcMicros, UtcNanos],
+        ColumnType::TimestampMicros => &[LocalMicros, UtcMicros],
+        ColumnType::Json => &[Type::Json],
+    })
+}
+
+/// Those of the [`types`] that hold the `written` value. A key must not be rounded, or it would not
+/// read back as it was sorted.
+pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
+    let fits = match given {
+        ColumnType::Text => str::from_utf8(written).is_ok(),
+        ColumnType::Json => serde_json::from_slice::<serde::de::IgnoredAny>(written).is_ok(),
+        ColumnType::Timestamp | ColumnType::TimestampMicros => {
+            return fitting_time(given, written).unwrap_or(Types::NONE);
+        }
+        ColumnType::Double if is_key => {
+            double(written).is_some_and(|value| value::reads_back(value, written))
+        }
+        _ => number(given, written).is_some(),
+    };
+    if fits { types(given) } else { Types::NONE }
+}
+
+fn fitting_time(given: ColumnType, written: &[u8]) -> Option<Types> {
+    let time = timestamp(given, written)?;
+    // Beside times that have an offset, one that has none is in UTC, as it is in a key.
+    let in_utc = Timestamp {
+        offset_seconds: Some(0),
+        ..time
+    };
+    Some(types(given) & (Types::of_time(time) | Types::of_time(in_utc)))
+}
+
+/// The timestamp that is `written`, without the digits that a column of `given` type drops.
+pub fn timestamp(given: ColumnType, written: &[u8]) -> Option<Timestamp> {
+    let mut time = Timestamp::parse(written)?;
+    if given == ColumnType::TimestampMicros {
+        time.nanoseconds -= time.nanoseconds.rem_euclid(NANOS_PER_MICRO);
+    }
+    Some(time)
+}
+
+/// The integer that stores the `written` value, if it fits a `given` type that has one unit.
+pub fn number(given: ColumnType, written: &[u8]) -> Option<i128> {
+    match given {
+        ColumnType::Int64 => value::unscaled(written, 0).filter(|&n| i64::try_from(n).is_ok()),
+        ColumnType::Decimal { precision, scale } => value::unscaled(written, scale)
+            .filter(|digits| digits.unsigned_abs() < 10u128.pow(precision.into())),
+        ColumnType::Double => Some(double(written)?.to_bits().into()),
+        ColumnType::Boolean => match &written.trim_ascii().to_ascii_lowercase()[..] {
+            b"true" | b"t" | b"yes" | b"y" | b"1" => Some(1),
+            b"false" | b"f" | b"no" | b"n" | b"0" => Some(0),
+            _ => None,
+        },
+        ColumnType::Date => {
+            let nanos = Timestamp::parse(written)?.nanoseconds;
+            (nanos % value::DAY_NANOS == 0).then_some(nanos / value::DAY_NANOS)
+        }
+        ColumnType::TimestampMicros => {
+            Some(timestamp(given, written)?.nanoseconds / NANOS_PER_MICRO)
+        }
+        ColumnType::Text | ColumnType::Timestamp | ColumnType::Json => None,
+    }
+}
+
+/// The double that is nearest to the `written` number. A fraction may be rounded, but digits alone
+/// may be an id, and no number may become infinite or zero.
+fn double(written: &[u8]) -> Option<f64> {
+    let written = written.trim_ascii();
+    let value = value::double(written)?;
+    let may_round = value.is_normal() && written.iter().any(|byte| b".eE".contains(byte));
+    (may_round || value::reads_back(value, written)).then_some(value)
+}

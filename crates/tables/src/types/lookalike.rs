@@ -1,0 +1,137 @@
+//! Text that people would read as a number, a date or a null, and not expect to be sorted as text.
+
+/// Whether `text` is what databases, R or spreadsheets write for a null or a failed formula, the
+/// label of a total, or a unit such as `$` or `[kg]`.
+pub fn is_placeholder(text: &[u8]) -> bool {
+    const NULLS: &str = r"null none nil \N NA N/A NaT - ? total";
+    const FAILURES: &str = "#N/A #DIV/0! #VALUE! #REF! #NAME? #NUM! #NULL!";
+    const UNITS: &str = "$ € £ ¥ ₹ %";
+    let mut words = [NULLS, FAILURES, UNITS]
+        .into_iter()
+        .flat_map(|words| words.split(' '));
+    let is_bracketed_unit = matches!(text, [b'(', unit @ .., b')'] | [b'[', unit @ .., b']']
+        if unit.len() <= 5 && !unit.iter().any(u8::is_ascii_digit));
+    text.is_empty()
+        || is_bracketed_unit
+        || words.any(|word| word.as_bytes().eq_ignore_ascii_case(text))
+}
+
+/// Whether `text` is a number with thousands separators, a decimal comma, a currency or a sign
+/// that accountants use.
+pub fn is_number(text: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(text);
+    let digits = text.trim_matches(|c: char| c.is_whitespace() || "$€£¥₹%+-−()".contains(c));
+    let groups: Vec<&str> = digits
+        .split([',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}', '，', '．'])
+        .collect();
+    // The last group may be a fraction. India groups by two.
+    let inner = groups.get(1..groups.len() - 1).unwrap_or_default();
+    let is_grouped = |group: &&str| group.len() == 3 || group.len() == 2 && digits.contains(',');
+    let is_digit = |c: char| matches!(c, '0'..='9' | '０'..='９');
+    let is_address = groups.len() == 4 && digits.matches('.').count() == 3;
+    (groups.iter()).all(|group| !group.is_empty() && group.chars().all(is_digit))
+        && (inner.is_empty() || groups[0].len() <= 3 && inner.iter().all(is_grouped))
+        && !is_address
+}
+
+/// Whether `text` has a day, a month and a year near its start, in any order.
+pub fn is_date(text: &[u8]) -> bool {
+    const MONTHS: &str =
+        "january february march april may june july august september october november december";
+    const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday";
+    let is_among = |names: &str, word: &str| {
+        word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word))
+    };
+    let text = String::from_utf8_lossy(&text[..text.len().min(64)]).to_lowercase();
+    let words = text
+        .split(|c: char| !c.is_alphanumeric())
+        .filter(|word| !word.is_empty());
+    // For each word: M for a month's name, or else how many digits it has, or else ?.
+    let shape: String = (words.skip_while(|word| is_among(WEEKDAYS, word)).take(3))
+        .map(|word| match word.len() {
+            _ if is_among(MONTHS, word) => 'M',
+            digits @ 1..=4 if word.bytes().all(|b| b.is_ascii_digit()) => {
+                (b'0' + digits as u8) as char
+            }
+            _ => '?',
+        })
+        .collect();
+    let has_only = |separator: char| text.matches(separator).count() == 2;
+    match shape.as_bytes() {
+        [b'1' | b'2', b'M', b'2' | b'4'] | [b'M', b'1' | b'2', b'2' | b'4'] => true,
+        [b'1' | b'2', b'1' | b'2', b'4'] => ['/', '-', '.'].into_iter().any(|s| text.contains(s)),
+        // Times and versions have these shapes too.
+        [b'1' | b'2', b'1' | b'2', b'2'] => has_only('/') || shape == "222" && has_only('.'),
+        // With the year first, only a clock of 12 hours is out of order as text.
+        [b'4', b'1' | b'2', b'1' | b'2'] => text.ends_with(" am") || text.ends_with(" pm"),
+        _ => false,
+    }
+}
+
+/// Whether `text` starts with digits in the form `YYYY-MM-DD`.
+pub fn is_timestamp(text: &[u8]) -> bool {
+    let form = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
+    text.iter().map(form).take(10).eq(*b"0000-00-00")
+}
+
+/// How a value that is no timestamp tells the time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clock {
+    /// Like `09:30:00`, which sorts rightly as text.
+    Orderly,
+    /// Like `9:30`, `01:10 EST` or `2026-01-05 09:30:00 Europe/Paris`, which does not.
+    Disorderly,
+}
+
+/// How `text` tells the time, if it is a time of day, perhaps after a date and before a zone.
+pub fn clock(text: &[u8]) -> Option<Clock> {
+    let text = str::from_utf8(text).ok()?;
+    let is_made_of = |text: &str, marks: &str| {
+        !text.is_empty() && (text.chars()).all(|c| c.is_ascii_digit() || marks.contains(c))
+    };
+    let (date, rest) = match text.split_once(['T', ' ']) {
+        Some((date, rest)) if date.len() >= 8 && is_made_of(date, "-/.") => (Some(date), rest),
+        _ => (None, text),
+    };
+    let zone = rest.trim_start_matches(|c: char| c.is_ascii_digit() || ":.,".contains(c));
+    let time = &rest[..rest.len() - zone.len()];
+    let is_padded = match time.as_bytes() {
+        [b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9', after @ ..] if ends_minutes(after) => false,
+        [
+            b'0'..=b'2',
+            b'0'..=b'9',
+            b':',
+            b'0'..=b'5',
+            b'0'..=b'9',
+            after @ ..,
+        ] if ends_minutes(after) => true,
+        // ISO 8601's basic form, such as `20260105T093000`.
+        _ if date.is_some_and(|date| text[date.len()..].starts_with('T')) && time.len() >= 6 => {
+            true
+        }
+        _ => return None,
+    };
+    let is_zone = |word: &str| {
+        let name = word.trim_end_matches(|c: char| c.is_ascii_digit() || "+-:".contains(c));
+        name.len() <= 4 && name.chars().all(|c| c.is_ascii_uppercase())
+            || name.starts_with(|c: char| c.is_ascii_uppercase()) && name.contains('/')
+            || matches!(name, "am" | "pm" | "a.m." | "p.m.")
+    };
+    let zone = zone
+        .trim_end_matches(" Standard Time")
+        .trim_end_matches(" Daylight Time");
+    let is_named = zone.len() < rest.len() - time.len();
+    let mut words = zone.split([' ', '[', ']', '(', ')']);
+    if !is_named && !words.all(is_zone) {
+        return None;
+    }
+    Some(match zone.trim() {
+        "" | "Z" | "UTC" | "GMT" if is_padded => Clock::Orderly,
+        _ => Clock::Disorderly,
+    })
+}
+
+/// Whether nothing follows the minutes of a time but its seconds, and perhaps their fraction.
+fn ends_minutes(after: &[u8]) -> bool {
+    matches!(after, [] | [b':', _, _] | [b':', _, _, b'.' | b',', ..])
+}

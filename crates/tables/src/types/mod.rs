@@ -1,0 +1,227 @@
+//! The types that text can take. Keys and columns get theirs from the one inference here.
+//!
+//! A column starts with a set of [`Types`], each value rules out those that it does not fit, and
+//! the first that is left is the column's. Sets from different workers are intersected, so the
+//! answer does not depend on how the input is divided.
+
+pub mod given;
+pub mod lookalike;
+pub mod value;
+
+use std::ops::{BitAnd, BitOr};
+
+use serde::{Deserialize, Serialize};
+use skysort_core::table::KeyType;
+use skysort_core::table::key::{self, Timestamp};
+
+use self::Type::{
+    Boolean, Date, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed, Text, Unsigned,
+    UtcMicros, UtcNanos,
+};
+
+/// What a value can be. Manifests store sets of these, so their numbers are fixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Type {
+    Boolean = 0,
+    Signed,
+    Unsigned,
+    Double,
+    Date,
+    LocalMicros,
+    LocalNanos,
+    UtcMicros,
+    UtcNanos,
+    Text,
+    /// A JSON value as it was written. Only a column that fits no other type has this one.
+    Json,
+    /// It can be ordered as a number, though like `007` it may have to be stored as text.
+    Numeral,
+    /// Likewise as a timestamp.
+    Instant,
+}
+
+/// The types that store a value, the narrowest first.
+const STORED: [Type; 10] = [
+    Boolean,
+    Signed,
+    Unsigned,
+    Double,
+    Date,
+    LocalMicros,
+    LocalNanos,
+    UtcMicros,
+    UtcNanos,
+    Text,
+];
+
+/// A set of types, and of the ways in which a column of doubles may be written.
+///
+/// A double does not keep `4.1` and `4.10` apart. So a column of text can be one only if it spells
+/// each number in one way: all fractions are padded with zeros to the same least number of places,
+/// and whole numbers either all have a point or all lack one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Types(u32);
+
+impl BitAnd for Types {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl BitOr for Types {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// More places than this count as this many. Such numbers are measurements and not codes, and
+/// telling their lengths apart would give nearly every split a profile of its own.
+const MAX_PLACES: usize = 9;
+
+impl Types {
+    pub const NONE: Self = Self(0);
+    pub const TEXT: Self = Self::of(&[Text]);
+    /// Those that a column may be stored as.
+    pub const OF_COLUMN: Self = Self(Self::of(&STORED).0 | Self::SPELLINGS.0);
+    /// Those that a key may be ordered as.
+    pub const OF_KEY: Self = Self::of(&[Numeral, Instant, Text]);
+    pub const TIMES: Self = Self::of(&[Date, LocalMicros, LocalNanos, UtcMicros, UtcNanos]);
+    /// Those that JSON writes without quotes.
+    const BARE: Self = Self::of(&[Boolean, Signed, Unsigned, Double]);
+
+    /// A bit for each least number of places, from 0.
+    const PADDINGS: Self = Self(((2 << MAX_PLACES) - 1) << 16);
+    const WHOLE_WITHOUT_POINT: Self = Self(1 << 30);
+    const WHOLE_WITH_POINT: Self = Self(1 << 31);
+    const WHOLES: Self = Self(Self::WHOLE_WITHOUT_POINT.0 | Self::WHOLE_WITH_POINT.0);
+    const SPELLINGS: Self = Self(Self::PADDINGS.0 | Self::WHOLES.0);
+
+    pub const fn of(types: &[Type]) -> Self {
+        match types {
+            [] => Self::NONE,
+            [first, rest @ ..] => Self(1 << *first as u32 | Self::of(rest).0),
+        }
+    }
+
+    fn when(one: Type, is_in: bool) -> Self {
+        Self(u32::from(is_in) << one as u32)
+    }
+
+    /// Whether `one` is among them.
+    pub fn has(self, one: Type) -> bool {
+        self.meets(Self::when(one, true))
+    }
+
+    fn meets(self, others: Self) -> bool {
+        self & others != Self::NONE
+    }
+
+    /// The type of a column whose values all fit these.
+    pub fn best(self) -> Type {
+        STORED
+            .into_iter()
+            .find(|&one| self.has(one))
+            .unwrap_or(Json)
+    }
+
+    /// The type of a key whose values all fit these.
+    pub fn key_type(self) -> KeyType {
+        match (self.has(Numeral), self.has(Instant)) {
+            (true, _) => KeyType::Number,
+            (_, true) => KeyType::Timestamp,
+            _ => KeyType::Text,
+        }
+    }
+
+    /// Those that fit both the values behind these, and those behind the `others`.
+    #[inline]
+    pub fn shared_with(self, others: Self) -> Self {
+        let shared = self & others;
+        if shared.has(Double) && shared.meets(Self::PADDINGS) && shared.meets(Self::WHOLES) {
+            return shared;
+        }
+        Self(shared.0 & !(Self::of(&[Double]) | Self::SPELLINGS).0)
+    }
+
+    /// Those of these that fit a field that is `written` so. Text always does.
+    #[inline]
+    pub fn fitting(self, written: &[u8]) -> Self {
+        let mut fits = self.fitting_string(written);
+        if self.meets(Self::BARE) {
+            fits = fits | self.fitting_bare(written, spellings);
+        }
+        if self.has(Numeral) {
+            fits = fits | Self::when(Numeral, key::number(written, false, &mut Vec::new()));
+        }
+        self.shared_with(fits)
+    }
+
+    /// Those of these that fit a JSON string with this `text`, which is never a number.
+    #[inline]
+    pub fn fitting_string(self, text: &[u8]) -> Self {
+        let may_be_time = self.meets(Self::TIMES) || self.has(Instant);
+        let time = may_be_time.then(|| Timestamp::parse(text)).flatten();
+        self & (Self::TEXT | time.map_or(Self::NONE, Self::of_time))
+    }
+
+    /// Those of these that fit a JSON number, `true` or `false`. Its writer meant it as that, so
+    /// its spelling says nothing.
+    #[inline]
+    pub fn fitting_literal(self, written: &[u8]) -> Self {
+        self.shared_with(self.fitting_bare(written, |_| Self::SPELLINGS))
+    }
+
+    #[inline]
+    fn fitting_bare(self, written: &[u8], spellings: impl Fn(&[u8]) -> Self) -> Self {
+        let integer = value::integer(written);
+        let is_short = integer.is_some_and(|value| value.abs() <= 1 << f64::MANTISSA_DIGITS);
+        let double = if is_short {
+            Self::of(&[Double]) | Self::PADDINGS | Self::WHOLE_WITHOUT_POINT
+        } else if self.has(Double) && value::is_exact_double(written) {
+            Self::of(&[Double]) | spellings(written)
+        } else {
+            Self::NONE
+        };
+        double
+            | match integer {
+                Some(value) => {
+                    Self::when(Signed, i64::try_from(value).is_ok())
+                        | Self::when(Unsigned, u64::try_from(value).is_ok())
+                }
+                None => Self::when(Boolean, value::boolean(written).is_some()),
+            }
+    }
+
+    fn of_time(time: Timestamp) -> Self {
+        let [micros, nanos] = match time.offset_seconds {
+            Some(_) => [UtcMicros, UtcNanos],
+            None => [LocalMicros, LocalNanos],
+        };
+        Self::of(&[Instant])
+            | Self::when(Date, !time.has_time)
+            | Self::when(micros, value::micros(time).is_some())
+            | Self::when(nanos, i64::try_from(time.nanoseconds).is_ok())
+    }
+}
+
+/// The ways of spelling doubles that could give the number that is `written`.
+#[inline]
+fn spellings(written: &[u8]) -> Types {
+    let (_, rest) = value::split_digits(written.strip_prefix(b"-").unwrap_or(written));
+    let (fraction, exponent) = value::split_digits(rest.strip_prefix(b".").unwrap_or(rest));
+    let zeros = fraction.iter().rev().take_while(|&&b| b == b'0').count();
+    let padded_to = Types::PADDINGS.0.trailing_zeros() + fraction.len().min(MAX_PLACES) as u32;
+    match (fraction, exponent) {
+        ([], []) => Types::PADDINGS | Types::WHOLE_WITHOUT_POINT,
+        (_, []) if zeros == fraction.len() => Types(1 << padded_to) | Types::WHOLE_WITH_POINT,
+        (_, []) if zeros > 0 => Types(1 << padded_to) | Types::WHOLES,
+        (_, []) => Types((2 << padded_to) - 1) & Types::PADDINGS | Types::WHOLES,
+        // Programs write an exponent with a sign, or after a fraction. `12E3` may be a code.
+        ([], [b'e' | b'E', b'0'..=b'9', ..]) => Types::NONE,
+        _ => Types::SPELLINGS,
+    }
+}

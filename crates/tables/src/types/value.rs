@@ -1,0 +1,93 @@
+//! Reading one written value as a type.
+
+pub use skysort_core::table::key::split_digits;
+use skysort_core::table::key::{self, Timestamp};
+
+pub const DAY_NANOS: i128 = 86_400_000_000_000;
+
+/// The microseconds of `time`, unless it has finer digits.
+#[inline]
+pub fn micros(time: Timestamp) -> Option<i64> {
+    // Dividing 128 bits is slow, and needed only outside the years 1677 to 2262.
+    match i64::try_from(time.nanoseconds) {
+        Ok(nanos) => (nanos % 1_000 == 0).then_some(nanos / 1_000),
+        Err(_) => (time.nanoseconds % 1_000 == 0).then_some((time.nanoseconds / 1_000) as i64),
+    }
+}
+
+pub fn boolean(written: &[u8]) -> Option<bool> {
+    match written {
+        b"true" | b"True" | b"TRUE" => Some(true),
+        b"false" | b"False" | b"FALSE" => Some(false),
+        _ => None,
+    }
+}
+
+/// The integer that is `written` just as it would be printed. `007` and `+44` may be codes.
+#[inline]
+pub fn integer(written: &[u8]) -> Option<i128> {
+    let digits = written.strip_prefix(b"-").unwrap_or(written);
+    if !matches!(digits, [b'1'..=b'9', ..]) {
+        return (written == b"0").then_some(0);
+    }
+    let magnitude = digits.iter().try_fold(0u64, |sum, byte| {
+        sum.checked_mul(10)?
+            .checked_add(char::from(*byte).to_digit(10)?.into())
+    })?;
+    Some(i128::from(magnitude) * if digits.len() < written.len() { -1 } else { 1 })
+}
+
+pub fn double(written: &[u8]) -> Option<f64> {
+    str::from_utf8(written).ok()?.parse().ok()
+}
+
+/// Whether `written` is a number as JSON has them, or a usual name of NaN or infinity, and the
+/// nearest double would be printed as the same number.
+pub fn is_exact_double(written: &[u8]) -> bool {
+    let unsigned = written.strip_prefix(b"-").unwrap_or(written);
+    let (whole, rest) = split_digits(unsigned);
+    match (whole, rest) {
+        ([], _) => matches!(rest, b"inf" | b"Infinity") || matches!(written, b"NaN" | b"nan"),
+        ([b'0', _, ..], _) | (_, [b'.']) => false,
+        (_, [b'.', fraction @ ..])
+            if fraction.iter().all(u8::is_ascii_digit)
+                && whole.len() + fraction.len() <= f64::DIGITS as usize =>
+        {
+            true
+        }
+        _ => double(written).is_some_and(|value| reads_back(value, written)),
+    }
+}
+
+/// Whether `value` would be printed as the number that is `written`.
+pub fn reads_back(value: f64, written: &[u8]) -> bool {
+    let (mut exact, mut rounded) = (Vec::new(), Vec::new());
+    key::float(value, false, &mut rounded);
+    key::number(written, false, &mut exact) && exact == rounded
+}
+
+/// The number that is `written` in any form, times 10^`scale`, if that is a whole one.
+pub fn unscaled(written: &[u8], scale: u8) -> Option<i128> {
+    let (sign, unsigned) = match written.trim_ascii() {
+        [b'-', rest @ ..] => (-1, rest),
+        [b'+', rest @ ..] | rest => (1, rest),
+    };
+    let (whole, rest) = split_digits(unsigned);
+    let (fraction, suffix) = split_digits(rest.strip_prefix(b".").unwrap_or(rest));
+    let exponent: i32 = match suffix {
+        _ if whole.is_empty() && fraction.is_empty() => return None,
+        [] => 0,
+        [b'e' | b'E', exponent @ ..] => str::from_utf8(exponent).ok()?.parse().ok()?,
+        _ => return None,
+    };
+    let digits = || whole.iter().chain(fraction);
+    let Some(zeros) = digits().rev().position(|&digit| digit != b'0') else {
+        return Some(0);
+    };
+    let count = whole.len() + fraction.len() - zeros;
+    let magnitude = digits().take(count).try_fold(0i128, |sum, digit| {
+        sum.checked_mul(10)?.checked_add((digit - b'0').into())
+    })?;
+    let power = whole.len() as i64 - count as i64 + i64::from(exponent) + i64::from(scale);
+    (sign * magnitude).checked_mul(10i128.checked_pow(power.try_into().ok()?)?)
+}
