@@ -30,7 +30,7 @@ trailing zero needs no state, but makes text of prices. Instead the column must 
 spelling: fractions padded to the same least number of places. That is ten bits, which merge by AND, and two more say whether whole
 numbers have a point. It errs towards text: `2.5` beside `3.10` is text, though no number is there twice.
 
-Places stop counting at nine. Splits with equal profiles share one stored object, and the shortest fraction among random doubles
+Places stop counting at nine. The driver reads one of each set of equal profiles, and the shortest fraction among random doubles
 differs from split to split, so exact lengths would cost the driver a read for nearly each split. For the same reason the row that made
 a column text is on a second line of the profile, which its id leaves out.
 
