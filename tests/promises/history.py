@@ -14,9 +14,9 @@ PART = re.compile(r"/part-[^/]*\.(dat|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
 CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 #: The intermediates that only some jobs have.
 OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "profile": "/profiles/", "blank": "/blanks/"}
-SESSION = re.compile(r"/_job/\d+\.session-")
+SESSION = re.compile(r"/_job/\d+\.session-(?!lease)")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
-LEASE = re.compile(r"/_job/[^/]*(lease|leader)")
+LEASE = re.compile(r"/_job/\d+\.session-lease\.json$")
 #: A worker that is frozen for this long no longer counts against `--workers`.
 SILENCE_SECONDS = 60.0
 
