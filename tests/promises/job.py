@@ -277,7 +277,8 @@ def leftovers(record: Record, snapshot: Snapshot) -> list[str]:
     """Keys under OUTPUT that are neither the result, a record of the job, nor someone else's."""
     kept = {record.output + path for path in (*snapshot.files, "_manifest.json")} | set(snapshot.protected)
     under_output = (key for key in snapshot.objects if key.startswith(record.output))
-    return [key for key in under_output if key not in kept and not key.startswith(record.output + "_job/")]
+    records = re.compile(re.escape(record.output) + r"_job/(?!\.probe)")
+    return [key for key in under_output if key not in kept and not records.match(key)]
 
 
 def ending(command: Command) -> str:

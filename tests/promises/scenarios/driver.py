@@ -38,7 +38,7 @@ def driver_killed_at_every_step(trial: Trial) -> None:
             return
         run.kill()
         trial.struck["driver-killed"] += 1
-        stored = job.keys("^(?!.*(session|/attempts/))")
+        stored = job.keys(r"^(?!.*(session|/attempts/|\.probe))")
         steps, known = steps + 1 if stored == known else 1, stored
     job.expect(False, "300 drivers should have finished the job between them")
 
