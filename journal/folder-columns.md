@@ -38,7 +38,7 @@ would be simplest, but a row with a stray comma would then pass, with its last f
 its header gives. A worker that starts inside a file reads that file's start first.
 
 Types must agree between weeks too. `month=09` is a string and `month=10` alone would be an integer, so a sampled file that has the
-column as strings decides.
+column decides. At first that held only for strings, which would have refused January's `01` beside December's 12.
 
 ## Several INPUTs
 

@@ -7,7 +7,7 @@ with the engine itself, apart from Spark, which was not run. The options that lo
 | --- | --- | --- |
 | Half of a surrogate pair in JSON | Refused, with its line. | Keeping the column as JSON, as before, put quotes around every other value, and DuckDB rejects the escape anyway. U+FFFD changes a value. |
 | `Url` and `url` | The later column gets its number; a nested object stays JSON. | Merging the two loses which was which. A refusal comes after the first pass, and one odd record would stop a job for good. |
-| Seven digits of a second | Nanoseconds, and a notice that names `--type`. | Microseconds round the value. Text by default would cost every engine but Spark its timestamps. |
+| Seven digits of a second | Nanoseconds, and a line in the summary that names `--type`. | Microseconds round the value. Text by default would cost every engine but Spark its timestamps. |
 | pandas's `Int64` | pandas's note is kept, without row counts and counts of categories. | Copying it whole gives the result one file's range index, and gives every input file a schema of its own. |
 | Polars's `Int128` | Refused, by name. | Arrow's libraries can neither read nor write the note that marks it, and pyarrow cannot open such a file at all. |
 

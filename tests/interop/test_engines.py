@@ -30,7 +30,7 @@ class Job:
     def sort(self, *options: str) -> Path:
         """Verifies the result, and returns its one file."""
         output = self.raw.parent / uuid.uuid4().hex
-        self.said = self.run("sort", self.raw, output, *options).stderr
+        self.said = self.run("sort", self.raw, output, *options).stdout
         self.run("verify", output, "--input", self.raw)
         (file,) = json.loads((output / "_manifest.json").read_text())["files"]
         return output / str(file["path"])
@@ -133,3 +133,13 @@ def test_names_differ_in_more_than_case(job: Job, name: str, text: str, expected
     file = job.sort("--by", "id", "--to", "parquet")
     assert pq.read_table(file).to_pylist() == [expected]
     assert duckdb.sql(f"FROM '{file}'").columns == list(expected)
+
+
+def test_nanoseconds_are_kept_and_the_way_to_spark_is_named(job: Job) -> None:
+    written = "2026-01-05T09:30:00.1234567Z"
+    (job.raw / "a.csv").write_text(f"id,ts\n1,{written}\n")
+    assert pd.read_parquet(job.sort("--by", "id", "--to", "parquet"))["ts"][0] == pd.Timestamp(written)
+    assert "Spark" in job.said and "--type ts=text" in job.said
+    file = job.sort("--by", "id", "--to", "parquet", "--type", "ts=text")
+    assert rows_for_every_engine(file) == [{"id": 1, "ts": written}]
+    assert "Spark" not in job.said

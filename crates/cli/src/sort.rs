@@ -212,7 +212,24 @@ fn print_types(columns: &[Column]) {
             let line = format!("`{}` is text because of {because}", column.name);
             println!("  {}", human::printable(&line));
         }
+        if let Some(line) = warning_for_spark(column) {
+            println!("  {}", human::printable(&line));
+        }
     }
+}
+
+/// How to make `column` readable by Spark, if it has nanoseconds at any depth.
+fn warning_for_spark(column: &Column) -> Option<String> {
+    let name = &column.name;
+    let ways = match column.column_type.find("Timestamp(ns")? {
+        0 => format!(
+            "--type {name}=text, or drop the finer digits with --type '{name}=timestamp[us]'"
+        ),
+        _ => format!("--type {name}=json"),
+    };
+    Some(format!(
+        "`{name}` is in nanoseconds, which Spark cannot read. For Spark, sort with {ways}"
+    ))
 }
 
 fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {

@@ -131,9 +131,10 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
                 flag("--quote", &table.quote());
             }
         }
-        if table.output != table.format {
+        if table.output != table.format || !table.types.is_empty() {
             flag("--to", &table.output);
         }
+        table.types.iter().for_each(|given| flag("--type", given));
         flag("--compress", &table.compression);
     } else if layout != Layout::default() {
         flag("--record-size", &layout.record_size());
@@ -146,6 +147,12 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
     let switches = [
         ("--unique", job.plan.ties.unique),
         ("--keep-together", job.plan.ties.keep_together),
+        (
+            "--no-folder-columns",
+            job.table
+                .as_ref()
+                .is_some_and(|table| table.no_folder_columns),
+        ),
         ("--allow-unchecked-input", request.waivers.unchecked_input),
     ];
     let set = switches.into_iter().filter(|(_, is_set)| *is_set);

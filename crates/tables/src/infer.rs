@@ -85,8 +85,9 @@ pub fn infer_in(
              out, or pass --format csv"
         )));
     }
-    if *format == Format::Parquet && !request.types.is_empty() {
-        let what = "--type is for converting text, and the input is Parquet. Leave it out";
+    if *format == Format::Parquet && !request.types.iter().all(|given| folders.has(&given.name)) {
+        let what =
+            "--type is for text and the values of folders, and the input is Parquet. Leave it out";
         return Err(Error::Input(what.to_owned()));
     }
     inferred.table.no_folder_columns = request.no_folder_columns;

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use parquet::schema::types::TypePtr;
+use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::{
-    Dialect, FolderColumn, Format, KeyRequest, KeyType, Table, is_same_name,
+    ColumnType, Dialect, FolderColumn, Format, GivenType, KeyRequest, KeyType, Request, Table,
+    is_same_name,
 };
 
 use super::cell::ID_BYTES;
@@ -17,41 +18,74 @@ use super::profile::Seen;
 use super::schema::Schema;
 use super::{Converter, Profiler, notes};
 use crate::Error;
-use crate::folders::{Folders, Values};
+use crate::folders::{Folder, Folders, Values};
 
-/// The column called `name` that has these `values`. It stays a string if it `is_text`.
+/// The column called `name` that has these `values`. It has the type that files have it as, if that
+/// is `known` and the values fit. So `month=01` joins the integers of an earlier result.
 pub(crate) fn column(
-    name: String,
+    name: &str,
     values: &BTreeSet<String>,
-    is_text: bool,
+    known: Option<ColumnType>,
 ) -> std::result::Result<FolderColumn, Error> {
-    let mut profiler = Profiler::new(&one_field(&name));
-    let values = values.iter().map(String::as_str);
-    for value in values.chain(is_text.then_some("text")) {
-        (profiler.observe(&record(Some(value)))).map_err(Error::Input)?;
+    column_of_type(name, values, known).or_else(|_| column_of_type(name, values, None))
+}
+
+/// As [`column()`], but all the values must fit a `given` type.
+fn column_of_type(
+    name: &str,
+    values: &BTreeSet<String>,
+    given: Option<ColumnType>,
+) -> std::result::Result<FolderColumn, Error> {
+    let (name, mut table) = (name.to_owned(), one_field(name));
+    table.types.extend(given.map(|column_type| GivenType {
+        name: name.clone(),
+        column_type,
+    }));
+    let mut profiler = Profiler::new(&table);
+    for value in values {
+        let outcome = profiler.observe(&record(Some(value)));
+        outcome.map_err(|what| Error::Input(format!("the folder {name}={value}: {what}")))?;
     }
     let profile = profiler.take();
     Ok(FolderColumn { name, profile })
 }
 
-/// The columns that `folders` give to Parquet files with these `schemas`, sorted by these `keys`.
+/// The columns that `folders` give to Parquet files with these `schemas`, as `request` asks.
 pub(super) fn columns<'a>(
     folders: &Folders,
     schemas: impl Iterator<Item = &'a Schema> + Clone,
-    keys: &[KeyRequest],
+    request: &Request,
 ) -> std::result::Result<Vec<FolderColumn>, Error> {
-    let columns = folders.all.iter().map(|folder| {
-        let own = schemas.clone().find_map(|it| find(it, &folder.name));
-        let is_text_key = |key: &KeyRequest| {
-            key.key_type == Some(KeyType::Text) && is_same_name(&key.name, &folder.name)
-        };
-        let is_text = own.map_or(keys.iter().any(is_text_key), |own| {
-            Meaning::of(own) == Meaning::Bytes
-        });
-        let name = own.map_or(&folder.name[..], |own| own.name());
-        column(name.to_owned(), &folder.values, is_text)
+    let columns = folders.all.iter().map(|Folder { name, values }| {
+        let own = schemas.clone().find_map(|schema| find(schema, name));
+        let given = request.types.iter().find(|it| is_same_name(&it.name, name));
+        let is_text_key =
+            |key: &KeyRequest| key.key_type == Some(KeyType::Text) && is_same_name(&key.name, name);
+        match (own, given) {
+            (Some(own), None) => column(own.name(), values, column_type(own)),
+            (Some(_), Some(_)) => Err(Error::Input(format!(
+                "the files have a column `{name}`, which keeps its type. Leave out its --type"
+            ))),
+            (None, Some(given)) => column_of_type(name, values, Some(given.column_type)),
+            (None, None) => {
+                let is_text = request.keys.iter().any(is_text_key);
+                column(name, values, is_text.then_some(ColumnType::Text))
+            }
+        }
     });
     columns.collect()
+}
+
+/// The type that gives text the values of `field`, if there is one.
+fn column_type(field: &Type) -> Option<ColumnType> {
+    match Meaning::of(field) {
+        Meaning::Bytes => Some(ColumnType::Text),
+        Meaning::Signed { bytes: 8, scale: 0 } => Some(ColumnType::Int64),
+        Meaning::Float { bytes: 8 } => Some(ColumnType::Double),
+        Meaning::Date => Some(ColumnType::Date),
+        Meaning::Timestamp { .. } | Meaning::Int96 => Some(ColumnType::Timestamp),
+        _ => None,
+    }
 }
 
 fn find<'a>(schema: &'a Schema, name: &str) -> Option<&'a TypePtr> {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use skysort_core::names::PART;
 use skysort_core::table::{
-    Dialect, Format, Key, KeyRequest, KeyType, Quote, Table, find_columns, is_same_name,
+    ColumnType, Dialect, Format, Key, KeyRequest, KeyType, Quote, Table, find_columns, is_same_name,
 };
 
 use super::csv::Syntax;
@@ -21,6 +21,7 @@ use super::scanner::Record;
 use super::{json, lines};
 use crate::folders::{ADVICE, Folders, Values};
 use crate::parquet::folders::{Typed, column};
+use crate::types::given;
 use crate::{Error, MAX_RECORD_BYTES};
 
 /// The one of `heads` that best shows the files' own fields, if any is not blank. Without a header,
@@ -42,16 +43,16 @@ pub fn with_columns(
     let bare = table.clone();
     let syntax = Syntax::of(&table);
     for folder in &folders.all {
-        let (mut name, mut is_text) = (folder.name.clone(), false);
+        let (mut name, mut known) = (folder.name.clone(), None);
         if let Some((dialect, syntax)) = table.dialect.as_mut().zip(syntax) {
             match find_columns(&dialect.names, &name).first() {
                 Some(&own) => name.clone_from(&dialect.names[own]),
                 None => add_to_header(dialect, syntax, &name).map_err(Error::Input)?,
             }
-        } else if let Some((own, is_string)) = find_member(&bare, &name, heads)? {
-            (name, is_text) = (own, is_string);
+        } else if let Some((own, own_type)) = find_member(&bare, &name, heads)? {
+            (name, known) = (own, Some(own_type));
         }
-        table.folders.push(column(name, &folder.values, is_text)?);
+        table.folders.push(column(&name, &folder.values, known)?);
     }
     Ok(table)
 }
@@ -65,19 +66,23 @@ fn add_to_header(dialect: &mut Dialect, syntax: Syntax, name: &str) -> Result<()
     Ok(())
 }
 
-/// How JSON records in `heads` spell the member `name`, and whether it is a string, if one has it.
+/// How JSON records in `heads` spell the member `name`, and its type, if one has it.
 fn find_member(
     table: &Table,
     name: &str,
     heads: &[Head<'_>],
-) -> Result<Option<(String, bool)>, Error> {
+) -> Result<Option<(String, ColumnType)>, Error> {
     let mut found = None;
     for head in heads.iter().filter(|_| table.format == Format::Jsonl) {
         head.scan(table, |record: Record<'_>| {
             for (own, written) in json::members(record.bytes()) {
                 let own = String::from_utf8_lossy(&own);
                 if found.is_none() && written != b"null" && is_same_name(&own, name) {
-                    found = Some((own.into_owned(), written.starts_with(b"\"")));
+                    let own_type = match written {
+                        [b'"', ..] => ColumnType::Text,
+                        _ => ColumnType::Int64,
+                    };
+                    found = Some((own.into_owned(), own_type));
                 }
             }
             Ok(())
@@ -361,10 +366,12 @@ fn members(table: &Table, values: &Values) -> Result<Vec<Added>, String> {
     let added = table.folders.iter().map(|folder| {
         let typed = Typed::new(folder).map_err(|error| error.to_string())?;
         let value = match (values.get(&folder.name), typed.is_integer()) {
-            (None, _) | (Some(""), true) => "null".to_owned(),
-            (Some(value), true) => value.to_owned(),
-            (Some(value), false) => string(value),
+            (Some(value), true) => {
+                given::number(ColumnType::Int64, value.as_bytes()).map(|number| number.to_string())
+            }
+            (value, _) => value.map(string),
         };
+        let value = value.unwrap_or_else(|| "null".to_owned());
         let lead = format!("{}:", string(&folder.name));
         Ok(Added { lead, value })
     });

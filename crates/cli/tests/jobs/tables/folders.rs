@@ -91,6 +91,39 @@ fn parquet_gains_them_and_merges_with_last_weeks_result() {
 }
 
 #[test]
+fn january_joins_the_integers_of_decembers_result() {
+    let world = World::local();
+    for (week, month, id) in [("old", "12", 1), ("new", "01", 2)] {
+        let parquet = files::parquet(vec![ids(&[id])], 1);
+        world.put(&format!("{week}.parquet/m={month}/a"), &parquet);
+        world.put(&format!("{week}.json/m={month}/a"), format!(r#"{{"id":{id}}}"#).as_bytes());
+    }
+    for format in ["parquet", "json"] {
+        let [old, new, first] = ["old", "new", "first"].map(|name| format!("{name}.{format}"));
+        sort(&world, &[&old], &first, "--by id");
+        assert_eq!(
+            sort(&world, &[&first, &new], &format!("second.{format}"), "--by m"),
+            "{\"id\":2,\"m\":1}\n{\"id\":1,\"m\":12}\n"
+        );
+    }
+}
+
+#[test]
+fn they_can_be_given_a_type_even_beside_parquet() {
+    let world = World::local();
+    world.put("parquet/m=01/a", &files::parquet(vec![ids(&[1])], 1));
+    put(&world, &[("csv/m=01/a", "id\n1\n"), ("json/m=01/a", r#"{"id":1}"#)]);
+    for input in ["parquet", "csv", "json"] {
+        let options = "--by m --to parquet --type m=int64";
+        let sorted = sort(&world, &[input], &format!("{input}.out"), options);
+        assert_eq!(sorted, "{\"id\":1,\"m\":1}\n");
+    }
+    let line = "sort parquet out --by id --to parquet --type";
+    world.run(&format!("{line} m=date")).fails(1, &["the folder m=01"]);
+    world.run(&format!("{line} id=text")).fails(1, &["the input is Parquet"]);
+}
+
+#[test]
 fn a_files_own_column_wins() {
     let world = World::local();
     put(&world, &[
@@ -172,6 +205,16 @@ fn faults_are_still_found_on_their_lines() {
         put(&world, &[("in/d=1/a.csv", "id,x\n1,a\n"), ("in/d=2/a.csv", text)]);
         world.run(&format!("sort in out --by d,{keys}")).fails(1, &words);
     }
+}
+
+#[test]
+fn the_command_that_resumes_a_job_leaves_them_out_too() {
+    let mut world = World::cloud("");
+    put(&world, &[("in/d=1/a.csv", "id,x\n1,a\n")]);
+    let options = "--by id --no-folder-columns --to parquet --type id=text";
+    world.run_until_upload(&format!("sort @in/ @out/ {options}"), "/runs-");
+    let status = String::from_utf8(world.run("status @out/").ok().out).unwrap();
+    assert!(status.contains("--no-folder-columns") && status.contains("id=text"), "{status}");
 }
 
 #[test]

@@ -72,7 +72,7 @@ pub(crate) fn infer(
         .map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
     let mut files = files.collect::<std::result::Result<Vec<_>, _>>()?;
     let schemas = files.iter().map(|file| &file.schema);
-    let columns = folders::columns(folders, schemas, &request.keys)?;
+    let columns = folders::columns(folders, schemas, request)?;
     for file in &mut files {
         let added = file.add_columns(&columns, folders.path(file.sample));
         added.map_err(|fault| fault.of_file(&file.sample.name))?;
@@ -94,6 +94,7 @@ pub(crate) fn infer(
         table: Table {
             keys,
             folders: columns,
+            types: request.types.clone(),
             compression: request.compression.unwrap_or(Compression::Zstd),
             ..Table::new(Format::Parquet)
         },
