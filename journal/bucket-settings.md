@@ -40,11 +40,11 @@ What an unfinished job holds is listed if it has few cells. Listing 90,000 objec
 Two intermediates of 10 TB cost $400 to copy between regions, or $460 for each month of retention (reasoned). Scratch buckets are
 plain, so only a job without them is checked, and refused.
 
-| way to find out (reasoned) | verdict |
+| way to find out (the first two were not built) | verdict |
 | --- | --- |
 | Read the bucket's replication and lock settings | Two more permissions, which other accounts' buckets seldom give, and rules to evaluate. |
 | HEAD the job's record | One round trip. But the refused job would then occupy OUTPUT, and need `--restart`. |
-| Store, HEAD and delete an empty object | Chosen: three round trips. A rule whose prefix covers `_work/` but not `_job/` is missed. |
+| Store, HEAD and delete an empty object | Chosen. In turn, the three put off the start of a 1 GB job from 0.43 to 0.78 s (simulated). So only a versioned bucket gets the HEAD, and the delete runs beside the claim: 0.53 s. A rule whose prefix covers `_work/` but not `_job/` is missed. |
 
 ## Adding a location
 

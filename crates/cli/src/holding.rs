@@ -50,7 +50,7 @@ mod tests {
             });
             Holding::new(None, &passes).words(true)
         };
-        assert!(words([3, 1, 0]).starts_with("up to about 4.00 TB"));
-        assert!(words([10, 10, 5]).contains("20.0 TB of storage, at $460"));
+        assert!(words([3, 1, 0]).starts_with("up to about 4 TB"));
+        assert!(words([10, 10, 5]).contains("20 TB of storage, at $460"));
     }
 }

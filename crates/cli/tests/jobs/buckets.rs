@@ -5,6 +5,7 @@ use aws_sdk_s3::types::{
     ObjectLockRetentionMode, ObjectLockRule, ReplicationConfiguration, ReplicationRule,
     ReplicationRuleStatus, VersioningConfiguration,
 };
+use rustix::process::Signal;
 use skysort_units as units;
 
 use crate::world::{SMALL_CELLS, World};
@@ -112,6 +113,15 @@ fn status_says_how_much_an_unfinished_job_holds() {
     let status = world.run("status @out --json").ok().json();
     assert_eq!(status["held_bytes"], held);
     assert!(printed(&world, "status @out").contains(&format!("Holds    {}", units::bytes(held))));
+}
+
+#[test]
+fn ctrl_c_says_how_much_the_job_holds() {
+    let world = World::cloud("");
+    world.input(50_000);
+    let driver = world.start_until_upload("sort @in @out --passes 1", ".outcome.json");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &["the job holds", " 5 MB of storage"]);
 }
 
 #[test]

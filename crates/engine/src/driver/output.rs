@@ -113,29 +113,37 @@ impl Output {
 
     /// Offers `job` as `generation`, and returns the job that has it.
     pub async fn claim(&self, generation: Generation, job: Job) -> Result<StoredJob> {
-        self.check_fit_for_intermediates(&job).await?;
-        if self
-            .create(&generation.job(), Some(job.id.to_string()), &job)
-            .await?
-        {
+        let probe = format!("{RECORDS}.probe-{}", job.id);
+        let is_probed = !self.store.is_local() && job.scratch.count == 0 && job.plan.passes() > 1;
+        let fitness = match is_probed {
+            true => self.check_fit_for_intermediates(&probe).await,
+            false => Ok(()),
+        };
+        let create = async {
+            fitness?;
+            self.create(&generation.job(), Some(job.id.to_string()), &job)
+                .await
+        };
+        // If the probe stays, it does no harm.
+        let probes = Vec::from_iter(is_probed.then_some(probe));
+        let (is_first, _) = tokio::join!(create, self.store.delete(&probes));
+        if is_first? {
             return Ok(StoredJob::new(generation, job));
         }
         self.generation(generation).await
     }
 
-    /// Fails if this folder would copy or lock the intermediates of `job`. Either costs many times
-    /// what the job does, and deleting them undoes neither. Only an object shows that, so an empty
-    /// one is stored for a moment.
-    async fn check_fit_for_intermediates(&self, job: &Job) -> Result<()> {
-        if self.store.is_local() || job.scratch.count > 0 || job.plan.passes() == 1 {
+    /// Fails if this folder would copy or lock intermediates. Either costs many times what a job
+    /// does, and deleting them undoes neither. Only an object shows that, so this stores an empty
+    /// one as `probe`.
+    async fn check_fit_for_intermediates(&self, probe: &str) -> Result<()> {
+        let empty = Payload::from(Vec::new());
+        self.store.put(probe, &empty, &Condition::Absent).await?;
+        // S3 offers both only with versioning, which the write has shown.
+        if !self.store.keeps_versions() {
             return Ok(());
         }
-        let name = format!("{RECORDS}.probe-{}", job.id);
-        let empty = Payload::from(Vec::new());
-        self.store.put(&name, &empty, &Condition::Absent).await?;
-        let head = self.store.head(&name).await?.unwrap_or_default();
-        // If it stays, it does no harm.
-        let _ = self.store.delete(&[name]).await;
+        let head = self.store.head(probe).await?.unwrap_or_default();
         let harm = if head.is_locked {
             "is under Object Lock, so the job's intermediates would be billed for the whole retention"
         } else if head.is_replicated {

@@ -1,5 +1,7 @@
 //! `sort`: see a job to its end.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
@@ -15,6 +17,7 @@ use skysort_core::records::{Layout, Ties};
 use skysort_core::shape::Shape;
 use skysort_core::table::Table;
 use skysort_units as units;
+use tokio::time::timeout;
 
 use super::committing::Ending;
 use super::ledger::Ledger;
@@ -24,6 +27,9 @@ use super::{Client, Event};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 use crate::worker::list::Inputs;
+
+/// How long someone who has stopped a sort waits to hear what its job holds.
+const TIME_TO_COUNT: Duration = Duration::from_secs(1);
 
 /// What to sort.
 #[derive(Clone, Debug)]
@@ -162,6 +168,13 @@ impl Client {
         let (mut open, mut ledger) = self.interruptible(self.open(request, Intent::Sort)).await?;
         self.interruptible(self.begin(&mut open, request)).await?;
         let sorted = self.conclude(&mut open, request, &mut ledger).await;
+        if let (Err(error), Some(job)) = (&sorted, open.stored.id())
+            && matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::CostLimit)
+            && open.stored.outcome.is_none()
+        {
+            let held = timeout(TIME_TO_COUNT, open.output.held_bytes(job)).await;
+            (self.observer)(Event::Holds(held.ok().and_then(Result::ok)));
+        }
         ledger.close().await;
         sorted.map(|sorted| Sorted {
             bill: ledger.bill(),

@@ -66,6 +66,11 @@ impl Store {
         Ok(deleted.map_or(0, |()| names.len() as u64))
     }
 
+    /// Whether the bucket has been seen to keep old versions.
+    pub fn keeps_versions(&self) -> bool {
+        self.stripes.home.backend.keeps_versions()
+    }
+
     /// Whether the bucket has refused to list or to delete old versions.
     pub fn leaves_versions(&self) -> bool {
         self.stripes.home.versions_stay.get().is_some()
