@@ -21,7 +21,7 @@ pub fn seal(record: &impl Serialize) -> Vec<u8> {
     let record = serde_json::value::to_raw_value(record).expect("stored types serialize");
     let envelope = Envelope {
         format: RECORD_FORMAT.into(),
-        crc32: crc32fast::hash(record.get().as_bytes()),
+        crc32: checksum(RECORD_FORMAT.into(), &record),
         record: &record,
     };
     serde_json::to_vec(&envelope).expect("an envelope serializes")
@@ -36,8 +36,15 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
     } = serde_json::from_slice(bytes).map_err(Damage::new)?;
     Damage::check_format(format, RECORD_FORMAT)?;
     Damage::unless(
-        crc32fast::hash(record.get().as_bytes()) == crc32 || Safeguard::RecordChecksum.is_removed(),
+        checksum(format, record) == crc32 || Safeguard::RecordChecksum.is_removed(),
         "it fails its checksum",
     )?;
     serde_json::from_str(record.get()).map_err(Damage::new)
+}
+
+/// From format 3 it covers the format too, which one flipped bit could turn into an earlier one.
+fn checksum(format: u64, record: &RawValue) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(format.saturating_sub(2) as u32);
+    hasher.update(record.get().as_bytes());
+    hasher.finalize()
 }
