@@ -134,7 +134,8 @@ impl Simulate {
             Bill::new(&prices.bill(run.usage, InputReads::default()), true),
         );
         if let Some((file, (output, status))) = self.report.zip(run.status.as_ref()) {
-            crate::report::write(output, status, &file)?;
+            let page = crate::report::render(output, status, true);
+            crate::report::write(&page.into_string(), &file)?;
         }
         if self.json {
             figures::print_json(&Simulated {

@@ -6,6 +6,7 @@
 //! _job/000001.job.json                       one generation: what it is,
 //! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
+//! _job/000001.session-lease.json             which driver leads,
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
 //! _work/JOB/attempts/SESSION-00000000        what each worker says of itself
@@ -51,11 +52,6 @@ impl JobId {
         };
         format!("{}profiles/{batch}-{cell}-{id:016x}", self.work_folder())
     }
-
-    /// The name of the record of the invocation that had `ticket` in the driver's `session`.
-    pub fn attempt(self, session: u32, ticket: u64) -> String {
-        format!("{}{session:08x}-{ticket:08}", self.attempts_folder())
-    }
 }
 
 impl fmt::Display for JobId {
@@ -84,6 +80,21 @@ impl Generation {
     /// What the names of its [`Session`](crate::formats::session::Session)s start with.
     pub fn sessions(self) -> String {
         format!("{RECORDS}{:06}.session-", self.0)
+    }
+
+    /// The name of the one with this `id`.
+    pub fn session(self, id: u32) -> String {
+        format!("{}{id:08x}.json", self.sessions())
+    }
+
+    /// The name of an [`AttemptPage`](crate::formats::session::AttemptPage) of that session.
+    pub fn page(self, id: u32, number: u32) -> String {
+        format!("{}{id:08x}.{number:06}.json", self.sessions())
+    }
+
+    /// The name of its [`Leader`](crate::formats::session::Leader), which is listed with them.
+    pub fn lease(self) -> String {
+        format!("{}lease.json", self.sessions())
     }
 
     /// What the names of the [`Stage`](crate::stage::Stage)s of its `job` start with. They name the

@@ -20,6 +20,8 @@ const NOTABLE: f64 = 1.0 / 3.0;
 pub enum Bottleneck {
     /// Lambda refused to start more workers.
     Quota,
+    /// It used every worker that a small quota allows.
+    SmallQuota,
     /// The store refused requests, or was slow to answer them.
     Store,
     /// Most workers had finished, and the pass waited for a few.
@@ -129,7 +131,8 @@ impl Pass {
         let waiting_s = total(&bulk, |it| store_wait_s(it, &limits));
         let mut diagnosis = Diagnosis {
             bottleneck: Bottleneck::Links,
-            floor_s: floor_s(history, &bulk, stored_bytes, &limits),
+            // The store's rates are guesses, and one that the pass has beaten is no limit.
+            floor_s: floor_s(history, &bulk, stored_bytes, &limits).min(self.seconds()),
             limits,
             link_bytes_per_s: median(&|it| serial_bytes(it) / working_s(it))?,
             processor_share: median(&|it| processors.busy_s(it) / working_s(it))?,
@@ -146,12 +149,13 @@ impl Pass {
         ];
         let longest = waits.into_iter().max_by(|a, b| a.0.total_cmp(&b.0));
         let link_share = diagnosis.link_bytes_per_s / limits.link_bytes_per_s;
+        let worker_share = self.most_workers as f64 / f64::from(limits.workers);
         diagnosis.bottleneck = match longest {
             Some((wait_s, wait)) if wait_s >= BRIEF_S.max(NOTABLE * self.seconds()) => wait,
             _ if median(&AttemptEntry::seconds)? < BRIEF_S => Bottleneck::Latency,
-            _ if diagnosis.processor_share >= SATURATED && link_share < SATURATED => {
-                Bottleneck::Processor
-            }
+            _ if limits.is_small_quota && worker_share >= SATURATED => Bottleneck::SmallQuota,
+            // A worker that computes most of the time cannot fill its link.
+            _ if diagnosis.processor_share > link_share.max(0.5) => Bottleneck::Processor,
             _ => Bottleneck::Links,
         };
         Some(diagnosis)
@@ -258,6 +262,25 @@ mod tests {
         }));
         assert_eq!(diagnosis.bottleneck, Bottleneck::Processor);
         assert_eq!(diagnosis.floor_s, 28.0);
+    }
+
+    #[test]
+    fn a_processor_that_is_busier_than_the_link_is_the_limit() {
+        let diagnosis = diagnose(&job(20.0, |it| it.cpu_s = 15.0));
+        assert_eq!(diagnosis.bottleneck, Bottleneck::Processor);
+    }
+
+    #[test]
+    fn a_pass_that_fills_a_small_quota_is_bound_by_it() {
+        let mut session = job(12.0, |_| {});
+        session.limits.as_mut().unwrap().is_small_quota = true;
+        assert_eq!(diagnose(&session).bottleneck, Bottleneck::SmallQuota);
+    }
+
+    #[test]
+    fn no_floor_is_above_the_time_that_its_pass_took() {
+        let diagnosis = diagnose(&job(12.0, |it| it.requests.get = 5500));
+        assert_eq!(diagnosis.floor_s, 12.0);
     }
 
     #[test]

@@ -54,6 +54,7 @@ pub fn session(attempts: Vec<AttemptEntry>) -> Session {
             reads_per_s: 5500.0,
             writes_per_s: 3500.0,
             on_lambda: true,
+            is_small_quota: false,
         }),
         attempts,
         ..Session::default()

@@ -20,8 +20,8 @@ use std::path::{Path, PathBuf};
 use anstream::println;
 use anyhow::Context;
 use clap::{Args, ValueHint};
-use skysort_engine::{Location, Status};
 
+pub use self::page::render;
 use crate::job::Job;
 
 const EXAMPLES: &str = "\
@@ -43,6 +43,7 @@ impl Report {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, output) = self.job.open()?;
         let status = client.job(&output).status().await?;
+        let page = render(&output, &status, false).into_string();
         let named = || {
             std::io::stdout()
                 .is_terminal()
@@ -50,17 +51,17 @@ impl Report {
         };
         match self.out.or_else(named) {
             Some(file) => {
-                write(&output, &status, &file)?;
+                write(&page, &file)?;
                 println!("Wrote {}", file.display());
             }
-            None => println!("{}", page::render(&output, &status).into_string()),
+            None => println!("{page}"),
         }
         Ok(())
     }
 }
 
-/// Writes the report of the job in `output` to `file`.
-pub fn write(output: &Location, status: &Status, file: &Path) -> anyhow::Result<()> {
-    std::fs::write(file, page::render(output, status).into_string())
+/// Writes the `page` of a report to `file`.
+pub fn write(page: &str, file: &Path) -> anyhow::Result<()> {
+    std::fs::write(file, page)
         .with_context(|| format!("cannot write the report `{}`", file.display()))
 }

@@ -13,12 +13,14 @@ use crate::{advice, figures, human};
 const MOST_NAMES: usize = 100;
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
 
-pub fn render(output: &Location, status: &Status) -> Markup {
+/// The page of the job in `output`, or if it `is_simulated`, of a job that no cloud has run.
+pub fn render(output: &Location, status: &Status, is_simulated: bool) -> Markup {
     let job = &status.job;
     let state = status.state;
     let history = History::new(&status.sessions, state == State::Committed);
     let stored = status.passes.iter().map(figures::share_done);
-    let passes = Pass::all(&history, stored.map(|share| share * job.bytes() as f64));
+    let record_bytes = job.layout.decoded_bytes(job.bytes()) as f64;
+    let passes = Pass::all(&history, stored.map(|share| share * record_bytes));
     let costly = incidents::ranked(&history);
     let result = status.manifest.as_ref().filter(|it| !it.files.is_empty());
     html! {
@@ -28,7 +30,7 @@ pub fn render(output: &Location, status: &Status) -> Markup {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 meta http-equiv="Content-Security-Policy" content=(POLICY);
-                title { "skysort: " (output) }
+                title { "skysort: " @if is_simulated { "a simulation of " } (output) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
@@ -36,6 +38,9 @@ pub fn render(output: &Location, status: &Status) -> Markup {
                 p.note {
                     "A sort of " (job.input) " by skysort " (job.engine)
                     ", started " (human::moment(job.started_at))
+                }
+                @if is_simulated {
+                    p.alert { b { "This job was simulated." } " Its times and costs are a model's, and no data was sorted." }
                 }
                 @if state != State::Committed { (standing(output, status)) }
                 (headline(output, status, &history))

@@ -62,7 +62,7 @@ pub fn section(history: &History, passes: &[Pass], on_s3: bool) -> Markup {
 
 fn name(bottleneck: Bottleneck, on_s3: bool) -> &'static str {
     match bottleneck {
-        Bottleneck::Quota => "the Lambda quota",
+        Bottleneck::Quota | Bottleneck::SmallQuota => "the Lambda quota",
         Bottleneck::Store if on_s3 => "the store",
         Bottleneck::Links if on_s3 => "the workers' links",
         Bottleneck::Store | Bottleneck::Links => "the disk",
@@ -80,6 +80,10 @@ fn evidence(diagnosis: &Diagnosis, on_s3: bool) -> String {
         Bottleneck::Quota => format!(
             "For {quota}, Lambda would start no more workers. It adds them gradually, within a \
              quota that the account's other functions share."
+        ),
+        Bottleneck::SmallQuota => format!(
+            "The account's quota allows only {} at once. A higher one would be faster.",
+            human::count(diagnosis.limits.workers, "worker")
         ),
         Bottleneck::Store if on_s3 => format!(
             "Workers waited about {store} for the store. \

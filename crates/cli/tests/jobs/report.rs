@@ -168,6 +168,14 @@ fn an_interrupted_run_shows_its_requests_its_progress_and_how_to_resume() {
 }
 
 #[test]
+fn a_simulated_report_says_so() {
+    let world = World::local();
+    world.run("simulate --size 100MB --report simulated.html").ok();
+    let page = std::fs::read_to_string(world.path("simulated.html")).unwrap();
+    assert!(page.contains("This job was simulated"));
+}
+
+#[test]
 fn overlapping_drivers_are_not_added_end_to_end() {
     let world = World::cloud(CLOUD);
     world.input(RECORDS);

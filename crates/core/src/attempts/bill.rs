@@ -225,8 +225,8 @@ impl Table {
         };
         // Nothing stops a worker before its sources are open.
         if entry.opened_s == 0.0 {
-            let unopened = u64::from(attempt.launch.opens).saturating_sub(entry.requests.get);
-            entry.requests.get += (unopened as f64 * chance) as u64;
+            let gets = course.gets.max(attempt.launch.opens.into());
+            entry.requests.get += ((gets - entry.requests.get as f64) * chance) as u64;
         }
         entry
     }

@@ -11,6 +11,7 @@ use super::attempt::{Attempt, CLOCK_SLACK, Role, State, Ticket, duration, report
 use super::table::{Event, Table};
 use crate::formats::session::{AttemptEntry, Fate, Launch, Running, Session, Unlisted};
 use crate::report::{Phase, Report};
+use crate::tuning::renewal_pause;
 
 impl Table {
     /// The entries that have been booked since the last call, to be stored by this session.
@@ -108,8 +109,14 @@ impl Table {
         };
         let written = self.now.saturating_sub(age);
         if let Some(known) = self.closed.get(&ticket) {
-            let latest = reported(known, report);
+            let mut latest = reported(known, report);
             let has_outlasted = report.phase != Phase::Ended && latest.billed_s > known.billed_s;
+            if has_outlasted && known.fate == Fate::Lost {
+                // Nobody timed its death, which came between this record and the next.
+                let pause = renewal_pause(duration(launch.lease_s), report.elapsed);
+                let seconds = (report.elapsed + pause / 2).as_secs_f64();
+                latest = self.peers.course(&launch).extend(&latest, seconds);
+            }
             if !known.estimated || !has_outlasted || known.fate == Fate::Lost {
                 return self.amend(ticket, latest);
             }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cost::{InputReads, Prices, Requests, Usage};
 use crate::input::Waivers;
-use crate::names::{Generation, JobId, Scratch, Series};
+use crate::names::{JobId, Scratch, Series};
 use crate::step::Kind;
 
 /// One run of the driver.
@@ -124,6 +124,9 @@ pub struct Limits {
     pub writes_per_s: f64,
     /// Whether the workers were functions, and not local processes.
     pub on_lambda: bool,
+    /// Whether `workers` is the account's quota, and more were wanted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_small_quota: bool,
 }
 
 /// A stretch of time in which a driver started fewer workers than it had work for.
@@ -370,23 +373,6 @@ impl AttemptEntry {
             },
             false => InputReads::default(),
         }
-    }
-}
-
-impl Generation {
-    /// The name of its [`Session`] with this `id`.
-    pub fn session(self, id: u32) -> String {
-        format!("{}{id:08x}.json", self.sessions())
-    }
-
-    /// The name of an [`AttemptPage`] of that session.
-    pub fn page(self, id: u32, number: u32) -> String {
-        format!("{}{id:08x}.{number:06}.json", self.sessions())
-    }
-
-    /// The name of its [`Leader`], which is listed with its sessions.
-    pub fn lease(self) -> String {
-        format!("{}lease.json", self.sessions())
     }
 }
 

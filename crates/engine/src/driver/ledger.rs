@@ -85,6 +85,7 @@ impl Ledger {
             reads_per_s: platform.reads_per_s * buckets,
             writes_per_s: platform.writes_per_s * buckets,
             on_lambda,
+            is_small_quota: client.has_small_quota(platform),
         };
         let clock = Clock::new(client);
         let origin = clock.now().saturating_sub(started.elapsed());

@@ -192,6 +192,12 @@ impl Client {
         Ok(None)
     }
 
+    /// Whether the account's quota allows fewer workers than are wanted.
+    pub(super) fn has_small_quota(&self, platform: &Platform) -> bool {
+        platform.billed_memory_bytes > 0
+            && platform.concurrency < self.settings.workers.unwrap_or(AMPLE_QUOTA)
+    }
+
     fn design(
         &self,
         request: &SortRequest,
@@ -200,14 +206,10 @@ impl Client {
         prices: Prices,
     ) -> Result<Job> {
         let platform = &fleet.platform;
-        let workers = self.settings.workers;
         let plan = planner::plan(&input.problem, platform)?;
         input.check_largest_file(platform)?;
         let quota = platform.concurrency;
-        if platform.billed_memory_bytes > 0
-            && plan.workers == quota
-            && quota < workers.unwrap_or(AMPLE_QUOTA)
-        {
+        if plan.workers == quota && self.has_small_quota(platform) {
             self.notice(format!(
                 "Lambda's concurrency quota allows only {quota} workers at once; a higher quota would be faster"
             ));
