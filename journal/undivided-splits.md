@@ -24,3 +24,9 @@ would need the decoder's state in the store, which was not built.
 The first design had each worker report its spills in its record, and was built. But these attempts lived about a second, often less than a record's
 period, so the driver would seldom have heard. It lists the split's spills instead, after a sorter of a table has failed. A listing cannot be out of
 date, and a split has only so many spills, so a job still ends.
+
+## Where it ends
+
+A worker must live long enough to decode as far as the first missing spill. The first test killed workers at half of all their uploads, and failed on
+a busy machine. Its request log showed the last 16 workers dying as they stored their records, before they had reached a new spill, so the job was right
+to stop. The test now kills every worker at its first run.

@@ -230,11 +230,12 @@ impl Exchange {
     /// Tells the launcher how far a watched worker's upload is. Fails if the launcher kills the
     /// worker there.
     pub async fn upload_reached(&self, moment: UploadMoment) -> Result<()> {
+        let may_strike = (self.record.lock().unwrap().key).contains(&self.faults.fault_keys);
         if let Some(worker) = self
             .client
             .worker
             .clone()
-            .filter(|_| self.client.watched.load(Relaxed))
+            .filter(|_| may_strike && self.client.watched.load(Relaxed))
         {
             let fleet = &self.shared.fleet;
             if fleet

@@ -150,7 +150,7 @@ fn one_file_that_is_larger_than_memory_once_it_is_decoded() {
     }
 }
 
-/// No worker lives to store more than a few of the split's runs.
+/// Every worker is killed by the first run that it stores.
 #[test]
 fn a_split_that_cannot_be_divided_gets_further_with_each_worker() {
     let shape = Shape {
@@ -158,10 +158,13 @@ fn a_split_that_cannot_be_divided_gets_further_with_each_worker() {
         ..Shape::plain(80_000)
     };
     let rows = shape.draw();
-    let world = World::cloud("--kill-after-put 50%");
+    let world = World::cloud("--kill-after-put 100% --fault-keys /runs- --invocation-log invocations");
     world.put("in/a", &files::file(Format::Csv, Compression::Zstd, &rows, 0));
     world.run("sort @in @out --by amount --memory 64MiB").ok();
     assert_rows(&world, Format::Csv, &rows::sorted(&BY_AMOUNT, &rows));
+    let invocations = world.invocations();
+    let killed = invocations.iter().filter(|it| it["fate"] == "killed").count();
+    assert!(killed > 16, "{killed} failures would never have ended the job");
 }
 
 #[test]
