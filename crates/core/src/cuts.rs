@@ -9,7 +9,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use crate::formats::index::{Directory, Index};
+use crate::formats::digest::Digest;
+use crate::formats::index::Index;
 use crate::records::{Place, Point};
 
 /// A boundary between two cells, or the start or end of a merge.
@@ -42,9 +43,9 @@ pub fn rank(bytes: u64, cells: u32, cell: u32) -> u64 {
 /// `last`.
 ///
 /// This lets several workers each place some of the cuts, from some of the indexes, and agree.
-pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range<usize>> {
-    let objects = sources.iter().enumerate().flat_map(|(source, directory)| {
-        directory
+pub fn objects_needed(sources: &[Digest], first: u64, last: u64) -> Vec<Range<u32>> {
+    let objects = sources.iter().enumerate().flat_map(|(source, digest)| {
+        digest
             .cells
             .iter()
             .enumerate()
@@ -59,9 +60,9 @@ pub fn objects_needed(sources: &[Directory], first: u64, last: u64) -> Vec<Range
     let (mut begun, mut ended) = (0, 0);
     for (_, source, object) in objects {
         if begun <= first {
-            needed[source].start = object;
+            needed[source].start = object as u32;
         }
-        needed[source].end = object + 1;
+        needed[source].end = object as u32 + 1;
         begun += size(source, object);
         ended += object
             .checked_sub(1)

@@ -21,7 +21,7 @@ pub struct Group {
     /// The size of its largest record, if they differ in size.
     #[serde(default)]
     pub longest_bytes: u32,
-    /// About how large the first frame is of each source's run or digest.
+    /// About how large each source's index is, or its digest if it is a merged group.
     pub source_index_bytes: u64,
     /// What its records must add up to.
     pub totals: Totals,
@@ -85,8 +85,8 @@ impl Sources {
         }
     }
 
-    /// How many reads it takes to place one shard of cuts. A digest is read twice: for its
-    /// directory, and for a window of its indexes.
+    /// How many reads it takes to place one shard of cuts. A merged group is read twice: for its
+    /// digest, and for a window of its indexes.
     pub fn reads_per_shard(&self) -> u32 {
         match self {
             Self::Runs { .. } => self.count(),

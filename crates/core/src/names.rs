@@ -13,6 +13,7 @@
 //! ```
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,15 @@ impl JobId {
             unreachable!("only splits of the input have profiles");
         };
         format!("{}profiles/{batch}-{cell}-{id:016x}", self.work_folder())
+    }
+
+    /// The name of the index of the span of `group` that has these `cells`.
+    pub fn span_index(self, group: GroupId, cells: &Range<u32>) -> String {
+        let (GroupId { pass, number }, Range { start, end }) = (group, cells);
+        format!(
+            "{}indexes-{pass}-{number}/{start:08}-{end:08}",
+            self.work_folder()
+        )
     }
 }
 

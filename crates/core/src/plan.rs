@@ -38,6 +38,9 @@ pub struct MergePass {
     pub cell_bytes: u64,
     /// The memory that its workers need, if that is not the first pass's.
     pub memory_bytes: Option<u64>,
+    /// How many workers share the placing of each group's cuts.
+    #[serde(default)]
+    pub shards: u32,
 }
 
 /// How intermediates are stored.
@@ -64,6 +67,12 @@ impl Plan {
         merge
             .and_then(|merge| merge.memory_bytes)
             .unwrap_or(self.memory_bytes)
+    }
+
+    /// How many runs or merged groups `pass` is expected to make. Passes count from 0.
+    pub fn sources_made(&self, pass: usize) -> u32 {
+        let merges = self.merges.iter().take(pass);
+        merges.fold(self.runs, |sources, merge| sources.div_ceil(merge.fan_in))
     }
 
     /// The most memory that any of its workers needs.

@@ -1,6 +1,7 @@
 //! What a worker says of itself: in its reply, and in the record that it keeps in the store while
 //! it runs.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,12 @@ pub struct Report {
 }
 
 impl Report {
+    /// The cells that it was given, if it has ended with all of them done.
+    pub fn finished_span(&self) -> Option<Range<u32>> {
+        let (first, last) = (self.done.iter().min()?, self.done.iter().max()?);
+        (self.phase == Phase::Ended && self.stop.is_none()).then_some(*first..last + 1)
+    }
+
     /// The time since its sources were open. For work that never says so, that is all its time.
     pub fn working_time(&self) -> Duration {
         self.elapsed

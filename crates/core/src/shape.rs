@@ -14,6 +14,8 @@ use std::ops::Range;
 
 use crate::facts::SplitFacts;
 use crate::formats::Damage;
+use crate::formats::cut_table::CutTable;
+use crate::formats::digest::{self, Digest};
 use crate::formats::index::Index;
 use crate::group::{Group, Sources, Target};
 use crate::input::{Input, Splits};
@@ -175,6 +177,21 @@ impl Shape {
         }
     }
 
+    /// Takes in that one worker did all these `cells` of `step`. If they are merged cells, their
+    /// digest is told to look for the span's index.
+    pub fn note_span(&mut self, step: StepId, cells: Range<u32>) {
+        let Some(Series::Merged(id)) = self.steps[step].series else {
+            return;
+        };
+        let work = &mut self.merge_work[self.merged[&id].digest - self.batches.len()];
+        if let Work::Digest { spans, .. } = work
+            && digest::is_worth_indexing(&cells)
+            && !spans.contains(&cells)
+        {
+            spans.push(cells);
+        }
+    }
+
     /// The names of the objects that `step` stores for `job`.
     pub fn objects(&self, job: JobId, step: StepId) -> Vec<String> {
         let Step {
@@ -321,8 +338,10 @@ impl Shape {
         };
         let is_first = matches!(group.sources, Sources::Runs { .. });
         let index_bytes = Index::size_hint(&self.layout, group.bytes, group.block_bytes);
-        // Every shard reads the indexes of runs whole, but only its own part of a digest.
-        let read_bytes = index_bytes * u64::from(if is_first { group.shards() } else { 1 });
+        // Every shard reads the indexes of runs whole, or the digests of merged groups.
+        let common_bytes = u64::from(group.shards() * fan_in) * group.source_index_bytes;
+        let divided_bytes = u64::from(group.cells) * CutTable::new(fan_in).row_bytes()
+            + if is_first { 0 } else { index_bytes };
         let cut = Step {
             opens: group.sources.reads_per_shard(),
             // The whole merge waits for this, and a larger worker has more of a processor.
@@ -332,7 +351,7 @@ impl Shape {
                 Kind::Cut,
                 Series::Cuts(group.id),
                 group.shards(),
-                read_bytes,
+                common_bytes + divided_bytes,
             )
         };
         let cut = self.push(cut, Work::Cut(group.clone()));
@@ -352,18 +371,24 @@ impl Shape {
         };
         let merge = self.push(merge, Work::Merge(group.clone()));
 
-        let Some(blocks) = group.target.blocks else {
+        if group.target.blocks.is_none() {
             return;
-        };
-        let index_bytes = Index::size_hint(&self.layout, group.bytes, blocks.bytes);
+        }
+        let groups = self.plan.sources_made(group.id.pass.into());
+        let digest_bytes = Digest::size_hint(&self.layout, group.cells);
         let shares_sources = is_first && stage.groups.len() > 1;
         let digest = Step {
-            opens: group.cells,
+            // It reads the index of each span, and the group has about its share of the workers.
+            opens: group.cells.min(self.plan.workers.div_ceil(groups)),
             needs: vec![cut, merge],
             frees: if shares_sources { Vec::new() } else { sorted },
-            ..step(Kind::Digest, Series::Digest(group.id), 1, index_bytes)
+            ..step(Kind::Digest, Series::Digest(group.id), 1, digest_bytes)
         };
-        let digest = self.push(digest, Work::Digest(group.clone()));
+        let work = Work::Digest {
+            group: group.clone(),
+            spans: Vec::new(),
+        };
+        let digest = self.push(digest, work);
         self.merged.insert(group.id, MergedGroup { merge, digest });
     }
 

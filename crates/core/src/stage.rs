@@ -17,18 +17,15 @@ use serde::{Deserialize, Serialize};
 use crate::budget::Budget;
 use crate::facts::{Bundle, SplitFacts};
 use crate::formats::cut_table::CutTable;
+use crate::formats::digest::Digest;
 use crate::formats::frame::Codec;
-use crate::formats::index::{Directory, Index};
+use crate::formats::index::Index;
 use crate::group::{Group, Sources, Target};
 use crate::names::{GroupId, Series, StageId};
 use crate::plan::{Blocks, MergePass, Plan};
 use crate::planner::Ratios;
 use crate::records::{Layout, Ties, Totals};
 use crate::table::{FileProfile, Profile};
-
-/// A worker places cuts from this much index, or stores this much of them, in the time that one
-/// bucket takes to serve a read: 30 ms a MB, against 5,500 reads a second.
-const INDEX_BYTES_PER_READ: u64 = 6000;
 
 /// Some merges of one pass.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,7 +167,7 @@ impl StagePlanner<'_> {
                 totals: sources.iter().map(|group| group.totals).sum(),
                 bytes: sources.iter().map(|group| group.bytes).sum(),
                 longest_bytes: longest_bytes(sources),
-                source_index_bytes: Directory::size_hint(&self.layout, most_cells),
+                source_index_bytes: Digest::size_hint(&self.layout, most_cells),
             }
         };
         let mut fan_in = self.widest_fan_in(id.pass, longest_bytes(&sources));
@@ -263,19 +260,17 @@ impl StagePlanner<'_> {
         }
     }
 
-    /// How many workers share the placing of a merge's cuts. Each reads every source, so the best
-    /// number makes the time of all their reads equal to that of one's share of the work.
+    /// How many workers share the placing of a merge's cuts: as many as were planned, or more if
+    /// that is what it takes to fit their memory.
     fn shards(&self, pass: u8, sources: &Sources, bytes: u64, cells: u32) -> u32 {
         let mut divisible_bytes = u64::from(cells) * CutTable::new(sources.count()).row_bytes();
-        // A run has one index, which every shard reads whole. A digest can be read in part.
+        // A run has one index, which every shard reads whole. Those of merged groups are read in part.
         if let Sources::Groups(_) = sources {
             let block_bytes = self.expected(pass).blocks.bytes;
             divisible_bytes += Index::size_hint(&self.layout, bytes, block_bytes);
         }
-        let reads = u64::from(sources.reads_per_shard());
-        let fastest = (divisible_bytes / (reads * INDEX_BYTES_PER_READ)).isqrt();
         let fewest = divisible_bytes.div_ceil(self.budget(pass).index_bytes() / 2);
-        fastest.max(fewest) as u32
+        (fewest as u32).max(self.expected(pass).shards)
     }
 
     /// What the plan says of `pass`. One that it did not foresee is like its last.
@@ -362,6 +357,7 @@ mod tests {
             },
             cell_bytes: 20_000_000,
             memory_bytes: None,
+            shards: 1,
         };
         Plan {
             workers: 10,
@@ -441,18 +437,6 @@ mod tests {
         let first = [0, 1].map(|batch| planner.after_batch(batch, &vec![split(3, 3); 8]));
         let last = planner.after_pass(&first.each_ref());
         assert_eq!(last.groups[0].sources, Sources::Groups(vec![0, 2, 1, 3]));
-    }
-
-    #[test]
-    fn a_wide_merge_is_cut_in_few_shards_since_each_reads_every_source() {
-        let plan = plan(&[800]);
-        let planner = StagePlanner {
-            streams: 880,
-            ..planner(&plan)
-        };
-        let stage = planner.after_batch(0, &vec![split(0, 1); 800]);
-        assert_eq!(stage.groups[0].cells, 4000);
-        assert_eq!(stage.groups[0].shards(), 3);
     }
 
     #[test]

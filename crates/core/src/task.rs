@@ -108,8 +108,13 @@ pub enum Work {
     Cut(Group),
     /// Each cell is the range between two cuts, merged.
     Merge(Group),
-    /// The one cell is the group's digest.
-    Digest(Group),
+    /// The one cell is a merged group's digest.
+    Digest {
+        /// The group.
+        group: Group,
+        /// The spans that are known to have been finished, and so to have indexes.
+        spans: Vec<Range<u32>>,
+    },
     /// Check that the result's files are all stored, and perhaps store the manifest.
     Commit(CommitTask),
     /// Each cell is a file of test data.
@@ -151,7 +156,7 @@ impl Work {
         match self {
             Self::Sort { target, .. } | Self::Merge(Group { target, .. }) => Some(target.series),
             Self::Cut(group) => Some(Series::Cuts(group.id)),
-            Self::Digest(group) => Some(Series::Digest(group.id)),
+            Self::Digest { group, .. } => Some(Series::Digest(group.id)),
             Self::Generate { .. } => Some(Series::Generated),
             Self::List(_) | Self::Probe | Self::Commit(_) | Self::Scan(_) => None,
         }

@@ -13,6 +13,11 @@ fn sort(passes: u8) -> String {
 /// Stops a job of three passes before its first upload to `next`, and does each kind of harm to
 /// objects of `series`.
 fn is_made_again(series: &str, next: &str) {
+    survives_harm(&sort(3), 20_000, series, next);
+}
+
+/// The same for the job that `command` runs on so many `records`.
+fn survives_harm(command: &str, records: usize, series: &str, next: &str) {
     let harms: [fn(&World, &[String]); 5] = [
         |world, names| names.iter().for_each(|name| world.delete(name)),
         |world, names| world.edit(&names[0], |bytes| bytes.truncate(bytes.len() / 2)),
@@ -31,10 +36,10 @@ fn is_made_again(series: &str, next: &str) {
     ];
     for harm in harms {
         let mut world = World::cloud("");
-        let expected = world.input(20_000);
-        world.run_until_upload(&sort(3), next);
+        let expected = world.input(records);
+        world.run_until_upload(command, next);
         harm(&world, &world.names(series));
-        world.run(&sort(3)).ok();
+        world.run(command).ok();
         world.assert_result("out", &expected);
         world.assert_tidy();
     }
@@ -53,6 +58,13 @@ fn cuts_are_made_again() {
 #[test]
 fn digests_are_made_again() {
     is_made_again("/digest-", "/cuts-2");
+}
+
+#[test]
+fn indexes_of_spans_are_done_without() {
+    // With few workers, a span has several cells.
+    let command = "sort @in/ @out/ --workers 2 --memory 32MiB --worker-link 128KiB --passes 3";
+    survives_harm(command, 60_000, "/indexes-", "/cuts-2");
 }
 
 #[test]

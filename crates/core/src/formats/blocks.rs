@@ -36,7 +36,9 @@ pub struct Body {
 /// What completes an object.
 #[derive(Debug)]
 pub struct Head {
-    /// The bytes that go before all the others.
+    /// Its index.
+    pub index: Index,
+    /// The frame of that index, which goes before all the others.
     pub index_frame: Vec<u8>,
     /// The CRC-32 of the whole object.
     pub object_crc32: u32,
@@ -120,6 +122,7 @@ impl Body {
         crc.update(&index_frame);
         crc.combine(&self.crc);
         Head {
+            index: self.index,
             index_frame,
             object_crc32: crc.finalize(),
         }

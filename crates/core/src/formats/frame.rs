@@ -81,6 +81,11 @@ impl Header {
     }
 }
 
+/// The size of the frame that [`Framer::put`] makes of `value`.
+pub fn frame_bytes(value: &impl Serialize) -> usize {
+    HEADER_BYTES + postcard::experimental::serialized_size(value).expect("stored types serialize")
+}
+
 /// Writes and checks the frames of one object. A frame of any other object fails the check.
 #[derive(Clone, Copy, Debug)]
 pub struct Framer {

@@ -1,15 +1,13 @@
 //! Indexes of sorted intermediates.
 //!
-//! A sorted cell is stored as its [`Index`], its blocks, and an end frame. A merged group's
-//! *digest* is a [`Directory`] and then a copy of each cell's index, so that the next pass is
-//! planned from a few large reads.
+//! A sorted cell is stored as its [`Index`], its blocks, and an end frame.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::Damage;
-use super::frame::{Framer, HEADER_BYTES};
+use super::frame::{Framer, HEADER_BYTES, frame_bytes};
 use crate::input::Intake;
 use crate::records::{Layout, Row};
 
@@ -96,9 +94,7 @@ impl Index {
 
     /// The blocks, in order.
     pub fn samples(&self) -> impl Iterator<Item = Sample<'_>> {
-        let own_bytes = postcard::experimental::serialized_size(self).expect("an index serializes")
-            + HEADER_BYTES;
-        let mut extent = 0..own_bytes as u32;
+        let mut extent = 0..frame_bytes(self) as u32;
         self.first_keys()
             .zip(&self.blocks)
             .map(move |(key, block)| {
@@ -151,66 +147,4 @@ impl Index {
             .map(|block| u64::from(block.record_bytes))
             .sum()
     }
-}
-
-/// The first frame of a digest: a coarse index, with an entry for each cell of the group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Directory {
-    /// What the input behind this group adds up to.
-    pub intake: Intake,
-    /// The cells, in order.
-    pub cells: Vec<Entry>,
-}
-
-/// One cell in a [`Directory`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    /// The key of its first record.
-    pub first_key: Vec<u8>,
-    /// The size of its records.
-    pub record_bytes: u32,
-    /// The size of its index frame in the digest.
-    pub index_bytes: u32,
-}
-
-impl Directory {
-    /// About how many bytes the directory of `cells` cells takes.
-    pub fn size_hint(layout: &Layout, cells: u32) -> u64 {
-        u64::from(cells) * (layout.key_size() as u64 + 12) + 96
-    }
-
-    /// Where the index frames of `cells` lie in the digest.
-    pub fn extent(&self, cells: Range<usize>) -> Range<u64> {
-        let own_bytes = postcard::experimental::serialized_size(self)
-            .expect("a directory serializes")
-            + HEADER_BYTES;
-        let after = |cells: &[Entry]| {
-            own_bytes as u64 + cells.iter().map(|c| u64::from(c.index_bytes)).sum::<u64>()
-        };
-        after(&self.cells[..cells.start])..after(&self.cells[..cells.end])
-    }
-}
-
-/// The digest of a group whose cells have these `indexes` and whose sources added up to `intake`.
-pub fn digest(framer: Framer, intake: Intake, indexes: &[Index]) -> Vec<u8> {
-    let mut frames = Vec::new();
-    let entry = |index: &Index| {
-        let start = frames.len();
-        framer.put(index, &mut frames);
-        let (record_bytes, index_bytes) =
-            (index.record_bytes() as u32, (frames.len() - start) as u32);
-        Entry {
-            first_key: index.first_key().to_vec(),
-            record_bytes,
-            index_bytes,
-        }
-    };
-    let directory = Directory {
-        intake,
-        cells: indexes.iter().map(entry).collect(),
-    };
-    let mut digest = Vec::new();
-    framer.put(&directory, &mut digest);
-    digest.append(&mut frames);
-    digest
 }

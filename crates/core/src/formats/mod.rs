@@ -4,6 +4,7 @@
 pub mod blocks;
 pub mod compression;
 pub mod cut_table;
+pub mod digest;
 pub mod frame;
 pub mod index;
 pub mod job;

@@ -154,7 +154,7 @@ impl Model<'_> {
         let mean_s = (start_s + working_s).max(before.mean_s + pass.preparing_s + spans.share_s)
             + spans.waves * pass.overhead_s;
 
-        let spread_s = self.spread_s(pass, later).min(spans.share_s) / spans.waves;
+        let spread_s = self.spread_s(later).min(spans.share_s) / spans.waves;
         let one_cell_s = pass.overhead_s + pass.cell_s;
         let fault_chance = 1.0 - (-spans.at_once * FAULT_SHARE.powf(spans.copies)).exp();
         let repair_s = fault_chance * (NOTICE_S + REPAIR_SPANS * one_cell_s);
@@ -216,23 +216,20 @@ impl Model<'_> {
         }
     }
 
-    /// The time for the reads that the groups of `pass` set off as they end: their digests', and
-    /// the openings of the next pass unless that has to wait for them all.
-    fn spread_s(&self, pass: &Pass, later: &[Pass]) -> f64 {
-        let digest_reads = if pass.sorts { 0.0 } else { pass.objects };
+    /// The time for the openings that the groups of a pass set off as they end, unless the next of
+    /// the `later` passes has to wait for them all.
+    fn spread_s(&self, later: &[Pass]) -> f64 {
         match later {
-            [] => 0.0,
-            [last] => digest_reads / last.reads_per_s,
-            [next, ..] => (digest_reads + self.workers * next.opens) / next.reads_per_s,
+            [] | [_] => 0.0,
+            [next, ..] => self.workers * next.opens / next.reads_per_s,
         }
     }
 
     fn bill(&mut self, pass: &Pass, spans: &Spans, is_last: bool) {
-        // The index of each intermediate is read once, and in the end it is deleted.
         let intermediates = if is_last { 0.0 } else { pass.objects };
         let usage = &mut self.usage;
         usage.invocations += spans.count as u64;
-        usage.requests.get += (spans.reads + intermediates) as u64;
+        usage.requests.get += (spans.reads + pass.preparing_reads) as u64;
         usage.requests.put += spans.writes as u64;
         usage.requests.delete += intermediates as u64;
         let busy_s = pass.cells * pass.cell_s * spans.copies + spans.count * pass.overhead_s;

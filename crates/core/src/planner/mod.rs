@@ -3,10 +3,11 @@
 //! - [`search`] walks over the choices: passes, workers, memory sizes, codec, runs and fan-ins.
 //! - [`sizing`] turns one set of choices into a plan whose every part fits its worker.
 //! - [`pass`] says how much work each pass of a plan is, from the [`speed`] of a worker and the
-//!   [`encoding`] of what it reads and writes.
+//!   [`encoding`] of what it reads and writes, and [`cutting`] how long it waits for its cuts.
 //! - [`forecast`] lays those passes out in time, with the function's [`scale_up`], and adds up
 //!   their bill.
 
+mod cutting;
 mod encoding;
 mod forecast;
 mod pass;

@@ -1,10 +1,11 @@
 //! One pass of a plan, in the terms that its time depends on.
 
 use super::Problem;
+use super::cutting::Cutting;
 use super::encoding::Encoding;
 use super::speed::Flow;
 use crate::budget::Budget;
-use crate::formats::index::Index;
+use crate::formats::digest::Digest;
 use crate::plan::Plan;
 use crate::platform::Platform;
 use crate::tuning::READS_AT_ONCE;
@@ -13,8 +14,6 @@ use crate::tuning::READS_AT_ONCE;
 const REQUESTS_IN_A_ROW: f64 = 3.0;
 /// How many times the median latency each batch of its reads adds.
 const SLOWEST_FACTOR: f64 = 1.5;
-/// The processor seconds to place cuts from a GB of indexes: about five times a merge's.
-const PLACING_S: f64 = 15.0;
 
 /// The work of a pass, whoever does it and whenever.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +40,8 @@ pub(super) struct Pass {
     pub writes_per_s: f64,
     /// From the end of a group's sources to the start of its merge.
     pub preparing_s: f64,
+    /// The reads of the cuts that are placed meanwhile.
+    pub preparing_reads: f64,
 }
 
 /// The passes of `plan`, in order.
@@ -63,7 +64,7 @@ pub(super) fn round_trip_s(platform: &Platform) -> f64 {
 }
 
 /// The time for an invocation that makes `reads` reads of `bytes` in all, and a write.
-fn invocation_s(platform: &Platform, reads: f64, bytes: f64) -> f64 {
+pub(super) fn invocation_s(platform: &Platform, reads: f64, bytes: f64) -> f64 {
     let in_a_row = REQUESTS_IN_A_ROW + SLOWEST_FACTOR * reads / READS_AT_ONCE as f64;
     round_trip_s(platform) + in_a_row * platform.latency_s + bytes / platform.link_bytes_per_s
 }
@@ -118,6 +119,7 @@ impl Terms<'_> {
             reads_per_s: platform.reads_per_s,
             writes_per_s: self.writes_per_s(0),
             preparing_s: 0.0,
+            preparing_reads: 0.0,
         }
     }
 
@@ -130,6 +132,7 @@ impl Terms<'_> {
         let bytes = self.problem.bytes as f64;
         let cells = (bytes / merge.cell_bytes as f64).ceil().max(groups.into());
         let cell_bytes = bytes / cells;
+        let cutting = Cutting::new(self.problem, platform, self.plan, number);
         let opens = f64::from(merge.fan_in);
         let overread_bytes = opens * merge.blocks.bytes as f64 / flow.from.ratio;
         // A span's first cell is made before anything is uploaded, and its last is uploaded alone.
@@ -147,31 +150,20 @@ impl Terms<'_> {
             reads: if before.sorts { 0.0 } else { before.objects },
             reads_per_s: platform.intermediate_reads_per_s(),
             writes_per_s: self.writes_per_s(number),
-            preparing_s: self.preparing_s(number, groups, before),
+            preparing_s: self.gathering_s(before) + cutting.seconds(),
+            preparing_reads: cutting.reads(),
         }
     }
 
-    /// The time for a stage's record or for a digest, and then for the cuts.
-    fn preparing_s(&self, number: usize, groups: u32, before: &Pass) -> f64 {
-        let platform = self.platform;
-        let merge = &self.plan.merges[number - 1];
-        let group_bytes = self.problem.bytes / u64::from(groups);
-        let index_bytes =
-            Index::size_hint(&self.problem.layout, group_bytes, merge.blocks.bytes) as f64;
-        let processors = platform.processors(self.plan.most_memory_bytes());
-        let placing_s =
-            index_bytes * (1.0 / platform.link_bytes_per_s + PLACING_S / 1e9 / processors);
-        let fan_in = f64::from(merge.fan_in);
+    /// The time for a stage's record, or for the digest of one of the `before` pass's groups.
+    fn gathering_s(&self, before: &Pass) -> f64 {
         if before.sorts {
-            return round_trip_s(platform) + invocation_s(platform, fan_in, 0.0) + placing_s;
+            return round_trip_s(self.platform);
         }
-        let source_objects = before.objects / f64::from(before.sources_made);
-        // There are as many shards as make the time for their reads equal to one's share of the
-        // work.
-        let reading_s = 2.0 * fan_in / platform.intermediate_reads_per_s();
-        invocation_s(platform, source_objects, index_bytes / fan_in)
-            + invocation_s(platform, 2.0 * fan_in, 0.0)
-            + 2.0 * (placing_s * reading_s).sqrt()
+        let groups = f64::from(before.sources_made);
+        let bytes = Digest::size_hint(&self.problem.layout, (before.objects / groups) as u32);
+        let spans = f64::from(self.plan.workers) / groups;
+        invocation_s(self.platform, spans, 2.0 * bytes as f64)
     }
 
     fn flow(&self, pass: usize) -> Flow {

@@ -1,6 +1,7 @@
 //! The sizes of runs, blocks and cells. Whatever comes out fits a worker's memory and descriptors.
 
 use super::Problem;
+use super::cutting::Cutting;
 use super::search::Choice;
 use super::speed::Flow;
 use crate::budget::Budget;
@@ -20,9 +21,9 @@ const LOST_CELLS: f64 = 2.0;
 /// How long the whole job waits for each file of the result, which the commit lists twice, plus
 /// the time that its PUT's price is worth. Simulated (journal/planner.md).
 const PART_S: f64 = 60e-6;
-/// A merged cell is read by its digest and by a stream that runs into it. Other work hides some of
-/// the wait for that, and this many reads' worth is left.
-const READS_PER_MERGED_CELL: f64 = 1.2;
+/// A merged cell is read by a stream that runs into it. Other work hides some of the wait for that,
+/// and this many reads' worth is left.
+const READS_PER_MERGED_CELL: f64 = 0.7;
 /// The time that the price of its PUT is worth.
 const MERGED_CELL_S: f64 = 15e-6;
 /// Digests are read by several workers, which also make several times the reads. At 10 TB that
@@ -65,7 +66,7 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
     }
     let runs = u32::try_from(sorters * runs_each).ok()?;
     let fan_ins = fan_ins(runs, runs_each as u32, choice, platform.streams)?;
-    let plan = Plan {
+    let mut plan = Plan {
         workers: choice.workers * if choice.has_backups { 2 } else { 1 },
         memory_bytes: choice.sort_memory,
         runs,
@@ -73,6 +74,10 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
         ties: problem.ties,
     };
+    for pass in 1..plan.passes() {
+        let cutting = Cutting::new(problem, platform, &plan, pass);
+        plan.merges[pass - 1].shards = cutting.best_shards(choice.workers);
+    }
     // Backups must not take workers that a slower link than expected would have a use for.
     let may_back_up = plan.backs_up_first_pass()
         && plan.workers <= platform.concurrency / 2
@@ -268,6 +273,7 @@ fn merges(
             },
             cell_bytes: cell_bytes.min(room).max(block_bytes),
             memory_bytes: Some(memory_bytes),
+            shards: 1,
         });
         source_bytes = group_bytes;
         writer_memory = memory_bytes;

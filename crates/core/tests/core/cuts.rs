@@ -1,13 +1,15 @@
 //! Cuts divide a merge exactly and evenly, whatever the keys are and whichever worker places them.
 
 use std::convert::Infallible;
+use std::ops::Range;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::cut_table::CutTable;
+use skysort_core::formats::digest::{self, Digest, Entry};
 use skysort_core::formats::frame::Framer;
-use skysort_core::formats::index::{self, Directory, Index};
+use skysort_core::formats::index::Index;
 use skysort_core::input::Intake;
 use skysort_core::records::{Block, Merger, Place};
 
@@ -154,22 +156,35 @@ proptest! {
     }
 
     #[test]
-    fn shards_placed_from_some_indexes_agree_with_the_whole(case in cases(), cuts_per_shard in 1..8usize) {
-        let (sources, framer) = (case.sources(), Framer::new("digest"));
-        let digests: Vec<_> = sources.iter().map(|s| index::digest(framer, Intake::default(), &s.indexes)).collect();
-        let directories: Vec<Directory> = digests.iter().map(|bytes| framer.take(&mut &bytes[..]).unwrap()).collect();
+    fn shards_placed_from_some_indexes_agree_with_the_whole(case in cases(), cuts_per_shard in 1..8usize, span in 1..5u32, stride in 1..5usize) {
+        let (sources, framer) = (case.sources(), Framer::new("span"));
+        let digest = |source: &Source| {
+            let cells = source.indexes.len() as u32;
+            // Spans that overlap, and leave gaps.
+            let spans = (0..cells).step_by(stride).map(|first| first..cells.min(first + span));
+            Digest { intake: Intake::default(), spans: spans.collect(), cells: source.indexes.iter().map(Entry::of).collect() }
+        };
+        let digests: Vec<_> = sources.iter().map(digest).collect();
         let ranks: Vec<_> = (0..=case.cells).map(|cut| case.rank(cut)).collect();
         let shard = |ranks: &[u64]| {
-            let window = |(source, objects): (usize, std::ops::Range<usize>)| {
-                let (directory, extent) = (&directories[source], directories[source].extent(objects.clone()));
-                let mut bytes = &digests[source][extent.start as usize..extent.end as usize];
+            let window = |(source, objects): (usize, Range<u32>)| {
+                let digest = &digests[source];
+                let stored = |cells: &Range<u32>| &sources[source].indexes[cells.start as usize..cells.end as usize];
+                let read = |stretch: digest::Stretch| {
+                    let Some(span) = stretch.span else {
+                        return stored(&stretch.cells).to_vec();
+                    };
+                    let (object, extent) = (digest::span_index(framer, stored(&span)), digest.extent(&span, &stretch.cells));
+                    let mut bytes = &object[extent.start as usize..extent.end as usize];
+                    stretch.cells.map(|_| Index::take(framer, &case.data.layout(), &mut bytes).unwrap()).collect()
+                };
                 Window {
-                    first_object: objects.start as u32,
-                    bytes_before: directory.cells[..objects.start].iter().map(|c| u64::from(c.record_bytes)).sum(),
-                    indexes: objects.map(|_| Index::take(framer, &case.data.layout(), &mut bytes).unwrap()).collect(),
+                    first_object: objects.start,
+                    bytes_before: digest.bytes_before(objects.start),
+                    indexes: digest::stretches(&digest.spans, objects).into_iter().flat_map(read).collect(),
                 }
             };
-            let needed = cuts::objects_needed(&directories, ranks[0], ranks[ranks.len() - 1]);
+            let needed = cuts::objects_needed(&digests, ranks[0], ranks[ranks.len() - 1]);
             cuts::place(&needed.into_iter().enumerate().map(window).collect::<Vec<_>>(), ranks.iter().copied())
         };
         prop_assert_eq!(ranks.chunks(cuts_per_shard).flat_map(shard).collect::<Vec<_>>(), case.cuts(&sources));

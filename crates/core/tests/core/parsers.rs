@@ -7,8 +7,9 @@ use skysort_core::formats::Damage;
 use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
 use skysort_core::formats::cut_table::CutTable;
+use skysort_core::formats::digest::{self, Digest};
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
-use skysort_core::formats::index::{Directory, Index};
+use skysort_core::formats::index::Index;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::{seal, unseal};
@@ -120,24 +121,28 @@ pub fn index(mut bytes: &[u8]) -> Result<Index, Damage> {
     Damage::unless(bytes.is_empty(), "more than an index").map(|()| index)
 }
 
-pub fn digest(bytes: &[u8]) -> Result<(Intake, Vec<Index>), Damage> {
-    let directory: Directory = Framer::new(OBJECT_NAME).take(&mut &bytes[..])?;
-    Damage::unless(!directory.cells.is_empty(), "no cells")?;
-    cuts::objects_needed(&[directory.clone(), directory.clone()], 500, 1000);
+/// A digest, followed by the index of the one span that it names.
+pub fn digest(mut bytes: &[u8]) -> Result<(Intake, Vec<Index>), Damage> {
+    let framer = Framer::new(OBJECT_NAME);
+    let digest = Digest::take(framer, &mut bytes)?;
+    Damage::unless(!digest.cells.is_empty(), "no cells")?;
+    cuts::objects_needed(&[digest.clone(), digest.clone()], 500, 1000);
+    let entries: Vec<digest::Entry> = framer.take(&mut &bytes[..])?;
+    Damage::unless(entries == digest.cells, "other entries")?;
     let index = |cell| {
-        let extent = directory.extent(cell..cell + 1);
-        index(
-            bytes
-                .get(extent.start as usize..extent.end as usize)
-                .ok_or_else(|| Damage::new("cut short"))?,
-        )
+        let [stretch] = &digest::stretches(&digest.spans, cell..cell + 1)[..] else {
+            panic!("one cell is one stretch");
+        };
+        let span = stretch
+            .span
+            .as_ref()
+            .ok_or_else(|| Damage::new("no span"))?;
+        let extent = digest.extent(span, &stretch.cells);
+        let frame = bytes.get(extent.start as usize..extent.end as usize);
+        index(frame.ok_or_else(|| Damage::new("cut short"))?)
     };
-    Ok((
-        directory.intake,
-        (0..directory.cells.len())
-            .map(index)
-            .collect::<Result<_, _>>()?,
-    ))
+    let indexes = (0..digest.cells.len() as u32).map(index);
+    Ok((digest.intake, indexes.collect::<Result<_, _>>()?))
 }
 
 pub fn shard(mut bytes: &[u8]) -> Result<(Vec<Cut>, Intake), Damage> {

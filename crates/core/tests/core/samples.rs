@@ -5,8 +5,9 @@ use std::io::{Read as _, Write as _};
 use skysort_core::cuts::{self, Cut, Window};
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::cut_table::CutTable;
+use skysort_core::formats::digest::{self, Digest, Entry};
 use skysort_core::formats::frame::{Codec, Framer};
-use skysort_core::formats::index::{self, Index};
+use skysort_core::formats::index::Index;
 use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::sealed::seal;
@@ -46,6 +47,7 @@ pub fn job() -> Job {
     let file = |path: &str, bytes| InputFile::new(path, bytes, format!("\"etag-{bytes}\""));
     let merge = MergePass {
         memory_bytes: None,
+        shards: 0,
         fan_in: 2,
         blocks: Blocks {
             bytes: 200,
@@ -178,6 +180,17 @@ pub fn cell(codec: Codec) -> Vec<u8> {
     encode(&records(), BLOCK_BYTES, codec)
 }
 
+fn digest_and_span_index(framer: Framer) -> Vec<u8> {
+    let digest = Digest {
+        intake: intake(),
+        spans: Vec::from_iter(Some(0..2)),
+        cells: indexes().iter().map(Entry::of).collect(),
+    };
+    let mut bytes = Vec::new();
+    framer.put(&digest, &mut bytes);
+    [bytes, digest::span_index(framer, &indexes())].concat()
+}
+
 /// The stored form of everything above, by the name of its file in `golden/`.
 pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
     let framer = Framer::new(OBJECT_NAME);
@@ -200,7 +213,7 @@ pub fn stored() -> Vec<(&'static str, Vec<u8>)> {
         ("cell-lz4.bin", cell(Codec::Lz4)),
         ("cell-zstd.bin", cell(Codec::Zstd)),
         ("index.bin", index),
-        ("digest.bin", index::digest(framer, intake(), &indexes())),
+        ("digest.bin", digest_and_span_index(framer)),
         (
             "cuts.bin",
             CutTable::new(SOURCES).encode(framer, &cuts(), intake()),

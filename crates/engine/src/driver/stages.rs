@@ -303,6 +303,9 @@ impl Workflow for Stages<'_> {
     }
 
     fn handle_report(&mut self, step: StepId, report: &Report) {
+        if let Some(cells) = report.finished_span() {
+            self.shape.note_span(step, cells);
+        }
         let Some(batch) = self
             .shape
             .batch(step)

@@ -205,7 +205,11 @@ async fn until_stalled<T>(
 ) -> Option<(T, Duration)> {
     let mut next = pin!(next);
     let step = limit / 4;
-    let longest = (limit * BUSY_LINK_FACTOR).min(policy.time_limit());
+    // What other streams have learnt since this wait began counts too.
+    let longest = || {
+        let longest = (limit * BUSY_LINK_FACTOR).max(policy.download_silence.get());
+        longest.min(policy.time_limit())
+    };
     let all_streams = || (policy.meter.traffic().read_bytes, arrivals.on_client());
     let mut silence = Duration::ZERO;
     loop {
@@ -223,7 +227,7 @@ async fn until_stalled<T>(
             continue;
         }
         silence += stretch;
-        if silence >= longest || all_before == Some(all_streams()) {
+        if silence >= longest() || all_before == Some(all_streams()) {
             return None;
         }
     }

@@ -70,6 +70,13 @@ impl Stores {
         self.policy.keep_reads_in_flight(reads);
     }
 
+    /// Lets the next `reads` start together, where they would otherwise start a few at a time.
+    /// Streams share a link evenly, so one that is opened late stays behind the others, and a merge
+    /// goes no faster than its last stream.
+    pub fn start_reads_together(&self, reads: u32) {
+        self.policy.start_reads_together(reads as usize);
+    }
+
     /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no
     /// limit.
     pub fn pace_reads(&self, reads_per_s: f64) {

@@ -5,6 +5,7 @@ use std::io;
 use bytes::Bytes;
 use skysort_core::commit::Label;
 use skysort_core::formats::blocks::BlockEncoder;
+use skysort_core::formats::index::Index;
 use skysort_core::input::Intake;
 use skysort_core::plan::Blocks;
 use skysort_core::records::{Layout, Summary};
@@ -122,24 +123,23 @@ impl BlockWriter {
     /// which none is larger than a block or than `longest_bytes`. If it is a run, `intake` is what
     /// was read for it.
     ///
-    /// It comes with the size of its index.
+    /// It comes with its index.
     pub fn write(
         &mut self,
         name: &str,
         intake: Option<Intake>,
         longest_bytes: u32,
         fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-    ) -> Result<(Payload, u32), Stop> {
+    ) -> Result<(Payload, Index), Stop> {
         let mut pages = PageWriter::new(&self.pool);
         self.encoder.allow(longest_bytes as usize);
         let body = self
             .encoder
             .encode(name, fill, |bytes| pages.append(bytes))?;
         let head = body.finish(intake);
-        let index_bytes = head.index_frame.len() as u32;
         let mut chunks = vec![head.index_frame.into()];
         chunks.extend(pages.into_chunks());
-        Ok((Payload::new(chunks, head.object_crc32), index_bytes))
+        Ok((Payload::new(chunks, head.object_crc32), head.index))
     }
 }
 

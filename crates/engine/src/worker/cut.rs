@@ -6,8 +6,9 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use skysort_core::cuts::{self, Window};
 use skysort_core::formats::cut_table::CutTable;
+use skysort_core::formats::digest::Digest;
 use skysort_core::formats::frame::Framer;
-use skysort_core::formats::index::{Directory, Index};
+use skysort_core::formats::index::Index;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
 use skysort_core::names::{Series, StageId};
@@ -16,6 +17,7 @@ use skysort_core::stage::Stage;
 use skysort_core::task::{Group, Stop};
 
 use super::fetch::{self, Intermediate};
+use super::indexes::MergedGroup;
 use super::invocation::Invocation;
 use super::outbox::{Cell, Outbox};
 use super::store_stop;
@@ -28,6 +30,7 @@ pub(super) async fn run(
     group: &Group,
     outbox: Outbox,
 ) -> Result<(), Stop> {
+    invocation.stores.start_reads_together(group.fan_in());
     let rank = |number| cuts::rank(group.bytes, group.cells, number);
     for shard in invocation.task.cells.clone() {
         let numbers = group.cuts_in(shard);
@@ -35,7 +38,7 @@ pub(super) async fn run(
             runs(invocation, group).await?
         } else {
             let first = rank(numbers.start);
-            digests(invocation, group, first, rank(numbers.end - 1)).await?
+            groups(invocation, group, first, rank(numbers.end - 1)).await?
         };
         prove(group, intake)?;
         let cuts = cuts::place(&windows, numbers.map(rank));
@@ -116,55 +119,34 @@ async fn check_splits(
     Ok(())
 }
 
-/// The parts of the sources' digests that it takes to place cuts from rank `first` to rank `last`,
-/// and what the sources add up to.
-async fn digests(
+/// The indexes that it takes to place cuts from rank `first` to rank `last` among merged groups,
+/// and what those groups add up to.
+async fn groups(
     invocation: &Invocation,
     group: &Group,
     first: u64,
     last: u64,
 ) -> Result<(Vec<Window>, Intake), Stop> {
-    let digests: Vec<_> = (0..group.fan_in())
+    let sources: Vec<_> = (0..group.fan_in())
         .filter_map(|source| group.source_group(source))
-        .map(|source| Intermediate::of_cell(invocation, Series::Digest(source), 0))
         .collect();
-    let parse = |framer: Framer, mut bytes: &[u8]| framer.take(&mut bytes);
-    let reads = digests
-        .iter()
-        .map(|digest| digest.first_frame(invocation, group.source_index_bytes, parse));
-    let directories: Vec<Directory> = try_join_all(reads).await?;
-    let reads = cuts::objects_needed(&directories, first, last)
-        .into_iter()
-        .enumerate()
-        .map(|(source, cells)| window(invocation, &digests[source], &directories[source], cells));
-    let windows = try_join_all(reads).await?;
-    let intake = directories.iter().map(|directory| directory.intake).sum();
-    Ok((windows, intake))
-}
-
-/// Reads the indexes of `cells` from a digest.
-async fn window(
-    invocation: &Invocation,
-    digest: &Intermediate,
-    directory: &Directory,
-    cells: Range<usize>,
-) -> Result<Window, Stop> {
-    let parse = |framer, mut bytes: &[u8]| {
-        cells
-            .clone()
-            .map(|_| Index::take(framer, &invocation.layout, &mut bytes))
-            .collect()
+    let digest = async |&id| {
+        let parse = |framer, mut bytes: &[u8]| Digest::take(framer, &mut bytes);
+        Intermediate::of_cell(invocation, Series::Digest(id), 0)
+            .fetch(invocation, 0..END, parse)
+            .await
     };
-    let extent = directory.extent(cells.clone());
-    let indexes = if extent.is_empty() {
-        Vec::new()
-    } else {
-        digest.fetch(invocation, extent, parse).await?
+    let digests = try_join_all(sources.iter().map(digest)).await?;
+    let window = async |((&id, digest), cells): ((_, &Digest), Range<u32>)| {
+        Ok::<_, Stop>(Window {
+            first_object: cells.start,
+            bytes_before: digest.bytes_before(cells.start),
+            indexes: MergedGroup { invocation, id }
+                .indexes(digest, cells)
+                .await?,
+        })
     };
-    let before = &directory.cells[..cells.start];
-    Ok(Window {
-        first_object: cells.start as u32,
-        bytes_before: before.iter().map(|cell| u64::from(cell.record_bytes)).sum(),
-        indexes,
-    })
+    let needed = cuts::objects_needed(&digests, first, last);
+    let windows = try_join_all(sources.iter().zip(&digests).zip(needed).map(window)).await?;
+    Ok((windows, digests.iter().map(|digest| digest.intake).sum()))
 }

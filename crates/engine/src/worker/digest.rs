@@ -1,21 +1,27 @@
-//! The step after a merge: gathering its cells' indexes into one object, from which the next pass
-//! is cut.
+//! The step after a merge: gathering an entry for each of its cells into one object, from which the
+//! next pass is cut.
 
+use std::ops::Range;
+
+use futures::future::try_join_all;
 use futures::try_join;
+use skysort_core::formats::digest::{self, Digest};
 use skysort_core::formats::frame::Framer;
-use skysort_core::formats::index::{self, Index};
+use skysort_core::formats::index::Index;
 use skysort_core::names::Series;
 use skysort_core::task::{Group, Stop};
 
-use super::fetch::{self, Intermediate};
+use super::fetch;
+use super::indexes::MergedGroup;
 use super::invocation::Invocation;
 use super::outbox::{Cell, Outbox};
 
-/// Makes the digest of `group`, once it has proved that the merge wrote as many records as it was
-/// given.
+/// Makes the digest of `group`, once it has proved that the merge wrote as much as it was given.
+/// The `spans` are expected to have indexes.
 pub(super) async fn run(
     invocation: &Invocation,
     group: &Group,
+    spans: &[Range<u32>],
     outbox: Outbox,
 ) -> Result<(), Stop> {
     let Some(blocks) = group.target.blocks else {
@@ -23,24 +29,33 @@ pub(super) async fn run(
     };
     let large_cell_bytes = 2 * group.bytes / u64::from(group.cells);
     let hint = Index::size_hint(&invocation.layout, large_cell_bytes, blocks.bytes);
-    let cells = (0..group.cells)
-        .map(|cell| Intermediate::of_cell(invocation, group.target.series, cell))
-        .collect();
-    let (indexes, intake) = try_join!(
-        fetch::indexes(invocation, cells, hint),
+    let merged = MergedGroup {
+        invocation,
+        id: group.id,
+    };
+    let stretches = digest::stretches(spans, 0..group.cells).into_iter();
+    let (found, intake) = try_join!(
+        try_join_all(stretches.map(|stretch| merged.entries(stretch, hint))),
         fetch::intake(invocation, group)
     )?;
-    let given = group.totals.records;
-    let written: u64 = indexes.iter().map(Index::records).sum();
-    if written != given {
+    let (entries, spans): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+    let digest = Digest {
+        intake,
+        spans: spans.into_iter().flatten().collect(),
+        cells: entries.concat(),
+    };
+    let written = digest.bytes_before(group.cells);
+    if written != group.bytes {
         return Err(Stop::Abort(format!(
-            "the proof failed: a merge of {given} records wrote {written}"
+            "the proof failed: a merge of {} bytes of records wrote {written}",
+            group.bytes
         )));
     }
-    let framer = Framer::new(&invocation.name(Series::Digest(group.id), 0));
+    let mut object = Vec::new();
+    Framer::new(&invocation.name(Series::Digest(group.id), 0)).put(&digest, &mut object);
     outbox.send(Cell {
         number: 0,
-        object: Some(index::digest(framer, intake, &indexes).into()),
+        object: Some(object.into()),
         summary: None,
     })
 }

@@ -9,6 +9,7 @@ mod cell;
 mod cut;
 mod digest;
 mod fetch;
+mod indexes;
 mod invocation;
 mod lease;
 pub mod list;
@@ -27,6 +28,7 @@ mod stop;
 mod sweep;
 mod table;
 
+pub use indexes::unless_lost;
 pub use invocation::Invocation;
 pub use outbox::{Cell, Outbox};
 pub use pieces::resolve;

@@ -189,7 +189,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Probe => super::probe::run(outbox).await,
         Work::Cut(group) => cut::run(invocation, group, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
-        Work::Digest(group) => digest::run(invocation, group, outbox).await,
+        Work::Digest { group, spans } => digest::run(invocation, group, spans, outbox).await,
         Work::Commit(task) => crate::commit::serve(invocation, task, outbox).await,
         Work::Generate { generator, files } => {
             sweep::generate(invocation, *generator, *files, outbox).await

@@ -1,6 +1,7 @@
 //! Storing the runs of each split, and the facts about it.
 
 use skysort_core::facts::{Bundle, RowFacts, SplitFacts};
+use skysort_core::formats::frame::frame_bytes;
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{Evidence, Intake};
 use skysort_core::names::{JobId, Series};
@@ -112,8 +113,9 @@ impl SplitWriter {
             totals: run.totals,
             residue: evidence.map_or(0, |evidence| evidence.residue()),
         };
-        let (mut object, index_bytes) =
+        let (mut object, index) =
             (self.blocks).write(&name, Some(intake), run.longest_bytes, fill)?;
+        let index_bytes = frame_bytes(&index) as u32;
         self.count(run, object.bytes(), index_bytes);
         let Some(evidence) = evidence else {
             let spill = SplitFacts {

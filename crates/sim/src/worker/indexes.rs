@@ -1,19 +1,30 @@
 //! The brief steps between passes, which read indexes and never records.
 
+use std::ops::Range;
+
 use skysort_core::formats::cut_table::CutTable;
+use skysort_core::formats::digest::{self, Digest, Stretch};
 use skysort_core::formats::index::Index;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::group::{Group, Sources};
-use skysort_core::names::{Series, StageId};
+use skysort_core::names::{GroupId, Series, StageId};
 use skysort_core::stage::Stage;
 use skysort_core::task::Stop;
 use skysort_engine::store::END;
-use skysort_engine::worker::{Cell, store_stop};
+use skysort_engine::worker::{Cell, store_stop, unless_lost};
 
 use super::Worker;
 use super::costs::Cost;
 use crate::records::{self, Flaws};
 use crate::time::sleep;
+
+/// The object that has the indexes of some `cells` of a merged `group`: the index of a `span`, or
+/// else the one cell itself.
+struct Holder {
+    group: GroupId,
+    span: Option<Range<u32>>,
+    cells: Range<u32>,
+}
 
 impl Worker<'_> {
     pub(super) async fn cut(&self, group: &Group) -> Result<(), Stop> {
@@ -28,11 +39,13 @@ impl Worker<'_> {
             let heads_bytes = u64::from(group.fan_in()) * group.source_index_bytes;
             self.download(heads_bytes, sources.len()).await;
             let mut index_bytes = Index::size_hint(layout, group.bytes, group.block_bytes);
-            // A digest's head is only a directory, which says where this shard's indexes lie.
+            // A digest says where this shard's indexes lie.
             if group.id.pass > 1 {
-                index_bytes /= u64::from(group.shards());
-                self.read_all(sources.clone()).await?;
-                self.download(index_bytes, sources.len()).await;
+                let (holders, cells) = self.index_holders(group, shard);
+                index_bytes = index_bytes * cells / self.source_cells(group);
+                let streams = holders.len();
+                self.read_indexes(holders).await?;
+                self.download(index_bytes, streams).await;
             }
             self.prove(group, flaws).await?;
             let cost = Cost::OF_INDEXES;
@@ -43,21 +56,94 @@ impl Worker<'_> {
         Ok(())
     }
 
-    pub(super) async fn digest(&self, group: &Group) -> Result<(), Stop> {
-        let cells = (0..group.cells).map(|cell| self.object(group.target.series, cell));
-        self.read_all(
-            cells
-                .chain([self.object(Series::Cuts(group.id), 0)])
-                .collect(),
-        )
-        .await?;
-        let blocks = group
-            .target
-            .blocks
-            .expect("only intermediates have digests");
-        let bytes = Index::size_hint(&self.invocation.layout, group.bytes, blocks.bytes);
-        self.download(bytes, group.cells as usize).await;
+    pub(super) async fn digest(&self, group: &Group, spans: &[Range<u32>]) -> Result<(), Stop> {
+        let layout = &self.invocation.layout;
+        let blocks = (group.target.blocks).expect("only intermediates have digests");
+        let holders = self.holders(group.id, spans, 0..group.cells);
+        let heads = holders
+            .iter()
+            .filter(|holder| holder.span.is_none())
+            .count() as u64;
+        let head_bytes = Index::size_hint(
+            layout,
+            2 * group.bytes / u64::from(group.cells),
+            blocks.bytes,
+        );
+        let bytes = Digest::size_hint(layout, group.cells);
+        let streams = holders.len();
+        let intake = self.read_all(vec![self.object(Series::Cuts(group.id), 0)]);
+        futures::try_join!(self.read_indexes(holders), intake)?;
+        self.download(bytes + heads * head_bytes, streams).await;
+        (self.machine.tenant.indexed_spans.lock()).insert(group.id, spans.to_vec());
         self.send_index(0, bytes)
+    }
+
+    /// Stores the index of this worker's span of `group`, if it is to have one.
+    pub(super) fn send_span_index(&self, group: &Group) -> Result<(), Stop> {
+        let task = &self.invocation.task;
+        let cells = &task.cells;
+        let Some(blocks) = (group.target.blocks).filter(|_| digest::is_worth_indexing(cells))
+        else {
+            return Ok(());
+        };
+        let cell_bytes = group.bytes / u64::from(group.cells);
+        let bytes = Index::size_hint(&self.invocation.layout, cell_bytes, blocks.bytes);
+        let object = records::payload(bytes * cells.len() as u64, self.flaws(), ());
+        let name = task.context.job.span_index(group.id, cells);
+        self.outbox.send_spill(cells.end - 1, name, object)
+    }
+
+    /// The objects that hold the indexes of `cells` of `group`, whose `spans` have indexes.
+    fn holders(&self, group: GroupId, spans: &[Range<u32>], cells: Range<u32>) -> Vec<Holder> {
+        let holder = |span, cells| Holder { group, span, cells };
+        let of_stretch = |Stretch { cells, span }| match span {
+            Some(_) => vec![holder(span, cells)],
+            None => cells.map(|cell| holder(None, cell..cell + 1)).collect(),
+        };
+        let stretches = digest::stretches(spans, cells).into_iter();
+        stretches.flat_map(of_stretch).collect()
+    }
+
+    /// The objects that a `shard` of `group` reads its indexes from, and how many cells they are
+    /// of. It takes its share of each source, and a cell more on each side.
+    fn index_holders(&self, group: &Group, shard: u32) -> (Vec<Holder>, u64) {
+        let tenant = &self.machine.tenant;
+        let (shapes, spans) = (tenant.shapes.lock(), tenant.indexed_spans.lock());
+        let sources = (0..group.fan_in()).filter_map(|source| group.source_group(source));
+        let of_source = |id| {
+            let cells = shapes[&Series::Merged(id)].objects;
+            let start =
+                |shard| (u64::from(cells) * u64::from(shard) / u64::from(group.shards())) as u32;
+            let window = start(shard).saturating_sub(1)..cells.min(start(shard + 1) + 1);
+            self.holders(id, &spans[&id], window)
+        };
+        let holders: Vec<_> = sources.flat_map(of_source).collect();
+        let cells = holders.iter().map(|holder| holder.cells.len() as u64).sum();
+        (holders, cells)
+    }
+
+    /// How many cells the sources of `group` have in all.
+    fn source_cells(&self, group: &Group) -> u64 {
+        let shapes = self.machine.tenant.shapes.lock();
+        let cells = |source| u64::from(shapes[&group.source_object(source, 0).0].objects);
+        (0..group.fan_in()).map(cells).sum()
+    }
+
+    /// Reads from each of `holders`, or from its cells if it is a span's index that is lost.
+    async fn read_indexes(&self, holders: Vec<Holder>) -> Result<(), Stop> {
+        let read = async |Holder { group, span, cells }| {
+            if let Some(span) = span {
+                let read = self.read_all(vec![self.span_index(group, &span)]);
+                if unless_lost(read.await)?.is_some() {
+                    return Ok(());
+                }
+            }
+            let heads = cells.map(|cell| self.object(Series::Merged(group), cell));
+            self.read_all(heads.collect()).await.map(drop)
+        };
+        super::side_by_side(holders.into_iter().map(read))
+            .await
+            .map(drop)
     }
 
     /// A misread run is made again if its stage was made from a right reading. Otherwise the

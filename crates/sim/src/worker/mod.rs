@@ -141,7 +141,7 @@ impl Worker<'_> {
             }
             Work::Merge(group) => self.merge(group).await,
             Work::Cut(group) => Box::pin(self.cut(group)).await,
-            Work::Digest(group) => Box::pin(self.digest(group)).await,
+            Work::Digest { group, spans } => Box::pin(self.digest(group, spans)).await,
             Work::Probe => self.probe().await,
             // These touch no records, so the engine's own code can do them.
             Work::List(_) | Work::Commit(_) => {
@@ -198,6 +198,7 @@ impl Worker<'_> {
 
     /// Queues the work on `bytes` of records, and returns the time until it is done.
     fn book_cpu(&self, bytes: u64, cost: Cost) -> Duration {
+        self.invocation.report().cpu += cost.cpu_time(bytes, 1.0);
         self.cpu
             .lock()
             .book(Instant::now(), cost.cpu_time(bytes, self.vcpus))

@@ -1,8 +1,10 @@
 //! Reading an intermediate.
 
+use std::ops::Range;
+
 use skysort_core::formats::Damage;
 use skysort_core::group::Group;
-use skysort_core::names::Series;
+use skysort_core::names::{GroupId, Series};
 use skysort_core::task::Stop;
 use skysort_engine::store::{READS_OF_DAMAGE, Reader};
 use skysort_engine::worker::intermediate_stop;
@@ -29,6 +31,14 @@ impl Worker<'_> {
     pub fn object(&self, series: Series, cell: u32) -> ObjectId {
         let name = self.invocation.name(series, cell);
         ObjectId { name, series, cell }
+    }
+
+    /// The index of a `span` of `group`.
+    pub fn span_index(&self, group: GroupId, span: &Range<u32>) -> ObjectId {
+        ObjectId {
+            name: self.invocation.task.context.job.span_index(group, span),
+            ..self.object(Series::Merged(group), span.start)
+        }
     }
 
     /// Object number `object` of source number `source` of `group`.

@@ -41,9 +41,10 @@ impl Hedging {
         }
     }
 
-    pub fn note_latency(&self, sample: Duration) {
+    /// Takes in the time to one read's first byte, and returns the usual time.
+    pub fn note_latency(&self, sample: Duration) -> Duration {
         let latency = &mut lock(&self.0).latency;
-        *latency = Some(latency.map_or(sample, |usual| (usual * 7 + sample) / 8));
+        *latency.insert(latency.map_or(sample, |usual| (usual * 7 + sample) / 8))
     }
 
     pub fn knows_latency(&self) -> bool {

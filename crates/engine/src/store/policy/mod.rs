@@ -115,6 +115,10 @@ impl Policy {
         self.window.set_floor(reads);
     }
 
+    pub fn start_reads_together(&self, reads: usize) {
+        self.window.widen(reads);
+    }
+
     pub fn kept_reads(&self) -> usize {
         self.window.floor()
     }
@@ -243,7 +247,10 @@ impl Policy {
         // A try that took longer than it was allowed was asleep with the laptop.
         let took = started.elapsed().min(limit);
         match (&result, op) {
-            (Ok(_) | Err(Fault::Missing), Op::Get) => self.hedging.note_latency(took),
+            (Ok(_) | Err(Fault::Missing), Op::Get) => {
+                // Streams that wait this long for their first bytes wait as long for their next.
+                (self.download_silence).observe(self.hedging.note_latency(took));
+            }
             (Ok(_), _) => self.bulk_silence.observe(took),
             _ => {}
         }
@@ -258,12 +265,17 @@ impl Policy {
         limit: Duration,
         attempt: &impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Option<Result<T, Fault>> {
-        let delay = match op {
+        let delay = || match op {
             Op::Get => self.hedging.delay(),
             Op::Delete { keys } => self.bulk_silence.get() + TIME_PER_DELETED_KEY * keys as u32,
             _ => self.bulk_silence.get(),
         };
-        listen(delay).await;
+        // The reads that began with this one may show meanwhile that all answers are slow.
+        let mut waited = Duration::ZERO;
+        while let Some(more) = delay().checked_sub(waited).filter(|more| !more.is_zero()) {
+            listen(more).await;
+            waited += more;
+        }
         self.hedging.permission(op).await;
         let result = self.sampled(op, limit, attempt()).await;
         matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)

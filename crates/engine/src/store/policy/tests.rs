@@ -272,3 +272,14 @@ async fn a_stream_that_waits_for_its_share_of_a_busy_link_is_kept() {
     tokio::try_join!(biased; read(&store, 1), read(&store, 40)).unwrap();
     assert_eq!(stores.usage().requests.get, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_are_answered_in_turn_start_together_and_are_not_hedged() {
+    let turns = (0..60).map(|turn| Fate::AnswersAfter(SECOND / 30 * turn));
+    let (stores, store) = Scripted::new(Vec::from_iter(turns), Fate::Served).client(0);
+    stores.start_reads_together(60);
+    let (result, took) = timed(try_join_all((0..60).map(|_| read(&store, 1)))).await;
+    result.unwrap();
+    assert!(took < 5 * SECOND / 2, "{took:?}");
+    assert_eq!(stores.usage().requests.get, 60);
+}

@@ -13,9 +13,10 @@ use tokio::sync::oneshot;
 use super::lock;
 use crate::store::READS_AT_ONCE;
 
-/// Until the first refusal the window doubles each round trip, so this start costs a large merge
-/// one round trip.
+/// Until the first refusal the window doubles each round trip.
 const FIRST: f64 = 16.0;
+/// The most reads that start together: a tenth of the burst that a rested bucket serves.
+const WIDEST: usize = 128;
 /// Refusals need not come from load, and then slowing down does not end them. This lets a client
 /// make over 20 reads a second when half are refused at random. To hold back many clients at once
 /// is the scheduler's job.
@@ -57,6 +58,14 @@ impl Window {
         let mut state = lock(&self.0);
         state.floor = reads.max(1) as f64;
         state.size = state.size.max(state.floor);
+    }
+
+    /// Lets `reads` start at once, unless the store has refused some.
+    pub fn widen(&self, reads: usize) {
+        let mut state = lock(&self.0);
+        if state.before_refusals.is_none() {
+            state.size = state.size.max(reads.min(WIDEST) as f64);
+        }
     }
 
     pub fn floor(&self) -> usize {

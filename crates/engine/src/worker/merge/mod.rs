@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use super::cell::{BlockWriter, write_plain};
 use super::fetch;
+use super::indexes::SpanIndex;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
 use super::part::PartWriter;
@@ -42,6 +43,7 @@ pub(super) async fn run(
         outbox.clone(),
     ));
 
+    invocation.stores.start_reads_together(group.fan_in());
     let mut downloads = JoinSet::new();
     let mut streams = Vec::new();
     for source in 0..group.fan_in() {
@@ -66,6 +68,8 @@ pub(super) async fn run(
         ..
     } = *group;
     let mut writer = (target.blocks).map(|blocks| BlockWriter::new(layout, blocks, pool.clone()));
+    let room_bytes = invocation.budget.largest_block_bytes();
+    let mut span_index = SpanIndex::new(job, group.id, cells.clone(), room_bytes);
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
     compute(move || {
         let mut merger = Merger::new(layout, streams)?;
@@ -84,7 +88,8 @@ pub(super) async fn run(
                 None => write_plain(layout, &pool, number, fill)?,
                 Some(writer) => {
                     let name = target.series.name(job, number);
-                    let (object, _) = writer.write(&name, None, longest_bytes, fill)?;
+                    let (object, index) = writer.write(&name, None, longest_bytes, fill)?;
+                    span_index.add(index, &outbox)?;
                     Cell {
                         number,
                         object: Some(object),

@@ -85,11 +85,14 @@ impl Worker<'_> {
         let mut merge = Merge::new(self, group);
         let pool = Pool::new(merge.memory.pool_bytes);
         merge.open_all().await?;
-        for number in cells {
+        for number in cells.clone() {
             let mut memory = pool.hold();
             let bytes = merge.make(number, &mut memory).await?;
             let world = self.machine.world();
             let flaws = self.flaws() | Flaws::GARBLED.when(world.chance(world.faults().garble));
+            if number + 1 == cells.end {
+                self.send_span_index(group)?;
+            }
             (self.outbox).send(self.cell(number, group.target, bytes, flaws, memory))?;
         }
         Ok(())
