@@ -34,6 +34,35 @@ pub struct Window {
     pub indexes: Vec<Index>,
 }
 
+/// A stretch of one source that a merge reads with one request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Leg {
+    /// Its blocks.
+    pub range: Range<Place>,
+    /// The first of the span's cells that draws on it, counted from the span's start.
+    pub due: usize,
+}
+
+/// What a merge between `cuts` reads of `source`. A new leg begins wherever the merge needs nothing
+/// more of that source for `pause` cells in a row.
+pub fn legs(cuts: &[Cut], source: usize, pause: usize) -> Vec<Leg> {
+    let range = cuts[0].straddles[source].clone();
+    let mut legs = vec![Leg { range, due: 0 }];
+    let mut idle_cells = 0;
+    for (cell, cut) in cuts[1..].iter().enumerate() {
+        let last = legs.len() - 1;
+        let range = legs[last].range.end..cut.straddles[source].end;
+        if range.is_empty() {
+            idle_cells += 1;
+        } else if std::mem::take(&mut idle_cells) >= pause {
+            legs.push(Leg { range, due: cell });
+        } else {
+            legs[last].range.end = range.end;
+        }
+    }
+    legs
+}
+
 /// The rank at which `cell` of `cells` starts, in a merge of `bytes`.
 pub fn rank(bytes: u64, cells: u32, cell: u32) -> u64 {
     (u128::from(bytes) * u128::from(cell) / u128::from(cells)) as u64

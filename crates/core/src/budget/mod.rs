@@ -126,7 +126,14 @@ impl Budget {
     pub fn group_buffers(&self, group: &Group) -> Buffers {
         let share = group.bytes / u64::from(group.cells) / u64::from(group.fan_in());
         let largest = self.merge_buffers(group.fan_in()).socket_bytes;
-        Buffers::new(largest.min(share / 3))
+        let mut it = Buffers::new(largest.min(share / 3));
+        if knob("sock") > 0 {
+            it = Buffers {
+                socket_bytes: knob("sock"),
+                read_bytes: 8192,
+            }
+        }
+        it
     }
 
     /// The unit in which a worker holds sorted records and cells.
@@ -317,4 +324,16 @@ mod tests {
         let budget = Budget::new(Layout::default(), 384 * MIB);
         assert!(budget.merge_cell_bytes(250, 100_000) > 95_000_000);
     }
+}
+
+/// KNOB
+pub fn knob(name: &str) -> u64 {
+    static K: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    let text = K.get_or_init(|| {
+        std::fs::read_to_string(std::env::current_exe().unwrap().with_file_name("knobs"))
+            .unwrap_or_default()
+    });
+    text.split_whitespace()
+        .find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
+        .unwrap_or(0)
 }

@@ -118,6 +118,9 @@ fn even_cell_bytes(
     let share = bytes.div_ceil(Platform::busy_workers(workers.max(1)).into());
     let best = (bytes as f64 * fee_bytes / LOST_CELLS).sqrt() as u64;
     let best = best.max(5 * smallest_cell_bytes(platform) / 2);
+    if crate::budget::knob("cells") > 0 {
+        return share.div_ceil(crate::budget::knob("cells"));
+    }
     let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
     let most_cells = share / least_bytes.max(platform.least_cell_bytes);
     share.div_ceil(cells.min(most_cells).max(1))
@@ -138,6 +141,9 @@ fn overlapping_split_bytes(problem: &Problem, memory_bytes: u64, ratio: f64) -> 
 /// How many runs each worker makes. The first rung is as few as fit in memory, and the second as
 /// few as let uploads and downloads overlap. Higher ones start to upload sooner.
 fn runs_each(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<u64> {
+    if crate::budget::knob("runs") > 0 {
+        return Some(crate::budget::knob("runs"));
+    }
     let busy = u64::from(Platform::busy_workers(choice.workers));
     let fewest = |split_bytes: u64| {
         (split_bytes > 0).then(|| problem.weight.div_ceil(split_bytes).div_ceil(busy))
@@ -324,7 +330,10 @@ impl BlockNeeds<'_> {
             .largest_block_bytes()
             .min(budget.usable_bytes() / 10 / fan_in);
         let bytes = layout
-            .fit(best.min(most).min(self.cell_bytes / fan_in))
+            .fit(
+                best.min(most)
+                    .min(self.cell_bytes / fan_in / crate::budget::knob("bdiv").max(1)),
+            )
             .max(least);
         let fits = bytes <= budget.largest_block_bytes()
             && Index::size_hint(&layout, indexed_bytes, bytes) <= budget.index_bytes();

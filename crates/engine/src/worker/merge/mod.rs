@@ -44,12 +44,16 @@ pub(super) async fn run(
     ));
 
     invocation.stores.start_reads_together(group.fan_in());
+    let (making, _) = tokio::sync::watch::channel(0);
     let mut downloads = JoinSet::new();
     let mut streams = Vec::new();
     for source in 0..group.fan_in() {
-        let start = cuts[0].straddles[source as usize].start;
-        let end = cuts[cuts.len() - 1].straddles[source as usize].end;
-        let (download, blocks) = sources.clone().download(source, start..end);
+        let pause = match skysort_core::budget::knob("pause") {
+            0 => usize::MAX,
+            n => n as usize,
+        };
+        let legs = skysort_core::cuts::legs(&cuts, source as usize, pause);
+        let (download, blocks) = sources.clone().download(source, legs, making.subscribe());
         downloads.spawn(download);
         streams.push(blocks);
     }
@@ -71,6 +75,7 @@ pub(super) async fn run(
     let room_bytes = invocation.budget.largest_block_bytes();
     let mut span_index = SpanIndex::new(job, group.id, cells.clone(), room_bytes);
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
+    let first = cells.start;
     compute(move || {
         let mut merger = Merger::new(layout, streams)?;
         if let Some(parts) = parts {
@@ -79,6 +84,7 @@ pub(super) async fn run(
         // Each stream's first block may start with records that belong to the cell before.
         merger.take_while(endings[0].cut, |_| Ok(true))?;
         for (number, ending) in cells.zip(&endings[1..]) {
+            making.send_replace((number - first) as usize);
             let fill = |out: &mut [u8]| {
                 let filled = merger.fill(out, ending.cut)?;
                 outbox.advance(filled as u64);

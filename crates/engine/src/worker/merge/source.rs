@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use skysort_core::budget::{OPENED_AHEAD, Striping, should_open_next};
+use skysort_core::cuts::Leg;
 use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
 use skysort_core::names::JobId;
 use skysort_core::records::{Block, Layout, Place};
 use skysort_core::task::{Group, Stop};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,12 +27,13 @@ use crate::worker::pool::{Page, Pool};
 type Message = Result<Option<Block<Page>>, Stop>;
 
 /// The computing thread's end of a download.
-pub(super) struct Blocks(mpsc::Receiver<Message>);
+pub(super) struct Blocks(mpsc::Receiver<Message>, watch::Sender<u64>);
 
 impl Iterator for Blocks {
     type Item = Result<Block<Page>, Stop>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        self.1.send_modify(|asked| *asked += 1);
         // A download that was dropped must not look like one that is complete.
         self.0
             .blocking_recv()
@@ -77,6 +79,7 @@ struct Download {
     /// When the first stream was opened.
     opened: Option<Instant>,
     read_bytes: u64,
+    sent: u64,
 }
 
 impl Sources {
@@ -105,8 +108,11 @@ impl Sources {
     pub fn download(
         self: Arc<Self>,
         source: u32,
-        range: Range<Place>,
+        legs: Vec<Leg>,
+        cell: watch::Receiver<usize>,
     ) -> (impl Future<Output = ()>, Blocks) {
+        let range = legs[0].range.clone();
+        let (ask, asked) = watch::channel(0);
         if range.is_empty() {
             self.count_opened();
         }
@@ -120,8 +126,9 @@ impl Sources {
             next: None,
             opened: None,
             read_bytes: 0,
+            sent: 0,
         };
-        (download.run(), Blocks(receiver))
+        (download.run(legs, cell, asked), Blocks(receiver, ask))
     }
 
     fn count_opened(&self) {
@@ -159,8 +166,30 @@ impl Sources {
 }
 
 impl Download {
-    async fn run(mut self) {
-        let end = self.send_blocks().await;
+    async fn run(
+        mut self,
+        legs: Vec<Leg>,
+        mut cell: watch::Receiver<usize>,
+        mut asked: watch::Receiver<u64>,
+    ) {
+        let mut end = Ok(());
+        if self.range.is_empty() {
+            self.opened = Some(Instant::now());
+        }
+        for leg in legs {
+            let sent = self.sent;
+            let ahead = skysort_core::budget::knob("ahead") as usize;
+            tokio::select! {
+                _ = cell.wait_for(|&cell| cell + ahead >= leg.due) => {}
+                _ = asked.wait_for(|&asked| asked > sent) => {}
+            }
+            self.range = leg.range;
+            end = self.send_blocks().await;
+            self.stream = None;
+            if end.is_err() {
+                break;
+            }
+        }
         // The connection is not needed while the merge comes to the last block.
         self.stream = None;
         let _ = self.sender.send(end.map(|()| None)).await;
@@ -203,6 +232,7 @@ impl Download {
             return Ok(());
         };
         slot.send(Ok(Some(Block { place, records })));
+        self.sent += 1;
         let stored_bytes = stream.position() - u64::from(place.offset);
         self.read_bytes += stored_bytes;
         if let Some(stripe_bytes) = self.sources.on_block(self.source, stored_bytes) {
