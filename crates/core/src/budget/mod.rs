@@ -35,10 +35,14 @@ pub struct Buffers {
 impl Buffers {
     /// The largest socket carries 75 MiB/s over a round trip of 3 ms.
     fn new(socket_bytes: u64) -> Self {
-        let socket_bytes = socket_bytes.clamp(16 << 10, 256 << 10);
+        Self::at_least(socket_bytes, SMALL_SOCKET_BYTES)
+    }
+
+    fn at_least(socket_bytes: u64, least_bytes: u64) -> Self {
+        let socket_bytes = socket_bytes.clamp(least_bytes, 256 << 10);
         Self {
             socket_bytes,
-            read_bytes: socket_bytes.min(64 << 10),
+            read_bytes: socket_bytes.clamp(8 << 10, 64 << 10),
         }
     }
 
@@ -77,6 +81,13 @@ impl MergeMemory {
     }
 }
 
+/// A smaller socket holds one stream back, unless the link is very slow.
+const SMALL_SOCKET_BYTES: u64 = 16 << 10;
+/// The least that Linux allows.
+const SMALLEST_SOCKET_BYTES: u64 = 2 << 10;
+/// A cell takes the link far longer than this many round trips. So one stream can fill the link if
+/// its socket holds that share of a cell.
+const ROUND_TRIPS_PER_CELL: u64 = 128;
 /// A chunk is at least this many pages, unless a page is one record.
 const PAGES_PER_CHUNK: u64 = 32;
 /// Pages that are partly filled: at the end of an object, or for a moment beside it.
@@ -124,9 +135,12 @@ impl Budget {
     /// delay the first upload. Together they hold about one cell at most, which on a slow link is
     /// small.
     pub fn group_buffers(&self, group: &Group) -> Buffers {
-        let share = group.bytes / u64::from(group.cells) / u64::from(group.fan_in());
+        let cell_bytes = group.bytes / u64::from(group.cells);
+        let share = cell_bytes / u64::from(group.fan_in());
         let largest = self.merge_buffers(group.fan_in()).socket_bytes;
-        Buffers::new(largest.min(share / 3))
+        let least =
+            (cell_bytes / ROUND_TRIPS_PER_CELL).clamp(SMALLEST_SOCKET_BYTES, SMALL_SOCKET_BYTES);
+        Buffers::at_least(largest.min(share / 3), least)
     }
 
     /// The unit in which a worker holds sorted records and cells.
