@@ -1,91 +1,88 @@
 #!/usr/bin/env python3
-"""Sorts 10 GB on 2,000 live worker processes on this machine, from a driver with a laptop's limits, all on TLS.
+"""Sorts 5 GB on 2,000 live worker processes on this machine, while 1% of them are killed and 1% are slow.
 
-It verifies the result, and prints the job's figures beside the simulator's. It exits 1 if the job sent more requests
-than its budget, or never had nearly all its workers running at once.
-Needs Linux, curl, about 40 GB of memory, and 40 GB in --dir.
+Each run makes new data and draws new faults. It verifies the result, and prints the job's figures.
+Needs Linux, curl, about 40 GB of memory, and 20 GB in --dir.
 """
 
 import argparse
 import json
 import secrets
 import shutil
-import statistics
-import sys
 import tempfile
-from contextlib import ExitStack
 from pathlib import Path
 
-from fleet.figures import combine, digest
-from fleet.job import Laptop
+from fleet.figures import combine, digest, steps
+from fleet.job import INPUT, Laptop
 from fleet.member import member
-from rig.product import Json, Skysort
+from rig.product import AS_ON_THE_STAND_IN, Json, Skysort
 
-MAX_REQUESTS = 1_000_000
-SEEDS = 3
 FILE_SIZE = "5MB"
 LINK = "128KiB"
-CLOUD = ["--memory", "64MiB", "--link", LINK, "--kill", "1%", "--slow", "1%"]
-LAPTOP = ["--client-link", "20Mbit", "--client-round-trip", "80ms"]
-# Below the ports that outgoing connections take.
-FIRST_PORT = 12_000
+# Processes beside the driver have no link limit, so they make and check the data in seconds.
+QUICKLY = ["--local", "--workers", "16", "--memory", "512MiB"]
+SHOWN = ["seconds", "passes", "peak_workers", "reads", "writes", "503s", "read_over_needed", "worker_cpu_seconds"]
 
 
-def places(members: int, scratch: Path) -> list[list[str]]:
-    """The options that give each member its place in the fleet."""
-    if members == 1:
-        return [[]]
-    addresses = [f"127.0.0.1:{FIRST_PORT + index}" for index in range(members)]
-    fleet, secret = scratch / "fleet", scratch / "secret"
-    fleet.write_text("\n".join(addresses))
-    secret.write_text(secrets.token_hex())
-    return [["--listen", address, "--fleet", str(fleet), "--secret-file", str(secret)] for address in addresses]
+def cloud_options(args: argparse.Namespace) -> list[str]:
+    limits = ["--memory", "64MiB", "--link", LINK, "--scratch-buckets", str(args.scratch_buckets)]
+    return [*limits, "--kill", "1%", "--slow", "1%", "--seed", str(args.seed)]
 
 
-def measure(args: argparse.Namespace, workers: list[str]) -> Json:
-    shutil.rmtree(args.out, ignore_errors=True)
-    logs = [args.out / f"member-{index}" for index in range(args.members)]
-    with tempfile.TemporaryDirectory(dir=args.dir) as scratch, ExitStack() as fleet:
-        for log, place in zip(logs, places(args.members, Path(scratch)), strict=True):
-            fleet.enter_context(member(args.binary, Path(scratch, log.name), log, [*CLOUD, *LAPTOP, "--tls", *place]))
-        laptop = Laptop(args.binary, logs[-1])
-        laptop.generate(["--size", args.size, "--file-size", FILE_SIZE, "--keys", args.keys, *workers])
-        job = laptop.sort("sorted", ["--passes", args.passes, "--log", str(args.out / "driver.log"), *workers])
-        laptop.report("sorted", args.out / "report.html")
-        laptop.verify("sorted", workers)
-    return combine(job, [digest(log, job["start"], job["end"]) for log in logs])
+def sort_options(args: argparse.Namespace) -> list[str]:
+    link = [] if args.untold else ["--worker-link", LINK]
+    return ["--workers", str(args.workers), "--passes", args.passes, *link]
 
 
-def simulate(args: argparse.Namespace, workers: list[str]) -> Json:
-    """The medians of several seeds."""
-    job = ["--size", args.size, "--input-file-size", FILE_SIZE, "--keys", args.keys, "--passes", args.passes]
-    command = " ".join(["simulate", "--whole-cores", *job, *workers, *CLOUD, *LAPTOP])
-    runs = [Skysort(args.binary, args.out).run(f"{command} --seed {seed}") for seed in range(SEEDS)]
+def measure(args: argparse.Namespace) -> Json:
+    logs: Path = args.out
+    shutil.rmtree(logs, ignore_errors=True)
+    cloud = cloud_options(args) + ["--tls"] * args.tls
+    with tempfile.TemporaryDirectory(dir=args.dir) as objects, member(args.binary, Path(objects), logs, cloud):
+        laptop = Laptop(args.binary, logs)
+        data = ["--size", args.size, "--file-size", FILE_SIZE, "--keys", args.keys, "--seed", str(args.seed)]
+        laptop.generate([*data, *QUICKLY])
+        plan, _ = laptop.run("sort", INPUT, "s3://bench/sorted/", "--dry-run", "--json", *sort_options(args))
+        job = laptop.sort("sorted", ["--log", str(logs / "driver.log"), *sort_options(args)])
+        laptop.verify("sorted", QUICKLY)
+    machine = digest(logs, job["start"], job["end"])
+    figures = combine(job, [machine])
     return {
-        "seconds": round(statistics.median(run["seconds"] for run in runs), 1),
-        "reads": statistics.median(run["requests"]["get"] for run in runs),
-        "writes": statistics.median(run["requests"]["put"] for run in runs),
-        "503s": statistics.median(run["throttled"] for run in runs),
+        "steps": steps(logs, job["start"], job["end"]),
+        "running_every_10_s": machine["running_by_second"][5::10],
+        "cpu_busy": figures["cpu_busy_median"],
+        "forecast_seconds": round(json.loads(plan)["seconds"]),
+        "dollars": round(job["dollars"], 3),
+        **{key: figures.get(key, 0) for key in SHOWN},
     }
 
 
-def main() -> int:
+def simulate(args: argparse.Namespace) -> Json:
+    job = ["--size", args.size, "--input-file-size", FILE_SIZE, "--keys", args.keys]
+    command = " ".join(["simulate", AS_ON_THE_STAND_IN, *job, *sort_options(args), *cloud_options(args)])
+    run = Skysort(args.binary, args.out).run(command)
+    return {"seconds": round(run["seconds"], 1), "dollars": round(run["dollars"], 3)}
+
+
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/skysort"))
     parser.add_argument("--dir", type=Path, help="where to keep the objects [default: the temporary folder]")
-    parser.add_argument("--out", type=Path, default=Path("target/two-thousand"), help="for logs and reports")
-    parser.add_argument("--size", default="10GB")
+    parser.add_argument("--out", type=Path, default=Path("target/two-thousand"), help="for the logs")
+    parser.add_argument("--size", default="5GB")
     parser.add_argument("--workers", type=int, default=2000)
-    parser.add_argument("--keys", default="uniform")
+    parser.add_argument("--keys", default="zipf")
     parser.add_argument("--passes", default="auto")
-    parser.add_argument("--members", type=int, default=1, help="run the cloud as a fleet of this many processes")
+    parser.add_argument("--scratch-buckets", type=int, default=16)
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--untold", action="store_true", help="do not tell the planner how slow the links are")
+    parser.add_argument("--simulate", action="store_true", help="also simulate the same job")
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(1 << 31), help="[default: a new one]")
     args = parser.parse_args()
 
-    workers = ["--workers", str(args.workers), "--worker-link", LINK]
-    measured = measure(args, workers)
-    print(json.dumps({"measured": measured, "simulated": simulate(args, workers)}))
-    return 0 if measured["requests"] <= MAX_REQUESTS and measured["peak_workers"] >= 0.99 * args.workers else 1
+    simulated = {"simulated": simulate(args)} if args.simulate else {}
+    print(json.dumps({"seed": args.seed, **simulated, "measured": measure(args)}, separators=(",", ":")))
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -55,6 +55,23 @@ def digest(logs: Path, start: float, end: float) -> Json:
     }
 
 
+def steps(logs: Path, start: float, end: float) -> Json:
+    """For each kind of work: its invocations, and the seconds at which the first began, half had ended, and all had."""
+    times: dict[str, list[tuple[float, float]]] = {}
+    for invocation in _between(logs / "invocations.jsonl", "start", start, end):
+        work = invocation["request"]["work"]
+        tasks: dict[str, Json] = {work: {}} if isinstance(work, str) else work
+        [(kind, task)] = tasks.items()
+        name = f"{kind}{task.get('id', {}).get('pass', '')}"
+        times.setdefault(name, []).append((invocation["start"] - start, invocation["end"] - start))
+
+    def summary(spans: list[tuple[float, float]]) -> list[float]:
+        starts, ends = zip(*spans, strict=True)
+        return [len(spans), *(round(moment, 1) for moment in (min(starts), statistics.median(ends), max(ends)))]
+
+    return {name: summary(spans) for name, spans in times.items()}
+
+
 def combine(job: Json, digests: Sequence[Json]) -> Json:
     """The figures of one job, from its own report and every machine's digest."""
     totals: Counter[str] = Counter()
