@@ -1,6 +1,9 @@
 //! What workers do with splits that are larger than a run, and with blocks that are not whole
 //! records.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use serde_json::Value;
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header};
@@ -11,7 +14,7 @@ use skysort_core::names::Generation;
 use skysort_core::records::{Layout, Totals};
 
 use crate::data::{Data, KeyShape};
-use crate::world::{DATA, SMALL_CELLS, World};
+use crate::world::{DATA, PROGRAM, SMALL_CELLS, World};
 
 /// Many records share each key, so a spill that is merged out of turn shows.
 const FEW_KEYS: Data = Data {
@@ -165,4 +168,20 @@ fn splits_with_the_same_columns_store_their_own_profiles() {
     let splits = world.names("/runs-").len();
     assert!(splits > 1);
     assert_eq!(world.names("/profiles/").len(), splits);
+}
+
+/// As when the function is deployed again, with less memory, after the driver has looked it up.
+#[test]
+fn a_worker_refuses_a_task_that_assumes_more_memory_than_it_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let small = folder.path().join("small");
+    let script = format!("#!/bin/sh\nAWS_LAMBDA_FUNCTION_MEMORY_SIZE=48 exec '{PROGRAM}'\n");
+    fs::write(&small, script).unwrap();
+    fs::set_permissions(&small, Permissions::from_mode(0o755)).unwrap();
+    let small = small.display();
+    let world = World::cloud(&format!("--other-version 100% --other-worker {small}"));
+    world.input(1000);
+    let words = ["has 48 MiB", "needs 64 MiB"];
+    world.run("sort @in/ @out/ --memory 64MiB").fails(1, &words);
+    world.run("sort @in/ @other/ --memory 48MiB").ok();
 }
