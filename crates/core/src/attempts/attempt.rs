@@ -269,6 +269,7 @@ pub(super) fn reported(entry: &AttemptEntry, report: &Report) -> AttemptEntry {
         written_bytes: report.written_bytes,
         opened_s: report.opened_after.unwrap_or_default().as_secs_f32(),
         cpu_s: report.cpu.as_secs_f32(),
+        dollars: entry.dollars.filter(|_| !has_ended),
         error: error.as_deref().map(shorten),
         ..entry.clone()
     }

@@ -26,6 +26,8 @@ pub(super) struct Account {
     pub unlisted: (Usage, InputReads),
     /// The sum over its closed rows.
     closed: (Usage, InputReads),
+    /// What its vanished workers were allowed beyond that. They may only have been cut off.
+    unseen_dollars: f64,
 }
 
 /// What became of the workers that went silent. One that is frozen is billed and one that has
@@ -45,18 +47,27 @@ impl Account {
             prices,
             unlisted: Default::default(),
             closed: Default::default(),
+            unseen_dollars: 0.0,
         }
     }
 
     pub fn book(&mut self, entry: &AttemptEntry) {
         self.closed.0 += entry.usage();
         self.closed.1 += entry.input();
+        self.unseen_dollars += self.unseen(entry);
     }
 
     pub fn unbook(&mut self, entry: &AttemptEntry) {
         self.closed.0 = self.closed.0.without(entry.usage());
         self.closed.1.bytes -= entry.input().bytes;
         self.closed.1.requests -= entry.input().requests;
+        self.unseen_dollars -= self.unseen(entry);
+    }
+
+    fn unseen(&self, entry: &AttemptEntry) -> f64 {
+        let billed = self.prices.bill(entry.usage(), entry.input()).dollars();
+        let allowed = entry.dollars.filter(|_| entry.fate == Fate::Vanished);
+        allowed.map_or(0.0, |allowed| (allowed - billed).max(0.0))
     }
 
     fn bill(&self) -> Bill {
@@ -247,8 +258,12 @@ impl Table {
         open.filter(|(_, attempt)| attempt.state != State::Doubtful)
     }
 
+    /// What counts against the limit, apart from the open rows.
     fn booked_dollars(&self) -> f64 {
-        self.accounts.values().map(|it| it.bill().dollars()).sum()
+        self.accounts
+            .values()
+            .map(|it| it.bill().dollars() + it.unseen_dollars)
+            .sum()
     }
 
     fn price(&self, session: u32, entry: &AttemptEntry) -> Bill {

@@ -90,6 +90,19 @@ impl Table {
         }
     }
 
+    /// Drops the rows of the session `id` that it once listed, and that have left no trace since.
+    /// Their invocations were refused.
+    pub fn drop_unlisted(&mut self, id: u32, session: &Session) {
+        let listed: BTreeSet<_> = session.running.iter().map(|it| it.launch.ticket).collect();
+        let dropped = self.open.iter().filter(|(ticket, attempt)| {
+            let is_traceless = attempt.state == State::Launched && attempt.entry.billed_s == 0.0;
+            ticket.session == id && is_traceless && !listed.contains(&ticket.number)
+        });
+        for ticket in Vec::from_iter(dropped.map(|(ticket, _)| *ticket)) {
+            self.remove(ticket);
+        }
+    }
+
     /// Takes in an `entry` that the session `writer` has stored.
     pub fn replay_entry(&mut self, writer: u32, entry: &AttemptEntry) {
         let ticket = Ticket::of(writer, entry);

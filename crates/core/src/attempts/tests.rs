@@ -317,6 +317,34 @@ fn allowances_never_add_up_to_more_than_the_limit() {
 }
 
 #[test]
+fn a_vanished_workers_allowance_stays_spent_until_it_is_heard_of() {
+    let mut table = table(0);
+    table.set_limit(Some(1.0));
+    let ticket = start(
+        &mut table,
+        Launch {
+            dollars: Some(0.25),
+            ..launch(0, 4)
+        },
+    );
+    table.apply(ticket, Event::Gone);
+    assert!((table.spare_dollars().unwrap() - 0.75).abs() < 1e-9);
+    table.correct_for_reply(ticket, &report(Phase::Ended, 9, 4, 12));
+    assert!(table.spare_dollars() > Some(0.99));
+}
+
+#[test]
+fn an_invocation_that_was_refused_after_it_was_saved_holds_no_slot() {
+    let mut old = at_work(1);
+    let mut follower = replayed(&mut old, SECOND, &[]);
+    old.apply(0.into(), Event::Replied(&Reply::Refused));
+    let mut session = Session::default();
+    old.save(&mut session, usize::MAX);
+    follower.drop_unlisted(0, &session);
+    assert_eq!(follower.running(), 0);
+}
+
+#[test]
 fn workers_without_allowances_are_stopped_before_they_pass_the_limit() {
     let mut table = at_work(4);
     let limit = 4.0 * table.bill().dollars();

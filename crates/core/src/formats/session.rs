@@ -254,6 +254,9 @@ pub struct AttemptEntry {
     /// Its processor time.
     #[serde(default)]
     pub cpu_s: f32,
+    /// The most that it was allowed to cost, for as long as its figures are an estimate.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dollars: Option<f64>,
     /// What went wrong.
     #[serde(default, skip_serializing_if = "is_default")]
     pub error: Option<String>,
@@ -331,6 +334,7 @@ impl From<Launch> for AttemptEntry {
             written_bytes: 0,
             opened_s: 0.0,
             cpu_s: 0.0,
+            dollars: launch.dollars,
             error: None,
         }
     }

@@ -66,7 +66,8 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Takes in the `record` of an attempt, or that it has none.
+    /// Takes in the `record` of an attempt, or that it has none. A driver that does not lead judges
+    /// no worker: it may have slept since it asked, and would delete a record that is final by now.
     pub fn handle_record(&mut self, now: Duration, ticket: Ticket, record: Option<Report>) {
         self.advance(now);
         let asked = self.checks.end(ticket).unwrap_or(now);
@@ -77,14 +78,18 @@ impl Scheduler<'_> {
             Some(record) => {
                 self.speculation.on_record(attempt.lateness());
                 self.take_report(ticket, &record);
-                self.judge(ticket);
+                if self.leads {
+                    self.judge(ticket);
+                }
             }
             None => {
                 if now > asked + self.tuning.slow_check {
                     attempt.heard = (attempt.heard + (now - asked)).min(now);
                 }
                 self.table.apply(ticket, Event::Missed(asked));
-                self.handle_silence(ticket, asked);
+                if self.leads {
+                    self.handle_silence(ticket, asked);
+                }
             }
         }
         self.schedule_check(ticket);

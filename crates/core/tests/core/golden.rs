@@ -123,8 +123,8 @@ fn a_later_format_is_refused_by_its_number() {
     index[5] = 2;
     let errors = [
         (
-            parsers::job(later("job.json", 3).as_bytes()).unwrap_err(),
-            2,
+            parsers::job(later("job.json", 4).as_bytes()).unwrap_err(),
+            3,
         ),
         (
             Manifest::decode(later("manifest.json", 3).as_bytes()).unwrap_err(),

@@ -43,14 +43,24 @@ impl Client {
                 }
                 self.show_leaders_progress(ledger);
                 sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
-            } else if let Some(ending) = self.lead(open, waivers, ledger).await? {
-                return Ok(ending);
             } else {
-                is_following = false;
+                // The leader's word was enough to follow it, but not to take over its workers.
+                if std::mem::take(&mut is_following) {
+                    ledger.look(Purpose::Look).await?;
+                    continue;
+                }
+                if let Some(ending) = self.lead(open, waivers, ledger).await? {
+                    return Ok(ending);
+                }
                 open.is_new = false;
             }
             let (output, stored) = (&open.output, &open.stored);
-            let look = async { ledger.look(Purpose::Look).await.map(drop) };
+            let purpose = if is_following {
+                Purpose::Follow
+            } else {
+                Purpose::Look
+            };
+            let look = async { ledger.look(purpose).await.map(drop) };
             ((), (), open.stored.outcome) =
                 tokio::try_join!(look, output.confirm(stored), output.outcome(stored))?;
             let may_work = !ledger.recorder.sessions().have_committed();

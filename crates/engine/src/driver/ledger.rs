@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use skysort_core::attempts::Table;
-use skysort_core::cost::{Bill, Prices, Requests, Usage};
+use skysort_core::cost::{Bill, Prices, Usage};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
 use skysort_core::names::Generation;
@@ -28,10 +28,12 @@ use crate::store::{Store, Stores};
 /// How far a forecast may be under the true cost, with some to spare.
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 /// The writes and listings that a driver makes to end a job, and for each scratch bucket.
-const CLOSING_WRITES: (u64, u64) = (16, 3);
+const CLOSING_WRITES: (u32, u32) = (16, 3);
 /// A look at the store waits this many times as long as the last one took, so that it takes a
 /// twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
+/// And until the job has cost this many times as much as a look, which lists every scratch bucket.
+const LOOK_COST_FACTOR: f64 = 100.0;
 /// A killed driver's own requests since its last save are in no record. It saves early once they
 /// are this share of the job's, which leaves room for the other estimates within 5%.
 const UNSAVED_SHARE: f64 = 0.02;
@@ -67,6 +69,7 @@ struct Joined {
     sessions: Sessions,
     looking: Option<AbortOnDropHandle<Option<(Sessions, News, Duration)>>>,
     next_look: Instant,
+    next_look_dollars: f64,
 }
 
 impl Ledger {
@@ -167,14 +170,8 @@ impl Ledger {
         sessions: Sessions,
         forecast_dollars: f64,
     ) {
-        let put = CLOSING_WRITES.0 + CLOSING_WRITES.1 * u64::from(job.scratch.count);
-        let closing_dollars = self.prices().dollars(&Usage {
-            requests: Requests {
-                put,
-                ..Requests::default()
-            },
-            ..Usage::default()
-        });
+        let writes = CLOSING_WRITES.0 + CLOSING_WRITES.1 * job.scratch.count;
+        let closing_dollars = writes_dollars(self.prices(), writes);
         let limit = request.max_dollars.map(|limit| limit - closing_dollars);
         self.table.set_limit(limit);
         let recorder = &mut self.recorder;
@@ -187,6 +184,7 @@ impl Ledger {
             sessions,
             looking: None,
             next_look: Instant::now() + PERIOD,
+            next_look_dollars: 0.0,
         });
     }
 
@@ -340,7 +338,11 @@ impl Recorder {
             job.next_look = Instant::now() + took * LOOK_PAUSE_FACTOR;
         }
         let is_due = job.looking.is_none() && Instant::now() >= job.next_look;
-        if is_due && (is_limited || job.sessions.is_shared()) {
+        let dollars = table.bill().dollars();
+        if is_due && dollars >= job.next_look_dollars && (is_limited || job.sessions.is_shared()) {
+            let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
+            let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
+            job.next_look_dollars = dollars + LOOK_COST_FACTOR * look_dollars;
             let (mut sessions, known) = (job.sessions.clone(), Known::new(table, Purpose::Run));
             job.looking = Some(AbortOnDropHandle::new(tokio::spawn(async move {
                 let started = Instant::now();
@@ -374,4 +376,11 @@ impl Recorder {
     fn joined(&mut self) -> &mut Joined {
         self.job.as_mut().expect("the command has joined a job")
     }
+}
+
+/// The price of so many writes or listings.
+fn writes_dollars(prices: Prices, count: u32) -> f64 {
+    let mut usage = Usage::default();
+    usage.requests.put = count.into();
+    prices.dollars(&usage)
 }

@@ -48,11 +48,13 @@ pub(super) struct Sessions {
     leader: Option<u32>,
 }
 
-/// What the workers' records are read for.
+/// What the store is read for, which decides which workers' records are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     /// To find the workers that the scheduler is not following.
     Run,
+    /// To show the leader's progress. Its word is taken, which saves listing every scratch bucket.
+    Follow,
     /// To know the job as it stands. The leader's word is taken for workers that are many.
     Look,
     /// To keep what they say, since they are about to be deleted.
@@ -199,8 +201,13 @@ impl Sessions {
     pub async fn read(&mut self, mut known: Known) -> Result<News> {
         let folder = self.job.attempts_folder();
         let prefix = self.generation.sessions();
-        let (listed, records) =
-            tokio::try_join!(self.store.objects(&prefix), self.store.objects(&folder))?;
+        let records = async {
+            match known.purpose {
+                Purpose::Follow => Ok(Vec::new()),
+                _ => self.store.objects(&folder).await,
+            }
+        };
+        let (listed, records) = tokio::try_join!(self.store.objects(&prefix), records)?;
         let entries = self.read_sessions(&listed, known.session).await?;
         let settled = entries.iter().filter(|(_, entry)| !entry.estimated);
         known
@@ -243,6 +250,9 @@ impl Sessions {
         let trusted = self.trusted(news.purpose);
         for (&id, (session, age)) in &self.stored {
             table.replay_session(id, session, *age, trusted == Some(id));
+            if news.purpose != Purpose::Run {
+                table.drop_unlisted(id, session);
+            }
         }
         for (writer, entry) in &news.entries {
             if !followed.contains(&Ticket::of(*writer, entry)) {
@@ -254,7 +264,9 @@ impl Sessions {
                 table.replay_record(*ticket, report, *age);
             }
         }
-        table.end_replay(&followed);
+        if news.purpose != Purpose::Follow {
+            table.end_replay(&followed);
+        }
         for (&id, (session, age)) in &self.stored {
             let is_local = session.limits.is_some_and(|limits| !limits.on_lambda);
             if is_local && (session.ended || *age >= LAPSE) && news.purpose != Purpose::Run {
@@ -338,7 +350,7 @@ impl Sessions {
         let is_held = self.lease.as_ref()?.age.unwrap_or_default() < LAPSE;
         let has_many = self.leader()?.unlisted.usage.invocations > 0;
         self.leader
-            .filter(|_| purpose == Purpose::Look && is_held && has_many)
+            .filter(|_| matches!(purpose, Purpose::Follow | Purpose::Look) && is_held && has_many)
     }
 }
 

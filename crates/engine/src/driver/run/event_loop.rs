@@ -10,22 +10,23 @@ use skysort_core::report::Report;
 use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
-use skysort_core::tuning::{VANISHED, WORKER_PATIENCE_S};
+use skysort_core::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
+use tokio::time::{Interval, MissedTickBehavior, sleep};
 
 use super::reads::Reads;
 use super::{Run, RunResults};
 use crate::driver::lease::PERIOD;
 use crate::driver::ledger::{Ledger, Recorder};
-use crate::driver::sessions::CLOSING_PATIENCE;
 use crate::driver::workflow::{Change, Workflow};
 use crate::driver::{Check, Client, Event, Fleet, Progress};
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::invoker::ran_out_of_memory;
 use crate::store::StoreError;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
+/// A worker learns that it is stopped at its next record, and may then wait for the store.
+const STOPPING_TIME: Duration = LEASE_PERIOD.1.saturating_mul(2);
 
 pub(super) struct EventLoop<'a, 'l> {
     client: &'a Client,
@@ -43,6 +44,8 @@ pub(super) struct EventLoop<'a, 'l> {
     chores: JoinSet<()>,
     damaged_etags: BTreeMap<u32, String>,
     results: RunResults,
+    /// How long to wait for the workers, once they are being stopped at the cost limit.
+    stopping_until: Option<Duration>,
     /// Whether its progress is worth showing.
     moves_records: bool,
 }
@@ -117,6 +120,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             chores: JoinSet::new(),
             damaged_etags: run.damaged_etags,
             results: RunResults::default(),
+            stopping_until: None,
             moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
     }
@@ -129,8 +133,13 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let verdict = loop {
             match self.act() {
                 Some(Action::Finish(verdict)) => break verdict,
-                Some(_) => return Err(self.stop_at_limit().await),
+                Some(_) => self.stop_workers(),
                 None => {}
+            }
+            if let Some(deadline) = self.stopping_until
+                && (self.scheduler.table().running() == 0 || self.recorder.clock.now() > deadline)
+            {
+                return Err(self.recorder.cost_limit(self.scheduler.table()));
             }
             let mut handled = Ok(());
             tokio::select! {
@@ -139,7 +148,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 _ = progress_tick.tick() => {
                     self.show_progress();
                     if self.scheduler.table().is_at_limit() {
-                        return Err(self.stop_at_limit().await);
+                        self.stop_workers();
                     }
                 }
                 change = self.workflow.next_change() => handled = change.map(|change| self.apply(change)),
@@ -158,7 +167,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     /// Does all that the scheduler asks for now, but for an action that ends the run.
     fn act(&mut self) -> Option<Action> {
         loop {
-            self.scheduler.set_leads(self.recorder.leads());
+            self.note_lead();
             match self.scheduler.poll(self.recorder.clock.now())? {
                 Action::Invoke(assignment) => self.invoke(assignment),
                 Action::Check(ticket) => self.check(ticket),
@@ -173,16 +182,19 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         }
     }
 
-    /// Stops every worker by deleting its record, and says why.
-    async fn stop_at_limit(&mut self) -> Error {
-        let table = self.scheduler.table();
-        let running = table.open_tickets().map(|it| it.record(self.context.job));
-        let _ = timeout(
-            CLOSING_PATIENCE,
-            self.reads.output.delete(&Vec::from_iter(running)),
-        )
-        .await;
-        self.recorder.cost_limit(table)
+    fn note_lead(&mut self) {
+        let leads = self.recorder.leads() && self.stopping_until.is_none();
+        self.scheduler.set_leads(leads);
+    }
+
+    /// Stops every worker at the cost limit, by deleting its record. The run goes on until they have
+    /// ended, since only their last reports tell what they have cost.
+    fn stop_workers(&mut self) {
+        if self.stopping_until.is_none() {
+            self.stopping_until = Some(self.recorder.clock.now() + STOPPING_TIME);
+            let running = self.scheduler.table().open_tickets();
+            self.delete(running.map(|it| it.record(self.context.job)).collect());
+        }
     }
 
     fn checkpoint(&mut self) {
@@ -322,6 +334,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
 
     fn handle_answer(&mut self, answer: Result<Answer, JoinError>) -> Result<(), Stop> {
         let now = self.recorder.clock.now();
+        self.note_lead();
         match answer {
             Ok(Answer::Reply(ticket, reply)) => {
                 // An invocation that fails so has started no worker.
