@@ -13,7 +13,7 @@ use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Scratch, S
 use skysort_core::step::{Kind, Step, StepId};
 
 use crate::error::{Error, ErrorKind, Remedy, Result};
-use crate::store::{Condition, END, Payload, Store, StoreError, optional};
+use crate::store::{Condition, END, Head, Payload, Store, StoreError, optional};
 
 /// A job's OUTPUT.
 #[derive(Clone)]
@@ -113,37 +113,36 @@ impl Output {
 
     /// Offers `job` as `generation`, and returns the job that has it.
     pub async fn claim(&self, generation: Generation, job: Job) -> Result<StoredJob> {
-        let probe = format!("{RECORDS}.probe-{}", job.id);
-        let is_probed = !self.store.is_local() && job.scratch.count == 0 && job.plan.passes() > 1;
-        let fitness = match is_probed {
-            true => self.check_fit_for_intermediates(&probe).await,
-            false => Ok(()),
-        };
-        let create = async {
-            fitness?;
-            self.create(&generation.job(), Some(job.id.to_string()), &job)
-                .await
-        };
-        // If the probe stays, it does no harm.
-        let probes = Vec::from_iter(is_probed.then_some(probe));
-        let (is_first, _) = tokio::join!(create, self.store.delete(&probes));
-        if is_first? {
+        if !self.store.is_local() && job.scratch.count == 0 && job.plan.passes() > 1 {
+            self.check_fit_for_intermediates().await?;
+        }
+        if self
+            .create(&generation.job(), Some(job.id.to_string()), &job)
+            .await?
+        {
             return Ok(StoredJob::new(generation, job));
         }
         self.generation(generation).await
     }
 
     /// Fails if this folder would copy or lock intermediates. Either costs many times what a job
-    /// does, and deleting them undoes neither. Only an object shows that, so this stores an empty
-    /// one as `probe`.
-    async fn check_fit_for_intermediates(&self, probe: &str) -> Result<()> {
+    /// does, and deleting them undoes neither. Only an object shows that, so an empty one is stored
+    /// for a moment. It has one name, so the next driver removes one that a killed driver has left.
+    async fn check_fit_for_intermediates(&self) -> Result<()> {
+        let probe = format!("{RECORDS}.probe");
         let empty = Payload::from(Vec::new());
-        self.store.put(probe, &empty, &Condition::Absent).await?;
-        // S3 offers both only with versioning, which the write has shown.
-        if !self.store.keeps_versions() {
-            return Ok(());
-        }
-        let head = self.store.head(probe).await?.unwrap_or_default();
+        let head = loop {
+            let is_new = self.store.put(&probe, &empty, &Condition::Absent).await?;
+            // S3 offers both only with versioning, which a write shows.
+            if is_new && !self.store.keeps_versions() {
+                break Head::default();
+            }
+            // A driver that races this one may have deleted it. Each does so only once.
+            if let Some(head) = self.store.head(&probe).await? {
+                break head;
+            }
+        };
+        self.store.delete(&[probe]).await?;
         let harm = if head.is_locked {
             "is under Object Lock, so the job's intermediates would be billed for the whole retention"
         } else if head.is_replicated {
