@@ -21,13 +21,29 @@ use crate::Error;
 use crate::folders::{Folder, Folders, Values};
 
 /// The column called `name` that has these `values`. It has the type that files have it as, if that
-/// is `known` and the values fit. So `month=01` joins the integers of an earlier result.
+/// is `known`, and the values fit it and stay distinct. So `month=01` joins the integers of an
+/// earlier result, unless there is a `month=1` too.
 pub(crate) fn column(
     name: &str,
     values: &BTreeSet<String>,
     known: Option<ColumnType>,
 ) -> std::result::Result<FolderColumn, Error> {
-    column_of_type(name, values, known).or_else(|_| column_of_type(name, values, None))
+    match column_of_type(name, values, known) {
+        Ok(column) if known.is_none() || keeps_apart(&column, values)? => Ok(column),
+        _ => column_of_type(name, values, None),
+    }
+}
+
+/// Whether no two of `values` are the same in `column`.
+fn keeps_apart(
+    column: &FolderColumn,
+    values: &BTreeSet<String>,
+) -> std::result::Result<bool, Error> {
+    let (mut typed, mut cells) = (Typed::new(column)?, BTreeSet::new());
+    for value in values {
+        cells.insert(typed.cell(Some(value))?);
+    }
+    Ok(cells.len() == values.len())
 }
 
 /// As [`column()`], but all the values must fit a `given` type.

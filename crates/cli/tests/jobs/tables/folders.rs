@@ -224,3 +224,14 @@ fn verify_finds_a_file_that_has_moved_to_another_folder() {
     sort(&world, &["in"], "out", "--by id");
     world.run("verify out --input moved").fails(1, &["the input has"]);
 }
+
+#[test]
+fn the_type_that_other_files_have_makes_no_two_folders_equal() {
+    let world = World::local();
+    let row = "{\"n\":1}\n";
+    put(&world, &[("old/a", "{\"n\":0,\"z\":5}\n"), ("new/z=007/a", row), ("new/z=7/a", row)]);
+    assert_eq!(
+        sort(&world, &["old", "new"], "out", "--by z --unique"),
+        "{\"n\":1,\"z\":\"007\"}\n{\"n\":0,\"z\":5}\n{\"n\":1,\"z\":\"7\"}\n"
+    );
+}
