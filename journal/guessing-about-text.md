@@ -30,8 +30,10 @@ trailing zero needs no state, but makes text of prices. Instead the column must 
 spelling: fractions padded to the same least number of places. That is ten bits, which merge by AND, and two more say whether whole
 numbers have a point. It errs towards text: `2.5` beside `3.10` is text, though no number is there twice.
 
-Places stop counting at nine. The driver reads one of each set of equal profiles, and the shortest fraction among random doubles
-differs from split to split, so exact lengths would cost the driver a read for nearly each split. For the same reason the row that made
+The driver reads one of each set of equal profiles, and the shortest fraction among random doubles differs from split to split, so
+exact lengths would cost the driver a read for nearly each split. At first places stopped counting at nine, which made one value of
+`0.1234567891` and `0.12345678910` (measured). Now a padding beyond nine holds only if every fraction has just that many places, as after
+`%.12f`. Random doubles rule all of those out at once, so their splits still agree. For the same reason the row that made
 a column text is on a second line of the profile, which its id leaves out.
 
 ## Quotes in TSV

@@ -60,7 +60,7 @@ const STORED: [Type; 10] = [
 /// each number in one way: all fractions are padded with zeros to the same least number of places,
 /// and whole numbers either all have a point or all lack one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Types(u32);
+pub struct Types(u64);
 
 impl BitAnd for Types {
     type Output = Self;
@@ -78,9 +78,13 @@ impl BitOr for Types {
     }
 }
 
-/// More places than this count as this many. Such numbers are measurements and not codes, and
-/// telling their lengths apart would give nearly every split a profile of its own.
-const MAX_PLACES: usize = 9;
+/// A padding up to this is a least number of places, and a longer one is the number that all have.
+/// The shortest of many measurements differs from split to split, so to track that further would
+/// give nearly every split a profile of its own.
+const SHORT_PLACES: usize = 9;
+/// The longest padding. With it, the bits of a set still fit a double, in which readers of JSON may
+/// hold them.
+const MAX_PLACES: usize = 30;
 
 impl Types {
     pub const NONE: Self = Self(0);
@@ -93,8 +97,8 @@ impl Types {
     /// Those that JSON writes without quotes.
     const BARE: Self = Self::of(&[Boolean, Signed, Unsigned, Double]);
 
-    /// A bit for each least number of places, from 0.
-    const PADDINGS: Self = Self(((2 << MAX_PLACES) - 1) << 16);
+    const PADDINGS: Self = Self(Self::padded_within(SHORT_PLACES).0 | Self::LONG_PADDINGS.0);
+    const LONG_PADDINGS: Self = Self(((1 << (MAX_PLACES - SHORT_PLACES)) - 1) << 32);
     const WHOLE_WITHOUT_POINT: Self = Self(1 << 30);
     const WHOLE_WITH_POINT: Self = Self(1 << 31);
     const WHOLES: Self = Self(Self::WHOLE_WITHOUT_POINT.0 | Self::WHOLE_WITH_POINT.0);
@@ -108,7 +112,24 @@ impl Types {
     }
 
     fn when(one: Type, is_in: bool) -> Self {
-        Self(u32::from(is_in) << one as u32)
+        Self(u64::from(is_in) << one as u32)
+    }
+
+    /// The padding to so many `places`.
+    const fn padded_to(places: usize) -> Self {
+        match places {
+            _ if places <= SHORT_PLACES => Self(1 << (16 + places)),
+            _ if places <= MAX_PLACES => Self(1 << (32 + places - SHORT_PLACES - 1)),
+            _ => Self::NONE,
+        }
+    }
+
+    /// The paddings that add no zero to a fraction of so many `places`.
+    const fn padded_within(places: usize) -> Self {
+        match places {
+            _ if places <= SHORT_PLACES => Self(((2 << places) - 1) << 16),
+            _ => Self(Self::padded_within(SHORT_PLACES).0 | Self::padded_to(places).0),
+        }
     }
 
     /// Whether `one` is among them.
@@ -214,12 +235,12 @@ fn spellings(written: &[u8]) -> Types {
     let (_, rest) = value::split_digits(written.strip_prefix(b"-").unwrap_or(written));
     let (fraction, exponent) = value::split_digits(rest.strip_prefix(b".").unwrap_or(rest));
     let zeros = fraction.iter().rev().take_while(|&&b| b == b'0').count();
-    let padded_to = Types::PADDINGS.0.trailing_zeros() + fraction.len().min(MAX_PLACES) as u32;
+    let places = fraction.len();
     match (fraction, exponent) {
         ([], []) => Types::PADDINGS | Types::WHOLE_WITHOUT_POINT,
-        (_, []) if zeros == fraction.len() => Types(1 << padded_to) | Types::WHOLE_WITH_POINT,
-        (_, []) if zeros > 0 => Types(1 << padded_to) | Types::WHOLES,
-        (_, []) => Types((2 << padded_to) - 1) & Types::PADDINGS | Types::WHOLES,
+        (_, []) if zeros == places => Types::padded_to(places) | Types::WHOLE_WITH_POINT,
+        (_, []) if zeros > 0 => Types::padded_to(places) | Types::WHOLES,
+        (_, []) => Types::padded_within(places) | Types::WHOLES,
         // Programs write an exponent with a sign, or after a fraction. `12E3` may be a code.
         ([], [b'e' | b'E', b'0'..=b'9', ..]) => Types::NONE,
         _ => Types::SPELLINGS,
