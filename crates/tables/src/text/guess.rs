@@ -69,7 +69,7 @@ impl Kind {
                  places. Write numbers like -1234.5"
             }
             Self::LikeDate => {
-                "looks like a date, but the order of day and month differs from place to place. \
+                "looks like a date, but such forms are read differently from place to place. \
                  Write dates like 2026-04-03 or 2026-04-03T09:30:00Z"
             }
             Self::LikeTime => {

@@ -34,7 +34,7 @@ pub fn is_number(text: &[u8]) -> bool {
         && !is_address
 }
 
-/// Whether `text` has a day, a month and a year near its start, in any order.
+/// Whether `text` starts with a date that would be out of order as text.
 pub fn is_date(text: &[u8]) -> bool {
     const MONTHS: &str =
         "january february march april may june july august september october november december";
@@ -43,9 +43,12 @@ pub fn is_date(text: &[u8]) -> bool {
         word.len() >= 3 && names.split(' ').any(|name| name.starts_with(word))
     };
     let text = String::from_utf8_lossy(&text[..text.len().min(64)]).to_lowercase();
-    let words = text
-        .split(|c: char| !c.is_alphanumeric())
-        .filter(|word| !word.is_empty());
+    // A word is a run of digits or of letters, so `05jan2026` has three.
+    let words = (text.as_bytes())
+        .chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit())
+        .flat_map(|run| run.split(|byte| !byte.is_ascii_alphanumeric()))
+        .filter_map(|word| str::from_utf8(word).ok())
+        .filter(|word| !matches!(*word, "" | "st" | "nd" | "rd" | "th"));
     // For each word: M for a month's name, or else how many digits it has, or else ?.
     let shape: String = (words.skip_while(|word| is_among(WEEKDAYS, word)).take(3))
         .map(|word| match word.len() {
@@ -59,11 +62,13 @@ pub fn is_date(text: &[u8]) -> bool {
     let has_only = |separator: char| text.matches(separator).count() == 2;
     match shape.as_bytes() {
         [b'1' | b'2', b'M', b'2' | b'4'] | [b'M', b'1' | b'2', b'2' | b'4'] => true,
+        [b'4', b'M', b'1' | b'2'] | [b'M', b'4'] | [b'4', b'M'] => true,
         [b'1' | b'2', b'1' | b'2', b'4'] => ['/', '-', '.'].into_iter().any(|s| text.contains(s)),
         // Times and versions have these shapes too.
         [b'1' | b'2', b'1' | b'2', b'2'] => has_only('/') || shape == "222" && has_only('.'),
-        // With the year first, only a clock of 12 hours is out of order as text.
-        [b'4', b'1' | b'2', b'1' | b'2'] => text.ends_with(" am") || text.ends_with(" pm"),
+        // With the year first, a clock of 12 hours is out of order, and so is a missing zero.
+        [b'4', b'2', b'2'] => text.ends_with(" am") || text.ends_with(" pm"),
+        [b'4', b'1' | b'2', b'1' | b'2'] => text.starts_with("19") || text.starts_with("20"),
         _ => false,
     }
 }
@@ -120,7 +125,9 @@ pub fn clock(text: &[u8]) -> Option<Clock> {
     let zone = zone
         .trim_end_matches(" Standard Time")
         .trim_end_matches(" Daylight Time");
-    let is_named = zone.len() < rest.len() - time.len();
+    // One word after a date and a time, such as `Eastern` or `est`, can hardly be anything else.
+    let is_named = zone.len() < rest.len() - time.len()
+        || date.is_some() && zone.trim().chars().all(|c| c.is_ascii_alphabetic());
     let mut words = zone.split([' ', '[', ']', '(', ')']);
     if !is_named && !words.all(is_zone) {
         return None;

@@ -233,6 +233,11 @@ fn ambiguous_values_are_never_guessed() {
         "03.04.2026",
         "5-Jan-26",
         "Mon, Jan 5, 2026",
+        "January 5th, 2026",
+        "05JAN2026",
+        "2026-Jan-05",
+        "Jan 2026",
+        "2026年1月5日",
         "2026-01-05 1:00 PM",
     ];
     for (kind, plain, values) in [
@@ -296,6 +301,8 @@ fn times_that_cannot_be_read_are_not_sorted_as_text() {
         "2026-03-29 02:15:00 +0100 CET",
         "2026-03-29 02:15:00 GMT+2",
         "2026-03-29 02:15:00 Pacific Standard Time",
+        "2026-03-29 02:15 Eastern",
+        "2026-03-29 02:15:00 cest",
         "20260329T021500+0100",
         "02:15 PST",
         "2:15",

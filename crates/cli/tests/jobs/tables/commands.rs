@@ -22,7 +22,9 @@ fn sort(world: &World, format: Format, options: &str) -> Vec<Row> {
     let rows = Shape::plain(10_000).draw();
     world.put("in/a", &files::file(format, Compression::None, &rows, 1));
     let line = format!("sort @in/ @out/ --file-size 50KB {SMALL_CELLS}");
-    world.run(&format!("{line} --by amount:number,name:desc {options}")).ok();
+    // An amount has several spellings, which --unique takes for one value only if told to.
+    let amount = if options.contains("--unique") { "amount:number" } else { "amount" };
+    world.run(&format!("{line} --by {amount},name:desc {options}")).ok();
     assert!(world.manifest("out").files.len() > 3);
     rows::sorted(&KEYS, &rows)
 }
