@@ -149,6 +149,8 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
         #[serde(skip_serializing_if = "Option::is_none")]
         dropped: Option<Totals>,
         #[serde(skip_serializing_if = "Option::is_none")]
+        dropped_nulls: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         table: Option<&'a Table>,
         #[serde(skip_serializing_if = "<[_]>::is_empty")]
         schema: &'a [Column],
@@ -163,6 +165,7 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
             manifest: &sorted.manifest_path,
             checksum: manifest.checksum,
             dropped: manifest.dropped,
+            dropped_nulls: manifest.dropped_nulls,
             table: manifest.table.as_ref(),
             schema: &manifest.schema,
             skipped: &manifest.skipped,
@@ -190,6 +193,10 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
             "Left out {} whose key had come before.",
             human::count(dropped.records, "record")
         );
+    }
+    if let Some(nulls) = manifest.dropped_nulls {
+        let nulls = human::count(nulls, "record");
+        println!("  That includes {nulls} with a null in the key, since nulls count as equal.");
     }
     let converts = |table: &Table| table.output == Format::Parquet && table.format != table.output;
     if manifest.table.as_ref().is_some_and(converts) {

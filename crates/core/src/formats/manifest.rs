@@ -47,6 +47,9 @@ pub struct Manifest {
     /// The records that were left out, if only the first of each key was to be kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped: Option<Totals>,
+    /// How many of those have a null in their key, if any has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_nulls: Option<u64>,
     /// Files beside the input that hold bytes but were not sorted.
     pub skipped: Vec<String>,
     /// The files, in order.
@@ -143,6 +146,7 @@ impl Expected {
         }
         let kept: Totals = parts.iter().map(|part| part.totals).sum();
         let dropped: Totals = encoded().map(|encoded| encoded.dropped).sum();
+        let dropped_nulls = encoded().fold(0, |sum, it| it.dropped_nulls.saturating_add(sum));
         Damage::unless(
             kept.records.checked_add(dropped.records) == Some(taken.records),
             "the records that were kept and dropped are not those that were read",
@@ -175,6 +179,7 @@ impl Expected {
             profile: self.profile.clone(),
             ties: self.ties,
             dropped: self.ties.unique.then_some(dropped),
+            dropped_nulls: (dropped_nulls > 0).then_some(dropped_nulls),
             skipped: self.skipped.clone(),
             files,
         };

@@ -54,6 +54,9 @@ pub struct Encoded {
     pub taken: Totals,
     /// Those of them that it leaves out, in the form that the others have in it.
     pub dropped: Totals,
+    /// How many of those have a null in their key. A summary's text has it last, unless it is 0.
+    #[serde(skip)]
+    pub dropped_nulls: u64,
 }
 
 impl Totals {
@@ -234,7 +237,10 @@ impl From<Summary> for String {
         let disorder = disorder.map(|at| format!("-{at}")).unwrap_or_default();
         let encoded = encoded.map_or(String::new(), |encoded| {
             let bytes = postcard::to_stdvec(&encoded).expect("numbers serialize");
-            format!("+{}", hex::encode(bytes))
+            match encoded.dropped_nulls {
+                0 => format!("+{}", hex::encode(bytes)),
+                nulls => format!("+{}+{nulls}", hex::encode(bytes)),
+            }
         });
         format!(
             "{}-{}-{first}-{last}{disorder}{encoded}",
@@ -249,11 +255,13 @@ impl TryFrom<String> for Summary {
     fn try_from(text: String) -> Result<Self, Damage> {
         let (text, encoded) = match text.split_once('+') {
             Some((text, encoded)) => {
+                let (encoded, nulls) = encoded.split_once('+').unwrap_or((encoded, "0"));
                 let bytes = hex::decode(encoded).map_err(Damage::new)?;
-                (
-                    text,
-                    Some(postcard::from_bytes(&bytes).map_err(Damage::new)?),
-                )
+                let encoded = Encoded {
+                    dropped_nulls: nulls.parse().map_err(Damage::new)?,
+                    ..postcard::from_bytes(&bytes).map_err(Damage::new)?
+                };
+                (text, Some(Box::new(encoded)))
             }
             None => (&text[..], None),
         };

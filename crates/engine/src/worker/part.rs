@@ -105,6 +105,9 @@ impl PartWriter {
                 if ties.unique && !is_dropped {
                     key.clone_into(&mut last_key);
                 }
+                if is_dropped && table.is_some_and(|table| key::has_null(&table.keys, key)) {
+                    part.encoded.dropped_nulls += 1;
+                }
                 uncounted_bytes += record.len();
                 if uncounted_bytes >= STEP_BYTES {
                     self.outbox

@@ -68,3 +68,13 @@ fn options_say_how_text_is_written_and_what_it_becomes() {
     world.run(sort).fails(1, &["different job", "price=decimal(4,2)"]);
     world.run("sort in out2 --by id --type id=int64").fails(2, &["--to"]);
 }
+
+#[test]
+fn the_summary_counts_the_rows_that_were_dropped_for_null_keys() {
+    let world = ending_with("5,5.5\n,1\n,1\n,1\n,2\n9,\n9,");
+    let sort = format!("sort in out --by id:desc,size --unique {SMALL_WORKERS}");
+    let summary = String::from_utf8(world.run(&sort).ok().out).unwrap();
+    assert!(summary.contains("Left out 4 records"), "{summary}");
+    assert!(summary.contains("3 records with a null"), "{summary}");
+    assert_eq!(world.run(&format!("{sort} --json")).ok().json()["dropped_nulls"], 3);
+}

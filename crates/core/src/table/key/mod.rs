@@ -76,6 +76,15 @@ pub fn first_column_bytes(first: &Key, encoded: &[u8]) -> usize {
     bytes.unwrap_or(encoded.len())
 }
 
+/// Whether any of the `keys` is null in `encoded`.
+pub fn has_null(keys: &[Key], mut encoded: &[u8]) -> bool {
+    keys.iter().any(|key| {
+        let column;
+        (column, encoded) = encoded.split_at(first_column_bytes(key, encoded));
+        column == [NULL]
+    })
+}
+
 /// The value of each of the `keys` in `encoded`, as text, or nothing for a null. If `encoded` was
 /// cut short, so are they.
 pub fn decode(keys: &[Key], mut encoded: &[u8]) -> Vec<Option<String>> {
