@@ -34,11 +34,13 @@ pub(super) struct Account {
 /// vanished is not, and only time tells them apart.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Silences {
-    count: u32,
-    /// How many of them spoke again.
+    /// How many were given up.
+    gone: u32,
+    /// How many spoke again.
     frozen: u32,
-    /// How long those had been silent, in all.
-    billed_s: f64,
+    /// How long those had been silent, in all and at most.
+    frozen_s: f64,
+    longest_s: f64,
 }
 
 impl Account {
@@ -81,22 +83,21 @@ impl Account {
 impl Silences {
     pub fn on_heard(&mut self, attempt: &Attempt, report: &Report) {
         if attempt.is_silent() && !attempt.has_ended() {
-            self.count += 1;
+            let silent_s =
+                (report.elapsed.as_secs_f64() - f64::from(attempt.entry.billed_s)).max(0.0);
             self.frozen += 1;
-            self.billed_s += report.elapsed.as_secs_f64() - f64::from(attempt.entry.billed_s);
+            self.frozen_s += silent_s;
+            self.longest_s = self.longest_s.max(silent_s);
         }
     }
 
     pub fn on_gone(&mut self, attempt: &Attempt) {
-        self.count += u32::from(attempt.is_silent());
+        self.gone += u32::from(attempt.is_silent());
     }
 
-    fn share_frozen(&self) -> f64 {
-        f64::from(self.frozen) / f64::from(self.count.max(1))
-    }
-
-    fn mean_s(&self) -> f64 {
-        self.billed_s.max(0.0) / f64::from(self.count.max(1))
+    /// Whether `attempt` has been silent for longer than any worker that spoke again.
+    fn is_outlasted_by(&self, attempt: &Attempt) -> bool {
+        attempt.is_silent() && attempt.lateness().as_secs_f64() > self.longest_s
     }
 }
 
@@ -196,7 +197,8 @@ impl Table {
         }
         if attempt.is_silent() {
             let mut entry = self.vanished(attempt);
-            entry.billed_s += self.silences.mean_s() as f32;
+            let mean_s = self.silences.frozen_s / f64::from(self.silences.frozen.max(1));
+            entry.billed_s += (self.chance_frozen(attempt) * mean_s) as f32;
             return entry;
         }
         let course = self.peers.course(&attempt.launch);
@@ -231,7 +233,7 @@ impl Table {
             false => course.seconds / f64::from(so_far.cells + 1),
         };
         let (mut entry, chance) = match attempt.is_silent() {
-            true => (so_far, self.silences.share_frozen()),
+            true => (so_far, self.chance_frozen(attempt)),
             false => (course.extend(&so_far, seconds.min(course.seconds)), 1.0),
         };
         // Nothing stops a worker before its sources are open.
@@ -240,6 +242,19 @@ impl Table {
             entry.requests.get += ((gets - entry.requests.get as f64) * chance) as u64;
         }
         entry
+    }
+
+    /// How likely a silent worker is to speak again.
+    fn chance_frozen(&self, attempt: &Attempt) -> f64 {
+        let Silences { gone, frozen, .. } = self.silences;
+        if frozen == 0 || self.silences.is_outlasted_by(attempt) {
+            return 0.0;
+        }
+        let dead = self
+            .open
+            .values()
+            .filter(|it| self.silences.is_outlasted_by(it));
+        f64::from(frozen) / f64::from(frozen + gone + dead.count() as u32)
     }
 
     pub(super) fn age_s(&self, attempt: &Attempt) -> f64 {

@@ -207,6 +207,13 @@ fn silence_is_billed_as_earlier_silences_turned_out() {
     assert_eq!(gb_seconds(&table), 34.0 + 2.0 * (5.0 + 30.0));
     table.apply(1.into(), Event::Gone);
     assert_eq!(gb_seconds(&table), 34.0 + 5.0 + (5.0 + 15.0));
+    stay_awake_until(&mut table, 40);
+    table.apply(2.into(), Event::Missed(table.now()));
+    assert_eq!(
+        gb_seconds(&table),
+        34.0 + 5.0 + 5.0,
+        "none has been frozen for so long"
+    );
 }
 
 /// A new driver's table, once it has read what `old` saved `age` ago, and these `records`.

@@ -45,6 +45,7 @@ impl Scheduler<'_> {
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
                 && !attempt.replace
+                && self.board.count_done(&attempt.span) == 0
         })?;
         owner.role = Role::Owner { has_backup: true };
         let claim = Claim {

@@ -126,3 +126,63 @@ impl Lease {
         Ok(head.filter(|_| is_own).map(|head| head.etag))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use async_trait::async_trait;
+
+    use super::*;
+    use crate::driver::{Client, Environment, Fleet, Settings};
+    use crate::error::Result;
+    use crate::store::{Location, Notify, Stores};
+
+    /// A laptop on which no time passes but for so many seconds of sleep.
+    #[derive(Default)]
+    struct Laptop(AtomicU64);
+
+    #[async_trait]
+    impl Environment for Laptop {
+        async fn stores(&self, _: &Location, patience: Duration, notify: Notify) -> Result<Stores> {
+            Ok(Stores::local(patience, notify))
+        }
+
+        async fn fleet(&self, _: &Location) -> Result<Fleet> {
+            unreachable!("a lease needs no workers")
+        }
+
+        fn now(&self) -> SystemTime {
+            SystemTime::UNIX_EPOCH
+        }
+
+        fn uptime(&self) -> Duration {
+            Duration::from_secs(self.0.load(Relaxed))
+        }
+
+        fn random(&self) -> u64 {
+            0
+        }
+    }
+
+    #[tokio::test]
+    async fn a_sleep_ends_the_term_and_only_an_untaken_lease_begins_another() {
+        let laptop = Arc::new(Laptop::default());
+        let client = Client::new(Settings::default(), drop, Default::default());
+        let clock = Clock::new(&client.with_environment(laptop.clone()));
+        let folder = tempfile::tempdir().unwrap();
+        let location = folder.path().to_str().unwrap().parse().unwrap();
+        let store = Stores::local(TERM, Box::new(drop)).open(&location);
+        let mut first = Lease::new(&store, Generation(1), 1, None, &clock);
+        assert!(first.renew().await.unwrap() && first.term().is_running());
+
+        laptop.0.fetch_add(60, Relaxed);
+        assert!(!first.term().is_running());
+        assert!(first.renew().await.unwrap() && first.term().is_running());
+
+        laptop.0.fetch_add(60, Relaxed);
+        let mut second = Lease::new(&store, Generation(1), 2, first.etag.clone(), &clock);
+        assert!(second.renew().await.unwrap());
+        assert!(!first.renew().await.unwrap() && !first.term().is_running());
+    }
+}

@@ -1,0 +1,66 @@
+# One table of attempts, and one leader
+
+## The problem
+
+At fb35f82 an invocation had four bookkeepers: the scheduler, the event loop, the ledger and the report. A check from outside found no wrong
+result, but each of these faults (measured):
+
+- A resume listed the stored cells once, and knew the dead driver's workers only as a count of slots. It waited for them, and then sorted again
+  what they had stored.
+- Two drivers each ran the whole job, at 1.4 to 1.7 times the cost.
+- One record that could not be read failed the job, and then `status` and `cancel`.
+- `--max-cost` was checked only at a launch, against a forecast.
+
+## The table
+
+A row is opened by a launch, or by replaying a session or a worker's record. The scheduler has no rows of its own: its decisions are fields of
+the table's. So adoption is 70 lines. A row's step has a different number in each driver, since stages are added in the order in which they
+finish, so a launch now names its series.
+
+| choice | why |
+| --- | --- |
+| The table's clock is Unix time. | An adopted worker began before this command did. With a clock that starts at zero, its times would be negative. |
+| A session stores only the launches of open rows. | Their figures are in the workers' records, which a replay reads anyway. |
+| An adopted worker's reports mark cells as done, but give no facts about splits. | Its split may have been read again since. Only the object's label says which reading was stored. |
+| The scheduler keeps its own estimate of speed. | It needs workers that are under way, and their steps, which a replay does not have. The bill and the report share the medians of finished rows, and fall back on the scheduler's figure, which the launch carries. Merging all three was not tried. |
+| After a death, the next cells are asked for by name. | A listing costs 12 times as much as a HEAD, in each of 16 buckets. A record alone is up to 10 s old, and its worker has stored more since. |
+
+The aim was a third fewer lines. That failed: the files that were replaced had 2,615 lines without tests, and those that replace them have about
+3,700, of which the lease, following, adoption and allowances are new. The engine's part fell from 1,609 to 1,190.
+
+## The lease
+
+| option | verdict |
+| --- | --- |
+| store each wave of launches before invoking it | Exact, but a round trip for each step: about 0.3 s of a 3.6 s job. Reasoned, not built. |
+| reserve numbered slots ahead | A successor cannot tell a slot that was reserved from one whose worker is frozen, and would hold each for 60 s. Reasoned, not built. |
+| use the session as the lease | A session can be 100 kB, and waits behind invocations on the uplink. Reasoned, not built. |
+| **a small record whose every write reserves all slots for 5 s** | A successor waits 7 s, by when the last worker has a record. |
+
+The driver that creates the job leads at once, and writes the lease in the background. So a small job waits for nothing more: from the job's
+record to the manifest, 1 GB took 3.34 s before and 3.33 s after (simulated, mean of 40 seeds). The price is a wait of up to 7 s after
+`kill -9`, in which the old workers go on. Ctrl-C hands the lease back.
+
+The lease also tells an outage from one bad name. A record that takes 5 s to read counts as missing only while renewals get through. While they
+do not, no worker is judged, and no time counts as silence.
+
+## The cost limit
+
+An allowance of 1.5 times the forecast would let no worker finish a cell on links that are 2.3 times slower than assumed (reasoned). So a worker
+gets an equal share of all that is spare, and gives back what it does not use. Work waits for that money, and the job stops only when nothing is
+running.
+
+## What was wrong at first
+
+The first version passed 6,000 histories, but 8 of 400 billed ones missed by more than 5%, where fb35f82 missed 2. Comparing each row
+with its true invocation showed why. The last three rows came from the checker and from reading.
+
+| symptom | cause | remedy |
+| --- | --- | --- |
+| workers that ran for 30 s were billed 0.4 s | The second driver stopped them by deleting their records, and then died too. | A session keeps what any deleted record said. |
+| a worker was frozen for 30 s after its last record | Its reply was no longer awaited. This was part of history 5027's miss. | The reply is awaited for a minute more, and corrects the row. |
+| 4,700 reads were missing | A frozen worker's late write made a committed job look unfinished, and the next command tallied it again on workers. | A session that has seen the commit through settles it. |
+| a worker that ran for 179 s was billed 10 s | A check from before the laptop's sleep found no record. On waking, the driver deleted the final one. | A driver that does not lead judges nobody. |
+| with a stalled store, the bill was 17% of the true one (measured) | The driver left at the limit without the replies, and the workers could write no records. | It waits for them. One that vanishes counts at its allowance. |
+| a job with a follower cost 1.3 times as much (measured) | Each look listed 16 buckets, every 2 s. | A follower reads only sessions. A leader looks once for each 100 looks' worth that the job spends. |
+| one flipped bit made format 3 read as format 2 | The checksum did not cover the format. | Now it does. |
