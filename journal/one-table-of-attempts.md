@@ -53,7 +53,7 @@ running.
 ## What was wrong at first
 
 The first version passed 6,000 histories, but 8 of 400 billed ones missed by more than 5%, where fb35f82 missed 2. Comparing each row
-with its true invocation showed why. The last three rows came from the checker and from reading.
+with its true invocation showed why. The rows that are marked measured came from the checker.
 
 | symptom | cause | remedy |
 | --- | --- | --- |
@@ -62,5 +62,6 @@ with its true invocation showed why. The last three rows came from the checker a
 | 4,700 reads were missing | A frozen worker's late write made a committed job look unfinished, and the next command tallied it again on workers. | A session that has seen the commit through settles it. |
 | a worker that ran for 179 s was billed 10 s | A check from before the laptop's sleep found no record. On waking, the driver deleted the final one. | A driver that does not lead judges nobody. |
 | with a stalled store, the bill was 17% of the true one (measured) | The driver left at the limit without the replies, and the workers could write no records. | It waits for them. One that vanishes counts at its allowance. |
-| a job with a follower cost 1.3 times as much (measured) | Each look listed 16 buckets, every 2 s. | A follower reads only sessions. A leader looks once for each 100 looks' worth that the job spends. |
+| a job with a follower cost 1.3 times as much (measured) | Each look listed 16 buckets, every 2 s. | A follower reads only sessions, and repeats no clean-up. A leader looks once for each 100 looks' worth that the job spends. |
+| GB-seconds were 14% too high | Workers that were killed, and whose replies were lost, were billed as frozen ones are. | One that is silent for longer than any freeze has lasted is taken to be dead. |
 | one flipped bit made format 3 read as format 2 | The checksum did not cover the format. | Now it does. |

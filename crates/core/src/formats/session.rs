@@ -32,6 +32,9 @@ pub struct Session {
     /// When it saw the manifest stored, in seconds from its start.
     #[serde(default, skip_serializing_if = "is_default")]
     pub committed_s: Option<f32>,
+    /// Whether it has cleaned up after the job.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_cleaned: bool,
     /// What its running workers have used, if they are too many to list.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unlisted: Unlisted,

@@ -32,8 +32,10 @@ impl Client {
         waivers: Waivers,
         ledger: &mut Ledger,
     ) -> Result<Ending> {
-        let mut is_following = false;
         let mut watch = Watch::new(open.stored.job()?, ledger.recorder.clock.now());
+        let mut is_following = false;
+        // Whether only the sessions have been read since another driver was at work.
+        let mut is_behind = false;
         loop {
             let now = ledger.recorder.clock.now();
             let left = watch.time_left(ledger.recorder.sessions(), now);
@@ -43,30 +45,18 @@ impl Client {
                 }
                 self.show_leaders_progress(ledger);
                 sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
-            } else {
-                // The leader's word was enough to follow it, but not to take over its workers.
-                if std::mem::take(&mut is_following) {
-                    ledger.look(Purpose::Look).await?;
-                    continue;
+            } else if std::mem::take(&mut is_behind) {
+                match catch_up(open, ledger).await? {
+                    Some(ending) => return Ok(ending),
+                    None => continue,
                 }
-                if let Some(ending) = self.lead(open, waivers, ledger).await? {
-                    return Ok(ending);
-                }
-                open.is_new = false;
-            }
-            let (output, stored) = (&open.output, &open.stored);
-            let purpose = if is_following {
-                Purpose::Follow
-            } else {
-                Purpose::Look
-            };
-            let look = async { ledger.look(purpose).await.map(drop) };
-            ((), (), open.stored.outcome) =
-                tokio::try_join!(look, output.confirm(stored), output.outcome(stored))?;
-            let may_work = !ledger.recorder.sessions().have_committed();
-            if let Some(ending) = open.ending(may_work).await? {
+            } else if let Some(ending) = self.lead(open, waivers, ledger).await? {
                 return Ok(ending);
+            } else {
+                (is_following, open.is_new) = (false, false);
             }
+            ledger.look(Purpose::Follow).await?;
+            is_behind = true;
         }
     }
 
@@ -146,6 +136,18 @@ impl OpenJob {
         let manifest = self.output.result(&self.stored, manifest_crc32).await?;
         Ok(Some(Ending::now(outcome, Some(manifest))))
     }
+}
+
+/// Finds out how the job has ended, or else what the last leader's workers are doing.
+async fn catch_up(open: &mut OpenJob, ledger: &mut Ledger) -> Result<Option<Ending>> {
+    let (output, stored) = (&open.output, &open.stored);
+    ((), open.stored.outcome) = tokio::try_join!(output.confirm(stored), output.outcome(stored))?;
+    let may_work = !ledger.recorder.sessions().have_committed();
+    let ending = open.ending(may_work).await?;
+    if ending.is_none() {
+        ledger.look(Purpose::Look).await?;
+    }
+    Ok(ending)
 }
 
 /// Since when a lease has been seen not to change.

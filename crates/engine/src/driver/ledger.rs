@@ -205,12 +205,19 @@ impl Ledger {
         Ok(&job.sessions)
     }
 
-    /// Closes every row by its worker's record, and saves them, so that the records can be deleted.
-    pub async fn archive(&mut self) -> Result<()> {
+    /// Closes every row by its worker's record and saves them, and then has `delete` remove the
+    /// job's intermediates with those records. A driver that this one followed may have done so.
+    pub async fn clean_up(&mut self, delete: impl Future<Output = Result<u64>>) -> Result<u64> {
+        if self.recorder.sessions().have_cleaned() && self.recorder.term.is_none() {
+            self.table.end_job();
+            return Ok(0);
+        }
         self.look(Purpose::Archive).await?;
         self.table.end_job();
         self.save_and_wait().await;
-        Ok(())
+        let deleted = delete.await?;
+        self.recorder.session.has_cleaned = true;
+        Ok(deleted)
     }
 
     /// Saves the session for the last time, which hands back the lease.

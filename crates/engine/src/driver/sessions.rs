@@ -165,6 +165,11 @@ impl Sessions {
         (self.stored.values()).any(|(session, _)| session.committed_s.is_some())
     }
 
+    /// Whether another driver has cleaned up after the job.
+    pub fn have_cleaned(&self) -> bool {
+        (self.stored.values()).any(|(session, _)| session.has_cleaned)
+    }
+
     /// How long ago a driver that has not stopped was last heard from.
     pub fn silence(&self) -> Option<Duration> {
         let going = self.stored.values().filter(|(session, _)| !session.ended);

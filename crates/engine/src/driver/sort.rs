@@ -220,8 +220,7 @@ impl Client {
                     .finish(&open.stored, &outcome, self.new_session_id())
                     .await;
             }
-            ledger.archive().await?;
-            output.clean(job.id, &outcome).await
+            ledger.clean_up(output.clean(job.id, &outcome)).await
         };
         let (manifest, cleaned) =
             tokio::join!(self.interruptible(manifest), self.interruptible(clean));
