@@ -16,6 +16,10 @@ pub enum Safeguard {
     InputChecksum,
     /// A worker makes a run twice before it writes over one.
     Rehearsal,
+    /// Only an attempt that has written over a damaged cell can say that it is done.
+    OnlyReplacerRepairs,
+    /// A silent worker holds its slot, since it may still be running.
+    SilentWorkersSlot,
     /// Before the commit, each part is looked for in the store, even if it has a receipt.
     LastLook,
     /// The parts must add up to what was read from the input.

@@ -90,3 +90,9 @@ fn a_run_is_made_twice_before_it_replaces_another() {
     let harm = "a run was written over with a misread one";
     assert_needed(Safeguard::Rehearsal, Family::Misread, harm);
 }
+
+#[test]
+fn a_silent_worker_holds_its_slot() {
+    let harm = "more workers ran at once than were allowed";
+    assert_needed(Safeguard::SilentWorkersSlot, Family::Plain, harm);
+}

@@ -24,6 +24,8 @@ mod table;
 #[cfg(test)]
 pub(crate) mod tests;
 
+#[cfg(test)]
+pub(crate) use attempt::State;
 pub use attempt::Ticket;
 pub(crate) use attempt::{Attempt, Demand, Role};
 pub use incidents::{Incident, Setback, setbacks};

@@ -33,8 +33,6 @@ pub(super) struct Admission {
     backlog: Option<Backlog>,
     /// The latest reads of workers that are under way.
     recent: Outcomes,
-    /// Opening reads that no attempt has been chosen to acknowledge.
-    unassigned: f64,
     /// How long workers take to open their sources, and how long they take without congestion.
     opening_time: Duration,
     base_opening_time: Duration,
@@ -61,7 +59,6 @@ impl Admission {
             served_by: Duration::ZERO,
             backlog: None,
             recent: Outcomes::default(),
-            unassigned: 0.0,
             opening_time,
             base_opening_time: opening_time,
             overhead: Duration::from_secs_f64(platform.invoke_s + platform.latency_s),
@@ -154,16 +151,6 @@ impl Admission {
         self.demand.per_s.max(0.0) / self.reads_per_s()
     }
 
-    /// How many opening reads the record of an attempt with `opens` of them is to acknowledge. As
-    /// with TCP's delayed acknowledgements, one in a few stands for those before it.
-    pub fn acknowledged_by(&mut self, opens: u32) -> f64 {
-        self.unassigned += f64::from(opens);
-        match self.unassigned >= self.reads_per_s() / self.tuning.most_acks_per_s {
-            true => std::mem::take(&mut self.unassigned),
-            false => 0.0,
-        }
-    }
-
     /// Takes in that an attempt starts, with `reads` at once and then its `demand`.
     pub fn on_start(&mut self, now: Duration, reads: f64, demand: Demand) {
         let rate = self.reads_per_s();
@@ -214,6 +201,21 @@ impl Admission {
         self.demand.opening -= demand.opening;
         self.demand.per_s -= demand.per_s;
         self.demand.expected_per_s -= demand.expected_per_s;
+    }
+
+    /// Checks that its running totals are those of `demands`. One that drifted upwards would stop
+    /// admission for good.
+    pub fn assert_demand_is(&self, demands: impl Iterator<Item = Demand> + Clone) {
+        let parts: [fn(Demand) -> f64; 3] =
+            [|it| it.opening, |it| it.per_s, |it| it.expected_per_s];
+        for part in parts {
+            let (total, sum) = (part(self.demand), demands.clone().map(part).sum::<f64>());
+            assert!(
+                (total - sum).abs() < 1e-3,
+                "{total} reads are booked for {sum}"
+            );
+        }
+        assert!(self.reads_per_s().is_normal() && self.reads_per_s() > 0.0);
     }
 
     /// Whether the latest reads of `attempt`, which is under way, say anything about the rate.
@@ -273,4 +275,77 @@ impl Admission {
 
 fn smooth(average: &mut Duration, sample: Duration, weight: f64) {
     *average = average.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::testing::{TUNING, attempt, merge, platform, working};
+    use super::*;
+    use crate::attempts::State;
+
+    const LATER: Duration = Duration::from_secs(100);
+
+    /// Lets in mergers of 100 sources for as long as the window has room, and counts them.
+    fn fill(admission: &mut Admission) -> usize {
+        let demand = Demand {
+            opening: 100.0,
+            ..Demand::default()
+        };
+        let mut admit = || {
+            let admits = admission.admits(LATER, &merge(1), false);
+            admits.then(|| admission.on_start(Duration::ZERO, 100.0, demand))
+        };
+        std::iter::from_fn(&mut admit).take(1000).count()
+    }
+
+    /// The record of a worker that has made so many reads in `seconds`.
+    fn record(served: u64, refused: u64, seconds: f64) -> Report {
+        let mut report = Report {
+            opened_after: Some(Duration::from_millis(240)),
+            ..working(0.0, seconds)
+        };
+        (report.usage.requests.get, report.usage.throttled) = (served, refused);
+        report
+    }
+
+    #[test]
+    fn after_a_refusal_the_window_starts_small_and_grows_with_what_is_served() {
+        let mut admission = Admission::new(&platform(), TUNING);
+        admission.on_report(Duration::ZERO, &mut attempt(0..1), 0, &record(0, 1, 0.1));
+        assert_eq!(fill(&mut admission), 31);
+        for _ in 0..5 {
+            let mut opener = attempt(0..1);
+            opener.demand.opening = 100.0;
+            admission.on_report(Duration::ZERO, &mut opener, 100, &record(100, 0, 0.3));
+        }
+        assert_eq!(fill(&mut admission), 10, "two for each that has opened");
+    }
+
+    #[test]
+    fn work_that_keeps_reading_leaves_a_tenth_of_the_rate_for_repairs() {
+        let mut admission = Admission::new(&platform(), TUNING);
+        let step = Step {
+            cell_reads: 10.0,
+            ..merge(1)
+        };
+        let demand = Demand {
+            per_s: 0.95 * admission.reads_per_s(),
+            ..Demand::default()
+        };
+        admission.on_start(Duration::ZERO, 0.0, demand);
+        assert!(!admission.admits(LATER, &step, false));
+        assert!(admission.admits(LATER, &step, true));
+    }
+
+    #[test]
+    fn running_workers_that_are_mostly_refused_cut_the_rate_though_none_is_opening() {
+        let mut admission = Admission::new(&platform(), TUNING);
+        let mut running = Attempt {
+            state: State::Running,
+            report: record(100, 0, 1.0),
+            ..attempt(0..1)
+        };
+        admission.on_report(TUNING.round, &mut running, 100, &record(120, 400, 2.0));
+        assert!(admission.reads_per_s() < 500.0);
+    }
 }

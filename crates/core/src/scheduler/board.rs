@@ -374,6 +374,41 @@ impl Board {
         passes
     }
 
+    /// The cells that have been handed out, and are not known to be stored.
+    pub fn claimed(&self) -> impl Iterator<Item = (StepId, u32)> {
+        self.cells.iter().enumerate().flat_map(|(step, cells)| {
+            let states = cells.states.iter().zip(0..);
+            states
+                .filter_map(move |(&state, cell)| (state == State::Claimed).then_some((step, cell)))
+        })
+    }
+
+    /// Checks the counts and the queue against the cells' states, from which they are derived.
+    pub fn assert_invariants(&self) {
+        let ready: BTreeSet<_> = self.ready().map(|(id, _)| id).collect();
+        assert_eq!(ready.len(), self.ready.len(), "a step is queued twice");
+        for (id, (step, cells)) in self.steps.iter().zip(&self.cells).enumerate() {
+            let (mut open, mut returned, mut done) = (0, 0, 0);
+            for (&state, &tries) in cells.states.iter().zip(&cells.tries) {
+                open += u32::from(state == State::Open);
+                returned += u32::from(state == State::Open && tries > 0);
+                done += u32::from(state == State::Done);
+            }
+            assert_eq!(
+                (cells.open, cells.returned, cells.done),
+                (open, returned, done),
+                "step {id}"
+            );
+            let is_supplied = step
+                .needs
+                .iter()
+                .all(|&need| self.cells[need].is_complete());
+            assert_eq!(cells.runnable, cells.wanted && is_supplied, "step {id}");
+            assert_eq!(ready.contains(&id), cells.runnable && open > 0, "step {id}");
+            assert!(!(cells.wanted && cells.is_complete()), "step {id}");
+        }
+    }
+
     /// Puts `id` in its place among the ready steps, or takes it out, after its cells have changed.
     fn requeue(&mut self, id: StepId) {
         let (step, cells) = (&self.steps[id], &self.cells[id]);
@@ -429,5 +464,22 @@ impl Board {
             }
         }
         changed.into_iter().for_each(|id| self.requeue(id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::testing::merge;
+    use super::*;
+
+    #[test]
+    fn a_span_stretches_a_little_to_leave_no_scrap() {
+        let first_span = |cells| {
+            Board::new(vec![merge(cells)], [])
+                .claim(0, 100.0, 0.03)
+                .span
+        };
+        assert_eq!(first_span(204).count(), 102);
+        assert_eq!(first_span(220).count(), 100);
     }
 }

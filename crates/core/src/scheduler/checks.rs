@@ -37,6 +37,21 @@ impl Checks {
             .or_else(|| self.routine.begin(now, tuning.most_routine_checks))
     }
 
+    /// The attempts whose check is due at some time, or is under way.
+    pub fn tickets(&self) -> BTreeSet<Ticket> {
+        let queues = [&self.acks, &self.routine].into_iter();
+        queues
+            .flat_map(|queue| {
+                queue
+                    .due
+                    .iter()
+                    .map(|(_, ticket)| ticket)
+                    .chain(queue.under_way.keys())
+            })
+            .copied()
+            .collect()
+    }
+
     /// Ends a check, and returns when it began.
     pub fn end(&mut self, ticket: Ticket) -> Option<Duration> {
         self.acks

@@ -134,6 +134,15 @@ impl Concurrency {
     pub fn on_failure(&mut self, now: Duration) {
         self.paused_until = now + self.tuning.probe_period;
     }
+
+    pub fn assert_invariants(&self) {
+        assert!(
+            self.limit <= self.most,
+            "probing has passed the job's limit"
+        );
+        assert!(self.probe > 0, "the limit could never rise again");
+        assert!((1..=self.most).contains(&self.usable()));
+    }
 }
 
 #[cfg(test)]

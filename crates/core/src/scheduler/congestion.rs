@@ -5,8 +5,7 @@
 //! just under what was delivered. It is set once a *round*, from what workers have reported.
 //!
 //! Stores also refuse requests at random, and slowing down does nothing for those. Such
-//! *background* refusals are known by two signs: they hit writes too, which have a limit of their
-//! own, and they stay when the load falls.
+//! *background* refusals are known by hitting writes too, which have a limit of their own.
 
 use std::time::Duration;
 
@@ -41,10 +40,6 @@ pub(super) struct Congestion {
     /// The reads a second that the latest rounds delivered.
     deliveries: Vec<f64>,
     writes: Writes,
-    /// The share of reads that were refused even at a light load.
-    at_light_load: f64,
-    /// The delivery and the refused share when the store began to refuse reads although it kept up.
-    first_refusals: Option<(f64, f64)>,
     last_cut: Option<Duration>,
 }
 
@@ -69,8 +64,6 @@ impl Congestion {
             previous: Round::default(),
             deliveries: vec![0.0; tuning.remembered_rounds],
             writes: Writes::default(),
-            at_light_load: 0.0,
-            first_refusals: None,
             last_cut: None,
         }
     }
@@ -105,7 +98,7 @@ impl Congestion {
 
     /// The share of requests that are refused whatever the load.
     pub fn background(&self) -> f64 {
-        self.at_light_load.max(self.writes.refused_share())
+        self.writes.refused_share()
     }
 
     /// The largest share of writes that has been refused in the last few minutes.
@@ -141,7 +134,7 @@ impl Congestion {
         self.deliveries.rotate_left(1);
         self.deliveries[0] = delivered;
         let has_kept_up = delivered >= self.tuning.kept_up * self.rate;
-        let excess = self.excess(refused, delivered, has_kept_up);
+        let excess = self.beyond_background(refused);
         // What was delivered shows the store's rate only if there was more to ask of it.
         let was_saturated = load
             .backlog_since
@@ -151,7 +144,6 @@ impl Congestion {
             self.cut(excess, was_saturated);
             self.last_cut = Some(now);
         } else {
-            self.first_refusals = None;
             // Deliveries trail a rising rate, so they are waited for only beyond what was assumed.
             let is_recovering = excess < self.tuning.clean && self.rate < self.assumed_rate;
             if (has_kept_up || is_recovering) && load.backlog_since.is_some() {
@@ -214,24 +206,6 @@ impl Congestion {
     /// Opening reads a second. Acknowledgements come in clumps, so this takes two rounds.
     fn delivery_rate(&self, now: Duration) -> f64 {
         (self.round.opened + self.previous.opened) / (now - self.previous.started).as_secs_f64()
-    }
-
-    /// Learns from a round's `refused` share, and returns the part that the load has caused.
-    fn excess(&mut self, refused: f64, delivered: f64, has_kept_up: bool) -> f64 {
-        self.first_refusals = self
-            .first_refusals
-            .or(Some((delivered, refused)))
-            .filter(|_| has_kept_up);
-        let has_persisted = self
-            .first_refusals
-            .is_some_and(|(first_delivered, first_refused)| {
-                delivered <= self.tuning.light_load * first_delivered
-                    && refused > 0.9 * first_refused
-            });
-        if has_persisted || refused < self.at_light_load {
-            self.at_light_load = refused;
-        }
-        self.beyond_background(refused)
     }
 }
 
@@ -322,12 +296,7 @@ mod tests {
     }
 
     #[test]
-    fn refusals_that_a_lighter_load_does_not_cure_are_ignored() {
-        assert!(Path::new().run(30, 5000.0, 0.5, 0.0) > 4000.0);
-    }
-
-    #[test]
-    fn refusals_that_stay_because_the_load_does_are_not_taken_for_background() {
+    fn reads_that_are_only_expected_do_not_count_as_delivered() {
         let mut congestion = Congestion::new(5000.0, TUNING);
         let reads = Outcomes {
             served: 200.0,
@@ -358,5 +327,26 @@ mod tests {
             },
         );
         assert_eq!(congestion.rate(), 5000.0);
+    }
+
+    #[test]
+    fn spans_are_planned_as_if_a_dip_will_pass() {
+        let mut path = Path::new();
+        path.run(40, 5000.0, 0.0, 0.0);
+        assert!(path.run(6, 1000.0, 0.0, 0.0) < 1500.0);
+        assert!(path.congestion.expected_rate() > 4000.0);
+    }
+
+    #[test]
+    fn below_the_assumed_rate_it_rises_without_waiting_for_deliveries() {
+        let mut path = Path::new();
+        let low = path.run(10, 1000.0, 0.0, 0.0);
+        let load = Load {
+            steady: 0.0,
+            expected: 0.0,
+            backlog_since: Some(Duration::ZERO),
+        };
+        path.congestion.end_round(path.now + TUNING.round, load);
+        assert!(path.congestion.rate() > low);
     }
 }

@@ -94,6 +94,11 @@ impl Scheduler<'_> {
             reason,
             replace,
         } = claim;
+        assert!(self.leads, "only the leader invokes workers");
+        assert!(
+            self.concurrency.free(self.table.running()) > 0,
+            "a worker starts only in a free slot"
+        );
         let ticket = self.table.new_ticket();
         let mut launch = self.launch(ticket.number, &span, reason);
         launch.dollars = (self.table).allot(&launch, self.concurrency.free(self.table.running()));
@@ -104,17 +109,12 @@ impl Scheduler<'_> {
         let per_s = self.steady_reads_per_s(step);
         let demand = Demand {
             opening: match is_acknowledged {
-                true => self.admission.acknowledged_by(step.opens),
+                true => step.opens.into(),
                 false => 0.0,
             },
             per_s,
             expected_per_s: per_s,
         };
-        let rate = self.admission.reads_per_s();
-        // The window lets two attempts open at once, however slow the store is.
-        let reads_per_s = (step.opens >= self.tuning.least_paced
-            && rate < self.tuning.most_worker_reads_per_s)
-            .then_some(rate / 2.0);
         debug!(
             %ticket,
             kind = ?step.kind,
@@ -143,7 +143,6 @@ impl Scheduler<'_> {
             reason,
             replace,
             lease_period,
-            reads_per_s,
         })
     }
 

@@ -25,7 +25,7 @@
 //! | Should a running one be replaced? | `speculation` |
 //! | Is it time to give up? | `patience` |
 //!
-//! Their numbers are all in [`Tuning`].
+//! Their numbers are all in [`Tuning`], and `invariants` says what must hold between them.
 //!
 //! Five modules put them together, in the order of an attempt's life: `dispatch` starts it or
 //! `adoption` takes it over, `monitor` follows its record, `idle` gives it help when slots are free,
@@ -49,6 +49,7 @@ mod dispatch;
 mod estimates;
 mod headroom;
 mod idle;
+mod invariants;
 mod monitor;
 mod patience;
 mod protocol;
@@ -261,6 +262,10 @@ impl<'t> Scheduler<'t> {
     }
 
     fn advance(&mut self, now: Duration) {
+        let tick = |time: Duration| time.as_millis() / TICK.as_millis();
+        if cfg!(debug_assertions) && tick(now) > tick(self.now) {
+            self.assert_invariants();
+        }
         let passed = now.saturating_sub(self.now);
         self.table.advance(now);
         if passed < LONGEST_GAP {

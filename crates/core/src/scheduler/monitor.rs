@@ -11,6 +11,7 @@ use tracing::{debug, info};
 use super::{Action, Reason, Reply, Scheduler, Ticket};
 use crate::attempts::{Attempt, Event, Role};
 use crate::report::{Phase, Report};
+use crate::safeguard::Safeguard;
 use crate::task::Stop;
 use crate::tuning::{LEASE_PERIOD, VANISHED};
 
@@ -71,7 +72,7 @@ impl Scheduler<'_> {
     pub fn handle_record(&mut self, now: Duration, ticket: Ticket, record: Option<Report>) {
         self.advance(now);
         let asked = self.checks.end(ticket).unwrap_or(now);
-        let Some(attempt) = self.table.open.get_mut(&ticket) else {
+        let Some(attempt) = self.table.open.get(&ticket) else {
             return;
         };
         match record.filter(|record| record.elapsed > attempt.report.elapsed) {
@@ -83,9 +84,6 @@ impl Scheduler<'_> {
                 }
             }
             None => {
-                if now > asked + self.tuning.slow_check {
-                    attempt.heard = (attempt.heard + (now - asked)).min(now);
-                }
                 self.table.apply(ticket, Event::Missed(asked));
                 if self.leads {
                     self.handle_silence(ticket, asked);
@@ -230,7 +228,7 @@ impl Scheduler<'_> {
         if silence.is_none() && !has_timed_out {
             return;
         }
-        let has_vanished = silence >= Some(VANISHED);
+        let has_vanished = silence >= Some(VANISHED) || Safeguard::SilentWorkersSlot.is_removed();
         // Without records, a worker whose cell is far larger than the others is silent too.
         let is_gone = has_timed_out || has_vanished && self.config.has_records;
         let has_cells = matches!(attempt.role, Role::Owner { .. } | Role::Backup);

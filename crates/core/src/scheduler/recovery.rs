@@ -10,6 +10,7 @@ use tracing::{info, warn};
 use super::{Action, Reason, Scheduler, Ticket};
 use crate::attempts::Role;
 use crate::formats::session::Launch;
+use crate::safeguard::Safeguard;
 use crate::step::{Span, StepId};
 use crate::task::Stop;
 
@@ -32,6 +33,16 @@ pub(super) struct Leftover {
     reason: Option<Reason>,
     /// Why its worker stopped, if it has.
     stop: Option<Stop>,
+}
+
+impl Listing {
+    /// The cells that go back on the board once it is answered.
+    pub fn returning_span(&self) -> Option<&Span> {
+        match self {
+            Self::Leftover(leftover) => leftover.reason.and(Some(&leftover.span)),
+            Self::Recount(_) => None,
+        }
+    }
 }
 
 impl Scheduler<'_> {
@@ -68,6 +79,7 @@ impl Scheduler<'_> {
     /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound
     /// one does, so only an attempt that `has_replaced` it can say that it is done.
     pub(super) fn mark_done(&mut self, step: StepId, cells: &[u32], has_replaced: bool) {
+        let has_replaced = has_replaced || Safeguard::OnlyReplacerRepairs.is_removed();
         let is_sound = |cell: &u32| has_replaced || !self.board.is_damaged(step, *cell);
         let sound: Vec<_> = cells.iter().copied().filter(is_sound).collect();
         if self.board.mark_done(self.now, step, &sound) {

@@ -296,7 +296,38 @@ fn water_fill(
 #[cfg(test)]
 mod tests {
     use super::super::testing::TUNING;
+    use super::super::testing::{merge, platform};
     use super::*;
+
+    const SHARE: Duration = Duration::from_secs(10);
+
+    /// For 100 workers, and three passes of which the first has `steps`.
+    fn sizing(steps: &[Step]) -> Sizing {
+        let mut sizing = Sizing::new(100, Duration::from_secs(360), TUNING);
+        let later = PassOutlook {
+            opens: 100,
+            ..PassOutlook::default()
+        };
+        sizing.replan(steps, &[PassOutlook::default(), later, later]);
+        sizing
+    }
+
+    #[test]
+    fn the_early_groups_of_a_pass_end_before_the_late_ones() {
+        let sizing = sizing(&vec![merge(100); 10]);
+        let admission = Admission::new(&platform(), TUNING);
+        let length = |step| sizing.staggered(SHARE, step, &sizing.passes[0], SHARE, &admission);
+        assert!(length(0) < SHARE && SHARE < length(9));
+    }
+
+    #[test]
+    fn a_job_with_part_of_the_quota_has_spans_that_are_neither_tiny_nor_endless() {
+        let sizing = sizing(&[merge(1000)]);
+        assert_eq!(sizing.shortest(SHARE, 1.0), Duration::ZERO);
+        assert!(sizing.shortest(SHARE, 0.25) > SHARE / 4);
+        let admission = Admission::new(&platform(), TUNING);
+        assert!(sizing.longest(&merge(1000), 1000.0, SHARE, &admission) < 2 * SHARE);
+    }
 
     fn level(free_s: &[u64], work_s: u64, opening_ms: u64) -> f64 {
         let free_at: Vec<_> = free_s.iter().copied().map(Duration::from_secs).collect();

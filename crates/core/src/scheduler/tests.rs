@@ -65,6 +65,24 @@ impl Rig {
         }
     }
 
+    /// Has the worker of `ticket` record that it has read so many of its cells by now.
+    fn record(&mut self, ticket: usize, cells_read: f64) {
+        let first = self.invoked[ticket].span.cells.start;
+        let mut report = working(cells_read, self.now.as_secs_f64());
+        report.done.iter_mut().for_each(|cell| *cell += first);
+        self.records.insert(self.invoked[ticket].ticket, report);
+    }
+
+    /// Has the worker of `ticket` reply that it has stored all its cells, at the usual speed.
+    fn finish(&mut self, ticket: usize) {
+        let report = Report {
+            elapsed: Duration::from_secs(self.invoked[ticket].span.count().into())
+                + Duration::from_secs(1),
+            ..ended(self.invoked[ticket].span.cells.clone(), None)
+        };
+        self.reply(ticket as u64, Reply::Reported(report.into()));
+    }
+
     fn reply(&mut self, ticket: u64, reply: Reply) {
         self.scheduler
             .handle_reply(self.now, Ticket::from(ticket), reply);
@@ -293,4 +311,92 @@ fn the_laptops_sleep_uses_up_no_patience_and_frees_no_slot() {
     rig.now += Duration::from_secs(3600);
     rig.run(5.0);
     assert_eq!((rig.verdict, rig.invoked.len()), (None, 2));
+}
+
+#[test]
+fn mergers_are_spaced_out_at_the_stores_rate() {
+    let mut rig = Rig::new(100_000, 1000);
+    rig.run(1.0);
+    assert!(
+        (50..65).contains(&rig.invoked.len()),
+        "5,500 reads a second open 55 of them"
+    );
+}
+
+#[test]
+fn an_idle_slot_takes_the_far_half_of_a_long_span() {
+    let mut rig = Rig::new(400, 4);
+    for second in 1..=10 {
+        rig.run(1.0);
+        (0..4).for_each(|ticket| rig.record(ticket, second.into()));
+    }
+    rig.finish(3);
+    for second in 11..=25 {
+        rig.run(1.0);
+        (0..3).for_each(|ticket| rig.record(ticket, second.into()));
+    }
+    let stolen = &rig.invoked[4].span;
+    let is_victim = |it: &Assignment| it.span.cells.end == stolen.cells.end;
+    assert!(rig.invoked[..3].iter().any(is_victim));
+    assert!((35..50).contains(&stolen.count()), "{stolen:?}");
+}
+
+#[test]
+fn a_worker_whose_last_upload_is_overdue_races_a_copy() {
+    let mut rig = Rig::new(40, 4);
+    for second in 1..=11 {
+        rig.run(1.0);
+        (0..4).for_each(|ticket| rig.record(ticket, second.min(10).into()));
+    }
+    (1..4).for_each(|ticket| rig.finish(ticket));
+    for _ in 0..6 {
+        rig.run(1.0);
+        rig.record(0, 10.0);
+    }
+    assert_eq!(rig.invoked[4].span.cells, 9..10);
+    assert_eq!(rig.invoked[4].reason, Reason::Speculation);
+    assert!(!rig.revoked.contains(&Ticket::from(0)));
+}
+
+#[test]
+fn after_a_fault_a_short_span_gets_a_backup() {
+    let mut rig = Rig::new(1, 4);
+    rig.run(0.1);
+    assert_eq!(rig.invoked.len(), 1);
+    rig.reply(0, Reply::Died("killed".to_owned()));
+    rig.run(0.1);
+    assert_eq!(rig.invoked.len(), 3);
+}
+
+#[test]
+fn records_are_written_less_often_once_the_store_has_refused_writes() {
+    let mut rig = Rig::new(12, 1);
+    rig.run(0.1);
+    let mut report = ended(0..1, Some(Stop::Yield));
+    (
+        report.usage.requests.put,
+        report.usage.throttled,
+        report.refused_writes,
+    ) = (50, 50, 50);
+    rig.reply(0, Reply::Reported(report.into()));
+    rig.run(0.1);
+    assert!(rig.invoked[1].lease_period > 3 * rig.invoked[0].lease_period);
+}
+
+/// The histories cannot show this: the cut finds the damaged run later, and has it made again.
+#[test]
+#[cfg(debug_assertions)]
+fn only_an_attempt_that_replaces_a_damaged_cell_can_say_that_it_is_done() {
+    let is_repaired = || {
+        let mut rig = Rig::new(4, 1);
+        rig.run(0.1);
+        rig.record(0, 2.0);
+        rig.run(0.6);
+        rig.scheduler.redo(0, 0, "it was misread".to_owned());
+        rig.finish(0);
+        rig.run(0.1);
+        rig.verdict.is_none() && rig.invoked[1].replace
+    };
+    assert!(is_repaired());
+    assert!(!crate::safeguard::Safeguard::OnlyReplacerRepairs.removed_for(is_repaired));
 }

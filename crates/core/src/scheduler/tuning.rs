@@ -98,8 +98,6 @@ tuning! {
     /// As in TCP's slow start it grows by each read that is served, less one for each that is
     /// refused.
     first_window: f64 = 3000.0,
-    /// The most acknowledgements to ask for. A laptop reads 36 at once, in about 125 ms each.
-    most_acks_per_s: f64 = 200.0,
     /// The share of the read rate that running attempts may take. The rest is for openings and
     /// checks.
     most_steady_share: Share = 0.9,
@@ -149,8 +147,6 @@ tuning! {
     averaged_rounds: f64 = 40.0,
     /// With more than this share of reads refused, the store is serving all that it can.
     overloaded: Share = 0.75,
-    /// Refusals that stay while the load falls to this share are not caused by the load.
-    light_load: Share = 0.3,
     /// Fewer requests than this say too little about the share that is refused.
     least_sample: f64 = 48.0,
     /// How many of the latest writes their refused share is taken from.
@@ -197,8 +193,6 @@ tuning! {
     check_share: Share = 0.05,
     /// The least time between two checks of one record.
     least_check_gap: Duration = Duration::from_millis(50),
-    /// A check that takes longer met a store in trouble, which may have held up the worker too.
-    slow_check: Duration = Duration::from_secs(1),
     /// How long a worker may run on after its last record.
     exit: Duration = Duration::from_secs(1),
     /// The most acknowledgements that are read at once.
