@@ -234,7 +234,6 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
-            reads_per_s: None,
             damaged: damaged.map(|(&cell, etag)| (cell, etag.clone())).collect(),
             context: Context {
                 memory_bytes,

@@ -7,7 +7,6 @@
 mod backoff;
 mod hedging;
 mod meter;
-mod pacer;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -25,7 +24,6 @@ use futures::future::BoxFuture;
 use hedging::Hedging;
 use meter::Meter;
 pub use meter::Traffic;
-use pacer::Pacer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 pub(super) use silence::within;
@@ -80,7 +78,6 @@ pub(super) struct Policy {
     /// Whether the user has been told of the present trouble.
     notified: AtomicBool,
     window: Window,
-    pub pacer: Pacer,
     /// How many have been begun.
     requests: AtomicU64,
     hedging: Hedging,
@@ -99,7 +96,6 @@ impl Policy {
             notify,
             notified: AtomicBool::new(false),
             window: Window::new(),
-            pacer: Pacer::default(),
             requests: AtomicU64::new(0),
             hedging: Hedging::default(),
             started: Instant::now(),
@@ -180,7 +176,6 @@ impl Policy {
         }
         let started = Instant::now();
         turn.wait().await;
-        self.pacer.wait().await;
         match backoff.failures {
             // It may have been behind many reads that were served.
             0 => Duration::ZERO,
