@@ -37,6 +37,14 @@ measurement of the link, and does not bound the loss: a quarter of the link for 
 After both changes, 3 GB with a hot key on those 16 machines took 1.13 times its links' floor, where it had taken 1.42 (measured, one run
 each, with other changes between them).
 
+### Every 2 s, not 3
+
+A sip that is due after 3 s is too late for a store that closes streams then. The sweep of random jobs found one (seed 6001: 1 TB on
+links of 14 MiB/s, with 809 reads a second), and its range was moved to start at 4 s, which hid it. Simulated, that job took 1.44 of its limit,
+and takes 0.89 with sips every 2 s. The price is that spare memory is used up sooner: 2 TB of Zipf keys on such links took 1.8% longer
+and 9% more reads (two seeds, with other changes between them). Shortening the period only after a stream has been closed would avoid
+that (reasoned, not built).
+
 ## Stripes
 
 When one source gives nearly everything, a merge has one connection. Three ways to have more:

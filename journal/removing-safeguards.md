@@ -25,13 +25,35 @@ histories that CI runs. With no switch on, all pass.
 | making a run twice before replacing it | no rehearsal | 0 | |
 | only a replacer clears a damaged cell | any report does | 0 | |
 
-The last three are not guarded by CI's histories. Our reading: racing drivers make the same stage from the same facts, and the cut's
+The last three were not guarded by CI's histories. Our reading: racing drivers make the same stage from the same facts, and the cut's
 check of each split against its stage repairs what the other two let through, unless the late write comes after the cut.
 
 Block checksums and the cut's own proof are in the computing part of a worker, which the simulator models, so this table cannot
 speak for them. The next one does.
 
-CI keeps one standing test of the histories' checks: on a store that ignores `If-None-Match`, or `If-Match`, a history must fail.
+## As standing tests
+
+A table made once goes stale, so `sim/tests/safeguards.rs` now removes each safeguard in every run of the tests, and requires a history
+to show the harm. The switches are in the product, in `core/src/safeguard.rs`.
+
+| where the switches could live | why not |
+| --- | --- |
+| in the simulator's store, as two were | it can only ignore conditions, so the proof, the checksums and the last look had no test |
+| patches that a script applies (reasoned, not built) | a build for each, and they rot as the code moves |
+| a cargo feature (reasoned, not built) | cargo unifies features, so building the examples beside the programs would put them in a release |
+| **under debug assertions** | a release compiles them to a constant |
+
+The three that had stayed green each needed something else:
+
+- **Stages.** Racing drivers do make the same stage, so no harm follows in these histories. The judge now requires that a stage and a
+  job's record are written once, which is the rule itself.
+- **The rehearsal.** Misreads were too rare to strike a repair too. A family of histories flips a bit in a fifth of the input's reads, and
+  the judge requires that no run is written over with a misread one.
+- **Only a replacer clears a damaged cell.** The cut repairs what this lets through. Its test is of the scheduler alone, with the
+  safeguard and without.
+
+Block checksums have no switch, since the simulator models that part of a worker. Looking before writing the outcome has none either,
+being another way to drop its condition.
 
 ## Against real processes
 
