@@ -58,12 +58,15 @@ differences under about 3% are noise: 5% beside a rival, and 10% in the last col
 | following how late records come | 0 | 0 | 0 | 0 | 0 | 0 | 0 | see below |
 | the longest span | 0 | 0 | 0 | 0 | 0 | 0 | | four jobs: +24 |
 | the shortest span beside other jobs | 0 | 0 | 0 | 0 | 0 | 0 | | four jobs: +1 to +3, and up to 3% dearer |
+| delayed acknowledgements | 0 | 0 | 0 | 0 | 0 | 0 | | 10 TB of clicks on 8 buckets: +3 (4 seeds) |
 | staggering groups | 0 | 0 | 0 | −2 | −2 | −1 | +3 | 300 writes a second: +6 |
 
 Each has a unit test, and each test was seen to fail with its rule switched off.
 
 - **Three wrong guesses.** Pacing, copying overdue workers and slow start's growth were expected to go, since 10 TB does not miss
   them. Each is missed elsewhere: by small jobs, when acknowledgements are late, and on narrow links.
+- **Delayed acknowledgements** were deleted, since 1 TB on 8 buckets and 300 GB on 16 did not miss them, and put back when the headline
+  job did.
 - **Following late records** does nothing alone in the simulator. It stays because real processes needed it
   ([stragglers](stragglers.md)). Without it, the budget and the excuse for a slow check together, the job with 90% paused took 31%
   longer and cost twice as much.
@@ -77,7 +80,6 @@ Each has a unit test, and each test was seen to fail with its rule switched off.
 | --- | --- |
 | Refusals that stay when the load falls are ignored. | No figure changed, in 21 settings. |
 | On a store with under 500 reads a second, a merger paces its own reads. | 1 GB at 50 a second: −19. At 19 a second: −33, with 1.1 times the refusals. 16 seeds each. |
-| One record in a few acknowledges the openings of those before it. | 1 TB on 8 buckets: −3. 300 GB on 16: −1. Nothing on one bucket. |
 | A check that took over a second excuses its worker for as long. | Between −3 and 0 everywhere. The next check backs off by about as much anyway. |
 
 ## What remains

@@ -33,6 +33,8 @@ pub(super) struct Admission {
     backlog: Option<Backlog>,
     /// The latest reads of workers that are under way.
     recent: Outcomes,
+    /// Opening reads that no attempt has been chosen to acknowledge.
+    unassigned: f64,
     /// How long workers take to open their sources, and how long they take without congestion.
     opening_time: Duration,
     base_opening_time: Duration,
@@ -59,6 +61,7 @@ impl Admission {
             served_by: Duration::ZERO,
             backlog: None,
             recent: Outcomes::default(),
+            unassigned: 0.0,
             opening_time,
             base_opening_time: opening_time,
             overhead: Duration::from_secs_f64(platform.invoke_s + platform.latency_s),
@@ -149,6 +152,16 @@ impl Admission {
     /// The share of its rate that the running attempts take, beyond their openings.
     pub fn steady_share(&self) -> f64 {
         self.demand.per_s.max(0.0) / self.reads_per_s()
+    }
+
+    /// How many opening reads the record of an attempt with `opens` of them is to acknowledge. As
+    /// with TCP's delayed acknowledgements, one in a few stands for those before it.
+    pub fn acknowledged_by(&mut self, opens: u32) -> f64 {
+        self.unassigned += f64::from(opens);
+        match self.unassigned >= self.reads_per_s() / self.tuning.most_acks_per_s {
+            true => std::mem::take(&mut self.unassigned),
+            false => 0.0,
+        }
     }
 
     /// Takes in that an attempt starts, with `reads` at once and then its `demand`.
@@ -319,6 +332,19 @@ mod tests {
             admission.on_report(Duration::ZERO, &mut opener, 100, &record(100, 0, 0.3));
         }
         assert_eq!(fill(&mut admission), 10, "two for each that has opened");
+    }
+
+    #[test]
+    fn on_many_buckets_one_record_acknowledges_the_openings_of_several_workers() {
+        let platform = Platform {
+            scratch_buckets: 8,
+            ..platform()
+        };
+        let mut admission = Admission::new(&platform, TUNING);
+        assert_eq!(
+            [100; 3].map(|opens| admission.acknowledged_by(opens)),
+            [0.0, 0.0, 300.0]
+        );
     }
 
     #[test]

@@ -109,7 +109,7 @@ impl Scheduler<'_> {
         let per_s = self.steady_reads_per_s(step);
         let demand = Demand {
             opening: match is_acknowledged {
-                true => step.opens.into(),
+                true => self.admission.acknowledged_by(step.opens),
                 false => 0.0,
             },
             per_s,

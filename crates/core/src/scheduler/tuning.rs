@@ -98,6 +98,8 @@ tuning! {
     /// As in TCP's slow start it grows by each read that is served, less one for each that is
     /// refused.
     first_window: f64 = 3000.0,
+    /// The most acknowledgements to ask for. A laptop reads 36 at once, in about 125 ms each.
+    most_acks_per_s: f64 = 200.0,
     /// The share of the read rate that running attempts may take. The rest is for openings and
     /// checks.
     most_steady_share: Share = 0.9,
