@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,8 +27,8 @@ pub struct Tenant {
     pub objects: Mutex<Objects>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
-    /// What the pauses of the workers that are frozen now will add to it, in GB-seconds.
-    pub frozen: Mutex<f64>,
+    /// When each worker that was ever frozen wakes, and its memory.
+    pub thaws: Mutex<Vec<(Duration, u64)>>,
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
@@ -88,7 +89,7 @@ impl Tenant {
             number,
             objects: Mutex::default(),
             bill: Mutex::default(),
-            frozen: Mutex::default(),
+            thaws: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
             indexed_spans: Mutex::default(),

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use launcher::Launcher;
-use skysort_core::cost::Usage;
 use skysort_core::report::Report;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::{Stop, Task};
@@ -170,14 +169,12 @@ fn usual_life(host: &Host, task: &Task) -> Duration {
 }
 
 async fn freeze(call: &Call, length: Duration) {
-    let mut pause = Usage::default();
-    pause.add_time(call.memory_bytes, length.as_secs_f64());
-    *call.tenant.frozen.lock() += pause.gb_seconds;
+    let thaw = call.tenant.world.elapsed() + length;
+    call.tenant.thaws.lock().push((thaw, call.memory_bytes));
     if within(PRESUMED_DEAD_AFTER, sleep(length)).await.is_none() {
         call.note(Event::Stopped);
         sleep(length - PRESUMED_DEAD_AFTER).await;
     }
-    *call.tenant.frozen.lock() -= pause.gb_seconds;
 }
 
 fn deliver_again(call: &Call) {

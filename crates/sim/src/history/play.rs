@@ -41,7 +41,7 @@ pub struct Play<'a> {
 /// A bill, as a command gave it.
 struct Reported {
     usage: Usage,
-    /// The pauses of the workers that were still frozen. No driver can know when those will wake.
+    /// What was still to come of workers' pauses. No driver can know when those will end.
     unknowable_gb_seconds: f64,
 }
 
@@ -177,10 +177,20 @@ impl<'a> Play<'a> {
             )),
             Ok(sorted) => drop(self.reported.get_or_init(|| Reported {
                 usage: sorted.bill.usage,
-                unknowable_gb_seconds: *self.tenant.frozen.lock(),
+                unknowable_gb_seconds: self.pauses_to_come(),
             })),
             Err(_) => {}
         }
+    }
+
+    /// What the workers that are frozen now will yet add to the bill, in GB-seconds.
+    fn pauses_to_come(&self) -> f64 {
+        let now = self.tenant.world.elapsed();
+        let mut usage = Usage::default();
+        for &(thaw, memory_bytes) in self.tenant.thaws.lock().iter() {
+            usage.add_time(memory_bytes, thaw.saturating_sub(now).as_secs_f64());
+        }
+        usage.gb_seconds
     }
 
     fn check_bill(&self, reported: &Reported) {
