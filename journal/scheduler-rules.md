@@ -59,14 +59,15 @@ differences under about 3% are noise: 5% beside a rival, and 10% in the last col
 | the longest span | 0 | 0 | 0 | 0 | 0 | 0 | | four jobs: +24 |
 | the shortest span beside other jobs | 0 | 0 | 0 | 0 | 0 | 0 | | four jobs: +1 to +3, and up to 3% dearer |
 | delayed acknowledgements | 0 | 0 | 0 | 0 | 0 | 0 | | 10 TB of clicks on 8 buckets: +3 (4 seeds) |
+| a merger's own pace, under 500 reads a second | 0 | 0 | 0 | 0 | 0 | 0 | | 10 TB at 1,000 a second: +3 (4 seeds); 1 GB at 50: −19, and at 19: −33 (16 seeds) |
 | staggering groups | 0 | 0 | 0 | −2 | −2 | −1 | +3 | 300 writes a second: +6 |
 
-Each has a unit test, and each test was seen to fail with its rule switched off.
+Each has a unit test, and each test but those of the two that were put back was seen to fail with its rule switched off.
 
 - **Three wrong guesses.** Pacing, copying overdue workers and slow start's growth were expected to go, since 10 TB does not miss
   them. Each is missed elsewhere: by small jobs, when acknowledgements are late, and on narrow links.
-- **Delayed acknowledgements** were deleted, since 1 TB on 8 buckets and 300 GB on 16 did not miss them, and put back when the headline
-  job did.
+- **Two were deleted and put back,** since 10 TB missed them where nothing smaller had: delayed acknowledgements, and a merger's own
+  pace. The second is a poor trade for small jobs on a store with almost no reads.
 - **Following late records** does nothing alone in the simulator. It stays because real processes needed it
   ([stragglers](stragglers.md)). Without it, the budget and the excuse for a slow check together, the job with 90% paused took 31%
   longer and cost twice as much.
@@ -79,7 +80,6 @@ Each has a unit test, and each test was seen to fail with its rule switched off.
 | rule | without it |
 | --- | --- |
 | Refusals that stay when the load falls are ignored. | No figure changed, in 21 settings. |
-| On a store with under 500 reads a second, a merger paces its own reads. | 1 GB at 50 a second: −19. At 19 a second: −33, with 1.1 times the refusals. 16 seeds each. |
 | A check that took over a second excuses its worker for as long. | Between −3 and 0 everywhere. The next check backs off by about as much anyway. |
 
 ## What remains

@@ -34,6 +34,9 @@ pub struct Task {
     pub damaged: BTreeMap<u32, String>,
     /// Where the worker keeps its record, unless the command may leave none.
     pub lease: Option<Lease>,
+    /// How fast it may start reads, if the store is known to be busy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads_per_s: Option<f64>,
     /// What it may cost, if the job's cost is limited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowance: Option<Allowance>,

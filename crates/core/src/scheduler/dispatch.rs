@@ -115,6 +115,11 @@ impl Scheduler<'_> {
             per_s,
             expected_per_s: per_s,
         };
+        let rate = self.admission.reads_per_s();
+        // The window lets two attempts open at once, however slow the store is.
+        let reads_per_s = (step.opens >= self.tuning.least_paced
+            && rate < self.tuning.most_worker_reads_per_s)
+            .then_some(rate / 2.0);
         debug!(
             %ticket,
             kind = ?step.kind,
@@ -143,6 +148,7 @@ impl Scheduler<'_> {
             reason,
             replace,
             lease_period,
+            reads_per_s,
         })
     }
 

@@ -61,6 +61,8 @@ pub struct Assignment {
     pub replace: bool,
     /// How often its worker should rewrite its record.
     pub lease_period: Duration,
+    /// How fast it may start reads, if one worker alone could be too much for the store.
+    pub reads_per_s: Option<f64>,
 }
 
 /// What became of an invocation.

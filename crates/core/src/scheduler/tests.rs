@@ -324,6 +324,23 @@ fn mergers_are_spaced_out_at_the_stores_rate() {
 }
 
 #[test]
+fn on_a_store_that_one_merger_could_overload_each_paces_its_own_reads() {
+    let pace = |reads_per_s| {
+        let mut rig = Rig::new(4, 1);
+        rig.scheduler.admission = Admission::new(
+            &Platform {
+                reads_per_s,
+                ..platform()
+            },
+            TUNING,
+        );
+        rig.run(0.1);
+        rig.invoked[0].reads_per_s
+    };
+    assert_eq!([200.0, 5500.0].map(pace), [Some(100.0), None]);
+}
+
+#[test]
 fn an_idle_slot_takes_the_far_half_of_a_long_span() {
     let mut rig = Rig::new(400, 4);
     for second in 1..=10 {

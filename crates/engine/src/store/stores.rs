@@ -77,6 +77,12 @@ impl Stores {
         self.policy.start_reads_together(reads as usize);
     }
 
+    /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no
+    /// limit.
+    pub fn pace_reads(&self, reads_per_s: f64) {
+        self.policy.pacer.set_rate(reads_per_s);
+    }
+
     /// Sends a request only if `affords` agrees. It is given all the client's requests, with that
     /// one and those under way, and the bytes that it has read.
     pub fn limit_spending(&self, affords: impl Fn(Requests, u64) -> bool + Send + Sync + 'static) {

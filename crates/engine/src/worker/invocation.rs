@@ -63,6 +63,9 @@ pub struct Invocation {
 impl Invocation {
     /// An invocation that starts now.
     pub fn new(task: Task, stores: Stores, output: &Location) -> Self {
+        if let Some(reads_per_s) = task.reads_per_s {
+            stores.pace_reads(reads_per_s);
+        }
         let layout = task.context.layout;
         Self {
             layout,

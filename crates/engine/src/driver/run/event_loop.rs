@@ -226,6 +226,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             launch,
             replace,
             lease_period,
+            reads_per_s,
             ..
         } = assignment;
         let step = &self.scheduler.steps()[span.step];
@@ -234,6 +235,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
+            reads_per_s,
             damaged: damaged.map(|(&cell, etag)| (cell, etag.clone())).collect(),
             context: Context {
                 memory_bytes,

@@ -7,6 +7,7 @@
 mod backoff;
 mod hedging;
 mod meter;
+mod pacer;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use futures::future::BoxFuture;
 use hedging::Hedging;
 use meter::Meter;
 pub use meter::Traffic;
+use pacer::Pacer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 pub(super) use silence::within;
@@ -78,6 +80,7 @@ pub(super) struct Policy {
     /// Whether the user has been told of the present trouble.
     notified: AtomicBool,
     window: Window,
+    pub pacer: Pacer,
     /// How many have been begun.
     requests: AtomicU64,
     hedging: Hedging,
@@ -96,6 +99,7 @@ impl Policy {
             notify,
             notified: AtomicBool::new(false),
             window: Window::new(),
+            pacer: Pacer::default(),
             requests: AtomicU64::new(0),
             hedging: Hedging::default(),
             started: Instant::now(),
@@ -176,6 +180,7 @@ impl Policy {
         }
         let started = Instant::now();
         turn.wait().await;
+        self.pacer.wait().await;
         match backoff.failures {
             // It may have been behind many reads that were served.
             0 => Duration::ZERO,

@@ -92,6 +92,16 @@ async fn clients_of_a_busy_store_are_served_more_often_than_refused() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn later_tries_keep_to_the_pace_too() {
+    let (stores, store) = Scripted::new([], Fate::Fails(|| Fault::Throttled)).client(0);
+    stores.pace_reads(1.0);
+    let reads = try_join_all((0..4).map(|_| read(&store, 1)));
+    assert!(tokio::time::timeout(20 * SECOND, reads).await.is_err());
+    let refusals = stores.usage().throttled;
+    assert!((20..=24).contains(&refusals), "{refusals}");
+}
+
 /// The refusals and the time, when `clients` share a minute's worth of reads.
 async fn share(clients: u32, reads_per_s: u32) -> (u64, Duration) {
     let backend = Arc::new(Scripted {

@@ -47,6 +47,7 @@ fn invocation(allowance: Allowance, store: Fate) -> Invocation {
             period: 10 * SECOND,
             launch: None,
         }),
+        reads_per_s: None,
         allowance: Some(allowance),
         work: Work::Generate {
             generator: Generator {
