@@ -99,6 +99,11 @@ impl Scheduler<'_> {
             self.concurrency.free(self.table.running()) > 0,
             "a worker starts only in a free slot"
         );
+        assert_eq!(
+            self.board.count_done(&span),
+            0,
+            "a stored cell is never handed out"
+        );
         let ticket = self.table.new_ticket();
         let mut launch = self.launch(ticket.number, &span, reason);
         launch.dollars = (self.table).allot(&launch, self.concurrency.free(self.table.running()));

@@ -113,6 +113,10 @@ impl Scheduler<'_> {
             step: span.step,
             cells: span.cells.end - cells..span.cells.end,
         };
+        // A span that was adopted can have stored cells anywhere.
+        if self.board.count_done(&stolen) > 0 {
+            return None;
+        }
         span.cells.end -= cells;
         debug!(%ticket, ?stolen, "shortening a span");
         let claim = Claim {
