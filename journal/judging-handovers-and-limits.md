@@ -36,3 +36,12 @@ All figures are measured on fb35f82, with jobs of 20 to 90 MB, on a busy machine
 - **Whose is a key in a scratch bucket?** It has the job's id but not its OUTPUT. Taking the owner from the invocation log failed
   with two jobs at once, since a task is logged only when it ends: a scenario struck at its neighbour's progress. The gate now
   notes each task as it is sent.
+
+## What the new scenarios then found
+
+Measured on the first driver with a lease, 9c4e384, and the commits just after it.
+
+- Workers that could not write their records, but ran on and replied, were billed at 17% of their GB-seconds.
+- A following driver listed 16 scratch buckets every 2 s. No work was redone, yet a small job cost 1.44 to 1.53 times its control.
+- A driver that died while it probed the bucket left the probe under `_job/` for good.
+- A profile of columns that was lost and made again had other contents.

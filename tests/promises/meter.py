@@ -32,9 +32,10 @@ def metered(history: History, until: float, with_stalled: bool = False) -> dict[
     sent += [request for request in history.requests if request["worker"]]
     served = [request for request in sent if request["began"] < until and _is_billed(request)]
     if with_stalled:
-        served += (
-            it for it in history.requests if it.get("fault") == "stall" and not it["status"] and it["began"] < until
-        )
+        # A gate keeps its own connection open, so the log lacks what a driver gave up on.
+        stalled = [entry for command in record.sorts if not command.signalled for entry in command.traffic]
+        stalled += (request for request in history.requests if request["worker"] and request.get("fault") == "stall")
+        served += (request for request in stalled if request["began"] < until and not request["status"])
     reads = [request for request in served if request["op"] in ("get", "head", "get-attributes")]
     writes = [request for request in served if request["op"] in ("put", "list", "list-versions")]
 
