@@ -47,5 +47,6 @@ Backslashes are never guessed: `"a\\"` is valid both ways.
 ## Titles
 
 No rule tells `Account,123` above a header from a row of another table. Two neighbouring lines with the same number of fields are
-refused, unless they are comments, labels that end with a colon, or prose. What is left out is named in the plan, but only for the
-sampled files: workers have no way to send the driver a notice.
+refused, unless they are comments, labels that end with a colon, or prose. What is left out is named. At first only the plan did that, so
+the fifth of ten files lost three lines without a word (measured). Now a worker's report carries the lines that the plan has not named.
+To refuse them instead would stop daily reports whose titles have a date (reasoned, not built).

@@ -1,6 +1,7 @@
 //! What a worker says of itself: in its reply, and in the record that it keeps in the store while
 //! it runs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use crate::facts::SplitFacts;
 use crate::formats::session::Launch;
 use crate::records::Summary;
 use crate::task::Stop;
+
+/// How many notices of workers are shown. A report has at most one more, to show that there are more.
+pub const MAX_NOTICES: usize = 10;
 
 /// The state of one invocation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +50,9 @@ pub struct Report {
     pub etags: Vec<String>,
     /// What it found in each split of the input whose object it stored, by cell.
     pub splits: Vec<(u32, SplitFacts)>,
+    /// What the user should know of the input that it has read.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub notices: BTreeSet<String>,
     /// From a listing of the input: what it found.
     pub finding: Option<crate::input::Finding>,
     /// From a commit: what it found.

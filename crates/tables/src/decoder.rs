@@ -53,6 +53,15 @@ impl Decoder {
         }
     }
 
+    /// What to tell the user of the last stretch: the lines that were left out as a title, unless
+    /// the plan has named them.
+    pub fn notes(&self) -> &[String] {
+        match &self.0 {
+            Kind::Text(decoder) => decoder.notes(),
+            Kind::Parquet(_) => &[],
+        }
+    }
+
     /// What the rows since the last call have shown, if the result is Parquet.
     pub fn take_profile(&mut self) -> Option<Profile> {
         match &mut self.0 {

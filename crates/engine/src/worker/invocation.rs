@@ -181,6 +181,7 @@ impl Invocation {
             elapsed: self.started.elapsed(),
             record_bytes: self.meter.record_bytes(),
             trouble: self.stores.trouble(),
+            notices: self.meter.notices().clone(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,
             read_bytes: report.read_bytes + traffic.read_bytes,

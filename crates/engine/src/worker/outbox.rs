@@ -1,10 +1,12 @@
 //! How the computing part of an invocation hands over its cells, and says how far it has come.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use skysort_core::facts::SplitFacts;
 use skysort_core::records::Summary;
+use skysort_core::report::MAX_NOTICES;
 use skysort_core::task::Stop;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -50,6 +52,7 @@ pub(super) struct Meter {
     opened: Notify,
     /// The file that is being decoded, if no other worker could take a part of what is left.
     undivided: Mutex<Option<String>>,
+    notices: Mutex<BTreeSet<String>>,
 }
 
 impl Outbox {
@@ -87,6 +90,14 @@ impl Outbox {
         *undivided.unwrap_or_else(PoisonError::into_inner) = file.map(str::to_owned);
     }
 
+    /// Has the driver show `notice` to the user, unless there are too many.
+    pub fn notify(&self, notice: String) {
+        let mut notices = self.meter.notices();
+        if notices.len() <= MAX_NOTICES {
+            notices.insert(notice);
+        }
+    }
+
     fn queue(&self, upload: Upload) -> Result<(), Stop> {
         if self.halted.is_cancelled() {
             return Err(Stop::Yield);
@@ -103,6 +114,10 @@ impl Meter {
     pub fn undivided(&self) -> Option<String> {
         let undivided = self.undivided.lock();
         undivided.unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn notices(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.notices.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns once, when the sources are open.

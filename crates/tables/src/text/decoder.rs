@@ -8,7 +8,7 @@ use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
 use super::align::own_table_of;
-use super::csv::{Syntax, header};
+use super::csv::{Syntax, header, title};
 use super::fault::Stop;
 use super::folders::top;
 use super::keys::RowMaker;
@@ -30,6 +30,8 @@ pub struct Decoder {
     maker: RowMaker,
     /// What learns the columns, if the result is Parquet.
     profiler: Option<Profiler>,
+    /// On the lines that the last read left out, other than those that the table names.
+    notes: Vec<String>,
 }
 
 impl Decoder {
@@ -40,6 +42,7 @@ impl Decoder {
             window: Window::default(),
             maker: RowMaker::new(table),
             profiler: (table.output == Format::Parquet).then(|| Profiler::new(table)),
+            notes: Vec::new(),
         }
     }
 
@@ -75,6 +78,10 @@ impl Decoder {
         self.profiler.as_mut().map(Profiler::take)
     }
 
+    pub fn notes(&self) -> &[String] {
+        &self.notes
+    }
+
     /// Gives `take` the rows of `source`, which is `file` from `offset` on. That is the file's
     /// start, unless its `own` table is known. Then it starts with a record.
     fn read(
@@ -90,16 +97,20 @@ impl Decoder {
             window,
             maker,
             profiler,
+            notes,
             ..
         } = self;
         let (name, path) = (file.name(), file.path());
         window.clear();
+        notes.clear();
         let (mut scanner, mut start) = loop {
             window.advance(0, &mut source)?;
             if let Some(own) = &own {
                 break (Scanner::of_file(table, own, path)?, 0);
             }
             if let Some((own, start)) = top(table, path, window.text(), window.is_last)? {
+                *notes = title::notes(&own, window.text(), window.is_last);
+                notes.retain(|note| !table.guesses.notes.contains(note));
                 break (Scanner::of_file(table, &own, path)?, start);
             }
         };

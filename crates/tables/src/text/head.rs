@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use skysort_core::table::{Compression, Format, Table};
 
-use super::csv::{Syntax, header};
+use super::csv::title;
 use super::decoder::{after_bom, rows_start};
-use super::fault::{Stop, excerpt};
+use super::fault::Stop;
 use super::folders::own_table;
 use super::scanner::{Scanner, Visit};
 use super::source::{self, Source};
@@ -110,15 +110,10 @@ impl<'a> Head<'a> {
         Ok(())
     }
 
-    /// The start of each line that `table` leaves out as its title.
-    pub fn title(&self, table: &Table) -> Vec<String> {
-        let table = &own_table(table, self.path, &self.text, self.is_last);
-        let text = self.text();
-        let top = |(syntax, dialect)| header::top(text, 0, self.is_last, syntax, dialect).ok()?;
-        let top = Syntax::of(table).zip(table.dialect.as_ref()).and_then(top);
-        let title = &text[..top.map_or(0, |top| top.title_end)];
-        let lines = header::line_starts(title, 0);
-        lines.map(|at| excerpt(&title[at..])).collect()
+    /// A note on each line that `table` leaves out as its title.
+    pub fn title_notes(&self, table: &Table) -> Vec<String> {
+        let own = own_table(table, self.path, &self.text, self.is_last);
+        title::notes(&own, &self.text, self.is_last)
     }
 
     /// Visits its whole records as those of `table`, and returns where the last one ends.

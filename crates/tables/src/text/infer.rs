@@ -112,9 +112,11 @@ fn delimited_table(
     if request.quote.is_none() && !syntax.has_quotes() {
         quoting::guess(&mut table, heads);
     }
-    let titles: Vec<_> = heads.iter().flat_map(|head| head.title(&table)).collect();
-    for line in titles {
-        let note = format!("{line} is left out as a title");
+    let titles: Vec<_> = heads
+        .iter()
+        .flat_map(|head| head.title_notes(&table))
+        .collect();
+    for note in titles {
         if !table.guesses.notes.contains(&note) {
             table.guesses.notes.push(note);
         }

@@ -78,3 +78,16 @@ fn the_summary_counts_the_rows_that_were_dropped_for_null_keys() {
     assert!(summary.contains("3 records with a null"), "{summary}");
     assert_eq!(world.run(&format!("{sort} --json")).ok().json()["dropped_nulls"], 3);
 }
+
+#[test]
+fn a_title_is_named_though_its_file_was_not_sampled() {
+    for world in World::both() {
+        for number in 0..10 {
+            let title = if number == 5 { "7,8,9\n" } else { "" };
+            world.put(&format!("in/{number}"), format!("Stock\n{title}k,v\n1,a\n").as_bytes());
+        }
+        let said = world.run("sort @in/ @out/ --by k").ok().err;
+        assert!(said.contains("in/5: `7,8,9` is left out as a title"), "{said}");
+        assert_eq!(said.matches("is left out").count(), 2, "{said}");
+    }
+}

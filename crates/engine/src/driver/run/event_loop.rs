@@ -1,12 +1,12 @@
 //! The event loop: the scheduler's actions become invocations and requests, and their results
 //! become its events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::names::Series;
-use skysort_core::report::Report;
+use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
@@ -44,6 +44,8 @@ pub(super) struct EventLoop<'a, 'l> {
     chores: JoinSet<()>,
     damaged_etags: BTreeMap<u32, String>,
     results: RunResults,
+    /// The workers' notices that have been shown, and the first that has not.
+    notices: BTreeSet<String>,
     /// How long to wait for the workers, once they are being stopped at the cost limit.
     stopping_until: Option<Duration>,
     /// Whether its progress is worth showing.
@@ -120,6 +122,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             chores: JoinSet::new(),
             damaged_etags: run.damaged_etags,
             results: RunResults::default(),
+            notices: BTreeSet::new(),
             stopping_until: None,
             moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
         }
@@ -386,6 +389,16 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         };
         self.workflow.handle_report(invocation.step, report);
         self.results.add(report);
+        report.notices.iter().for_each(|it| self.show_notice(it));
+    }
+
+    fn show_notice(&mut self, notice: &str) {
+        if self.notices.len() <= MAX_NOTICES && self.notices.insert(notice.to_owned()) {
+            self.client.notice(match self.notices.len() {
+                ..=MAX_NOTICES => notice.to_owned(),
+                _ => "there are more notes like these, which are not shown".to_owned(),
+            });
+        }
     }
 
     fn show_progress(&mut self) {

@@ -101,6 +101,9 @@ impl TableReader {
                 Err(Error::Input(_)) => return Err(self.blame(&file, range)),
                 other => other.map_err(table_stop)?,
             }
+            for note in self.decoder.notes() {
+                (self.download.outbox).notify(format!("{}: {note}", file.name()));
+            }
             if let Some(profile) = self.decoder.take_profile()
                 && profiles.iter().all(|known| known.profile != profile)
             {

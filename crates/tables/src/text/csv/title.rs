@@ -1,10 +1,21 @@
 //! Telling a title, which is left out, from rows, which never are.
 
-use skysort_core::table::Quote;
+use skysort_core::table::{Quote, Table};
 
 use super::Syntax;
-use super::header::{Candidate, line_starts};
+use super::header::{self, Candidate, line_starts};
+use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, excerpt};
+
+/// What to tell the user of each line that `table` leaves out of a file that starts with `text`.
+pub fn notes(table: &Table, text: &[u8], is_last: bool) -> Vec<String> {
+    let text = &text[after_bom(text)..];
+    let top = |(syntax, dialect)| header::top(text, 0, is_last, syntax, dialect).ok()?;
+    let top = Syntax::of(table).zip(table.dialect.as_ref()).and_then(top);
+    let title = &text[..top.map_or(0, |top| top.title_end)];
+    let note = |at| format!("{} is left out as a title", excerpt(&title[at..]));
+    line_starts(title, 0).map(note).collect()
+}
 
 /// The line at `start` in `text`. A title's quotes need not be paired, so they do not extend it.
 fn line(text: &[u8], start: usize, is_last: bool, syntax: Syntax) -> Option<Candidate<'_>> {
