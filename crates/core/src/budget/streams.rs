@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 /// A stream that has read less than a [sip](super::MergeMemory::sip_bytes) for this long reads one
-/// into spare memory. S3 is reported to close idle connections after 5 s at the soonest.
-pub const SIP_PERIOD: Duration = Duration::from_secs(3);
+/// into spare memory. S3 is reported to close idle connections after 5 s at the soonest, and
+/// this leaves room for a store that does so after 3 s.
+pub const SIP_PERIOD: Duration = Duration::from_secs(2);
 
 /// How long before a stream ends the next object of its source is opened. That is several times the
 /// 95th percentile of S3's wait for a first byte, and far less than it takes to be closed as idle.

@@ -161,16 +161,28 @@ mod tests {
     fn each_sip_that_fits_in_spare_memory_puts_off_the_closing() {
         assert!(survives(0, 4));
         assert!(!survives(0, 5));
-        assert!(survives(200, 10));
-        assert!(!survives(200, 11));
+        assert!(survives(200, 8));
+        assert!(!survives(200, 9));
+    }
+
+    #[test]
+    fn sips_come_often_enough_for_a_store_that_closes_streams_after_three_seconds() {
+        let terms = Terms {
+            idle_timeout: Duration::from_secs(3),
+            ..TERMS
+        };
+        let mut streams = Streams::new(terms, 1, 1000, Duration::ZERO);
+        streams.opened(0, Duration::ZERO);
+        streams.pass_time(Duration::from_secs(10));
+        assert!(streams.draw(0, 10_000, Duration::from_secs(10)));
     }
 
     #[test]
     fn what_is_sipped_is_not_downloaded_again() {
         let mut streams = Streams::new(TERMS, 1, 1000, Duration::ZERO);
         streams.opened(0, Duration::ZERO);
-        streams.pass_time(Duration::from_secs(7));
-        streams.draw(0, 150, Duration::from_secs(7));
+        streams.pass_time(2 * SIP_PERIOD);
+        streams.draw(0, 150, 2 * SIP_PERIOD);
         let expected = Traffic {
             sipped_bytes: 200,
             from_backlog_bytes: 150,
