@@ -99,3 +99,15 @@ counted from that age, so it never reached the 60 s that free a slot. A slot now
 A hang shows only hours later, far from its cause. So builds with debug assertions now check, every tick, the things whose failure would
 be one: every attempt has a check due, every claimed cell has an owner or is on its way back, the board's counts and queue follow from its
 cells, and the reads that admission has booked are those of the attempts.
+
+## What new seeds found afterwards
+
+| history | what happened | whose fault |
+| --- | --- | --- |
+| billed 1758 | A backup of an adopted span made a stored cell again. | The scheduler's. It now asserts that no stored cell is handed out. |
+| misread 930000089 | A read was cut and reopened, and the same bit was flipped in a marker's version and in its complement, so a misread passed for another file. | The simulator's: a real CRC would have seen it. The complement is now rotated. |
+| table 920000244 | The store lost a split's columns, and the resumed job rightly read the split again. | The judge's: it was told only of damage to records. |
+
+The bill's check had excused the whole pause of each worker that was still frozen at the end. With no margin, 17 billed histories in
+1,000 fail, by up to 12% either way: a driver cannot know how long a pause will last unless it waits. The check now excuses only the part
+that is still to come. Three of those 1,000 then failed, each by reporting 6 to 9% too much.

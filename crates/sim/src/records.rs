@@ -66,11 +66,13 @@ impl Marker {
         }
     }
 
-    /// Each field is followed by its complement, so that any flipped bit shows.
+    /// Each field is followed by its complement, so that any flipped bit shows. The complement is
+    /// rotated, since a read that is reopened can have the same bit flipped in both bytes.
     pub fn encode(self) -> [u8; MARKER_BYTES] {
         let [a, b, c, d] = MAGIC;
-        let flaws = self.flaws.0;
-        [a, b, c, d, flaws, !flaws, self.version, !self.version]
+        let (flaws, version) = (self.flaws.0, self.version);
+        let check = |field: u8| (!field).rotate_left(4);
+        [a, b, c, d, flaws, check(flaws), version, check(version)]
     }
 
     /// Nothing if `bytes` are damaged, or are not a marker.
@@ -123,6 +125,8 @@ mod tests {
             let mut bytes = marker.encode();
             bytes[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Marker::decode(&bytes), None);
+            bytes[(bit / 8) ^ 1] ^= 1 << (bit % 8);
+            assert_eq!(Marker::decode(&bytes), None, "in its neighbour too");
         }
     }
 

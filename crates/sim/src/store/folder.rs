@@ -318,7 +318,9 @@ async fn write(
     let may_damage = key.contains(&request.faults.store.damage_keys);
     let is_lost = may_damage && request.strikes(|faults| faults.lose_object);
     object.is_corrupt = may_damage && request.strikes(|faults| faults.corrupt_object);
-    if (is_lost || object.is_corrupt) && matches!(object.content, Content::Made(_)) {
+    // A split is read again if the record of its columns is damaged, as it is if its run is.
+    let is_work = matches!(object.content, Content::Made(_)) || key.contains("/profiles/");
+    if (is_lost || object.is_corrupt) && is_work {
         tenant.note(|| Event::Damaged);
     }
     if is_lost {
