@@ -272,7 +272,7 @@ pub async fn serve(
     let finding = perform(&invocation.output, task)
         .await
         .map_err(store_stop)?;
-    invocation.report().commit = Some(finding);
+    invocation.report().commit = Some(finding.ok_or(Stop::Ended)?);
     outbox.send(Cell {
         number: 0,
         object: None,
@@ -280,7 +280,9 @@ pub async fn serve(
     })
 }
 
-async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
+/// Gives nothing if the job seems to have been cleaned up, since a worker that is so late would
+/// inspect every part for nobody.
+async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     let mut parts = Parts::new(store, task.expected.clone());
     if task.publish.is_none() || !parts.load_receipts().await? {
         let folder = task.expected.job.attempts_folder();
@@ -293,8 +295,11 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
             parts.receipts.extend(report.iter().flat_map(receipts));
         }
     }
+    if parts.receipts.is_empty() && store.head(MANIFEST).await?.is_some() {
+        return Ok(None);
+    }
     if let Some(crc32) = task.publish {
-        return Ok(parts.publish(crc32, None).await?.finding);
+        return Ok(Some(parts.publish(crc32, None).await?.finding));
     }
     let tally = parts.tally().await?;
     if tally.manifest.is_some() {
@@ -304,7 +309,7 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Finding> {
             .put(&parts.receipts_name(), &payload, &Condition::Absent)
             .await?;
     }
-    Ok(tally.finding)
+    Ok(Some(tally.finding))
 }
 
 /// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.

@@ -388,10 +388,17 @@ impl<'a> Committer<'a> {
             (bytes + f64::from(count) * RECEIPT_TRAFFIC_BYTES) / platform.link_bytes_per_s;
         let is_delegated = driver_s > worker_s + DELEGATION_S && self.ledger.has_free_slot();
         let published = publish.is_some();
-        let tally = match publish {
-            _ if is_delegated => self.delegate(publish.map(|(crc32, _)| crc32)).await?.into(),
-            Some((crc32, fresh)) => self.parts.publish(crc32, fresh).await?,
-            None => self.parts.tally().await?,
+        let delegated = match is_delegated {
+            true => {
+                self.delegate(publish.as_ref().map(|(crc32, _)| *crc32))
+                    .await?
+            }
+            false => None,
+        };
+        let tally = match (delegated, publish) {
+            (Some(finding), _) => finding.into(),
+            (None, Some((crc32, fresh))) => self.parts.publish(crc32, fresh).await?,
+            (None, None) => self.parts.tally().await?,
         };
         let is_sound = matches!(tally.finding, Finding::Sound { .. });
         tracing::info!(
@@ -404,7 +411,8 @@ impl<'a> Committer<'a> {
         Ok(tally)
     }
 
-    async fn delegate(&mut self, publish: Option<u32>) -> Result<Finding> {
+    /// What a worker finds, unless it takes the job to be over.
+    async fn delegate(&mut self, publish: Option<u32>) -> Result<Option<Finding>> {
         let pass = self.passes as u8 - 1;
         let wrote_parts = |it: &AttemptEntry| it.pass == pass && it.kind.is_bulk();
         let task = CommitTask {
@@ -423,10 +431,13 @@ impl<'a> Committer<'a> {
         }];
         let mut workflow = |_: &Span| Work::Commit(task.clone());
         let run = self.run_of(&steps, &mut workflow);
-        let results = self.client.run(self.fleet, run, self.ledger).await??;
+        let results = match self.client.run(self.fleet, run, self.ledger).await? {
+            Err(Stop::Ended) => return Ok(None),
+            results => results?,
+        };
         let silent =
             || ErrorKind::Worker.error("the worker that tallied the result did not report on it");
-        results.commit.ok_or_else(silent)
+        results.commit.map(Some).ok_or_else(silent)
     }
 
     fn run_of<'r>(&self, steps: &'r [Step], workflow: &'r mut dyn Workflow) -> Run<'r>

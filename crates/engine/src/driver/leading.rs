@@ -34,7 +34,7 @@ impl Client {
     ) -> Result<Ending> {
         let mut watch = Watch::new(open.stored.job()?, ledger.recorder.clock.now());
         let mut is_following = false;
-        // Whether only the sessions have been read since another driver was at work.
+        // Whether another driver has been at work since the outcome was looked for.
         let mut is_behind = false;
         loop {
             let now = ledger.recorder.clock.now();
@@ -46,7 +46,7 @@ impl Client {
                 self.show_leaders_progress(ledger);
                 sleep(left.clamp(LEAST_PAUSE, PERIOD)).await;
             } else if std::mem::take(&mut is_behind) {
-                match catch_up(open, ledger).await? {
+                match catch_up(open, ledger.recorder.sessions()).await? {
                     Some(ending) => return Ok(ending),
                     None => continue,
                 }
@@ -72,7 +72,10 @@ impl Client {
         let session = ledger.table.session();
         let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
         if !open.is_new {
-            if !lease.renew().await? {
+            // The leader's word was enough to follow it, but not to take over its workers.
+            let (is_taken, look) = tokio::join!(lease.renew(), ledger.look(Purpose::Look));
+            look?;
+            if !is_taken? {
                 return Ok(None);
             }
             if open.stored.outcome.is_none() {
@@ -138,16 +141,11 @@ impl OpenJob {
     }
 }
 
-/// Finds out how the job has ended, or else what the last leader's workers are doing.
-async fn catch_up(open: &mut OpenJob, ledger: &mut Ledger) -> Result<Option<Ending>> {
+/// Finds out whether the job has ended under another driver.
+async fn catch_up(open: &mut OpenJob, sessions: &Sessions) -> Result<Option<Ending>> {
     let (output, stored) = (&open.output, &open.stored);
     ((), open.stored.outcome) = tokio::try_join!(output.confirm(stored), output.outcome(stored))?;
-    let may_work = !ledger.recorder.sessions().have_committed();
-    let ending = open.ending(may_work).await?;
-    if ending.is_none() {
-        ledger.look(Purpose::Look).await?;
-    }
-    Ok(ending)
+    open.ending(!sessions.have_committed()).await
 }
 
 /// Since when a lease has been seen not to change.

@@ -332,8 +332,8 @@ impl Recorder {
         job.writer.start(session);
     }
 
-    /// Looks in the background for workers that `table` lacks: those that another driver never
-    /// saved, and those that were run twice, which matter sooner under a cost limit.
+    /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that
+    /// were run twice. Without one, it is enough to find them when the job ends.
     pub fn look_around(&mut self, table: &mut Table) {
         let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
         let Some(job) = &mut self.job else {
@@ -346,7 +346,7 @@ impl Recorder {
         }
         let is_due = job.looking.is_none() && Instant::now() >= job.next_look;
         let dollars = table.bill().dollars();
-        if is_due && dollars >= job.next_look_dollars && (is_limited || job.sessions.is_shared()) {
+        if is_due && dollars >= job.next_look_dollars && is_limited {
             let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
             let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
             job.next_look_dollars = dollars + LOOK_COST_FACTOR * look_dollars;

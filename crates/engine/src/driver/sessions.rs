@@ -155,11 +155,6 @@ impl Sessions {
         }
     }
 
-    /// Whether another driver has ever been at work on the job.
-    pub fn is_shared(&self) -> bool {
-        !self.stored.is_empty() || self.leader.is_some()
-    }
-
     /// Whether another driver has seen the job's commit through to its last check.
     pub fn have_committed(&self) -> bool {
         (self.stored.values()).any(|(session, _)| session.committed_s.is_some())

@@ -266,7 +266,11 @@ impl Client {
         let platform = &open.fleet.platform;
         let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
         if !open.is_new {
-            ledger.replay(&mut sessions, Purpose::Look).await?;
+            let purpose = match stored.outcome {
+                Some(_) => Purpose::Look,
+                None => Purpose::Follow,
+            };
+            ledger.replay(&mut sessions, purpose).await?;
         }
         let resumable = check_resumable(job, platform);
         let may_work = resumable.is_ok() && !sessions.have_committed();
