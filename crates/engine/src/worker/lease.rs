@@ -4,11 +4,17 @@
 //! its reply is lost. Each rewrite is conditional on the last, so the record is also a lease:
 //! whoever deletes it stops the worker, which nothing else can do.
 
+use std::time::Duration;
+
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::DUPLICATE_SUFFIX;
 use skysort_core::report::Report;
+use tokio::time::Instant;
 
 use crate::store::{Condition, END, Payload, Store, StoreError, Written, optional};
+
+/// A write that takes longer met trouble, and says nothing of the next.
+const LONGEST_USUAL_WRITE: Duration = Duration::from_millis(500);
 
 /// A worker's hold on its record.
 pub(super) struct LeaseHolder {
@@ -18,6 +24,8 @@ pub(super) struct LeaseHolder {
     etag: Option<String>,
     /// The records that it has sent since, any of which may have taken effect without a reply.
     unconfirmed: Vec<Vec<u8>>,
+    /// How long its last write took.
+    write_time: Duration,
 }
 
 /// Whether the worker may go on.
@@ -34,6 +42,7 @@ impl LeaseHolder {
             name,
             etag: None,
             unconfirmed: Vec::new(),
+            write_time: Duration::ZERO,
         }
     }
 
@@ -50,6 +59,7 @@ impl LeaseHolder {
             ..record.clone().into()
         };
         self.unconfirmed.push(record);
+        let sent = Instant::now();
         loop {
             let condition = self
                 .etag
@@ -59,6 +69,7 @@ impl LeaseHolder {
                 Written::Stored { etag } => {
                     self.etag = Some(etag);
                     self.unconfirmed.clear();
+                    self.write_time = sent.elapsed().min(LONGEST_USUAL_WRITE);
                     return Ok(Renewal::Held);
                 }
                 Written::Missing => return Ok(Renewal::Revoked),
@@ -82,6 +93,11 @@ impl LeaseHolder {
 
     /// Stores the last `report`, even if the lease was revoked, since the bill needs it.
     pub async fn close(&mut self, report: &Report) -> Result<(), StoreError> {
+        // The worker is billed for this write too, and for the look at the outcome that follows.
+        let report = &Report {
+            elapsed: report.elapsed + 2 * self.write_time,
+            ..report.clone()
+        };
         if self.renew(report).await? == Renewal::Revoked {
             self.etag = None;
             self.renew(report).await?;
