@@ -331,17 +331,15 @@ impl Table {
 
     /// The entry of a worker that has been seen to die of `error`.
     fn died(&self, ticket: Ticket, attempt: &Attempt, error: &str) -> AttemptEntry {
-        if attempt.has_ended() {
-            return attempt.entry.clone();
-        }
         let course = self.peers.course(&attempt.launch);
         let mut entry = match self.has_timed(ticket, &attempt.entry) {
+            _ if attempt.has_ended() => attempt.entry.clone(),
             true => course.extend(&attempt.entry, self.age_s(attempt)),
             false => self.vanished(attempt),
         };
         // A merger makes most of its reads before its first record, so one that has left none died
         // among them.
-        if entry.kind == Kind::Merge && entry.opened_s == 0.0 {
+        if entry.estimated && entry.kind == Kind::Merge && entry.opened_s == 0.0 {
             entry.requests.get = entry.requests.get.max((course.gets / 2.0) as u64);
         }
         AttemptEntry {

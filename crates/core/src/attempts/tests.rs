@@ -143,6 +143,18 @@ fn a_killed_worker_is_billed_from_its_last_record_towards_its_peers() {
 }
 
 #[test]
+fn a_worker_that_is_killed_after_its_last_record_counts_as_a_kill_at_its_own_figures() {
+    let mut table = at_work(1);
+    table.apply(0.into(), Event::Heard(&report(Phase::Ended, 9, 4, 12)));
+    die(&mut table, 0);
+    let entry = &table.entries_of(0)[0];
+    assert_eq!(
+        (entry.fate, entry.estimated, entry.billed_s),
+        (Fate::Lost, false, 9.0)
+    );
+}
+
+#[test]
 fn estimates_are_not_made_from_estimates() {
     let mut peers = super::peers::Peers::default();
     peers.add(&AttemptEntry {

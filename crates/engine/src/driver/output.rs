@@ -15,6 +15,10 @@ use skysort_core::step::{Kind, Step, StepId};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Condition, END, Head, Payload, Store, StoreError, optional};
 
+/// So few intermediates are listed all at once, since a listing of each step would ask every
+/// scratch bucket again.
+const FEW_CELLS: u32 = 2000;
+
 /// A job's OUTPUT.
 #[derive(Clone)]
 pub(super) struct Output {
@@ -231,10 +235,25 @@ impl Output {
                 None => Ok::<_, Error>(false),
             }
         };
+        let is_intermediate = |step: &&Step| step.series.is_some_and(Series::is_intermediate);
+        let cells: u32 = steps
+            .iter()
+            .filter(is_intermediate)
+            .map(|it| it.cells)
+            .sum();
+        let all = match job.scratch.count > 1 && cells <= FEW_CELLS {
+            true => Some(self.store.objects(&job.id.work_folder()).await?),
+            false => None,
+        };
         let look = async |(id, step): (StepId, &Step)| {
             let cells = match step.series {
                 None => Vec::new(),
                 Some(Series::Merged(_)) if is_digested(id).await? => (0..step.cells).collect(),
+                Some(series) if all.is_some() && series.is_intermediate() => {
+                    let names = all.iter().flatten().map(|it| &it.path);
+                    let cells = names.filter_map(|name| series.cell(job.id, name));
+                    cells.filter(|&cell| cell < step.cells).collect()
+                }
                 Some(series) => self.store.stored(job.id, series, 0..step.cells).await?,
             };
             Ok::<_, Error>(cells.into_iter().map(|cell| (id, cell)).collect::<Vec<_>>())
