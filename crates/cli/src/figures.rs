@@ -175,6 +175,7 @@ pub fn plan_passes(plan: &Plan, bytes: u64) -> Vec<String> {
         *words += match plan.merges.get(number).map(|merge| merge.blocks.codec) {
             Some(Codec::Lz4) => ", with LZ4 if it pays",
             Some(Codec::Zstd) => ", with zstd if it pays",
+            Some(Codec::Packed) => ", as packed records",
             Some(Codec::None) | None => "",
         };
         if !has_one_size(plan) {

@@ -18,6 +18,9 @@ pub struct Group {
     pub sources: Sources,
     /// The size that the sources' blocks can have.
     pub block_bytes: u64,
+    /// Whether those hold [packed](crate::records::Packed) records.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_packed: bool,
     /// The size of its largest record, if they differ in size.
     #[serde(default)]
     pub longest_bytes: u32,
@@ -178,6 +181,7 @@ mod tests {
                 only: None,
             },
             block_bytes: 1,
+            is_packed: false,
             longest_bytes: 0,
             ties: Ties::default(),
             profile: None,

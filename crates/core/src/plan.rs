@@ -59,6 +59,11 @@ impl Plan {
         1 + self.merges.len()
     }
 
+    /// Whether records are [packed](crate::records::Packed) from the first pass to the last.
+    pub fn packs(&self) -> bool {
+        (self.merges.first()).is_some_and(|merge| merge.blocks.codec == Codec::Packed)
+    }
+
     /// The memory that the workers of `pass` need. Passes count from 0.
     pub fn memory_of(&self, pass: usize) -> u64 {
         let merge = pass

@@ -121,7 +121,9 @@ impl StagePlanner<'_> {
         let spills = cells.clone().zip(splits.iter().map(|split| split.spills));
         let spills: Vec<_> = spills.filter(|&(_, runs)| runs > 0).collect();
         let most = |of: fn(&SplitFacts) -> u64| splits.iter().map(of).max().unwrap_or(0);
-        let run_bytes = most(|split| split.bytes).min(self.plan.run_bytes.unwrap_or(u64::MAX));
+        // A split that is held packed is one run, though it is larger than a spill.
+        let spill_bytes = self.plan.run_bytes.filter(|_| !self.plan.packs());
+        let run_bytes = most(|split| split.bytes).min(spill_bytes.unwrap_or(u64::MAX));
         let index_bytes = Index::size_hint(&self.layout, run_bytes, self.expected(1).blocks.bytes);
         let inflow = |only, totals, bytes| Inflow {
             sources: Sources::Runs {
@@ -190,7 +192,7 @@ impl StagePlanner<'_> {
         let is_alone = inflows.len() == 1 && (id.pass > 1 || self.batches == 1);
         let is_last = is_alone && self.could_be_last(id.pass);
         let mut blocks = self.expected(id.pass + 1).blocks;
-        if !compresses {
+        if !compresses && !self.plan.packs() {
             blocks.codec = Codec::None;
         }
         // A batch's groups take its own number and then those that no other batch can take.
@@ -248,6 +250,7 @@ impl StagePlanner<'_> {
             id,
             sources,
             block_bytes,
+            is_packed: self.plan.packs(),
             longest_bytes,
             source_index_bytes,
             totals,

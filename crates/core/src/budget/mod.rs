@@ -7,9 +7,11 @@
 //! | sort | chunks that are downloading; a pool of pages, for sorted chunks and for runs |
 //! | merge | two blocks and a connection for each source; a pool of pages, for cells, [sips](SIP_PERIOD) and [stripes](Striping) |
 
+mod packing;
 mod streams;
 mod striping;
 
+pub use packing::PackedRoom;
 pub use streams::{OPEN_AHEAD, OPENED_AHEAD, SIP_PERIOD, should_open_next};
 pub use striping::{LANES, Striping};
 

@@ -9,8 +9,9 @@ use super::Damage;
 use super::compression::{Compressor, Expander};
 use super::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header};
 use super::index::Index;
+use super::packed_block::PackedBlock;
 use crate::input::Intake;
-use crate::records::Layout;
+use crate::records::{Layout, Packed};
 
 /// After this many blocks in a row that do not compress, the rest of an object is not tried.
 const COMPRESSION_TRIES: u32 = 3;
@@ -69,13 +70,7 @@ impl BlockEncoder {
         mut fill: impl FnMut(&mut [u8]) -> Result<usize, E>,
         mut write: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<Body, E> {
-        let framer = Framer::new(name);
-        let mut index = Index::default();
-        let mut crc = Hasher::new();
-        let mut write_frame = |kind, payload: &[u8]| {
-            write(&framer.header_within(&mut crc, kind, payload))?;
-            write(payload)
-        };
+        let mut body = Body::new(name);
         let mut room = self.first_block_bytes(name);
         let mut failed_tries = 0;
         loop {
@@ -93,12 +88,34 @@ impl BlockEncoder {
                 failed_tries = compressed.map_or(failed_tries + 1, |_| 0);
             }
             let (kind, payload) = compressed.unwrap_or((FrameKind::Plain, records));
-            index.push(&self.layout, records, payload.len());
-            write_frame(kind, payload)?;
+            body.index.push(&self.layout, records, payload.len());
+            body.write_frame(kind, payload, &mut write)?;
             room = self.block_bytes;
         }
-        write_frame(FrameKind::End, &[])?;
-        Ok(Body { framer, index, crc })
+        body.write_frame(FrameKind::End, &[], write)?;
+        Ok(body)
+    }
+
+    /// Like [`encode`](Self::encode), for records that `fill` gives packed.
+    pub fn encode_packed<E>(
+        &self,
+        packed: Packed,
+        name: &str,
+        mut fill: impl FnMut(&mut PackedBlock) -> Result<(), E>,
+        mut write: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<Body, E> {
+        let mut body = Body::new(name);
+        let mut block = PackedBlock::new(packed, self.block_bytes);
+        block.restart(self.first_block_bytes(name));
+        fill(&mut block)?;
+        while block.records() > 0 {
+            body.index.push_packed(&self.layout, &block);
+            body.write_frame(FrameKind::Packed, block.payload(), &mut write)?;
+            block.restart(self.block_bytes);
+            fill(&mut block)?;
+        }
+        body.write_frame(FrameKind::End, &[], write)?;
+        Ok(body)
     }
 
     /// Cuts fall on the first keys of blocks. If every object's blocks were in step, those keys
@@ -111,6 +128,24 @@ impl BlockEncoder {
 }
 
 impl Body {
+    fn new(name: &str) -> Self {
+        Self {
+            framer: Framer::new(name),
+            index: Index::default(),
+            crc: Hasher::new(),
+        }
+    }
+
+    fn write_frame<E>(
+        &mut self,
+        kind: FrameKind,
+        payload: &[u8],
+        mut write: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        write(&self.framer.header_within(&mut self.crc, kind, payload))?;
+        write(payload)
+    }
+
     /// Completes the object. A run gives the `intake` that it was made from.
     pub fn finish(mut self, intake: Option<Intake>) -> Head {
         if let Some(intake) = intake {
@@ -237,7 +272,10 @@ impl BlockDecoder {
             return Ok(Decoded::End);
         }
         let record_bytes = expander.expand(header.kind, buffer, header.payload_bytes)?;
-        if record_bytes == 0 || !self.layout.are_whole(&buffer[..record_bytes]) {
+        // Expanding packed records has shown them to be whole.
+        let are_whole =
+            header.kind == FrameKind::Packed || self.layout.are_whole(&buffer[..record_bytes]);
+        if record_bytes == 0 || !are_whole {
             return Err(Damage::new(format!(
                 "a block holds {record_bytes} bytes, and not one or more whole records"
             )));

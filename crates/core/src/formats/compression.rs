@@ -3,8 +3,9 @@
 //! Each block is compressed alone, so a reader can start at any of them, and its bytes depend on
 //! nothing but its records and the codec.
 
-use super::Damage;
 use super::frame::{Codec, FrameKind};
+use super::{Damage, packed_block};
+use crate::records::{Packed, Packer};
 
 /// Level 3 takes a third more time, and makes blocks of clicks no smaller.
 const ZSTD_LEVEL: i32 = 1;
@@ -33,7 +34,7 @@ impl Compressor {
     /// eighth.
     pub fn compress(&mut self, records: &[u8]) -> Option<(FrameKind, &[u8])> {
         let (kind, bytes) = match self.codec {
-            Codec::None => return None,
+            Codec::None | Codec::Packed => return None,
             Codec::Lz4 => (FrameKind::Lz4, self.lz4(records)),
             Codec::Zstd => (FrameKind::Zstd, self.zstd(records)),
         };
@@ -68,9 +69,26 @@ impl Compressor {
 pub struct Expander {
     payload: Vec<u8>,
     zstd: Option<zstd::bulk::Decompressor<'static>>,
+    unpacking: Option<Unpacking>,
+}
+
+/// What becomes of blocks of packed records.
+pub enum Unpacking {
+    /// Their records stay packed, for a merge that passes them on.
+    Later(Packed),
+    /// They become plain records.
+    Now(Box<Packer>),
 }
 
 impl Expander {
+    /// An expander for a job whose records are packed, which therefore has no other blocks.
+    pub fn of_packed(unpacking: Unpacking) -> Self {
+        Self {
+            unpacking: Some(unpacking),
+            ..Self::default()
+        }
+    }
+
     /// Replaces the payload at the start of `buffer` with its records, and returns their size.
     pub fn expand(
         &mut self,
@@ -78,6 +96,14 @@ impl Expander {
         buffer: &mut [u8],
         payload_bytes: usize,
     ) -> Result<usize, Damage> {
+        if let Some(unpacking) = &mut self.unpacking {
+            Damage::unless(kind == FrameKind::Packed, "a block is not packed")?;
+            buffer[..payload_bytes].clone_into(&mut self.payload);
+            return match unpacking {
+                Unpacking::Later(packed) => packed_block::to_packed(*packed, &self.payload, buffer),
+                Unpacking::Now(packer) => packed_block::to_plain(packer, &self.payload, buffer),
+            };
+        }
         match kind {
             FrameKind::Plain => Ok(payload_bytes),
             FrameKind::Lz4 => {
@@ -91,7 +117,7 @@ impl Expander {
                     .decompress_to_buffer(&self.payload, buffer)
                     .map_err(Damage::new)
             }
-            FrameKind::Meta | FrameKind::End => {
+            FrameKind::Meta | FrameKind::End | FrameKind::Packed => {
                 Err(Damage::new("another frame stands in place of a block"))
             }
         }

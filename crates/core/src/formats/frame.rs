@@ -32,9 +32,11 @@ pub enum FrameKind {
     End = 3,
     /// A block of records, compressed with Zstandard.
     Zstd = 4,
+    /// A [block of packed records](super::packed_block).
+    Packed = 5,
 }
 
-/// How a writer tries to compress blocks. Readers need not be told, since each frame names its own.
+/// How a writer tries to compress blocks. Each frame names its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Codec {
@@ -45,6 +47,9 @@ pub enum Codec {
     Lz4,
     /// Zstandard at level 1, which gives the smaller blocks.
     Zstd,
+    /// Each record is [packed](crate::records::Packed) by the job's model, from the first pass to
+    /// the last.
+    Packed,
 }
 
 /// A frame's header, not yet checked against its payload.
@@ -71,6 +76,7 @@ impl Header {
             2 => FrameKind::Lz4,
             3 => FrameKind::End,
             4 => FrameKind::Zstd,
+            5 => FrameKind::Packed,
             other => return Err(Damage::new(format!("a frame is of unknown kind {other}"))),
         };
         Ok(Self {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Damage;
 use super::frame::{Framer, HEADER_BYTES, frame_bytes};
+use super::packed_block::PackedBlock;
 use crate::input::Intake;
 use crate::records::{Layout, Row};
 
@@ -60,16 +61,35 @@ impl Index {
     /// Adds a block of one or more `records` whose frame has a payload of `payload_bytes`.
     pub fn push(&mut self, layout: &Layout, records: &[u8], payload_bytes: usize) {
         let (count, last) = (layout.count_and_last(records)).expect("a block is never empty");
+        let keys = (layout.key(records), layout.key(last));
+        self.push_block(layout, keys, count, records.len(), payload_bytes);
+    }
+
+    /// Adds a block of packed records, unless it has none.
+    pub fn push_packed(&mut self, layout: &Layout, block: &PackedBlock) {
+        if let Some(keys) = block.keys() {
+            let (count, payload_bytes) = (block.records() as u64, block.payload().len());
+            self.push_block(layout, keys, count, block.record_bytes(), payload_bytes);
+        }
+    }
+
+    fn push_block(
+        &mut self,
+        layout: &Layout,
+        (key, last_key): (&[u8], &[u8]),
+        count: u64,
+        record_bytes: usize,
+        payload_bytes: usize,
+    ) {
         self.intake.totals.records += count;
-        let key = layout.key(records);
         if layout.is_fixed() {
             self.first_keys.extend(key);
-            layout.key(last).clone_into(&mut self.last_key);
+            last_key.clone_into(&mut self.last_key);
         } else {
             Row { key, payload: &[] }.write(&mut self.first_keys);
         }
         self.blocks.push(BlockSize {
-            record_bytes: records.len() as u32,
+            record_bytes: record_bytes as u32,
             payload_bytes: payload_bytes as u32,
         });
     }

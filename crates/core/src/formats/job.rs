@@ -9,7 +9,7 @@ use crate::input::{Files, Input};
 use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
-use crate::records::{Layout, Ties};
+use crate::records::{Layout, Model, Ties};
 use crate::table::Table;
 
 /// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the
@@ -39,6 +39,9 @@ pub struct Job {
     pub scratch: Scratch,
     /// How it is sorted.
     pub plan: Plan,
+    /// What its records are packed by, if the plan says that they are. Workers read it here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<Model>,
 }
 
 /// How a job ended. Whoever creates this record decides, and anyone may then finish what it says.
@@ -150,6 +153,7 @@ impl Job {
         };
         let sound = plan.workers > 0
             && layout.is_fixed() == self.table.is_none()
+            && plan.packs() == self.model.is_some()
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()
             && u64::from(plan.runs) <= Input::from(files).weight().max(1)

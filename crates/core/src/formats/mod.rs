@@ -9,6 +9,7 @@ pub mod frame;
 pub mod index;
 pub mod job;
 pub mod manifest;
+pub mod packed_block;
 pub mod sealed;
 pub mod session;
 

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use super::{Files, Filter, Refusal, Share, Skipped, StoredList};
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
-use crate::records::{Fixed, Layout, Sorter};
+use crate::formats::packed_block::PackedBlock;
+use crate::planner::Ratios;
+use crate::records::{Fixed, Layout, Model, Packed, Packer, Sorter};
 use crate::table::{self, Table};
 
 /// How many keys a [`Sample`] shows.
@@ -70,6 +72,47 @@ pub struct Sample {
     pub lz4_ratio: f64,
     /// Likewise for Zstandard.
     pub zstd_ratio: f64,
+    /// How its records would be packed, if they can be and compress at all.
+    pub packing: Option<Packing>,
+}
+
+/// A model that was learnt from a sample, and how well it packs that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Packing {
+    /// The model.
+    pub model: Model,
+    /// How many times smaller it makes records, as a sorter holds them.
+    pub held_ratio: f64,
+    /// How many times smaller it makes sorted blocks.
+    pub stored_ratio: f64,
+}
+
+impl Packing {
+    /// Learns from `blocks` as they were read, and tries that on the same blocks `sorted`.
+    fn new(layout: &Layout, blocks: &[Vec<u8>], sorted: &[Vec<u8>]) -> Option<Self> {
+        let packed = Packed::new(layout)?;
+        let records: Vec<_> = blocks.iter().flat_map(|it| layout.records(it)).collect();
+        // It is tried on as many records again, since it knows those that it has seen too well.
+        let seen: Vec<_> = records.iter().copied().step_by(2).collect();
+        let model = Model::learn(packed, &seen);
+        let mut packer = Packer::new(packed, &model).expect("it was learnt from such records");
+        let (mut held_bytes, mut stored_bytes) = (0, 0);
+        for records in sorted {
+            let mut block = PackedBlock::new(packed, 2 * records.len() + 2 * layout.record_size());
+            for record in layout.records(records) {
+                let record = packer.pack(record);
+                held_bytes += record.len();
+                assert!(block.push(record), "it has room for twice as many");
+            }
+            stored_bytes += block.payload().len();
+        }
+        let ratio = |bytes: usize| (records.len() * layout.record_size()) as f64 / bytes as f64;
+        (!records.is_empty()).then(|| Self {
+            model,
+            held_ratio: ratio(held_bytes),
+            stored_ratio: ratio(stored_bytes),
+        })
+    }
 }
 
 impl Sample {
@@ -97,6 +140,7 @@ impl Sample {
             }
             plain.max(1) as f64 / stored.max(1) as f64
         };
+        let zstd_ratio = ratio(Codec::Zstd);
         let records = blocks.iter().flat_map(|block| layout.records(block));
         let keys = records.take(KEYS).map(|record| layout.key(record));
         Self {
@@ -106,7 +150,21 @@ impl Sample {
                 .map(|key| key[..key.len().min(Fixed::MAX_KEY_SIZE)].to_vec())
                 .collect(),
             lz4_ratio: ratio(Codec::Lz4),
-            zstd_ratio: ratio(Codec::Zstd),
+            zstd_ratio,
+            packing: (zstd_ratio > 1.0)
+                .then(|| Packing::new(layout, blocks, &sorted))
+                .flatten(),
+        }
+    }
+
+    /// What the planner needs to know of it.
+    pub fn ratios(&self) -> Ratios {
+        let packing = self.packing.as_ref();
+        Ratios {
+            lz4: self.lz4_ratio,
+            zstd: self.zstd_ratio,
+            packed: packing.map_or(1.0, |packing| packing.stored_ratio),
+            held: packing.map_or(1.0, |packing| packing.held_ratio),
         }
     }
 }
@@ -144,6 +202,7 @@ mod tests {
     fn clicks_compress_and_random_records_do_not() {
         let random = sample(Keys::Uniform);
         assert_eq!([random.lz4_ratio, random.zstd_ratio], [1.0; 2]);
+        assert_eq!(random.packing, None);
         let clicks = sample(Keys::Clickstream);
         assert!(
             1.5 < clicks.lz4_ratio && clicks.lz4_ratio < clicks.zstd_ratio,

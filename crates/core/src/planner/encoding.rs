@@ -10,6 +10,11 @@ use crate::table::{Compression, Format, Table};
 /// To compress blocks, and to expand them.
 const LZ4_S: (f64, f64) = (1.9, 0.3);
 const ZSTD_S: (f64, f64) = (3.5, 0.8);
+/// Likewise for blocks of packed records, which stay packed.
+const PACKED_S: (f64, f64) = (0.1, 0.1);
+/// To pack records, and to unpack them.
+const PACK_S: f64 = 1.3;
+const UNPACK_S: f64 = 0.45;
 /// To parse text, apart from its rows.
 const PARSE_S: f64 = 0.2;
 /// The seconds to find one row's end and make its key.
@@ -37,6 +42,10 @@ pub struct Ratios {
     pub lz4: f64,
     /// Under zstd.
     pub zstd: f64,
+    /// Of packed records.
+    pub packed: f64,
+    /// Of packed records as a sorter holds them, each with its whole key.
+    pub held: f64,
 }
 
 impl Ratios {
@@ -44,6 +53,8 @@ impl Ratios {
     pub const NONE: Self = Self {
         lz4: 1.0,
         zstd: 1.0,
+        packed: 1.0,
+        held: 1.0,
     };
     /// A block that shrinks by less than this is stored as it is.
     pub(crate) const WORTHWHILE: f64 = 8.0 / 7.0;
@@ -53,12 +64,14 @@ impl Ratios {
         let (ratio, (encode_s, decode_s)) = match codec {
             Codec::Lz4 if self.lz4 >= Self::WORTHWHILE => (self.lz4, LZ4_S),
             Codec::Zstd if self.zstd >= Self::WORTHWHILE => (self.zstd, ZSTD_S),
+            Codec::Packed if self.held >= Self::WORTHWHILE => (self.packed, PACKED_S),
             _ => return Encoding::PLAIN,
         };
         Encoding {
             ratio,
             encode_s,
             decode_s,
+            held_ratio: (codec == Codec::Packed).then_some(self.held),
         }
     }
 }
@@ -72,6 +85,9 @@ pub struct Encoding {
     pub encode_s: f64,
     /// Those to get them out of it.
     pub decode_s: f64,
+    /// If records are packed in it, how many times smaller they are in a sorter's memory. Packing
+    /// and unpacking them is not in the seconds above.
+    pub held_ratio: Option<f64>,
 }
 
 impl Encoding {
@@ -80,7 +96,18 @@ impl Encoding {
         ratio: 1.0,
         encode_s: 0.0,
         decode_s: 0.0,
+        held_ratio: None,
     };
+
+    /// The processor seconds to pack or unpack a GB of records on their way from this form `to`
+    /// another.
+    pub(super) fn packing_s(self, to: Self) -> f64 {
+        match (self.held_ratio, to.held_ratio) {
+            (None, Some(_)) => PACK_S,
+            (Some(_), None) => UNPACK_S,
+            _ => 0.0,
+        }
+    }
 
     /// The input of `table`, whose sample showed these `rows`.
     pub fn of_input(table: &Table, rows: RowEstimate) -> Self {
@@ -98,8 +125,8 @@ impl Encoding {
         }
         Self {
             ratio: f64::from(rows.expansion_percent.max(1)) / 100.0,
-            encode_s: 0.0,
             decode_s,
+            ..Self::PLAIN
         }
     }
 
@@ -125,7 +152,7 @@ impl Encoding {
         Self {
             ratio,
             encode_s,
-            decode_s: 0.0,
+            ..Self::PLAIN
         }
     }
 }

@@ -98,12 +98,18 @@ impl Terms<'_> {
         let finishing_s = flow.finishing_s(platform, run_bytes);
         let uploading_s = run_bytes / speed.uploading;
 
-        // A run holds its plain size until it is finished, and its stored size until it has been
-        // uploaded. Meanwhile the next one arrives only as far as the rest of the memory allows.
-        let pool_bytes = Budget::new(problem.layout, plan.memory_bytes).sort_pool_bytes() as f64;
+        // A run holds its plain or packed size until it is finished, and its stored size until it
+        // has been uploaded. Meanwhile the next one arrives only as far as the rest of the memory
+        // allows. These sizes are of the records that would fill that memory.
+        let budget = Budget::new(problem.layout, plan.memory_bytes);
+        let pool_bytes = match flow.to.held_ratio {
+            Some(ratio) => budget.packed_split_bytes(ratio),
+            None => budget.sort_pool_bytes(),
+        } as f64;
+        let stored_bytes = run_bytes * flow.to.held_ratio.unwrap_or(1.0) / flow.to.ratio;
         let filling_s = |held_bytes: f64| (pool_bytes - held_bytes) / speed.making;
         let wait_s = (finishing_s - filling_s(run_bytes))
-            .max(finishing_s + uploading_s - filling_s(run_bytes / flow.to.ratio));
+            .max(finishing_s + uploading_s - filling_s(stored_bytes));
         let run_s = (making_s + wait_s.max(0.0)).max(uploading_s);
         let alone_s = making_s + finishing_s + uploading_s;
         Pass {

@@ -60,7 +60,7 @@ pub(super) fn best(problem: &Problem, platform: &Platform) -> Option<Plan> {
     if problem.bytes > 0 {
         let pays =
             |&codec: &Codec| codec == Codec::None || problem.ratios.encoding(codec).ratio > 1.0;
-        for codec in [Codec::None, Codec::Lz4, Codec::Zstd]
+        for codec in [Codec::None, Codec::Lz4, Codec::Zstd, Codec::Packed]
             .into_iter()
             .filter(pays)
         {

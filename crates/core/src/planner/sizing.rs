@@ -5,6 +5,7 @@ use super::cutting::Cutting;
 use super::search::Choice;
 use super::speed::Flow;
 use crate::budget::Budget;
+use crate::formats::frame::Codec;
 use crate::formats::index::Index;
 use crate::input::MAX_TASK_WEIGHT;
 use crate::plan::{Blocks, MergePass, Plan};
@@ -56,7 +57,11 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
 
 /// The plan of two or more passes that follows from `choice`, if it fits.
 pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<Plan> {
-    let largest_run = Budget::new(problem.layout, choice.sort_memory).run_bytes(1);
+    let budget = Budget::new(problem.layout, choice.sort_memory);
+    let largest_run = match choice.codec {
+        Codec::Packed => budget.packed_spill_bytes(),
+        _ => budget.run_bytes(1),
+    };
     let mut sorters = u64::from(Platform::busy_workers(choice.workers));
     let mut runs_each = runs_each(problem, platform, choice)?;
     if sorters * runs_each > problem.most_splits() {
@@ -129,10 +134,20 @@ fn split_bytes(problem: &Problem, memory_bytes: u64, at_once: u64) -> u64 {
     run_bytes.saturating_sub(problem.layout.record_size() as u64)
 }
 
-/// The largest split that can arrive while the run before it, `ratio` times smaller, leaves.
-fn overlapping_split_bytes(problem: &Problem, memory_bytes: u64, ratio: f64) -> u64 {
-    let both = 2.0 * split_bytes(problem, memory_bytes, 2) as f64;
-    ((both / (1.0 + 1.0 / ratio)) as u64).min(split_bytes(problem, memory_bytes, 1))
+/// The largest split that a sorter of `choice` holds, and the largest that can arrive while the run
+/// before it leaves.
+fn split_sizes(problem: &Problem, choice: &Choice) -> (u64, u64) {
+    let encoding = problem.ratios.encoding(choice.codec);
+    if let Some(ratio) = encoding.held_ratio {
+        let budget = Budget::new(problem.layout, choice.sort_memory);
+        let largest = (budget.packed_split_bytes(ratio)).saturating_sub(problem.layout.unit());
+        // A run leaves `ratio` times as fast as the next arrives, and all that time holds its pages.
+        return (largest, (largest as f64 / (1.0 + 1.0 / ratio)) as u64);
+    }
+    let largest = split_bytes(problem, choice.sort_memory, 1);
+    let both = 2.0 * split_bytes(problem, choice.sort_memory, 2) as f64;
+    let overlapping = (both / (1.0 + 1.0 / encoding.ratio)) as u64;
+    (largest, overlapping.min(largest))
 }
 
 /// How many runs each worker makes. The first rung is as few as fit in memory, and the second as
@@ -142,10 +157,10 @@ fn runs_each(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<
     let fewest = |split_bytes: u64| {
         (split_bytes > 0).then(|| problem.weight.div_ceil(split_bytes).div_ceil(busy))
     };
-    let ratio = problem.ratios.encoding(choice.codec).ratio;
-    let overlapping = fewest(overlapping_split_bytes(problem, choice.sort_memory, ratio))?;
+    let (largest_bytes, overlapping_bytes) = split_sizes(problem, choice);
+    let overlapping = fewest(overlapping_bytes)?;
     let Some(rung) = choice.run_rung.checked_sub(1) else {
-        return fewest(split_bytes(problem, choice.sort_memory, 1));
+        return fewest(largest_bytes);
     };
     let most = problem.weight / u64::from(choice.workers) / smallest_cell_bytes(platform);
     ladder(overlapping, most.max(overlapping)).nth(rung)

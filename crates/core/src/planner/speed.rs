@@ -46,7 +46,7 @@ impl Flow {
         // However many processors there are, one thread takes a run in and another finishes the one
         // before. A merge has one.
         let serial_s = match self.sorts {
-            true => (self.from.decode_s + SORT_S - FINISH_S).max(FINISH_S + self.to.encode_s),
+            true => (self.reading_s() + SORT_S - FINISH_S).max(FINISH_S + self.to.encode_s),
             false => MERGE_S + self.to.encode_s,
         };
         let seconds = (self.processor_s() / platform.processors(self.memory_bytes)).max(serial_s);
@@ -71,6 +71,11 @@ impl Flow {
     fn processor_s(self) -> f64 {
         let kernel_s = if self.sorts { SORT_S } else { MERGE_S };
         let transfer_s = TRANSFER_S * (1.0 / self.from.ratio + 1.0 / self.to.ratio);
-        self.from.decode_s + kernel_s + self.to.encode_s + transfer_s
+        self.reading_s() + kernel_s + self.to.encode_s + transfer_s
+    }
+
+    /// The processor seconds to bring a GB of records into the form in which they are merged.
+    fn reading_s(self) -> f64 {
+        self.from.decode_s + self.from.packing_s(self.to)
     }
 }

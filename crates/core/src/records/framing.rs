@@ -92,7 +92,7 @@ pub(super) fn same_key_bits(a: u128, b: u128) -> bool {
 
 /// How many bytes `a` and `b` start with in common.
 #[inline]
-pub(super) fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+pub(crate) fn common_prefix(a: &[u8], b: &[u8]) -> usize {
     let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks().0);
     let same = 8 * words.take_while(|(a, b)| a == b).count();
     let rest = a[same..].iter().zip(&b[same..]);

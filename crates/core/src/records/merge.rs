@@ -3,9 +3,8 @@
 use cmov::Cmov as _;
 use serde::{Deserialize, Serialize};
 
-use super::Layout;
-use super::code;
 use super::framing::{Framing, RowFraming, same_key_bits};
+use super::{Fixed, Layout, Packed, code};
 
 /// Where a block starts in a source, which is a sequence of objects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,13 +49,21 @@ const PREFETCH_RECORDS: usize = 3;
 /// [`code`] against the record that beat it, and then its source. So a record costs one walk from a
 /// leaf to the root over integers, and one copy.
 pub struct Merger<S, B> {
-    layout: Layout,
+    form: Form,
     heads: Vec<Head<S, B>>,
     /// The winner at 0 and the losers at `1..heads.len()`. The leaf of source `s` would be at
     /// `heads.len() + s`.
     tree: Vec<u128>,
     /// The key of the last record of a block that has been let go.
     last_key: Vec<u8>,
+}
+
+/// How the records of a merge are framed.
+#[derive(Clone, Copy)]
+enum Form {
+    Fixed(Fixed),
+    Rows,
+    Packed(Packed),
 }
 
 struct Head<S, B> {
@@ -100,6 +107,18 @@ where
 {
     /// Takes the first block of each source.
     pub fn new(layout: Layout, sources: impl IntoIterator<Item = S>) -> Result<Self, E> {
+        match layout {
+            Layout::Fixed(fixed) => Self::of(Form::Fixed(fixed), sources),
+            Layout::Rows { .. } => Self::of(Form::Rows, sources),
+        }
+    }
+
+    /// Like [`new`](Self::new), for sources of packed records, which stay packed.
+    pub fn packed(packed: Packed, sources: impl IntoIterator<Item = S>) -> Result<Self, E> {
+        Self::of(Form::Packed(packed), sources)
+    }
+
+    fn of(form: Form, sources: impl IntoIterator<Item = S>) -> Result<Self, E> {
         let heads: Vec<_> = sources
             .into_iter()
             .map(|source| Head {
@@ -109,14 +128,15 @@ where
             })
             .collect();
         let mut merger = Self {
-            layout,
+            form,
             tree: vec![SPENT; heads.len().max(1)],
             heads,
             last_key: Vec::new(),
         };
-        match layout {
-            Layout::Fixed(fixed) => merger.build(fixed)?,
-            Layout::Rows { .. } => merger.build(RowFraming)?,
+        match form {
+            Form::Fixed(fixed) => merger.build(fixed)?,
+            Form::Rows => merger.build(RowFraming)?,
+            Form::Packed(packed) => merger.build(packed)?,
         }
         Ok(merger)
     }
@@ -144,9 +164,10 @@ where
         until: Option<Point>,
         take: impl FnMut(&[u8]) -> Result<bool, E>,
     ) -> Result<(), E> {
-        match self.layout {
-            Layout::Fixed(fixed) => self.take_with(fixed, until, take),
-            Layout::Rows { .. } => self.take_with(RowFraming, until, take),
+        match self.form {
+            Form::Fixed(fixed) => self.take_with(fixed, until, take),
+            Form::Rows => self.take_with(RowFraming, until, take),
+            Form::Packed(packed) => self.take_with(packed, until, take),
         }
     }
 

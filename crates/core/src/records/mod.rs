@@ -6,15 +6,18 @@ mod framing;
 mod generate;
 mod layout;
 mod merge;
+mod packed;
 mod row;
 mod sort;
 mod summary;
 mod ties;
 
 pub use fixed::{Fixed, LayoutError};
+pub(crate) use framing::common_prefix;
 pub use generate::{Generator, Keys};
 pub use layout::{Layout, RowEstimate};
 pub use merge::{Block, Merger, Place, Point};
+pub use packed::{Model, Packed, Packer};
 pub use row::Row;
 pub use sort::{Sorted, Sorter};
 pub use summary::{Checksum, Encoded, Summary, Totals};

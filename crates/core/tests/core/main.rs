@@ -8,6 +8,7 @@ mod foreign;
 mod golden;
 mod input;
 mod kernels;
+mod packed;
 mod parsers;
 mod plans;
 mod proof;

@@ -5,8 +5,10 @@ use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::{self, Files, Input, Sample, Survey};
 use skysort_core::names::{Generation, JobId};
-use skysort_core::planner::{self, Forecast, Problem, Ratios};
+use skysort_core::plan::Plan;
+use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
+use skysort_core::records::Model;
 use skysort_core::records::RowEstimate;
 use tokio::time::Instant;
 
@@ -105,10 +107,7 @@ impl Client {
         let survey = self.survey(listing, pinning, &fleet, &mut ledger).await?;
         self.announce_skipped(&survey);
         let problem = Problem {
-            ratios: Ratios {
-                lz4: survey.sample.lz4_ratio,
-                zstd: survey.sample.zstd_ratio,
-            },
+            ratios: survey.sample.ratios(),
             prefer: request.prefer,
             workers: self.settings.workers,
             passes: request.passes,
@@ -134,6 +133,7 @@ impl Client {
                         .await
                 {
                     job.plan = planner::plan(&input.problem, &fleet.platform)?;
+                    job.model = input.model_for(&job.plan);
                 }
                 (StoredJob::new(Generation(number), job), true, previous)
             }
@@ -224,6 +224,7 @@ impl Client {
             layout: input.survey.sample.layout,
             table: input.survey.sample.table.clone(),
             scratch: fleet.scratch.clone(),
+            model: input.model_for(&plan),
             plan,
         };
         let dollars = Estimate::new(&job, &input.problem, platform, prices)
@@ -241,6 +242,12 @@ impl Client {
 }
 
 impl FoundInput {
+    /// The model that a job with this `plan` must store.
+    fn model_for(&self, plan: &Plan) -> Option<Model> {
+        let packing = self.survey.sample.packing.as_ref().filter(|_| plan.packs());
+        packing.map(|packing| packing.model.clone())
+    }
+
     /// Fails if one file cannot be divided, and no worker could read it in time.
     fn check_largest_file(&self, platform: &Platform) -> Result<()> {
         let Survey { folder, files, .. } = &self.survey;

@@ -5,10 +5,12 @@ use std::io;
 use bytes::Bytes;
 use skysort_core::commit::Label;
 use skysort_core::formats::blocks::BlockEncoder;
+use skysort_core::formats::frame::Codec;
 use skysort_core::formats::index::Index;
+use skysort_core::formats::packed_block::PackedBlock;
 use skysort_core::input::Intake;
 use skysort_core::plan::Blocks;
-use skysort_core::records::{Layout, Summary};
+use skysort_core::records::{Block, Layout, Merger, Packed, Point, Summary};
 use skysort_core::task::Stop;
 
 use super::outbox::Cell;
@@ -110,32 +112,51 @@ impl io::Write for PageWriter {
 /// Makes the objects of sorted intermediates.
 pub(super) struct BlockWriter {
     encoder: BlockEncoder,
+    packed: Option<Packed>,
     pool: Pool,
 }
 
 impl BlockWriter {
     pub fn new(layout: Layout, blocks: Blocks, pool: Pool) -> Self {
         let encoder = BlockEncoder::new(layout, blocks.bytes as usize, blocks.codec);
-        Self { encoder, pool }
+        Self {
+            encoder,
+            packed: Packed::new(&layout).filter(|_| blocks.codec == Codec::Packed),
+            pool,
+        }
     }
 
-    /// Makes the object called `name`, from the records that `fill` gives until it gives none, of
+    /// Makes the object called `name`, from the records of `merger` that come before `until`, of
     /// which none is larger than a block or than `longest_bytes`. If it is a run, `intake` is what
-    /// was read for it.
+    /// was read for it. It tells `advance` the plain size of the records as it takes them.
     ///
     /// It comes with its index.
-    pub fn write(
+    pub fn write<S, B>(
         &mut self,
         name: &str,
         intake: Option<Intake>,
         longest_bytes: u32,
-        fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-    ) -> Result<(Payload, Index), Stop> {
+        (merger, until): (&mut Merger<S, B>, Option<Point>),
+        advance: impl Fn(u64),
+    ) -> Result<(Payload, Index), Stop>
+    where
+        S: Iterator<Item = Result<Block<B>, Stop>>,
+        B: AsRef<[u8]>,
+    {
         let mut pages = PageWriter::new(&self.pool);
-        self.encoder.allow(longest_bytes as usize);
-        let body = self
-            .encoder
-            .encode(name, fill, |bytes| pages.append(bytes))?;
+        let write = |bytes: &[u8]| pages.append(bytes);
+        let body = if let Some(packed) = self.packed {
+            let fill = |block: &mut PackedBlock| {
+                merger.take_while(until, |record| Ok(block.push(record)))?;
+                advance(block.record_bytes() as u64);
+                Ok(())
+            };
+            self.encoder.encode_packed(packed, name, fill, write)?
+        } else {
+            let fill = |out: &mut [u8]| merger.fill(out, until).inspect(|&it| advance(it as u64));
+            self.encoder.allow(longest_bytes as usize);
+            self.encoder.encode(name, fill, write)?
+        };
         let head = body.finish(intake);
         let mut chunks = vec![head.index_frame.into()];
         chunks.extend(pages.into_chunks());

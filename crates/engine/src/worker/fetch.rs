@@ -1,4 +1,5 @@
-//! Reading the small, checksummed parts of intermediates: indexes, directories and cuts.
+//! Reading the small, checksummed parts of intermediates: indexes, directories and cuts. The job's
+//! model is read here too.
 
 use std::ops::Range;
 
@@ -9,12 +10,15 @@ use skysort_core::formats::Damage;
 use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::Index;
+use skysort_core::formats::job::Job;
+use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
 use skysort_core::names::{JobId, Series};
+use skysort_core::records::{Packed, Packer};
 use skysort_core::task::{Group, Stop};
 
 use super::invocation::Invocation;
-use super::stop::intermediate_stop;
+use super::stop::{intermediate_stop, store_stop};
 use crate::store::{END, READS_AT_ONCE, StoreError};
 
 /// A stored intermediate, and the cell that must be made again if it is damaged.
@@ -150,4 +154,26 @@ pub(super) async fn intake(invocation: &Invocation, group: &Group) -> Result<Int
     Intermediate::of_cell(invocation, Series::Cuts(group.id), 0)
         .fetch(invocation, start..END, parse)
         .await
+}
+
+/// A packer with the job's model. A task would be several times as large if it carried that, and
+/// the driver sends thousands over a slow link.
+pub async fn packer(invocation: &Invocation) -> Result<Packer, Stop> {
+    let context = &invocation.task.context;
+    let (Some(generation), Some(packed)) = (context.generation, Packed::new(&context.layout))
+    else {
+        return Err(Stop::Abort(
+            "this job's records cannot be packed".to_owned(),
+        ));
+    };
+    let parse = |bytes: &[u8]| {
+        let job: Job = unseal(bytes)?;
+        Damage::unless(job.id == context.job, "it is another job's")?;
+        Packer::new(
+            packed,
+            &job.model.ok_or_else(|| Damage::new("it has no model"))?,
+        )
+    };
+    let name = generation.job();
+    (invocation.output.fetch(&name, 0..END, parse).await).map_err(store_stop)
 }

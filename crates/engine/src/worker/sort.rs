@@ -3,17 +3,22 @@
 //! One thread sorts each chunk as it arrives, while it fits the cache. When a run's chunks are all
 //! there, another merges them, and their pages pass to the run as they empty. So a run takes only
 //! its own size in memory, and the download goes on while it is merged and compressed.
+//!
+//! If the job packs its records, that is done as each chunk is sorted. A split is then one run if it
+//! fits the [room](PackedRoom) for one. If not, it is read again and cut into smaller runs, since
+//! its chunks came out of order. Which it is depends only on its records and the planned memory.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use skysort_core::budget::Budget;
-use skysort_core::input::{Evidence, Selection};
-use skysort_core::records::{Block, Layout, Merger, Place, Sorter, Totals};
+use skysort_core::budget::{Budget, PackedRoom};
+use skysort_core::input::{Evidence, Piece, Selection};
+use skysort_core::records::{Block, Layout, Merger, Packed, Packer, Place, Sorted, Sorter, Totals};
 use skysort_core::task::Stop;
 
 use super::cell::write_plain;
+use super::fetch;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
 use super::pieces::{self, Chunks};
@@ -28,36 +33,105 @@ pub(super) async fn run(
     target: Option<RunTarget>,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    let layout = invocation.layout;
     let budget = invocation.budget;
-    // A file of the result is one run, whatever its size.
-    let run_bytes = layout.fit(target.as_ref().map_or(u64::MAX, |_| run_bytes));
-    let (_download, chunks) = pieces::read(invocation, &outbox, selection, run_bytes).await?;
-    let pool = Pool::new(
-        budget.page_bytes(),
-        budget.sort_pool_bytes() / budget.page_bytes(),
-    );
-    let sorter = ChunkSorter {
-        layout,
-        budget,
-        run_bytes,
-        pool: pool.clone(),
-        sorter: Sorter::new(layout),
+    let sort = Sort {
+        invocation,
+        folder: &selection.folder,
+        splits: pieces::resolve(invocation, selection).await?,
+        pool: Pool::new(
+            budget.page_bytes(),
+            budget.sort_pool_bytes() / budget.page_bytes(),
+        ),
+        target,
+        outbox,
     };
-    let merger = RunMerger { layout, pool };
-    let cells = invocation.task.cells.clone();
-    compute(move || {
-        let (sender, runs) = sync_channel(0);
-        std::thread::scope(|scope| {
-            let writing = scope.spawn(|| merger.write_all(runs, target, &outbox));
-            let sorted = sorter.sort_all(cells, chunks, sender, &outbox);
-            let written = writing.join();
-            // If the writer fails, the sorter learns only that it has gone.
-            written.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-            sorted
+    let mut cells = invocation.task.cells.clone();
+    // A file of the result is one run, whatever its size.
+    let spills = sort.target.as_ref().is_some_and(|target| !target.packs());
+    let first_run_bytes = if spills { run_bytes } else { u64::MAX };
+    while !cells.is_empty()
+        && let Some(cell) = sort.cells(cells.clone(), first_run_bytes).await?
+    {
+        if sort.cells(cell..cell + 1, run_bytes).await?.is_some() {
+            let error = "a run does not fit in a worker's memory, which its plan rules out";
+            return Err(Stop::Abort(error.to_owned()));
+        }
+        cells.start = cell + 1;
+    }
+    Ok(())
+}
+
+/// What all the splits of a task share.
+struct Sort<'a> {
+    invocation: &'a Invocation,
+    folder: &'a str,
+    splits: Vec<Vec<Piece>>,
+    pool: Pool,
+    target: Option<RunTarget>,
+    outbox: Outbox,
+}
+
+/// Why the first thread ends early.
+enum Interruption {
+    Stop(Stop),
+    /// A run of this cell is too large for the room that packed records have.
+    Overflow(u32),
+}
+
+impl From<Stop> for Interruption {
+    fn from(stop: Stop) -> Self {
+        Self::Stop(stop)
+    }
+}
+
+impl Sort<'_> {
+    /// Sorts `cells` into runs of `run_bytes`. If a run is too large, it ends there, and returns
+    /// that run's cell.
+    async fn cells(&self, cells: Range<u32>, run_bytes: u64) -> Result<Option<u32>, Stop> {
+        let Invocation { layout, budget, .. } = *self.invocation;
+        let (target, outbox) = (self.target.clone(), self.outbox.clone());
+        let run_bytes = layout.fit(run_bytes);
+        let first = (cells.start - self.invocation.task.cells.start) as usize;
+        let splits = self.splits[first..][..cells.len()].to_vec();
+        let download =
+            pieces::read_splits(self.invocation, &outbox, self.folder, splits, run_bytes);
+        let packer = async {
+            match target.as_ref().is_some_and(RunTarget::packs) {
+                true => fetch::packer(self.invocation).await.map(Some),
+                false => Ok(None),
+            }
+        };
+        let ((_download, chunks), packer) = futures::try_join!(download, packer)?;
+        let merger = RunMerger {
+            layout,
+            packed: packer.as_ref().map(Packer::packed),
+            pool: self.pool.clone(),
+        };
+        let sorter = ChunkSorter {
+            layout,
+            budget,
+            run_bytes,
+            pool: self.pool.clone(),
+            sorter: Sorter::new(layout),
+            packer,
+        };
+        compute(move || {
+            let (sender, runs) = sync_channel(0);
+            std::thread::scope(|scope| {
+                let writing = scope.spawn(|| merger.write_all(runs, target, &outbox));
+                let sorted = sorter.sort_all(cells, chunks, sender, &outbox);
+                let written = writing.join();
+                // If the writer fails, the sorter learns only that it has gone.
+                written.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+                match sorted {
+                    Ok(()) => Ok(None),
+                    Err(Interruption::Overflow(cell)) => Ok(Some(cell)),
+                    Err(Interruption::Stop(stop)) => Err(stop),
+                }
+            })
         })
-    })
-    .await
+        .await
+    }
 }
 
 /// A run whose chunks are sorted, but not yet merged.
@@ -65,7 +139,9 @@ pub(super) async fn run(
 struct Run {
     /// The pages of each chunk, by its offset in the split.
     chunks: BTreeMap<u64, Vec<Page>>,
+    pages: u64,
     totals: Totals,
+    /// The size of its records when they are plain.
     bytes: u64,
 }
 
@@ -84,6 +160,7 @@ struct ChunkSorter {
     run_bytes: u64,
     pool: Pool,
     sorter: Sorter,
+    packer: Option<Packer>,
 }
 
 impl ChunkSorter {
@@ -93,7 +170,7 @@ impl ChunkSorter {
         mut chunks: Chunks,
         writer: SyncSender<Handover>,
         outbox: &Outbox,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), Interruption> {
         for cell in cells {
             let hand_over = |run, evidence| {
                 let handover = Handover {
@@ -108,33 +185,66 @@ impl ChunkSorter {
                 if run.bytes == self.run_bytes {
                     hand_over(std::mem::take(&mut run), None)?;
                 }
-                self.sort(offset, chunk, &mut run);
+                let pages = self.sort(chunk, &run).ok_or(Interruption::Overflow(cell))?;
+                run.totals.absorb(&self.layout, chunk);
+                run.bytes += chunk.len() as u64;
+                run.pages += pages.len() as u64;
+                run.chunks.insert(offset, pages);
                 outbox.advance(chunk.len() as u64);
-                Ok(())
+                Ok::<_, Interruption>(())
             })?;
             hand_over(run, Some(evidence))?;
         }
         Ok(())
     }
 
-    fn sort(&mut self, offset: u64, chunk: &[u8], run: &mut Run) {
-        run.totals.absorb(&self.layout, chunk);
-        run.bytes += chunk.len() as u64;
+    /// The records of `chunk` in order, unless `run` has no room for them.
+    fn sort(&mut self, chunk: &[u8], run: &Run) -> Option<Vec<Page>> {
+        let mut sorted = self.sorter.sort(chunk);
+        if let Some(packer) = &mut self.packer {
+            return pack(sorted, packer, &self.pool, self.budget.packed_room(), run);
+        }
         let count = (chunk.len() as u64).div_ceil(self.budget.page_bytes());
         let reserve = self.budget.reserve_pages(self.run_bytes);
         let mut pages = self.pool.blocking_pages(count as usize, reserve as usize);
-        let mut sorted = self.sorter.sort(chunk);
         for page in &mut pages {
             let filled = sorted.fill(page.room());
             page.advance(filled);
         }
-        run.chunks.insert(offset, pages);
+        Some(pages)
     }
+}
+
+/// The `sorted` records of a chunk, packed, unless `run` would then exceed its `room`.
+fn pack(
+    sorted: Sorted<'_>,
+    packer: &mut Packer,
+    pool: &Pool,
+    room: PackedRoom,
+    run: &Run,
+) -> Option<Vec<Page>> {
+    if run.chunks.len() as u64 == room.chunks {
+        return None;
+    }
+    let mut pages: Vec<Page> = Vec::new();
+    for record in sorted {
+        let record = packer.pack(record);
+        if (pages.last_mut()).is_none_or(|page| page.room().len() < record.len()) {
+            if run.pages + pages.len() as u64 == room.pages {
+                return None;
+            }
+            pages.extend(pool.blocking_pages(1, room.reserve_pages as usize));
+        }
+        let rest = pages.last_mut().expect("there is one").append(record);
+        assert!(rest.is_empty(), "a page holds many records");
+    }
+    Some(pages)
 }
 
 /// The work of the second thread.
 struct RunMerger {
     layout: Layout,
+    packed: Option<Packed>,
     pool: Pool,
 }
 
@@ -170,7 +280,10 @@ impl RunMerger {
     /// is compared here.
     fn write_part(&self, number: u32, run: Run) -> Result<Cell, Stop> {
         let read = run.totals;
-        let cell = write_plain(self.layout, &self.pool, number, self.merge(run)?)?;
+        let mut merger = self.merge(run)?;
+        let cell = write_plain(self.layout, &self.pool, number, |out| {
+            merger.fill(out, None)
+        })?;
         match &cell.summary {
             Some(sorted) if sorted.totals != read => Err(Stop::Retry(format!(
                 "a worker read {read}, but sorted {}",
@@ -180,19 +293,21 @@ impl RunMerger {
         }
     }
 
-    /// A function that fills buffers with the records of `run`, in order.
-    fn merge(&self, run: Run) -> Result<impl FnMut(&mut [u8]) -> Result<usize, Stop>, Stop> {
+    /// The records of `run`, in order.
+    fn merge(
+        &self,
+        run: Run,
+    ) -> Result<Merger<impl Iterator<Item = Result<Block<Page>, Stop>>, Page>, Stop> {
         let block = |records| {
             Ok::<_, Stop>(Block {
                 place: Place::default(),
                 records,
             })
         };
-        let chunks = run.chunks.into_values();
-        let mut merger = Merger::new(
-            self.layout,
-            chunks.map(|pages| pages.into_iter().map(block)),
-        )?;
-        Ok(move |out: &mut [u8]| merger.fill(out, None))
+        let chunks = (run.chunks.into_values()).map(move |pages| pages.into_iter().map(block));
+        match self.packed {
+            Some(packed) => Merger::packed(packed, chunks),
+            None => Merger::new(self.layout, chunks),
+        }
     }
 }

@@ -14,6 +14,7 @@ use super::store_stop;
 use crate::store::Store;
 
 /// Looks for stored spills, on behalf of a computing thread.
+#[derive(Clone)]
 pub(super) struct StoredSpills {
     output: Store,
     runtime: Handle,

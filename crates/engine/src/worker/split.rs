@@ -1,12 +1,12 @@
 //! Storing the runs of each split, and the facts about it.
 
 use skysort_core::facts::{Bundle, RowFacts, SplitFacts};
-use skysort_core::formats::frame::frame_bytes;
+use skysort_core::formats::frame::{Codec, frame_bytes};
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{Evidence, Intake};
 use skysort_core::names::{JobId, Series};
 use skysort_core::plan::Blocks;
-use skysort_core::records::{Checksum, Layout, Totals};
+use skysort_core::records::{Block, Checksum, Layout, Merger, Totals};
 use skysort_core::table::FileProfile;
 use skysort_core::task::{Stop, Target};
 
@@ -17,6 +17,7 @@ use super::pool::Pool;
 use super::spills::StoredSpills;
 
 /// Where the runs of a task go.
+#[derive(Clone)]
 pub(super) struct RunTarget {
     layout: Layout,
     job: JobId,
@@ -68,6 +69,11 @@ impl RunTarget {
             outbox: outbox.clone(),
         })
     }
+
+    /// Whether runs are made of packed records.
+    pub fn packs(&self) -> bool {
+        self.blocks.codec == Codec::Packed
+    }
 }
 
 impl SplitWriter {
@@ -89,15 +95,19 @@ impl SplitWriter {
         (self.target.outbox).send_spill(cell, name, seal(&profiles).into())
     }
 
-    /// Stores the next run of the split `cell`, whose records `fill` gives. The last one comes with
+    /// Stores the next run of the split `cell`, whose records `merger` gives. The last one comes with
     /// the split's `evidence`.
-    pub fn write(
+    pub fn write<S, B>(
         &mut self,
         cell: u32,
         run: RunFacts,
         evidence: Option<Evidence>,
-        fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
-    ) -> Result<(), Stop> {
+        mut merger: Merger<S, B>,
+    ) -> Result<(), Stop>
+    where
+        S: Iterator<Item = Result<Block<B>, Stop>>,
+        B: AsRef<[u8]>,
+    {
         let RunTarget { job, series, .. } = self.target;
         let name = match evidence {
             Some(_) => series.name(job, cell),
@@ -113,8 +123,13 @@ impl SplitWriter {
             totals: run.totals,
             residue: evidence.map_or(0, |evidence| evidence.residue()),
         };
-        let (mut object, index) =
-            (self.blocks).write(&name, Some(intake), run.longest_bytes, fill)?;
+        let (mut object, index) = (self.blocks).write(
+            &name,
+            Some(intake),
+            run.longest_bytes,
+            (&mut merger, None),
+            |_| {},
+        )?;
         let index_bytes = frame_bytes(&index) as u32;
         self.count(run, object.bytes(), index_bytes);
         let Some(evidence) = evidence else {

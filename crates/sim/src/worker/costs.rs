@@ -29,6 +29,17 @@ const ZSTD: Form = Form {
     write: 3.5,
     read: 0.8,
 };
+/// Likewise, for blocks of packed records, which stay packed.
+const PACKED: Form = Form {
+    ratio: 3.55,
+    write: 0.1,
+    read: 0.1,
+};
+/// How many times smaller packed clicks are in a sorter's memory, and the time to pack and to
+/// unpack them. Measured.
+const HELD_RATIO: f64 = 2.9;
+const PACK: f64 = 1.3;
+const UNPACK: f64 = 0.45;
 /// Other keys have random payloads, of which only the first few blocks of an object are tried.
 const PLAIN: Form = Form {
     ratio: 1.0,
@@ -118,10 +129,15 @@ impl Costs {
     /// Of sorting input into `runs`: while it arrives, and after a run's last byte.
     pub fn of_sort(&self, runs: Option<Blocks>) -> (Cost, Cost) {
         let output = self.form(runs);
-        let sorting = self.input.read + SORT * (1.0 - FINISH_SHARE);
+        let (pack, held_ratio) = if is_packed(runs) {
+            (PACK, HELD_RATIO)
+        } else {
+            (0.0, 1.0)
+        };
+        let sorting = self.input.read + pack + SORT * (1.0 - FINISH_SHARE);
         let streaming = Cost {
             download_share: 1.0 / self.input.ratio,
-            memory_share: 1.0,
+            memory_share: 1.0 / held_ratio,
             cpu_s_per_gb: TRANSFER / self.input.ratio + sorting + TRANSFER / output.ratio,
             serial_s_per_gb: sorting,
         };
@@ -139,10 +155,12 @@ impl Costs {
         let input = self.form(sources);
         let output = self.form(cells);
         let merging = MERGE + output.write;
+        let unpacks = is_packed(sources) && cells.is_none();
+        let reading = input.read + if unpacks { UNPACK } else { 0.0 };
         Cost {
             download_share: 1.0 / input.ratio,
             memory_share: 1.0 / output.ratio,
-            cpu_s_per_gb: TRANSFER / input.ratio + input.read + merging + TRANSFER / output.ratio,
+            cpu_s_per_gb: TRANSFER / input.ratio + reading + merging + TRANSFER / output.ratio,
             serial_s_per_gb: merging,
         }
     }
@@ -157,9 +175,15 @@ impl Costs {
             Some(Codec::None) => PLAIN,
             Some(Codec::Lz4) => self.lz4,
             Some(Codec::Zstd) => self.zstd,
+            Some(Codec::Packed) => PACKED,
             None => self.result,
         }
     }
+}
+
+/// Whether records are packed in `blocks`.
+pub fn is_packed(blocks: Option<Blocks>) -> bool {
+    blocks.is_some_and(|blocks| blocks.codec == Codec::Packed)
 }
 
 /// The time to decode a click of `file`, and the time to write it into the result. Measured.

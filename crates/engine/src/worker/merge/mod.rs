@@ -9,7 +9,8 @@ mod stream;
 
 use std::sync::Arc;
 
-use skysort_core::records::{Ending, Merger};
+use skysort_core::formats::compression::{Expander, Unpacking};
+use skysort_core::records::{Ending, Merger, Packed};
 use skysort_core::task::{Group, Stop};
 use source::Sources;
 use tokio::task::JoinSet;
@@ -31,7 +32,17 @@ pub(super) async fn run(
     let cells = invocation.task.cells.clone();
     // To keep a group together, the last cell may go on as far as the cut after its own.
     let last_cut = (cells.end + u32::from(group.ties.keep_together)).min(group.cells);
-    let cuts = fetch::cuts(invocation, group, cells.start..last_cut + 1).await?;
+    // Packed records stay so until they go into the result.
+    let packed = Packed::new(&layout).filter(|_| group.is_packed && group.target.blocks.is_some());
+    let expander = async {
+        Ok(Expander::of_packed(match packed {
+            Some(packed) => Unpacking::Later(packed),
+            None if group.is_packed => Unpacking::Now(fetch::packer(invocation).await?.into()),
+            None => return Ok(Expander::default()),
+        }))
+    };
+    let cuts = fetch::cuts(invocation, group, cells.start..last_cut + 1);
+    let (cuts, expander) = futures::try_join!(cuts, expander)?;
 
     let pool_bytes = invocation.budget.merge(group).pool_bytes;
     let page_bytes = invocation.budget.page_bytes();
@@ -39,6 +50,7 @@ pub(super) async fn run(
     let sources = Arc::new(Sources::new(
         invocation,
         group,
+        expander,
         pool.clone(),
         outbox.clone(),
     ));
@@ -72,23 +84,28 @@ pub(super) async fn run(
     let mut span_index = SpanIndex::new(job, group.id, cells.clone(), room_bytes);
     let parts = PartWriter::new(invocation, group, &pool, &outbox);
     compute(move || {
-        let mut merger = Merger::new(layout, streams)?;
+        let mut merger = match packed {
+            Some(packed) => Merger::packed(packed, streams)?,
+            None => Merger::new(layout, streams)?,
+        };
         if let Some(parts) = parts {
             return parts.write_all(&mut merger, cells, &endings);
         }
         // Each stream's first block may start with records that belong to the cell before.
         merger.take_while(endings[0].cut, |_| Ok(true))?;
         for (number, ending) in cells.zip(&endings[1..]) {
-            let fill = |out: &mut [u8]| {
-                let filled = merger.fill(out, ending.cut)?;
-                outbox.advance(filled as u64);
-                Ok(filled)
-            };
+            let advance = |bytes| outbox.advance(bytes);
             outbox.send(match &mut writer {
-                None => write_plain(layout, &pool, number, fill)?,
+                None => write_plain(layout, &pool, number, |out| {
+                    merger
+                        .fill(out, ending.cut)
+                        .inspect(|&it| advance(it as u64))
+                })?,
                 Some(writer) => {
                     let name = target.series.name(job, number);
-                    let (object, index) = writer.write(&name, None, longest_bytes, fill)?;
+                    let records = (&mut merger, ending.cut);
+                    let (object, index) =
+                        writer.write(&name, None, longest_bytes, records, advance)?;
                     span_index.add(index, &outbox)?;
                     Cell {
                         number,

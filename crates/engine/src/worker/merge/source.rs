@@ -81,7 +81,13 @@ struct Download {
 
 impl Sources {
     /// The sources of `group`, which may read ahead into what the cells leave of `pool`.
-    pub fn new(invocation: &Invocation, group: &Group, pool: Pool, outbox: Outbox) -> Self {
+    pub fn new(
+        invocation: &Invocation,
+        group: &Group,
+        expander: Expander,
+        pool: Pool,
+        outbox: Outbox,
+    ) -> Self {
         let memory = invocation.budget.merge(group);
         Self {
             store: invocation.output.clone(),
@@ -92,7 +98,7 @@ impl Sources {
             blocks: Pool::new(group.block_bytes, 2 * u64::from(group.fan_in())),
             spare: Arc::new(Spare::new(pool, invocation.budget.page_bytes(), memory)),
             sipped_bytes: memory.sipped_bytes(invocation.task.cells.len() as u32),
-            expander: Mutex::default(),
+            expander: Mutex::new(expander),
             striping: Mutex::new(Striping::new(group.fan_in(), memory.spare_bytes)),
             started: Instant::now(),
             ahead: Arc::new(Semaphore::new(OPENED_AHEAD as usize)),

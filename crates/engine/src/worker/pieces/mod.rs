@@ -84,10 +84,10 @@ impl Chunks {
 
     /// Gives each chunk of the next split to `take`, with its offset in the split, and returns the
     /// split's evidence. Within one window of the split, chunks come in any order.
-    pub fn split(
+    pub fn split<E: From<Stop>>(
         &mut self,
-        mut take: impl FnMut(u64, &[u8]) -> Result<(), Stop>,
-    ) -> Result<Evidence, Stop> {
+        mut take: impl FnMut(u64, &[u8]) -> Result<(), E>,
+    ) -> Result<Evidence, E> {
         loop {
             match self.wait()? {
                 Arrival::Chunk {
@@ -134,7 +134,18 @@ pub(super) async fn read(
     window_bytes: u64,
 ) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
     let splits = resolve(invocation, selection).await?;
-    let source = source(invocation, &selection.folder)?;
+    read_splits(invocation, outbox, &selection.folder, splits, window_bytes).await
+}
+
+/// Like [`read`], for `splits` that have been [resolved](resolve).
+pub(super) async fn read_splits(
+    invocation: &Invocation,
+    outbox: &Outbox,
+    folder: &str,
+    splits: Vec<Vec<Piece>>,
+    window_bytes: u64,
+) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
+    let source = source(invocation, folder)?;
     let (task, chunks) = start(invocation, source.clone(), splits, window_bytes);
     tokio::select! {
         biased;

@@ -100,8 +100,8 @@ impl Run {
                 records: &memory[chunk],
             }))
         };
-        let mut merger = Merger::new(self.layout, self.chunks.drain(..).map(source))?;
+        let merger = Merger::new(self.layout, self.chunks.drain(..).map(source))?;
         let facts = std::mem::take(&mut self.facts);
-        writer.write(cell, facts, evidence, |out| merger.fill(out, None))
+        writer.write(cell, facts, evidence, merger)
     }
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, try_join};
 use rand::Rng;
 use skysort_core::budget::{MergeMemory, OPEN_AHEAD};
 use skysort_core::cuts::rank;
@@ -77,7 +77,8 @@ impl Worker<'_> {
         let cells = self.invocation.task.cells.clone();
         let shards = cells.start / group.cuts_per_shard..=cells.end / group.cuts_per_shard;
         let shards = shards.map(|shard| self.object(Series::Cuts(group.id), shard));
-        self.read_all(shards.collect()).await?;
+        let model = self.read_model(group.is_packed && group.target.blocks.is_none());
+        try_join(self.read_all(shards.collect()), model).await?;
         let row_bytes = CutTable::new(group.fan_in()).row_bytes();
         self.download(row_bytes * (cells.len() as u64 + 1), 1).await;
 

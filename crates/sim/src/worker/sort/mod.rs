@@ -5,19 +5,19 @@ mod table;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::try_join;
+use futures::future::try_join3;
 use rand::Rng;
 use skysort_core::facts::{Bundle, SplitFacts};
 use skysort_core::group::Target;
 use skysort_core::input::{Evidence, Piece, Selection};
 use skysort_core::records::Checksum;
 use skysort_core::task::Stop;
-use skysort_engine::worker::{input_stop, resolve};
+use skysort_engine::worker::{input_stop, packer, resolve};
 use tokio::time::{Instant, sleep_until};
 
 use self::reads::{Batch, LANES, Limits, Reads};
 use super::Worker;
-use super::costs::Cost;
+use super::costs::{Cost, is_packed};
 use super::memory::{Held, Pool};
 use crate::records::Flaws;
 use crate::store::etag_version;
@@ -58,14 +58,21 @@ impl Worker<'_> {
         self.note_shape(sort.target, 1);
         let mut splits = resolve(self.invocation, sort.selection).await?;
         let budget = &self.invocation.budget;
-        // A file of the result is one run, whatever its size.
-        let run_bytes = sort.target.blocks.map_or(u64::MAX, |_| sort.run_bytes);
+        // A file of the result is one run, whatever its size. So is a split that is packed, since
+        // these records are all like their sample.
+        let packs = is_packed(sort.target.blocks);
+        let spills = sort.target.blocks.is_some() && !packs;
+        let run_bytes = if spills { sort.run_bytes } else { u64::MAX };
         let limits = Limits {
             chunk_bytes: budget.chunk_bytes(),
             ahead_bytes: (budget.chunks_ahead() + 1) * budget.chunk_bytes(),
             run_bytes: self.data().floor(run_bytes).max(self.data().record_bytes()),
         };
-        let reserve_bytes = budget.reserve_pages(run_bytes) * budget.page_bytes();
+        let reserve_pages = match packs {
+            true => budget.packed_room().reserve_pages,
+            false => budget.reserve_pages(run_bytes),
+        };
+        let reserve_bytes = reserve_pages * budget.page_bytes();
         let folder = sort.selection.folder.parse().map_err(Stop::Abort)?;
         let input = self.invocation.stores.open(&folder);
         self.align(&input, &mut splits).await?;
@@ -78,11 +85,20 @@ impl Worker<'_> {
             pool: Pool::new(budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes),
             runs,
         };
-        try_join(
+        try_join3(
             intake.read_all(splits),
+            self.read_model(packs),
             self.write_runs(sort.target, arrived),
         )
         .await?;
+        Ok(())
+    }
+
+    /// Reads the job's model, if it `is_needed`.
+    pub(super) async fn read_model(&self, is_needed: bool) -> Result<(), Stop> {
+        if is_needed {
+            Box::pin(packer(self.invocation)).await?;
+        }
         Ok(())
     }
 

@@ -1,0 +1,83 @@
+//! Jobs whose records are packed from the first pass to the last.
+
+use skysort_core::formats::job::Job;
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::names::Generation;
+use skysort_core::records::{Generator, Keys, Layout};
+
+use crate::world::{DATA, World};
+
+/// A worker of 32 MiB holds this many records only if they are packed.
+const SPLIT_RECORDS: usize = 80_000;
+const SPLITS: usize = 6;
+
+fn clicks() -> Vec<u8> {
+    let generator = Generator {
+        keys: Keys::Clickstream,
+        seed: 1,
+        records: (SPLITS * SPLIT_RECORDS) as u64,
+    };
+    let mut clicks = vec![0; SPLITS * SPLIT_RECORDS * DATA.record_size];
+    generator.fill(&Layout::default(), 0, &mut clicks);
+    clicks
+}
+
+/// Sorts `input` in three passes, with one worker that takes three splits at a time. Returns the
+/// names of the runs that were stored, and the size of the largest.
+fn sort(input: &[u8]) -> (Vec<String>, u64) {
+    let mut world = World::cloud("--memory 32MiB --invocation-log invocations");
+    world.put("in/clicks", input);
+    let line = "sort @in/ @out/ --workers 1 --worker-link 100KiB --passes 3";
+    world.run_until_upload(line, "/runs-");
+    world.edit(&format!("out/{}", Generation(1).job()), |bytes| {
+        let mut job: Job = unseal(bytes).unwrap();
+        assert!(job.plan.packs(), "{:?}", job.plan);
+        job.plan.runs = SPLITS as u32;
+        job.plan.merges[0].fan_in = 3;
+        job.plan.merges[1].fan_in = 2;
+        *bytes = seal(&job);
+    });
+    world.run(line).ok();
+    world.assert_result("out", &DATA.sorted(input));
+    world.assert_tidy();
+    for invocation in world.invocations() {
+        assert_ne!(invocation["fate"], "out-of-memory");
+    }
+
+    let mut runs = Vec::new();
+    let mut largest_bytes = 0;
+    for put in world.requests().iter().filter(|it| it["op"] == "put") {
+        if let Some((_, run)) = put["key"].as_str().unwrap().split_once("/runs-") {
+            runs.push(run.to_owned());
+            largest_bytes = largest_bytes.max(put["bytes"].as_u64().unwrap_or(0));
+        }
+    }
+    runs.sort();
+    runs.dedup();
+    (runs, largest_bytes)
+}
+
+#[test]
+fn a_split_that_is_larger_than_the_memory_for_it_is_one_run() {
+    let (runs, largest_bytes) = sort(&clicks());
+    assert_eq!(runs.len(), SPLITS, "{runs:?}");
+    assert!(largest_bytes < 100 * SPLIT_RECORDS as u64 / 3, "{largest_bytes}");
+}
+
+/// The sample is of the first, third and fifth split.
+#[test]
+fn splits_that_are_nothing_like_the_sample_spill_and_the_others_do_not() {
+    let mut input = clicks();
+    let noise = DATA.records(SPLIT_RECORDS);
+    for split in [1, 5] {
+        let records = input[split * noise.len()..].chunks_mut(DATA.record_size);
+        // They keep their keys, so that a run that is merged out of turn shows.
+        for (record, noise) in records.zip(noise.chunks(DATA.record_size)) {
+            record[DATA.key_size..].copy_from_slice(&noise[DATA.key_size..]);
+        }
+    }
+    let (runs, _) = sort(&input);
+    let spills: Vec<_> = runs.iter().filter_map(|run| run.split_once('-')).collect();
+    let spilled: Vec<_> = spills.into_iter().map(|(split, _)| split).collect();
+    assert_eq!(spilled, ["0/00000001", "1/00000002"], "{runs:?}");
+}
