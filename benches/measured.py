@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from rig import download, files, links, one_worker
+from rig import download, files, four_workers, links, one_worker
 from rig.product import Json, Skysort
 
 KEYS = ["uniform", "zipf", "hot", "equal", "few", "sorted", "reversed", "clickstream"]
@@ -49,6 +49,8 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
             table[f"worker-{memory_mib}-{name}"] = partial(
                 one_worker.run, gigabytes=gigabytes / 2, memory_mib=memory_mib, keys=keys, codec=codec
             )
+    for keys in ("uniform", "clickstream"):
+        table[f"four-{keys}"] = partial(four_workers.sort, gigabytes=gigabytes, keys=keys)
     return table | {
         "duckdb": files.against_duckdb,
         "cat-small": partial(download.against_boto3, size="200MB", file_size="1MB"),
