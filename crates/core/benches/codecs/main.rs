@@ -4,7 +4,6 @@
 //! It prints how many times smaller the records are when stored and in a sorter's memory, and the
 //! CPU seconds a GB of each pass, the best of three rounds.
 
-mod closed;
 mod data;
 
 use std::cell::RefCell;
@@ -60,15 +59,6 @@ fn main() {
         for codec in [Codec::None, Codec::Lz4, Codec::Zstd, Codec::Packed] {
             report(&format!("{codec:?}"), &mut |out| sort(&data, codec, out));
         }
-        let mut note = String::new();
-        for (runs, block_bytes) in [(RUNS, 16_000), (RUNS, 4000), (4000, 4000)] {
-            report(&format!("closed {runs} x {block_bytes}"), &mut |out| {
-                let outcome;
-                (outcome, note) = closed::sort(&data, runs, block_bytes, out);
-                outcome
-            });
-        }
-        println!("{kind:13}{note}");
     }
 }
 
@@ -200,25 +190,6 @@ fn read(
             Some(block(buffer))
         })
     })
-}
-
-type Chunks<'a> = Merger<std::iter::Once<Result<Block<&'a [u8]>, Infallible>>, &'a [u8]>;
-
-fn sort_run<'a>(layout: Layout, input: &[u8], held: &'a mut [u8]) -> Chunks<'a> {
-    let chunk_bytes = layout.fit(CHUNK_BYTES) as usize;
-    let mut sorter = Sorter::new(layout);
-    for (chunk, sorted) in input.chunks(chunk_bytes).zip(held.chunks_mut(chunk_bytes)) {
-        sorter.sort(chunk).fill(sorted);
-    }
-    let Ok(merger) = Merger::new(layout, held[..input.len()].chunks(chunk_bytes).map(once));
-    merger
-}
-
-fn in_blocks(mut merger: Chunks<'_>, block_bytes: usize, mut take: impl FnMut(&[u8])) {
-    let mut block = vec![0; block_bytes];
-    while let Ok(filled @ 1..) = merger.fill(&mut block, None) {
-        take(&block[..filled]);
-    }
 }
 
 /// The CPU seconds that `work` takes.
