@@ -74,17 +74,6 @@ impl Report {
         let (first, last) = (self.done.iter().min()?, self.done.iter().max()?);
         (self.phase == Phase::Ended && self.stop.is_none()).then_some(*first..last + 1)
     }
-
-    /// The time since its sources were open. For work that never says so, that is all its time.
-    pub fn working_time(&self) -> Duration {
-        self.elapsed
-            .saturating_sub(self.opened_after.unwrap_or_default())
-    }
-
-    /// The part of its [`working_time`](Self::working_time) in which the store held it up.
-    pub fn held_up_working(&self) -> Duration {
-        self.held_up.saturating_sub(self.held_up_opening)
-    }
 }
 
 /// The stages in the life of an invocation.

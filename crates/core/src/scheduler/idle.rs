@@ -35,9 +35,12 @@ impl Scheduler<'_> {
     /// worker too. That saves the time to notice a failure. A step can ask for it from the start.
     fn start_backup(&mut self) -> Option<Action> {
         let is_young = |attempt: &&mut Attempt| {
-            let step = || &self.board.steps()[attempt.span.step];
+            let usual = || {
+                let step = &self.board.steps()[attempt.span.step];
+                self.speeds.span_time(step, 1)
+            };
             attempt.role != Role::Stray
-                && self.now < attempt.started + self.speeds.span_time(step(), 0)
+                && self.now < attempt.started + usual().mul_f64(self.tuning.young_share)
         };
         let mut young = self.table.open.values_mut().rev().take_while(is_young);
         let owner = young.find(|attempt| {
@@ -58,12 +61,14 @@ impl Scheduler<'_> {
         Some(self.start(claim, Role::Backup))
     }
 
-    /// Hands out again what is left of attempts that should have ended. They race their copies.
+    /// Hands out again what is left of attempts that should have ended, or that are too slow now
+    /// that there are slots to share their cells. They race their copies.
     fn copy_overdue(&mut self) {
+        let fleet = self.fleet();
         let is_overdue = |attempt: &Attempt| {
             let step = &self.board.steps()[attempt.span.step];
-            self.speculation
-                .is_overdue(self.now, attempt, step, &self.speeds)
+            (self.speculation).is_overdue(self.now, attempt, step, &self.speeds)
+                || (self.speculation).is_slow(attempt, step, &self.speeds, fleet)
         };
         let overdue = self.comparable().filter(|(_, attempt)| is_overdue(attempt));
         for ticket in Vec::from_iter(overdue.map(|(ticket, _)| ticket)) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tracing::{debug, info};
 
+use super::speculation::Fleet;
 use super::{Action, Reason, Reply, Scheduler, Ticket};
 use crate::attempts::{Attempt, Event, Role};
 use crate::report::{Phase, Report};
@@ -31,6 +32,7 @@ impl Scheduler<'_> {
                 if report.stop == Some(Stop::Ended) {
                     self.stop_on(Err(Stop::Ended));
                 }
+                debug!(%ticket, ?report.elapsed, done = report.done.len(), "a worker replied");
                 self.take_report(ticket, report);
             }
             Reply::Died(error) => {
@@ -192,7 +194,6 @@ impl Scheduler<'_> {
             return;
         }
         let step = &self.board.steps()[attempt.span.step];
-        let is_refusing = self.admission.is_refusing(self.now);
         let left = attempt.span.count() - self.board.count_done(&attempt.span);
         if attempt.role == Role::Dismissed && (1..=self.tuning.raced_cells).contains(&left) {
             return;
@@ -201,7 +202,7 @@ impl Scheduler<'_> {
             self.revoke(ticket, Reason::Speculation);
         } else if self
             .speculation
-            .is_slow(attempt, step, &self.speeds, is_refusing)
+            .is_slow(attempt, step, &self.speeds, self.fleet())
             && self.speculation.take_budget(self.now)
         {
             info!(%ticket, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
@@ -211,6 +212,13 @@ impl Scheduler<'_> {
             } else {
                 self.revoke(ticket, Reason::Speculation);
             }
+        }
+    }
+
+    pub(super) fn fleet(&self) -> Fleet {
+        Fleet {
+            is_refusing: self.admission.is_refusing(self.now),
+            free_slots: self.concurrency.free(self.table.running()),
         }
     }
 

@@ -77,7 +77,6 @@ impl Sizing {
             self.places.push(pass.bytes as f64 + bytes as f64 / 2.0);
             if step.kind.is_bulk() {
                 pass.bytes += bytes;
-                pass.cells += u64::from(step.cells);
                 pass.opens = pass.opens.max(step.opens);
             }
         }
@@ -86,14 +85,10 @@ impl Sizing {
         self.passes.clear();
         for (number, pass) in planned.iter().enumerate() {
             let mut reads_after = 0.0;
-            if (1..last).contains(&number) {
-                // A digest reads the index of each cell.
-                reads_after += pass.cells.max(expected(number).cells) as f64;
-            }
             // The last merge waits for every group, however they are spread.
             if number + 1 < last {
                 let opens = planned[number + 1].opens.max(expected(number + 1).opens);
-                reads_after += f64::from(opens) * self.workers;
+                reads_after = f64::from(opens) * self.workers;
             }
             self.passes.push(Pass {
                 bytes: pass.bytes.max(expected(number).bytes) as f64,

@@ -10,7 +10,6 @@ use super::Tuning;
 use super::speeds::{Basis, Speeds, most_bytes_done, work_bytes};
 use crate::attempts::Attempt;
 use crate::platform::Platform;
-use crate::report::Phase;
 use crate::step::{Kind, Step};
 use crate::tuning::VANISHED;
 
@@ -26,6 +25,15 @@ pub(super) struct Speculation {
     lateness: Duration,
 }
 
+/// How the rest of the job stands, when one attempt is judged.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Fleet {
+    /// Whether the store is refusing others too.
+    pub is_refusing: bool,
+    /// How many workers could share the attempt's cells.
+    pub free_slots: u32,
+}
+
 impl Speculation {
     pub fn new(platform: &Platform, workers: u32, tuning: Tuning) -> Self {
         let budget = (f64::from(workers) / tuning.workers_per_copy).max(tuning.least_budget);
@@ -39,38 +47,32 @@ impl Speculation {
         }
     }
 
-    /// Whether the latest record of `attempt` shows it to be slow, and a copy would finish first.
-    /// While the store `is_refusing` others too, the time that it held this one up does not count.
-    pub fn is_slow(
-        &self,
-        attempt: &Attempt,
-        step: &Step,
-        speeds: &Speeds,
-        is_refusing: bool,
-    ) -> bool {
-        if speeds.basis(step) == Basis::Guess {
+    /// Whether the latest record of `attempt` shows it to be slow, and other workers would finish
+    /// its cells first.
+    pub fn is_slow(&self, attempt: &Attempt, step: &Step, speeds: &Speeds, fleet: Fleet) -> bool {
+        let report = &attempt.report;
+        // Only the store's refusals excuse a worker. Its streams also stall when its link is slow.
+        let is_refused = fleet.is_refusing && report.usage.throttled > 0;
+        if speeds.basis(step) == Basis::Guess || is_refused && report.trouble.is_some() {
             return false;
         }
-        let report = &attempt.report;
         let cells = attempt.span.count();
         let all_bytes = work_bytes(step, cells);
         let done_bytes = most_bytes_done(step, cells, report);
         // Its link has also filled the sockets of sources that it is not reading yet.
         let unseen_bytes = (u64::from(step.opens) * self.tuning.socket_bytes).min(step.cell_bytes);
-        let mut usual = speeds.time_for(step, done_bytes + unseen_bytes);
-        if report.phase == Phase::Opening {
-            usual += speeds.lead_time(step);
-        }
-        let excused = if is_refusing {
-            report.held_up_working()
-        } else {
-            Duration::ZERO
+        let moved_bytes = (done_bytes + unseen_bytes).min(all_bytes.max(done_bytes));
+        let usual = speeds.time_for(step, moved_bytes);
+        let excused = match is_refused {
+            true => report.held_up,
+            false if report.usage.throttled > 0 => report.held_up_opening,
+            false => Duration::ZERO,
         };
-        let taken = report.working_time().saturating_sub(excused);
-        let allowed = usual.mul_f64(self.tolerance(speeds.basis(step))) + self.tuning.jitter;
-        if is_refusing && report.trouble.is_some()
-            || taken <= self.extended(allowed, attempt.slow_tries)
-        {
+        let taken = report.elapsed.saturating_sub(excused);
+        let allowed = usual.mul_f64(self.tolerance(speeds.basis(step)))
+            + speeds.lead_time(step)
+            + self.tuning.jitter;
+        if taken <= self.extended(allowed, attempt.slow_tries) {
             return false;
         }
         let left = match done_bytes < all_bytes {
@@ -78,7 +80,8 @@ impl Speculation {
             // What has taken too long is likely to take as long again.
             false => taken,
         };
-        left > speeds.span_time(step, cells.saturating_sub(report.done.len() as u32))
+        let undone = cells.saturating_sub(report.done.len() as u32);
+        left > speeds.span_time(step, undone.div_ceil(fleet.free_slots.max(1)))
     }
 
     /// Whether `attempt` should have ended some time before `now`.
@@ -184,6 +187,14 @@ mod tests {
     /// Whether a worker with 10 cells and this `report` is slow, among peers that take a second a
     /// cell. Three workers have failed at its cells, besides those that were slow.
     fn is_slow(report: Report, slow_tries: u32) -> bool {
+        is_slow_beside(0, report, slow_tries)
+    }
+
+    fn is_slow_beside(free_slots: u32, report: Report, slow_tries: u32) -> bool {
+        let fleet = Fleet {
+            is_refusing: true,
+            free_slots,
+        };
         let mut speeds = Speeds::new(&platform(), TUNING);
         let attempt = Attempt {
             report,
@@ -199,7 +210,7 @@ mod tests {
                 &working(2.0, 2.0),
             );
         }
-        Speculation::new(&platform(), 32, TUNING).is_slow(&attempt, &merge(10), &speeds, true)
+        Speculation::new(&platform(), 32, TUNING).is_slow(&attempt, &merge(10), &speeds, fleet)
     }
 
     #[test]
@@ -231,7 +242,7 @@ mod tests {
             &attempt,
             &merge(10),
             &speeds,
-            false
+            Fleet::default()
         ));
     }
 
@@ -270,23 +281,39 @@ mod tests {
     }
 
     #[test]
-    fn one_that_waits_for_the_store_is_left_alone() {
-        let held_up = Duration::from_secs(8);
-        assert!(!is_slow(
-            Report {
-                held_up,
-                ..working(2.0, 10.0)
-            },
-            0
-        ));
-        let trouble = Some("503".to_owned());
-        assert!(!is_slow(
-            Report {
-                trouble,
-                ..working(2.0, 10.0)
-            },
-            0
-        ));
+    fn one_that_would_beat_one_copy_is_slow_if_several_can_share_its_cells() {
+        let report = Report {
+            done: vec![0, 1, 2, 3],
+            ..working(9.0, 19.0)
+        };
+        assert!(!is_slow_beside(0, report.clone(), 0));
+        assert!(is_slow_beside(6, report, 0));
+    }
+
+    #[test]
+    fn one_that_is_slow_to_open_its_sources_has_no_head_start() {
+        let report = Report {
+            opened_after: Some(Duration::from_secs(7)),
+            ..working(2.0, 10.0)
+        };
+        assert!(is_slow(report, 0));
+    }
+
+    #[test]
+    fn one_that_waits_for_the_store_is_left_alone_if_it_has_been_refused() {
+        let held_up = Report {
+            held_up: Duration::from_secs(8),
+            ..working(2.0, 10.0)
+        };
+        let in_trouble = Report {
+            trouble: Some("503".to_owned()),
+            ..working(2.0, 10.0)
+        };
+        for mut report in [held_up, in_trouble] {
+            assert!(is_slow(report.clone(), 0));
+            report.usage.throttled = 1;
+            assert!(!is_slow(report, 0));
+        }
     }
 
     #[test]

@@ -241,6 +241,20 @@ fn a_driver_whose_lease_has_run_out_invokes_nothing_and_blames_no_worker() {
 }
 
 #[test]
+fn a_driver_that_wakes_deletes_no_record_until_it_leads_again() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(0.1);
+    while rig.scheduler.poll(rig.now) != Some(Action::Check(0.into())) {
+        rig.now += TICK;
+    }
+    rig.now += Duration::from_secs(3600);
+    rig.scheduler.set_leads(false);
+    rig.scheduler.handle_record(rig.now, 0.into(), None);
+    rig.run(5.0);
+    assert_eq!(rig.revoked, []);
+}
+
+#[test]
 fn under_a_cost_limit_work_waits_for_what_running_workers_give_back() {
     let mut table = table();
     table.set_limit(Some(0.001));

@@ -256,6 +256,8 @@ tuning! {
 
     /// The longest span that is worth a backup.
     most_backup_cells: u32 = 4,
+    /// A span gets a backup only until it has run for this share of the time of one cell's span.
+    young_share: Share = 0.5,
     /// The least time that splitting a running span must save.
     least_gain: Duration = Duration::from_secs(2),
     /// How often all the running attempts are searched for one to help.
