@@ -27,7 +27,7 @@ pub(super) async fn run(
     let Some(blocks) = group.target.blocks else {
         return Err(Stop::Abort("plain records have no digest".to_owned()));
     };
-    let large_cell_bytes = 2 * group.bytes / u64::from(group.cells);
+    let large_cell_bytes = group.bytes / u64::from(group.cells) / 8 * 9;
     let hint = Index::size_hint(&invocation.layout, large_cell_bytes, blocks.bytes);
     let merged = MergedGroup {
         invocation,

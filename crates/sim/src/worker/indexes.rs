@@ -66,7 +66,7 @@ impl Worker<'_> {
             .count() as u64;
         let head_bytes = Index::size_hint(
             layout,
-            2 * group.bytes / u64::from(group.cells),
+            group.bytes / u64::from(group.cells) / 8 * 9,
             blocks.bytes,
         );
         let bytes = Digest::size_hint(layout, group.cells);
