@@ -14,6 +14,7 @@ use super::scale_up::ScaleUp;
 use crate::cost::Usage;
 use crate::plan::Plan;
 use crate::platform::Platform;
+use crate::tuning::stream_lag_bytes;
 
 /// The share of invocations that plans expect to be slow or killed.
 const FAULT_SHARE: f64 = 0.02;
@@ -126,6 +127,8 @@ struct Spans {
     /// The work for each slot, and into how many spans the function's timeout divides that.
     share_s: f64,
     waves: f64,
+    /// How long each waits for its slowest stream.
+    lag_s: f64,
     /// The time to start one in every slot.
     starting_s: f64,
     reads: f64,
@@ -152,7 +155,7 @@ impl Model<'_> {
             .max(spans.writes / (WRITE_USE * pass.writes_per_s));
         // On average a slot is free no sooner than the pass before has left it.
         let mean_s = (start_s + working_s).max(before.mean_s + pass.preparing_s + spans.share_s)
-            + spans.waves * pass.overhead_s;
+            + spans.waves * (pass.overhead_s + spans.lag_s);
 
         let spread_s = self.spread_s(later).min(spans.share_s) / spans.waves;
         let one_cell_s = pass.overhead_s + pass.cell_s;
@@ -210,6 +213,7 @@ impl Model<'_> {
             copies,
             share_s,
             waves,
+            lag_s: stream_lag_s(pass.opens, share_s, self.platform),
             starting_s,
             reads: count * span_reads + pass.reads * copies,
             writes: count * SPAN_WRITES + pass.objects * copies,
@@ -232,7 +236,8 @@ impl Model<'_> {
         usage.requests.get += (spans.reads + pass.preparing_reads) as u64;
         usage.requests.put += spans.writes as u64;
         usage.requests.delete += intermediates as u64;
-        let busy_s = pass.cells * pass.cell_s * spans.copies + spans.count * pass.overhead_s;
+        let busy_s =
+            pass.cells * pass.cell_s * spans.copies + spans.count * (pass.overhead_s + spans.lag_s);
         usage.add_time(pass.billed_bytes, busy_s * WASTE_FACTOR);
     }
 }
@@ -244,6 +249,12 @@ fn driver_s(platform: &Platform, files: f64, parts: f64) -> f64 {
     DRIVER_ROUND_TRIPS * round_trip_s(platform)
         + files * INPUT_FILE_S
         + own_check_s.min(delegated_check_s)
+}
+
+/// How much later a span that takes `span_s` starts to upload, for the slowest of its `streams`.
+fn stream_lag_s(streams: f64, span_s: f64, platform: &Platform) -> f64 {
+    let span_bytes = span_s * platform.link_bytes_per_s;
+    stream_lag_bytes(streams as u64, span_bytes as u64) as f64 / platform.link_bytes_per_s
 }
 
 /// How long workers take who are each `busy_s` on average, if they start one after another over
