@@ -18,6 +18,7 @@ use skysort_core::formats::cut_table::CutTable;
 use skysort_core::group::Group;
 use skysort_core::names::Series;
 use skysort_core::task::Stop;
+use skysort_core::tuning::stream_lag_bytes;
 
 use self::streams::{Streams, Terms};
 use super::costs::Cost;
@@ -165,16 +166,17 @@ impl<'a> Merge<'a> {
         self.streams.spare_bytes = self.memory.sipped_bytes(cells.len() as u32);
         // The link had nothing else to do while these were sipped.
         self.streams.take_traffic();
-        // If one source has the first turn, it waits while the others fill their buffers.
+        // The merge waits for its slowest stream while the others run ahead. If one source has the
+        // first turn, they fill their buffers.
         let first = self.boundary(cells.start)..self.boundary(cells.start + 1);
+        let span_bytes = self.boundary(cells.end) - self.boundary(cells.start);
+        let span_bytes = self.cost.downloaded(span_bytes);
+        let mut ahead_bytes = stream_lag_bytes(streams as u64, span_bytes);
         if self.slice(first).sources.len() < streams {
-            let span_bytes = self.boundary(cells.end) - self.boundary(cells.start);
             let buffered_bytes = (streams as u64 - 1) * self.memory.sip_bytes;
-            worker.book_download(
-                buffered_bytes.min(self.cost.downloaded(span_bytes)),
-                streams,
-            );
+            ahead_bytes = ahead_bytes.max(buffered_bytes.min(span_bytes));
         }
+        worker.book_download(ahead_bytes, streams);
         Ok(())
     }
 
