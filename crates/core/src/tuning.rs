@@ -30,3 +30,8 @@ pub fn renewal_pause(period: Duration, elapsed: Duration) -> Duration {
 pub fn stream_lag_bytes(streams: u64, span_bytes: u64) -> u64 {
     (streams.saturating_sub(1) * (14 << 10)).min(span_bytes / 20 * 9)
 }
+
+/// For experiments: the number in the environment variable `name`, or 0.
+pub fn knob(name: &str) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(0)
+}

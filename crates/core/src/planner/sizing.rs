@@ -123,6 +123,9 @@ fn even_cell_bytes(
     let share = bytes.div_ceil(Platform::busy_workers(workers.max(1)).into());
     let best = (bytes as f64 * fee_bytes / LOST_CELLS).sqrt() as u64;
     let best = best.max(5 * smallest_cell_bytes(platform) / 2);
+    if crate::tuning::knob("CELLS") > 0 {
+        return share.div_ceil(crate::tuning::knob("CELLS"));
+    }
     let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
     let most_cells = share / least_bytes.max(platform.least_cell_bytes);
     share.div_ceil(cells.min(most_cells).max(1))
@@ -153,6 +156,9 @@ fn split_sizes(problem: &Problem, choice: &Choice) -> (u64, u64) {
 /// How many runs each worker makes. The first rung is as few as fit in memory, and the second as
 /// few as let uploads and downloads overlap. Higher ones start to upload sooner.
 fn runs_each(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<u64> {
+    if crate::tuning::knob("RUNS") > 0 {
+        return Some(crate::tuning::knob("RUNS"));
+    }
     let busy = u64::from(Platform::busy_workers(choice.workers));
     let fewest = |split_bytes: u64| {
         (split_bytes > 0).then(|| problem.weight.div_ceil(split_bytes).div_ceil(busy))
