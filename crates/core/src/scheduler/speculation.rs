@@ -95,7 +95,7 @@ impl Speculation {
         let end = attempt.estimated_end(step, speeds);
         let unseen = end.saturating_sub(attempt.advanced);
         // A copy is worth starting only once the wait is a good part of what the copy would take.
-        let slack = self.tuning.jitter + speeds.span_time(step, 1) / 2 + unseen / 8;
+        let slack = self.tuning.least_overdue + speeds.span_time(step, 1) / 2 + unseen / 8;
         now > end + self.extended(slack, attempt.slow_tries)
     }
 

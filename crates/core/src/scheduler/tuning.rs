@@ -190,7 +190,7 @@ tuning! {
     /// requests a second, and invocations need it too.
     fleet_renewals_per_s: f64 = 400.0,
     /// A worker that takes this many times the usual writes a record, however short its span is.
-    late: f64 = 1.3,
+    late: f64 = 1.1,
     /// The share of the store's reads that routine checks of records may take.
     check_share: Share = 0.05,
     /// The least time between two checks of one record.
@@ -258,6 +258,8 @@ tuning! {
     most_backup_cells: u32 = 4,
     /// A span gets a backup only until it has run for this share of the time of one cell's span.
     young_share: Share = 0.5,
+    /// The least time by which an attempt must be overdue for an idle slot to copy it.
+    least_overdue: Duration = Duration::from_millis(200),
     /// The least time that splitting a running span must save.
     least_gain: Duration = Duration::from_secs(2),
     /// How often all the running attempts are searched for one to help.
