@@ -349,3 +349,15 @@ def test_the_manuals_code_finds_one_user(skysort, isolated, raw, tmp_path, monke
     monkeypatch.chdir(tmp_path)
     exec(code, {})
     assert int(capsys.readouterr().out) == table["user_id"].to_pylist().count(7)
+
+
+def test_the_manuals_code_reads_compressed_records(skysort, isolated, raw, tmp_path, monkeypatch, capsys):
+    records = random.Random(1).randbytes(1_000_000)
+    (raw / "a.dat").write_bytes(records)
+    skysort(isolated, "sort", raw, tmp_path / "sorted", "--compress", "zstd", "--file-size", "300kB")
+    manual = (Path(__file__).parents[2] / "docs/manifest.md").read_text()
+    [code] = [code for code in re.findall(r"```python\n(.*?)```", manual, re.DOTALL) if "zstd" in code]
+
+    monkeypatch.chdir(tmp_path)
+    exec(code, {})
+    assert capsys.readouterr().out.split() == ["10000", str(records[::100].count(b"A"))]

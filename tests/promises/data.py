@@ -6,6 +6,7 @@ import zlib
 from dataclasses import asdict, dataclass, field, replace
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from .record import Json, Layout
@@ -40,15 +41,18 @@ class Dataset:
     files: dict[str, bytes]
     description: str
     ties: Ties = field(default_factory=Ties)
+    #: How the result is compressed.
+    codec: str = "none"
 
     @property
     def options(self) -> dict[str, str]:
-        return {f"--{name.replace('_', '-')}": str(value) for name, value in self.claims.items()}
+        layout = {f"--{name.replace('_', '-')}": str(value) for name, value in asdict(self.layout).items()}
+        return layout | ({} if self.codec == "none" else {"--compress": self.codec})
 
     @property
     def claims(self) -> Json:
         """What the manifest must say of the layout."""
-        return asdict(self.layout)
+        return asdict(self.layout) | ({} if self.codec == "none" else {"format": 3, "compression": self.codec})
 
     def recut(self, file_bytes: int) -> "Dataset":
         """The same records, in files of that size."""
@@ -64,13 +68,18 @@ class Dataset:
             repeats[1:] = (self._keys(rows)[1:] == self._keys(rows)[:-1]).all(axis=1)
         kept = rows[~repeats].tobytes()
         digest, counted = hashlib.sha256(kept).hexdigest(), self._totals(kept)
-        expected = counted | {"bytes": len(kept), "sum": counted["checksum"], "sha256": digest, "cat": digest}
+        expected = counted | {"sum": counted["checksum"], "sha256": digest, "cat": digest}
+        expected |= {"bytes": len(kept)} if self.codec == "none" else {}
         expected["last_key"] = self._keys(rows)[-1:].tobytes().hex()
         return expected | ({"dropped": self._totals(rows[repeats].tobytes())} if self.ties.unique else {})
 
-    def read(self, file: bytes) -> tuple[bytes, Json]:
+    def read(self, stored: bytes) -> tuple[bytes, Json]:
         """The records of a file of the result, as `expected` hashes them, and a summary of it."""
-        summary = self._totals(file) | {"bytes": len(file)}
+        try:
+            file = decompress(stored, self.codec)
+        except OSError as error:
+            return b"", {"bytes": len(stored), "records": 0, "sum": "0", "unreadable": str(error)}
+        summary = self._totals(file) | {"bytes": len(stored)}
         summary["sum"] = summary["checksum"]
         if count := summary["records"]:
             keys = self._keys(np.frombuffer(file, np.uint8, count * self.layout.record_size).reshape(count, -1))
@@ -79,7 +88,7 @@ class Dataset:
             if self.ties.keep_together:
                 equals = int((self._keys(self._rows()) == keys[-1]).all(axis=1).sum())
                 summary |= {"starts": first, "ends": last, "ending_bytes": equals * self.layout.record_size}
-        return file, summary | ({"crc32": zlib.crc32(file)} if self.ties.flags else {})
+        return file, summary | ({"crc32": zlib.crc32(stored)} if self.ties.flags or self.codec != "none" else {})
 
     def _rows(self) -> Rows:
         joined = b"".join(self.files[name] for name in sorted(self.files, key=str.encode))
@@ -91,6 +100,10 @@ class Dataset:
     def _totals(self, data: bytes) -> Json:
         size = self.layout.record_size
         return totals([data[at : at + size] for at in range(0, len(data) - size + 1, size)])
+
+
+def decompress(file: bytes, codec: str) -> bytes:
+    return file if codec == "none" else bytes(pa.CompressedInputStream(pa.BufferReader(file), codec).read())
 
 
 def stable_order(keys: Rows) -> NDArray[np.intp]:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from .record import Json, Record
 
 READS = ("get", "head", "get-attributes", "list", "list-versions", "GET", "HEAD")
-PART = re.compile(r"/part-[^/]*\.(dat|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
+PART = re.compile(r"/part-[^/]*\.(dat(\.zst)?|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
 CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 #: The intermediates that only some jobs have.
 OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "profile": "/profiles/", "blank": "/blanks/"}

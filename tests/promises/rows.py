@@ -137,7 +137,3 @@ def compress(text: bytes, codec: str) -> bytes:
     if codec == "gzip":
         return b"".join(gzip.compress(half, 1, mtime=0) for half in halves)
     return text if codec == "none" else b"".join(pa.compress(half, codec, asbytes=True) for half in halves)
-
-
-def decompress(file: bytes, codec: str) -> bytes:
-    return file if codec == "none" else bytes(pa.CompressedInputStream(pa.BufferReader(file), codec).read())

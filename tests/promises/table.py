@@ -13,7 +13,7 @@ from operator import itemgetter
 import pyarrow as pa
 
 from . import rows as encoding
-from .data import AWKWARD_NAMES, KEY_SHAPES, Ties, totals
+from .data import AWKWARD_NAMES, KEY_SHAPES, Ties, decompress, totals
 from .record import Json
 from .rows import Row
 
@@ -162,7 +162,7 @@ class Table:
     def _records(self, file: bytes) -> list[bytes]:
         if self.output == "parquet":
             return [self._record(row) for row in encoding.parquet_rows(file)]
-        text, header = encoding.decompress(file, self.storage.codec), self._header(b"\n")
+        text, header = decompress(file, self.storage.codec), self._header(b"\n")
         records = _CSV_RECORD.findall(text, len(header)) if header else text.split(b"\n")[:-1]
         if header + b"".join(record + b"\n" for record in records) != text:
             raise ValueError("it lacks its header, or ends inside a row")

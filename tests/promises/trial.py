@@ -22,8 +22,9 @@ from .record import Layout
 from .stores import SCRATCH, Folder
 
 MB = 1_000_000
-#: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys.
-FORMS = (*table.FORMS, "ties")
+#: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys,
+#: and `zstd` is such records with a compressed result.
+FORMS = (*table.FORMS, "ties", "zstd")
 TIES = (data.Ties(True, False), data.Ties(False, True), data.Ties(True, True))
 #: The key shapes that leave most records after `--unique`.
 VARIED_KEYS = ("uniform", "zipf", "hot", "sorted", "reversed")
@@ -120,8 +121,9 @@ class Trial:
         ties = self.rng.choice(TIES if self.form == "ties" else (*TIES, *[data.Ties()] * len(TIES)))
         if layout and ties.unique:
             keys = keys or self.rng.choice(VARIED_KEYS)
-        if self.form == "ties":
-            return replace(data.draw(self.rng, size_bytes, layout, keys), ties=ties)
+        if self.form in ("ties", "zstd"):
+            codec = "zstd" if self.form == "zstd" else "none"
+            return replace(data.draw(self.rng, size_bytes, layout, keys), ties=ties, codec=codec)
         return table.draw(self.rng, self.form, size_bytes, keys, ties)
 
     def options(self, passes: str = "") -> str:

@@ -10,7 +10,7 @@ use skysort_core::plan::Plan;
 use skysort_core::planner::Encoding;
 use skysort_core::records::{Layout, Totals};
 use skysort_core::scheduler::PassProgress;
-use skysort_core::table::{Key, KeyType, Table, key};
+use skysort_core::table::{Compression, Key, KeyType, Table, key};
 
 use crate::human;
 
@@ -128,13 +128,14 @@ pub fn plan_headline(plan: &Plan) -> String {
     )
 }
 
-/// What each pass of `plan` does to `input_bytes` that have this `layout`, and perhaps are a
-/// `table`.
+/// What each pass of `plan` does to `input_bytes` that have this `layout`, and are a `table` or
+/// else get this `compression`.
 pub fn input_passes(
     plan: &Plan,
     input_bytes: u64,
     layout: Layout,
     table: Option<&Table>,
+    compression: Compression,
 ) -> Vec<String> {
     let mut plan = plan.clone();
     // A plan counts rows, and the result's files are smaller.
@@ -143,7 +144,11 @@ pub fn input_passes(
     {
         last.cell_bytes = (last.cell_bytes as f64 / Encoding::of_result(table, rows).ratio) as u64;
     }
-    plan_passes(&plan, layout.decoded_bytes(input_bytes))
+    let mut passes = plan_passes(&plan, layout.decoded_bytes(input_bytes));
+    if let Some(last) = passes.last_mut().filter(|_| !compression.is_none()) {
+        *last += &format!(", and shrink those with {compression}");
+    }
+    passes
 }
 
 /// What each pass of `plan` does to `bytes` of records.

@@ -45,7 +45,7 @@ pub struct Simulate {
     /// What the input is; a table is gen's clicks, sorted by user_id,ts
     #[arg(long, default_value = "fixed")]
     format: FormatName,
-    /// The table's compression [default: none; zstd for Parquet]
+    /// The compression of the table, or of a result of fixed-width records [default: none; zstd for Parquet]
     #[arg(long, value_name = "CODEC", value_parser = flags::compression())]
     compress: Option<Compression>,
     /// Convert the table to this format
@@ -116,6 +116,10 @@ impl Simulate {
             input_file_bytes: self.input_file_size,
             layout,
             table,
+            compression: self
+                .compress
+                .filter(|_| table.is_none())
+                .unwrap_or_default(),
             keys: self.keys,
             jobs: self.jobs,
             workers: self.workers,
@@ -173,8 +177,8 @@ impl Simulate {
     fn table(&self) -> Result<Option<Clicks>, Error> {
         let refuse = |why| Err(ErrorKind::Usage.error(why));
         let format = match self.format.of_table() {
-            None if self.compress.is_some() || self.to.is_some() => {
-                return refuse("--compress and --to are for tables: pass --format too");
+            None if self.compress == Some(Compression::Gzip) || self.to.is_some() => {
+                return refuse("--compress gzip and --to are for tables: pass --format too");
             }
             None => return Ok(None),
             Some(Format::Lines) => {

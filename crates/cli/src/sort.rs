@@ -26,7 +26,7 @@ Examples:
   skysort sort s3://lake/raw/ s3://lake/sorted/ --by user_id --to parquet --dry-run
   skysort sort s3://lake/raw/ s3://lake/sorted/ --by event_id:text --unique --max-cost 20
   skysort sort 2025/ 2026/ sorted/ --include '*.jsonl.gz' --by user_id
-  skysort sort events.dat sorted/ --record-size 64 --key-offset 8 --key-size 16
+  skysort sort events.dat sorted/ --record-size 64 --key-offset 8 --key-size 16 --compress zstd
 
 The result is the files that OUTPUT/_manifest.json lists. Equal keys keep their input order.
 After Ctrl-C or a crash, run the same command again to resume.";
@@ -92,6 +92,9 @@ impl Sort {
         let mut request = SortRequest::new(self.filter.select(inputs), output);
         request.inputs.table = self.table.request(self.layout)?;
         request.layout = self.layout.layout()?;
+        if request.inputs.table.is_none() {
+            request.compression = self.table.compression();
+        }
         request.ties = Ties {
             unique: self.unique,
             keep_together: self.keep_together,
@@ -290,7 +293,13 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         println!("{label:8}{text}");
     }
     println!("Plan    {}", figures::plan_headline(plan));
-    let passes = figures::input_passes(plan, preview.bytes, preview.layout, preview.table.as_ref());
+    let passes = figures::input_passes(
+        plan,
+        preview.bytes,
+        preview.layout,
+        preview.table.as_ref(),
+        request.compression,
+    );
     for (pass, number) in passes.iter().zip(1..) {
         println!("          {number}. {pass}");
     }

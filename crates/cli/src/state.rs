@@ -141,6 +141,9 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
         flag("--key-offset", &layout.key_offset());
         flag("--key-size", &layout.key_size());
     }
+    if !job.compression.is_none() {
+        flag("--compress", &job.compression);
+    }
     if request.waivers.fixed_format {
         flag("--format", &"fixed");
     }

@@ -91,10 +91,15 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
         row(label, text);
     }
     row("Plan", figures::plan_headline(&job.plan));
-    for (index, work) in
-        figures::input_passes(&job.plan, job.bytes(), job.layout, job.table.as_ref())
-            .iter()
-            .enumerate()
+    for (index, work) in figures::input_passes(
+        &job.plan,
+        job.bytes(),
+        job.layout,
+        job.table.as_ref(),
+        job.compression,
+    )
+    .iter()
+    .enumerate()
     {
         let progress = status
             .passes

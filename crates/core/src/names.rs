@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! _manifest.json                             the result
-//! part-JOB-00000000.dat                      its files, or .csv.gz, .parquet and so on
+//! part-JOB-00000000.dat                      its files, or .dat.zst, .csv.gz and so on
 //! _job/000001.job.json                       one generation: what it is,
 //! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::table::Table;
+use crate::table::{Compression, Table};
 
 /// The name of the manifest.
 pub const MANIFEST: &str = "_manifest.json";
@@ -207,18 +207,25 @@ impl Series {
         }
     }
 
-    /// The name of the object of `cell`, unless it is a file of a table. Names sort as their cells
-    /// do.
+    /// The name of the object of `cell`, unless it is a file of a table or is compressed. Names
+    /// sort as their cells do.
     pub fn name(self, job: JobId, cell: u32) -> String {
-        self.file_name(job, cell, None)
+        self.file_name(job, cell, None, Compression::None)
     }
 
-    /// The name of the object of `cell`, in a job that may write a `table`.
-    pub fn file_name(self, job: JobId, cell: u32, table: Option<&Table>) -> String {
+    /// The name of the object of `cell`, in a job that writes a `table`, or else fixed-width
+    /// records with this `compression`.
+    pub fn file_name(
+        self,
+        job: JobId,
+        cell: u32,
+        table: Option<&Table>,
+        compression: Compression,
+    ) -> String {
         let extension = match table {
             _ if self.is_intermediate() => String::new(),
             Some(table) => table.extension(),
-            None => ".dat".to_owned(),
+            None => format!(".dat{}", compression.extension()),
         };
         format!("{}{extension}", self.stem(job, cell))
     }
@@ -258,5 +265,5 @@ pub fn without_extension(name: &str) -> Option<&str> {
         .or_else(|| extension.strip_suffix(".zst"))
         .unwrap_or(extension);
     let is_text = matches!(format, "txt" | "csv" | "tsv" | "jsonl");
-    (is_text || matches!(extension, "dat" | "parquet")).then_some(stem)
+    (is_text || matches!(extension, "dat" | "dat.zst" | "parquet")).then_some(stem)
 }

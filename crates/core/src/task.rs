@@ -13,7 +13,7 @@ pub use crate::group::{Group, Target};
 use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
 use crate::records::{Checksum, Generator, Layout, Ties};
-use crate::table::{Profile, Table};
+use crate::table::{Compression, Profile, Table};
 
 /// Long enough for a worker to be stopped many times, if it has only a share of a processor.
 pub const PROBE_TIME: Duration = Duration::from_millis(300);
@@ -74,6 +74,9 @@ pub struct Context {
     /// How those are read and written, if they are rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<Table>,
+    /// How the result's files are compressed, if the records have a fixed width.
+    #[serde(default, skip_serializing_if = "Compression::is_none")]
+    pub compression: Compression,
     /// The checks of the input that the user has waived.
     pub waivers: Waivers,
     /// The memory that the worker may use.
@@ -82,6 +85,13 @@ pub struct Context {
     pub timeout: Option<Duration>,
     /// How long to keep trying a store that fails.
     pub patience_s: f64,
+}
+
+impl Context {
+    /// The name of the job's object for `cell` of `series`.
+    pub fn name(&self, series: Series, cell: u32) -> String {
+        series.file_name(self.job, cell, self.table.as_ref(), self.compression)
+    }
 }
 
 /// The work of a task, by [`Kind`](crate::step::Kind).

@@ -236,12 +236,11 @@ impl Parts {
         Ok(Some(crc.finalize()))
     }
 
-    /// Gives `take` the bytes of `name`, in whole records if those have a fixed width.
+    /// Gives `take` the bytes of `name`, in stretches of whole records if it is plain ones.
     async fn read_through(&self, name: &str, mut take: impl FnMut(&[u8])) -> Result<()> {
-        let layout = &self.expected.layout;
         let mut reader = self.store.open(name, 0..END, None).await?;
-        let mut buffer = vec![0; layout.fit(READ_BYTES) as usize];
-        while let bytes @ 1.. = layout.floor(reader.remaining()).min(buffer.len() as u64) as usize {
+        let mut buffer = vec![0; self.expected.layout.fit(READ_BYTES) as usize];
+        while let bytes @ 1.. = reader.remaining().min(buffer.len() as u64) as usize {
             reader.read_exact(&mut buffer[..bytes]).await?;
             take(&buffer[..bytes]);
         }

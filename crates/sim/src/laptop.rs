@@ -87,6 +87,7 @@ impl Command {
         let scenario = &tenant.world.scenario;
         let mut request = SortRequest {
             layout: scenario.layout,
+            compression: scenario.compression,
             passes: scenario.passes,
             file_bytes: scenario.file_bytes,
             prefer: scenario.prefer,

@@ -7,6 +7,7 @@ use skysort_core::cost::Usage;
 use skysort_core::planner::Prefer;
 use skysort_core::records::{Generator, Keys, Layout};
 use skysort_core::scheduler::Tuning;
+use skysort_core::table::Compression;
 use skysort_engine::Sorted;
 use skysort_local_cloud::Conditions;
 
@@ -29,6 +30,8 @@ pub struct Scenario {
     pub layout: Layout,
     /// The table that it is, if it is one.
     pub table: Option<Clicks>,
+    /// How the result is compressed, unless it is a table.
+    pub compression: Compression,
     /// How its keys are distributed.
     pub keys: Keys,
     /// How many such jobs start together, on one bucket and one quota.
@@ -76,6 +79,7 @@ impl Scenario {
             input_file_bytes: 1_000_000_000,
             layout: Layout::default(),
             table: None,
+            compression: Compression::None,
             keys: Keys::Uniform,
             jobs: 1,
             workers: None,

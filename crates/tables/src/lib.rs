@@ -4,8 +4,10 @@
 //! - [`align`] moves the ends of a split to where a file can be divided, and a [`Decoder`] turns
 //!   what lies between them into [rows](skysort_core::records::Row).
 //! - A [`Converter`] gives a row the form that the result has, and an [`Encoder`] writes a file.
+//!   A [`Compressor`] compresses one as a whole, whatever it holds.
 //! - [`write_clicks`] makes test data, and [`print()`] shows a result as text.
 
+mod compressor;
 mod decoder;
 mod encoder;
 mod error;
@@ -18,6 +20,7 @@ mod print;
 mod text;
 mod types;
 
+pub use compressor::Compressor;
 pub use decoder::{Decoder, align};
 pub use encoder::{Converter, Encoder};
 pub use error::Error;
@@ -26,7 +29,7 @@ pub use generate::{clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_in};
 pub use io::{File, Rows};
 pub use parquet::{Profiler, columns, merge_profiles};
-pub use print::print;
+pub use print::{Reader, print};
 pub use text::Duplicates;
 
 /// The largest record of the input, in bytes.

@@ -58,13 +58,14 @@ fn for_each_row(
 }
 
 /// A file from some offset on.
-struct Reader {
+pub struct Reader {
     file: Arc<dyn File>,
     offset: u64,
 }
 
 impl Reader {
-    fn at(file: &Arc<dyn File>, offset: u64) -> BufReader<Self> {
+    /// The bytes of `file` from `offset` on.
+    pub fn at(file: &Arc<dyn File>, offset: u64) -> BufReader<Self> {
         let file = Arc::clone(file);
         BufReader::with_capacity(CHUNK_BYTES, Self { file, offset })
     }

@@ -1,4 +1,4 @@
-"""Tables, `--unique` and `--keep-together`: the other scenarios once more, and faults that only these have."""
+"""Tables, `--unique`, `--keep-together` and zstd: the other scenarios once more, and faults that only these have."""
 
 import fnmatch
 import re
@@ -20,6 +20,7 @@ FIXED_WIDTH_ONLY = (
     "extreme-layouts",
     "input-is-one-object",
     "result-sorted-again-by-another-key",
+    "compressed-result-sorted-again-under-faults",
     "finished-job-is-final",
     "resume-with-other-input",
     "bad-input-costs-nothing",
@@ -38,9 +39,9 @@ QUICK = {
     "input-flipped-on-the-way": ("csv-gzip", "parquet"),
     "shared-input-misread": ("csv",),
     "intermediates-damaged-between-drivers": ("csv-gzip", "to-parquet"),
-    "part-spoiled-while-the-driver-waits": ("parquet",),
+    "part-spoiled-while-the-driver-waits": ("parquet", "zstd"),
     "driver-killed-after-outcome": ("to-parquet",),
-    "sort-again-before-the-clean-up-is-complete": ("ties",),
+    "sort-again-before-the-clean-up-is-complete": ("ties", "zstd"),
     "zombies-wake-after-the-end": ("to-parquet",),
     "two-drivers": ("jsonl",),
     "local-driver-killed": ("csv",),

@@ -7,7 +7,7 @@ from .. import data
 from ..job import Job
 from ..record import Layout
 from ..steps import STEPS, reaches
-from ..trial import Trial, scenario
+from ..trial import MB, Trial, scenario
 from .load import invocations
 
 
@@ -58,6 +58,23 @@ def result_sorted_again_by_another_key(trial: Trial) -> None:
     result = {key: first.store.get(key) or b"" for key in first.keys("part-|stray")}
     second = trial.job(data.Dataset(Layout(100, 98, 1), result, "the first job's result"))
     second.sources = [first.output]
+    second.finish()
+
+
+@scenario(repeats=4, needs="flip-byte")
+def compressed_result_sorted_again_under_faults(trial: Trial) -> None:
+    """Splits share its files, which are misread and cut short on the way. A plain file comes after them."""
+    trial.start_cloud("--kill 5%")
+    dataset = replace(data.draw(trial.rng, 30 * MB, data.STANDARD), codec="zstd")
+    first = trial.job(dataset)
+    first.finish()
+    records = b"".join(dataset.read(first.store.get(key) or b"")[0] for key in first.keys("part-"))
+    plain = data.Dataset(Layout(100, 98, 1), {"b.dat": trial.rng.randbytes(MB)}, "a zstd result and a plain file")
+    second = trial.job(plain)
+    second.sources.insert(0, first.output)
+    second.data = replace(plain, files=plain.files | {"a.dat": records})
+    second.expected = second.data.expected()
+    trial.cloud.set_faults(f"--flip-byte 10% --cut-body 10% --fault-keys {first.output}part-")
     second.finish()
 
 

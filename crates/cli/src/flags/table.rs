@@ -68,7 +68,8 @@ pub struct TableFlags {
     #[arg(long = "type", value_name = "COLUMN=TYPE", requires = "to")]
     #[allow(rustdoc::broken_intra_doc_links)]
     types: Vec<GivenType>,
-    /// The result's compression [default: the input's; zstd for Parquet]
+    /// The result's compression; fixed-width records take only zstd [default: a table's own; zstd for
+    /// Parquet; none for fixed-width records]
     #[arg(long, value_name = "CODEC", value_parser = compression())]
     compress: Option<Compression>,
     /// Leave out the values of folders such as dt=2026-12-21/, which otherwise become columns
@@ -82,6 +83,11 @@ impl TableFlags {
         self.format == Some(FormatName::Fixed)
     }
 
+    /// How a result of fixed-width records is compressed.
+    pub fn compression(&self) -> Compression {
+        self.compress.unwrap_or_default()
+    }
+
     /// What the flags ask for, unless the records have a fixed width.
     pub fn request(&self, layout: LayoutFlags) -> Result<Option<Request>, Error> {
         let refuse = |why: &str| Err(ErrorKind::Usage.error(why));
@@ -92,8 +98,8 @@ impl TableFlags {
                 "--by names columns, and --format fixed has none: use --key-offset and --key-size",
             ),
             None if !has_keys && self.to.is_some() => refuse("--to is for tables: pass --by too"),
-            None if !has_keys && self.compress.is_some() => {
-                refuse("--compress is for tables: pass --by too")
+            None if !has_keys && self.compress == Some(Compression::Gzip) => {
+                refuse("--compress gzip is for tables: pass --by too, or --compress zstd")
             }
             None if !has_keys => Ok(None),
             Some(format) if !has_keys && format != Format::Lines => refuse(&format!(

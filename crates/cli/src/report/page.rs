@@ -146,7 +146,7 @@ fn plan(Status { job, manifest, .. }: &Status) -> Markup {
     html! {
         h2 { "Plan" }
         p { (figures::plan_headline(&job.plan)) ", for " (records) "." }
-        ol { @for pass in figures::input_passes(&job.plan, job.bytes(), job.layout, job.table.as_ref()) { li { (pass) } } }
+        ol { @for pass in figures::input_passes(&job.plan, job.bytes(), job.layout, job.table.as_ref(), job.compression) { li { (pass) } } }
         p.note { "A run is a stretch of sorted records, which is stored until the next pass has merged it." }
         @if let Some(manifest) = manifest {
             p { "The result's checksum is " code { (manifest.checksum) } "." }

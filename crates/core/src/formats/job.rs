@@ -10,7 +10,7 @@ use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
 use crate::records::{Layout, Model, Ties};
-use crate::table::Table;
+use crate::table::{Compression, Table};
 
 /// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the
 /// rest.
@@ -34,6 +34,9 @@ pub struct Job {
     /// How those are read and written, if they are rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<Table>,
+    /// How the result's files are compressed, if the records have a fixed width.
+    #[serde(default, skip_serializing_if = "Compression::is_none")]
+    pub compression: Compression,
     /// The buckets that its intermediates are spread over.
     #[serde(default)]
     pub scratch: Scratch,
@@ -115,6 +118,7 @@ impl Job {
         &self,
         layout: &Layout,
         table: Option<&Table>,
+        compression: Compression,
         ties: Ties,
         input: &str,
     ) -> Option<String> {
@@ -123,6 +127,10 @@ impl Job {
             (Some(own), Some(other)) => return Some(format!("it sorts {own}, not {other}")),
             _ if self.layout == *layout => {}
             _ => return Some(format!("its layout is {}, not {layout}", self.layout)),
+        }
+        if self.compression != compression {
+            let own = self.compression;
+            return Some(format!("its compression is {own}, not {compression}"));
         }
         if self.plan.ties != ties {
             return Some(format!("it {}, and this {ties}", self.plan.ties));

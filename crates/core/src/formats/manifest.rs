@@ -7,13 +7,16 @@ use super::job::Job;
 use crate::names::{JobId, Series};
 use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
 use crate::safeguard::Safeguard;
-use crate::table::{Column, Profile, Table, key};
+use crate::table::{Column, Compression, Profile, Table, key};
 
 /// The manifest's own version. Other programs read it, so it does not move with the other formats.
 /// This is that of a result whose files are the input's fixed-width records, end to end.
 const PLAIN_FORMAT: u64 = 1;
-/// The version of any other: a table, or a result of [`Ties`].
+/// The version of a table, or of a result of [`Ties`].
 const ENCODED_FORMAT: u64 = 2;
+/// The version of compressed fixed-width records, which a reader of the others would take for
+/// plain ones.
+const COMPRESSED_FORMAT: u64 = 3;
 /// How much of a key a manifest has, which is all of any fixed-width key.
 pub const KEY_BYTES: usize = Fixed::MAX_KEY_SIZE;
 
@@ -31,6 +34,9 @@ pub struct Manifest {
     /// How the files divide into records.
     #[serde(flatten)]
     pub layout: Layout,
+    /// How the files are compressed, if the records have a fixed width.
+    #[serde(default, skip_serializing_if = "Compression::is_none")]
+    pub compression: Compression,
     /// The table that was sorted, if the records are rows. The files are [its
     /// result](Table::of_result).
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -91,6 +97,8 @@ pub struct Expected {
     pub job: JobId,
     /// How the parts divide into records.
     pub layout: Layout,
+    /// How they are compressed, if the records have a fixed width.
+    pub compression: Compression,
     /// The table that they are the result of, if any.
     pub table: Option<Table>,
     /// Its columns, if they are known.
@@ -116,6 +124,7 @@ impl Expected {
         Self {
             job: job.id,
             layout: job.layout,
+            compression: job.compression,
             table: job.table.clone(),
             schema: Vec::new(),
             profile: None,
@@ -162,10 +171,10 @@ impl Expected {
             .map(|(part, cell)| self.file(cell, part))
             .collect();
         let manifest = Manifest {
-            format: if self.is_plain() {
-                PLAIN_FORMAT
-            } else {
-                ENCODED_FORMAT
+            format: match self.compression {
+                Compression::None if self.is_plain() => PLAIN_FORMAT,
+                Compression::None => ENCODED_FORMAT,
+                _ => COMPRESSED_FORMAT,
             },
             records: kept.records,
             bytes: files
@@ -174,6 +183,7 @@ impl Expected {
                 .fold(0, u64::saturating_add),
             checksum: kept.checksum,
             layout: self.layout,
+            compression: self.compression,
             table: self.table.clone(),
             schema: self.schema.clone(),
             profile: self.profile.clone(),
@@ -188,12 +198,12 @@ impl Expected {
 
     /// Whether the parts are the input's fixed-width records, end to end, and so are never blank.
     pub fn is_plain(&self) -> bool {
-        self.layout.is_fixed() && self.ties.are_ignored()
+        self.layout.is_fixed() && self.ties.are_ignored() && self.compression.is_none()
     }
 
     /// The name of the part of `cell`.
     pub fn name(&self, cell: u32) -> String {
-        Series::Parts.file_name(self.job, cell, self.table.as_ref())
+        Series::Parts.file_name(self.job, cell, self.table.as_ref(), self.compression)
     }
 
     fn file(&self, cell: u32, part: Summary) -> File {
@@ -244,6 +254,11 @@ impl Manifest {
         }
     }
 
+    /// The layout of the files' own bytes, if those are fixed-width records.
+    pub fn stored_layout(&self) -> Option<Layout> {
+        (self.layout.is_fixed() && self.compression.is_none()).then_some(self.layout)
+    }
+
     /// The bytes to store.
     pub fn encode(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("a manifest serializes")
@@ -256,9 +271,9 @@ impl Manifest {
             format: u64,
         }
         let Version { format } = serde_json::from_slice(bytes).map_err(Damage::new)?;
-        if !matches!(format, PLAIN_FORMAT | ENCODED_FORMAT) {
+        if !matches!(format, PLAIN_FORMAT..=COMPRESSED_FORMAT) {
             return Err(Damage::new(format!(
-                "it has format {format}, and this version of skysort reads format {ENCODED_FORMAT}"
+                "it has format {format}, and this version of skysort reads format {COMPRESSED_FORMAT}"
             )));
         }
         let manifest: Self = serde_json::from_slice(bytes).map_err(Damage::new)?;
@@ -267,8 +282,17 @@ impl Manifest {
 
     fn check(&self) -> Result<(), Damage> {
         let holds = |bytes, records: u64| {
-            !self.layout.is_fixed() || records.checked_mul(self.layout.unit()) == Some(bytes)
+            let record_bytes = records.checked_mul(self.layout.unit());
+            record_bytes.is_some_and(|it| it == bytes || self.stored_layout().is_none())
         };
+        Damage::unless(
+            match self.compression {
+                Compression::None => self.format != COMPRESSED_FORMAT,
+                Compression::Gzip => false,
+                Compression::Zstd => self.format == COMPRESSED_FORMAT && self.layout.is_fixed(),
+            },
+            "its compression does not fit its format",
+        )?;
         Damage::unless(
             self.layout.is_fixed() == self.table.is_none(),
             "its layout does not fit its table",

@@ -4,13 +4,19 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::formats::manifest::{File, Manifest};
+
 /// One input file, pinned to the version that the job began with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputFile {
     /// Its name, relative to the input's folder.
     pub path: String,
-    /// Its size.
+    /// Its size, or if it has `zstd_bytes`, the size of its records.
     pub bytes: u64,
+    /// Its size in the store, if it is fixed-width records in zstd. Only its readers need to know
+    /// that: to all others it is a file of those records.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zstd_bytes: Option<u64>,
     /// Its ETag.
     pub etag: String,
     /// Its storage class when it was listed.
@@ -28,9 +34,19 @@ impl InputFile {
         Self {
             path: path.into(),
             bytes,
+            zstd_bytes: None,
             etag: etag.into(),
             class: StorageClass::Standard,
             crc: None,
+        }
+    }
+
+    /// Makes it stand for its records, if it is the `listed` file of a `manifest` of compressed
+    /// fixed-width records.
+    pub fn expand(&mut self, manifest: &Manifest, listed: &File) {
+        if !manifest.compression.is_none() {
+            self.zstd_bytes = Some(listed.bytes);
+            self.bytes = listed.records * manifest.layout.unit();
         }
     }
 }
@@ -101,6 +117,9 @@ pub struct Piece {
     pub range: Range<u64>,
     /// The size of the whole file.
     pub file_bytes: u64,
+    /// See [`InputFile::zstd_bytes`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zstd_bytes: Option<u64>,
     /// See [`InputFile::crc`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crc: Option<CrcKind>,
@@ -114,6 +133,7 @@ impl Piece {
             etag: file.etag.clone(),
             range,
             file_bytes: file.bytes,
+            zstd_bytes: file.zstd_bytes,
             crc: file.crc,
         }
     }
@@ -121,6 +141,16 @@ impl Piece {
     /// Its size.
     pub fn bytes(&self) -> u64 {
         self.range.end - self.range.start
+    }
+
+    /// All of its file as the store has it, if that is compressed.
+    pub fn compressed_file(&self) -> Option<Self> {
+        self.zstd_bytes.map(|file_bytes| Self {
+            range: 0..file_bytes,
+            file_bytes,
+            zstd_bytes: None,
+            ..self.clone()
+        })
     }
 
     /// Whether it is all of its file.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file::folders;
 use super::{InputFile, Matcher, Refusal, Roster, StorageClass, is_hidden};
-use crate::formats::manifest::Manifest;
+use crate::formats::manifest::{File, Manifest};
 use crate::names::{Generation, MANIFEST, PART, RECORDS, WORK, without_extension};
 use crate::records::Layout;
 
@@ -108,7 +108,8 @@ impl<'a> Inventory<'a> {
     }
 
     /// Checks that `folder` holds the parts of its `manifest` and no others, as records of
-    /// `layout`'s size, and that the patterns do not divide them.
+    /// `layout`'s size, and that the patterns do not divide them. Compressed parts then stand for
+    /// their records.
     pub fn add_result(
         &mut self,
         folder: &str,
@@ -149,6 +150,12 @@ impl<'a> Inventory<'a> {
             self.matcher.pass_over(&url, &parts);
         } else if parts.iter().any(selects) && !parts.iter().all(selects) {
             return Err(Refusal::PartOfResult(url));
+        }
+        if are_fixed {
+            for listed in &manifest.files {
+                let at = position(&self.all, folder, listed).expect("every part was found");
+                self.all[at].expand(manifest, listed);
+            }
         }
         self.results.insert(folder.to_owned());
         Ok(())
@@ -214,7 +221,7 @@ pub fn listed_parts<'a>(
     let mut parts = Vec::new();
     for listed in &manifest.files {
         let path = format!("{folder}{}", listed.path);
-        let Ok(at) = all.binary_search_by(|file| file.path.cmp(&path)) else {
+        let Some(at) = position(all, folder, listed) else {
             return Err(Refusal::MissingPart(format!("{root}{path}")));
         };
         if all[at].bytes != listed.bytes {
@@ -227,6 +234,12 @@ pub fn listed_parts<'a>(
         parts.push(&all[at]);
     }
     Ok(parts)
+}
+
+/// Where the file that the manifest in `folder` has `listed` is among `all`.
+fn position(all: &[InputFile], folder: &str, listed: &File) -> Option<usize> {
+    let path = format!("{folder}{}", listed.path);
+    all.binary_search_by(|file| file.path.cmp(&path)).ok()
 }
 
 /// Refuses `files` in `folder` if any is archived, and so cannot be read.

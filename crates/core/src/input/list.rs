@@ -220,12 +220,27 @@ impl Excerpt {
         let mut files = Vec::new();
         while !bytes.is_empty() {
             let payload = Framer::new(&self.name).take_bytes(&mut bytes)?;
-            let entries: Vec<Entry> = postcard::from_bytes(payload).map_err(Damage::new)?;
-            files.extend(entries.into_iter().map(|entry| InputFile {
-                class: entry.class,
-                crc: entry.crc,
-                ..InputFile::new(entry.path, entry.bytes, entry.etag)
-            }));
+            let (entries, rest): (Vec<Entry>, _) =
+                postcard::take_from_bytes(payload).map_err(Damage::new)?;
+            let zstd_bytes: Vec<Option<u64>> = match rest {
+                [] => vec![None; entries.len()],
+                _ => postcard::from_bytes(rest).map_err(Damage::new)?,
+            };
+            Damage::unless(
+                zstd_bytes.len() == entries.len(),
+                "its sizes are not its files'",
+            )?;
+            files.extend(
+                entries
+                    .into_iter()
+                    .zip(zstd_bytes)
+                    .map(|(entry, zstd_bytes)| InputFile {
+                        zstd_bytes,
+                        class: entry.class,
+                        crc: entry.crc,
+                        ..InputFile::new(entry.path, entry.bytes, entry.etag)
+                    }),
+            );
         }
         Ok(files)
     }
@@ -263,6 +278,7 @@ pub fn difference(folder: &str, pinned: &[InputFile], files: &[InputFile]) -> Op
     Some(format!("{folder}{} {problem}", now.path))
 }
 
+/// An [`Entry`] for each of `files`, and then their `zstd_bytes`, if any has them.
 fn payload(files: &[InputFile]) -> Vec<u8> {
     let entries: Vec<_> = files
         .iter()
@@ -274,7 +290,12 @@ fn payload(files: &[InputFile]) -> Vec<u8> {
             crc: file.crc,
         })
         .collect();
-    postcard::to_stdvec(&entries).expect("entries serialize")
+    let zstd_bytes: Vec<_> = files.iter().map(|file| file.zstd_bytes).collect();
+    match zstd_bytes.iter().any(Option::is_some) {
+        true => postcard::to_stdvec(&(entries, zstd_bytes)),
+        false => postcard::to_stdvec(&entries),
+    }
+    .expect("entries serialize")
 }
 
 fn class_bytes(files: &[InputFile]) -> BTreeMap<StorageClass, u64> {

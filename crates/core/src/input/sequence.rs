@@ -10,6 +10,8 @@ use crate::records::Layout;
 const WEIGHT_PER_TASK_BYTE: u64 = 2048;
 /// What a [`Piece`] takes in a task besides its path and ETag, at most.
 const PIECE_BYTES: u64 = 104;
+/// What it takes more if its file is compressed.
+const ZSTD_PIECE_BYTES: u64 = 34;
 
 /// The most weight that one task can name and still fit a 6 MB payload.
 pub const MAX_TASK_WEIGHT: u64 = 5_000_000 * WEIGHT_PER_TASK_BYTE;
@@ -25,10 +27,12 @@ pub(super) fn weight(file: &InputFile) -> u64 {
         }
     };
     let quoted = |text: &str| 2 + text.bytes().map(in_json).sum::<u64>();
+    let fields = PIECE_BYTES + file.zstd_bytes.map_or(0, |_| ZSTD_PIECE_BYTES);
     match file.bytes {
         0 => 0,
-        bytes => bytes
-            .max((quoted(&file.path) + quoted(&file.etag) + PIECE_BYTES) * WEIGHT_PER_TASK_BYTE),
+        bytes => {
+            bytes.max((quoted(&file.path) + quoted(&file.etag) + fields) * WEIGHT_PER_TASK_BYTE)
+        }
     }
 }
 

@@ -32,6 +32,8 @@ const WRITE_TEXT_S: f64 = 0.1;
 const WRITE_GZIP_S: f64 = 2.4;
 const WRITE_ZSTD_S: f64 = 1.2;
 const WRITE_PARQUET_S: f64 = 1.4;
+/// To write a result of fixed-width records in zstd.
+const WRITE_ZSTD_RECORDS_S: f64 = 2.0;
 /// How many times smaller clicks are as compressed text, or as Parquet, than as plain text.
 const TEXT_RATIO: f64 = 4.2;
 
@@ -58,6 +60,15 @@ impl Ratios {
     };
     /// A block that shrinks by less than this is stored as it is.
     pub(crate) const WORTHWHILE: f64 = 8.0 / 7.0;
+
+    /// A result of fixed-width records in zstd.
+    pub(super) fn of_zstd_result(self) -> Encoding {
+        Encoding {
+            ratio: self.zstd,
+            encode_s: WRITE_ZSTD_RECORDS_S,
+            ..Encoding::PLAIN
+        }
+    }
 
     /// Blocks as they cross a link under `codec`.
     pub(super) fn encoding(self, codec: Codec) -> Encoding {

@@ -26,7 +26,7 @@ use crate::input::Input;
 use crate::plan::Plan;
 use crate::platform::Platform;
 use crate::records::{Layout, Ties};
-use crate::table::{Format, Table};
+use crate::table::{Compression, Format, Table};
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
@@ -99,7 +99,7 @@ pub enum PlanError {
     },
     /// The forced number of passes does not work.
     #[error("{forced} pass(es) cannot sort this input{}", match needs_merge {
-        true => ": a table, or a rule about equal keys, takes a merge after the sort",
+        true => ": a table, a compressed result or a rule about equal keys takes a merge after the sort",
         false => " with this memory",
     })]
     Passes {
@@ -179,9 +179,21 @@ impl Problem {
         }
     }
 
-    /// Only a merge can end a table's files, or look at equal keys.
+    /// The same sort, into fixed-width records with this `compression`. Its `ratios` must be set.
+    #[must_use]
+    pub fn with_compression(self, compression: Compression) -> Self {
+        match compression {
+            Compression::None => self,
+            _ => Self {
+                result: self.ratios.of_zstd_result(),
+                ..self
+            },
+        }
+    }
+
+    /// Only a merge can encode the result's files, or look at equal keys.
     fn needs_merge(&self) -> bool {
-        !self.layout.is_fixed() || !self.ties.are_ignored()
+        !self.layout.is_fixed() || !self.ties.are_ignored() || self.result != Encoding::PLAIN
     }
 
     /// The most splits that the input can be divided into.

@@ -32,16 +32,33 @@ pub enum Format {
     Parquet,
 }
 
-/// How a file of text is compressed as a whole, or a Parquet file page by page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How a file is compressed as a whole, or a Parquet file page by page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Compression {
     /// Not at all.
+    #[default]
     None,
     /// With gzip.
     Gzip,
     /// With Zstandard.
     Zstd,
+}
+
+impl Compression {
+    /// Whether there is none.
+    pub fn is_none(&self) -> bool {
+        *self == Self::None
+    }
+
+    /// What it adds to the name of a file that it compresses as a whole.
+    pub fn extension(self) -> &'static str {
+        match self {
+            Self::None => "",
+            Self::Gzip => ".gz",
+            Self::Zstd => ".zst",
+        }
+    }
 }
 
 /// How the values of a key's column compare.
@@ -339,11 +356,6 @@ impl Table {
             Format::Tsv => ".tsv",
             Format::Jsonl => ".jsonl",
         };
-        let compression = match self.compression {
-            Compression::None => "",
-            Compression::Gzip => ".gz",
-            Compression::Zstd => ".zst",
-        };
-        [format, compression].concat()
+        [format, self.compression.extension()].concat()
     }
 }

@@ -69,6 +69,7 @@ pub fn job() -> Job {
         skipped: vec!["_notes".into()],
         layout: Layout::default(),
         table: None,
+        compression: Default::default(),
         model: None,
         plan: Plan {
             ties: Default::default(),

@@ -7,13 +7,13 @@ mod bounds;
 mod download;
 mod held;
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::sync::Arc;
 
 use skysort_core::cost::download_dollars;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::records::Layout;
-use skysort_core::table::Table;
+use skysort_core::table::{Compression, Table};
 use tokio::sync::mpsc;
 
 pub use self::bounds::KeyBounds;
@@ -26,10 +26,12 @@ use crate::store::Location;
 
 /// A download that costs at least this much is announced.
 const NOTABLE_DOLLARS: f64 = 0.05;
+/// How much of a compressed file of records is expanded at a time.
+const EXPANDED_BYTES: u64 = 256 << 10;
 
 impl Client {
     /// Writes the records of a result to `out`, in order, if their keys are within the bounds that
-    /// `choose` gives. Text is decompressed and has one header, and Parquet becomes JSON Lines.
+    /// `choose` gives. Files are decompressed, text has one header, and Parquet becomes JSON Lines.
     ///
     /// A file that differs from the manifest each time that it is read is an error, and none of it
     /// is written.
@@ -43,13 +45,13 @@ impl Client {
             let folder = self.access(output, &[]).await?.output();
             let (manifest, _) = committed(&folder).await?;
             let bounds = choose(&manifest)?;
+            let layout = manifest.stored_layout();
             let mut files = manifest.files;
             files.retain(|file| bounds.overlap(file));
             if output.is_s3() {
                 self.announce_download(files.iter().map(|file| file.bytes).sum());
             }
 
-            let layout = manifest.layout;
             let (checked, to_write) = mpsc::channel(1);
             let read = async move {
                 let mut chunks = read_ahead(&folder.store, layout, &files);
@@ -62,7 +64,8 @@ impl Client {
                 Ok(())
             };
             let printer = Printer {
-                layout,
+                layout: manifest.layout,
+                compression: manifest.compression,
                 table: manifest.table.as_ref().map(Table::of_result),
                 bounds,
                 out,
@@ -90,6 +93,8 @@ impl Client {
 /// Writes files that have been checked.
 struct Printer<W> {
     layout: Layout,
+    /// Of fixed-width records.
+    compression: Compression,
     /// The table that the files are, if they are one.
     table: Option<Table>,
     bounds: KeyBounds,
@@ -121,9 +126,22 @@ impl<W: Write> Printer<W> {
                 },
             );
         }
-        for chunk in held.chunks() {
-            self.out
-                .write_all(self.bounds.slice(&self.layout, &chunk?))?;
+        let mut write =
+            |records: &[u8]| self.out.write_all(self.bounds.slice(&self.layout, records));
+        if self.compression.is_none() {
+            return Ok(held.chunks().try_for_each(|chunk| write(&chunk?))?);
+        }
+        let mut file =
+            zstd::Decoder::with_buffer(skysort_tables::Reader::at(&(Arc::new(held) as _), 0))?;
+        let mut records = Vec::new();
+        while file
+            .by_ref()
+            .take(self.layout.fit(EXPANDED_BYTES))
+            .read_to_end(&mut records)?
+            > 0
+        {
+            write(&records)?;
+            records.clear();
         }
         Ok(())
     }

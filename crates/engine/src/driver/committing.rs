@@ -452,6 +452,7 @@ impl<'a> Committer<'a> {
             generation: None,
             layout: self.job.layout,
             table: self.job.table.clone(),
+            compression: self.job.compression,
             waivers: self.waivers,
             memory_bytes: self.job.plan.most_memory_bytes(),
             // Beyond the planned number, workers still serve to take over from stragglers.

@@ -165,7 +165,7 @@ impl Client {
             None => {
                 labelled(
                     &output.store,
-                    &Series::Generated.file_name(job, cell, table.as_ref()),
+                    &Series::Generated.file_name(job, cell, table.as_ref(), Compression::None),
                 )
                 .await
             }

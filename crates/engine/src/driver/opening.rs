@@ -10,6 +10,7 @@ use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
 use skysort_core::records::Model;
 use skysort_core::records::RowEstimate;
+use skysort_core::table::Compression;
 use tokio::time::Instant;
 
 use super::input::{Listing, Pinning};
@@ -81,6 +82,14 @@ impl Client {
                 request.output
             )));
         }
+        if !matches!(
+            (request.compression, &inputs.table),
+            (Compression::None, _) | (Compression::Zstd, None)
+        ) {
+            return Err(ErrorKind::Usage.error(
+                "fixed-width records take only zstd, and a table's compression is part of its request",
+            ));
+        }
         let access = self.access(&request.output, &inputs.locations).await?;
         let output = access.output();
         let (listing, latest, fleet) = tokio::join!(
@@ -115,7 +124,8 @@ impl Client {
             ties: request.ties,
             ..Problem::new(survey.sample.layout, &Input::from(&survey.files))
                 .of_table(survey.sample.table.as_ref())
-        };
+        }
+        .with_compression(request.compression);
         let input = FoundInput {
             survey,
             was_compared_with: same_job.map(|job| job.id),
@@ -223,6 +233,7 @@ impl Client {
             skipped: input.survey.skipped.names.clone(),
             layout: input.survey.sample.layout,
             table: input.survey.sample.table.clone(),
+            compression: request.compression,
             scratch: fleet.scratch.clone(),
             model: input.model_for(&plan),
             plan,
@@ -277,7 +288,13 @@ impl OpenJob {
         };
         let Sample { layout, table, .. } = &survey.sample;
         let difference = job
-            .difference(layout, table.as_ref(), request.ties, folder)
+            .difference(
+                layout,
+                table.as_ref(),
+                request.compression,
+                request.ties,
+                folder,
+            )
             .or_else(|| match self.input.was_compared_with {
                 Some(id) if id == job.id => survey.difference.clone(),
                 _ if job.files == survey.files => None,

@@ -12,7 +12,7 @@ use skysort_core::names::{Generation, JobId, Scratch, Series};
 use skysort_core::records::{Layout, Summary};
 use skysort_core::report::Report;
 use skysort_core::step::{Step, StepId};
-use skysort_core::table::Table;
+use skysort_core::table::{Compression, Table};
 use skysort_core::task::Stop;
 
 use super::ledger::Ledger;
@@ -29,6 +29,7 @@ pub(super) struct Run<'a> {
     pub generation: Option<Generation>,
     pub layout: Layout,
     pub table: Option<Table>,
+    pub compression: Compression,
     pub waivers: Waivers,
     pub memory_bytes: u64,
     pub workers: u32,
@@ -77,6 +78,7 @@ impl Client {
             generation: None,
             layout,
             table: None,
+            compression: Compression::None,
             waivers: Waivers::default(),
             memory_bytes: fleet.platform.memory_bytes,
             workers: self.most_workers(&fleet.platform),

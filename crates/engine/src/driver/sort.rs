@@ -15,7 +15,7 @@ use skysort_core::planner::{self, Forecast, Prefer};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Layout, Ties};
 use skysort_core::shape::Shape;
-use skysort_core::table::Table;
+use skysort_core::table::{Compression, Table};
 use skysort_units as units;
 use tokio::time::timeout;
 
@@ -40,6 +40,8 @@ pub struct SortRequest {
     pub output: Location,
     /// How the input divides into records, unless `inputs` says that it is a table.
     pub layout: Layout,
+    /// How the result is compressed, likewise. Such records take no gzip.
+    pub compression: Compression,
     /// What to do about equal keys.
     pub ties: Ties,
     /// The number of passes, if the planner is not to choose.
@@ -63,6 +65,7 @@ impl SortRequest {
             inputs: inputs.into(),
             output,
             layout: Layout::default(),
+            compression: Compression::None,
             ties: Ties::default(),
             passes: None,
             file_bytes: None,

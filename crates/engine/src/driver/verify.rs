@@ -57,7 +57,10 @@ impl Client {
             let access = self.access(output, locations).await?;
             let output = access.output();
             let (result, fleet) = tokio::join!(committed(&output), self.fleet(&access));
-            let (manifest, parts) = result?;
+            let (manifest, mut parts) = result?;
+            for (part, listed) in parts.iter_mut().zip(&manifest.files) {
+                part.expand(&manifest, listed);
+            }
             let fleet = fleet?;
             let layout = manifest.layout;
             let mut ledger = Ledger::new(self, started, &access, &fleet.platform);

@@ -151,8 +151,7 @@ impl Invocation {
 
     /// The name of an object of this job.
     pub fn name(&self, series: Series, cell: u32) -> String {
-        let context = &self.task.context;
-        series.file_name(context.job, cell, context.table.as_ref())
+        self.task.context.name(series, cell)
     }
 
     /// What the worker will report.

@@ -1,20 +1,20 @@
-//! The last pass for a result that is not just its records, end to end: a table, or one that treats
-//! equal keys specially.
+//! The last pass for a result that is not just its records, end to end: a table, one that is
+//! compressed, or one that treats equal keys specially.
 
 use std::ops::Range;
 
 use skysort_core::formats::manifest::KEY_BYTES;
 use skysort_core::names::Series;
 use skysort_core::records::{Block, Encoded, Ending, Layout, Merger, Summary, Ties, Totals};
-use skysort_core::table::{Profile, Table, key};
+use skysort_core::table::{Compression, Profile, Table, key};
 use skysort_core::task::{Group, Stop};
-use skysort_tables::{Converter, Duplicates, Encoder};
+use skysort_tables::{Compressor, Converter, Duplicates, Encoder};
 
 use super::cell::{PageWriter, labelled};
 use super::invocation::Invocation;
 use super::outbox::{Cell, Outbox};
 use super::pool::Pool;
-use super::stop::table_stop;
+use super::stop::{io_stop, table_stop};
 
 /// Progress is counted in steps of this size.
 const STEP_BYTES: usize = 64 << 10;
@@ -24,6 +24,7 @@ pub(super) struct PartWriter {
     layout: Layout,
     table: Option<Table>,
     profile: Option<Profile>,
+    compression: Compression,
     ties: Ties,
     encoder_bytes: u64,
     pool: Pool,
@@ -38,7 +39,7 @@ struct Part {
 }
 
 enum Sink {
-    Records(PageWriter),
+    Records(Compressor<PageWriter>),
     Table(Box<Encoder<PageWriter>>),
 }
 
@@ -50,11 +51,14 @@ impl PartWriter {
         pool: &Pool,
         outbox: &Outbox,
     ) -> Option<Self> {
-        let is_plain = invocation.layout.is_fixed() && group.ties.are_ignored();
+        let compression = invocation.task.context.compression;
+        let is_plain =
+            invocation.layout.is_fixed() && group.ties.are_ignored() && compression.is_none();
         (group.target.series == Series::Parts && !is_plain).then(|| Self {
             layout: invocation.layout,
             table: invocation.task.context.table.clone(),
             profile: group.profile.clone(),
+            compression,
             ties: group.ties,
             encoder_bytes: invocation.budget.codec_bytes(),
             pool: pool.clone(),
@@ -147,7 +151,10 @@ impl PartWriter {
                 let encoder = Encoder::new(table, self.profile.as_ref(), self.encoder_bytes, pages);
                 Sink::Table(Box::new(encoder.map_err(table_stop)?))
             }
-            None => Sink::Records(pages),
+            None => {
+                let file = Compressor::new(self.compression, pages).map_err(io_stop)?;
+                Sink::Records(file)
+            }
         };
         Ok(Part {
             sink,
@@ -158,7 +165,7 @@ impl PartWriter {
 
     fn finish(&self, number: u32, part: Part) -> Result<Cell, Stop> {
         let payload = match part.sink {
-            Sink::Records(pages) => pages.into_payload(),
+            Sink::Records(file) => file.finish().map_err(io_stop)?.into_payload(),
             Sink::Table(encoder) => encoder.finish().map_err(table_stop)?.into_payload(),
         };
         let mut summary = part.summary;
@@ -193,7 +200,7 @@ impl Part {
         self.summary.push(key, as_written);
         let payload = converted.unwrap_or(payload);
         match &mut self.sink {
-            Sink::Records(pages) => pages.append(payload),
+            Sink::Records(file) => file.write(payload).map_err(io_stop),
             Sink::Table(encoder) => encoder.push(payload).map_err(table_stop),
         }
     }

@@ -42,9 +42,11 @@ pub fn intermediate_stop(series: Series, cell: u32) -> impl Fn(StoreError) -> St
 pub(super) fn table_stop(error: skysort_tables::Error) -> Stop {
     match error {
         skysort_tables::Error::Input(error) => Stop::Abort(error),
-        // Its readers and writers are the worker's own, which wrap a `Stop`.
-        skysort_tables::Error::Io(error) => {
-            (error.downcast()).unwrap_or_else(|error| Stop::Retry(error.to_string()))
-        }
+        skysort_tables::Error::Io(error) => io_stop(error),
     }
+}
+
+/// What to do about a failure of one of the worker's own readers and writers, which wrap a `Stop`.
+pub(super) fn io_stop(error: std::io::Error) -> Stop {
+    (error.downcast()).unwrap_or_else(|error| Stop::Retry(error.to_string()))
 }

@@ -40,6 +40,13 @@ const PACKED: Form = Form {
 const HELD_RATIO: f64 = 2.9;
 const PACK: f64 = 1.3;
 const UNPACK: f64 = 0.45;
+/// Likewise, as the files of a result. A quarter is added to the codec's time, for taking records
+/// one at a time.
+const ZSTD_RESULT: Form = Form {
+    ratio: 3.4,
+    write: 2.0,
+    read: 0.0,
+};
 /// Other keys have random payloads, of which only the first few blocks of an object are tried.
 const PLAIN: Form = Form {
     ratio: 1.0,
@@ -83,7 +90,7 @@ pub struct Cost {
 }
 
 impl Costs {
-    pub fn new(keys: Keys, data: &Data) -> Self {
+    pub fn new(keys: Keys, compression: Compression, data: &Data) -> Self {
         let plain = Self {
             input: PLAIN,
             lz4: PLAIN,
@@ -95,6 +102,11 @@ impl Costs {
             None if keys == Keys::Clickstream => Self {
                 lz4: LZ4,
                 zstd: ZSTD,
+                result: if compression.is_none() {
+                    PLAIN
+                } else {
+                    ZSTD_RESULT
+                },
                 ..plain
             },
             None => plain,

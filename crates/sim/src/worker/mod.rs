@@ -81,7 +81,7 @@ pub async fn run(host: &Host, task: Task) -> Report {
             invocation,
             outbox,
             machine,
-            costs: Costs::new(scenario.keys, &machine.world().data),
+            costs: Costs::new(scenario.keys, scenario.compression, &machine.world().data),
             cpu: Mutex::new(Queue::new()),
             vcpus: vcpus * host.speed,
             stream_bytes_per_s: stream_bytes_per_s(invocation, &scenario.conditions),
@@ -251,7 +251,8 @@ impl Worker<'_> {
         let Some(blocks) = target.blocks else {
             let mut summary = self.summary(number, bytes, flaws);
             let mut payload = records::payload(stored_bytes, flaws, memory);
-            summary.encoded = self.data().table.is_some().then(|| {
+            let is_encoded = self.data().table.is_some() || !self.scenario().compression.is_none();
+            summary.encoded = is_encoded.then(|| {
                 Box::new(Encoded {
                     bytes: payload.bytes(),
                     taken: summary.totals,

@@ -2,46 +2,24 @@
 
 use std::io::{self, Write};
 
-use sirocco::deflate::{self, Level};
-use skysort_core::table::{Compression, Table};
+use skysort_core::table::Table;
 
 use super::source::{self, BOM};
-use crate::Error;
+use crate::{Compressor, Error};
 
 /// How much text is gathered before the compressor is called: one block of zstd.
 const BUFFER_BYTES: usize = 128 << 10;
-/// The levels of compression. `journal/text-scanners.md` has the measurements behind them.
-const GZIP_LEVEL: Level = Level::new(1);
-const ZSTD_LEVEL: i32 = 1;
 
 /// See [`crate::Encoder`].
 pub struct Encoder<W: Write> {
-    sink: Sink<W>,
+    sink: Compressor<W>,
     buffer: Vec<u8>,
     is_at_start: bool,
 }
 
-enum Sink<W: Write> {
-    Plain(W),
-    Gzip(Box<deflate::Writer<W>>),
-    Zstd(zstd::Encoder<'static, W>),
-}
-
 impl<W: Write> Encoder<W> {
     pub fn new(table: &Table, out: W) -> Result<Self, Error> {
-        let sink = match table.compression {
-            Compression::None => Sink::Plain(out),
-            Compression::Gzip => Sink::Gzip(Box::new(deflate::Writer::new(
-                sirocco::Format::Gzip,
-                GZIP_LEVEL,
-                out,
-            ))),
-            Compression::Zstd => {
-                let mut encoder = zstd::Encoder::new(out, ZSTD_LEVEL)?;
-                encoder.include_checksum(true)?;
-                Sink::Zstd(encoder)
-            }
-        };
+        let sink = Compressor::new(table.compression, out)?;
         let buffer = Vec::new();
         let mut encoder = Self {
             sink,
@@ -66,11 +44,7 @@ impl<W: Write> Encoder<W> {
 
     pub fn finish(mut self) -> Result<W, Error> {
         self.drain()?;
-        Ok(match self.sink {
-            Sink::Plain(out) => out,
-            Sink::Gzip(encoder) => encoder.finish()?,
-            Sink::Zstd(encoder) => encoder.finish()?,
-        })
+        Ok(self.sink.finish()?)
     }
 
     fn drain(&mut self) -> io::Result<()> {
@@ -80,11 +54,7 @@ impl<W: Write> Encoder<W> {
         {
             self.buffer.splice(..0, BOM.iter().copied());
         }
-        match &mut self.sink {
-            Sink::Plain(out) => out.write_all(&self.buffer),
-            Sink::Gzip(encoder) => encoder.write_all(&self.buffer),
-            Sink::Zstd(encoder) => encoder.write_all(&self.buffer),
-        }?;
+        self.sink.write(&self.buffer)?;
         self.buffer.clear();
         Ok(())
     }

@@ -17,13 +17,14 @@ const CHUNK_BYTES: u64 = 8 << 20;
 /// How many reads are under way, or waiting for their turn to be checked.
 const READ_AHEAD: usize = 32;
 
-/// A stretch of a file, which is whole records if they have a fixed width.
+/// A stretch of a file, which is whole records if the file is plain fixed-width ones.
 pub(super) struct Chunk {
     bytes: Vec<u8>,
     evidence: Evidence,
 }
 
-/// What some bytes are checked by: fixed-width records by their summary, and a table by its CRC-32.
+/// What some bytes are checked by: plain fixed-width records by their summary, and any others by
+/// their CRC-32.
 #[derive(Default)]
 struct Evidence {
     summary: Summary,
@@ -31,12 +32,14 @@ struct Evidence {
 }
 
 impl Chunk {
-    fn new(layout: &Layout, mut bytes: Vec<u8>) -> Self {
-        bytes.truncate(layout.floor(bytes.len() as u64) as usize);
+    fn new(layout: Option<Layout>, mut bytes: Vec<u8>) -> Self {
         let mut evidence = Evidence::default();
-        match layout.is_fixed() {
-            true => evidence.summary.absorb(layout, &bytes),
-            false => evidence.crc.update(&bytes),
+        match layout {
+            Some(layout) => {
+                bytes.truncate(layout.floor(bytes.len() as u64) as usize);
+                evidence.summary.absorb(&layout, &bytes);
+            }
+            None => evidence.crc.update(&bytes),
         }
         Self { bytes, evidence }
     }
@@ -49,27 +52,31 @@ impl Chunk {
     }
 }
 
-fn ranges(layout: &Layout, file: &File) -> impl Iterator<Item = Range<u64>> + use<> {
-    let step = layout.fit(CHUNK_BYTES);
+fn chunk_bytes(layout: Option<Layout>) -> u64 {
+    layout.map_or(CHUNK_BYTES, |layout| layout.fit(CHUNK_BYTES))
+}
+
+fn ranges(layout: Option<Layout>, file: &File) -> impl Iterator<Item = Range<u64>> + use<> {
+    let step = chunk_bytes(layout);
     let end = file.bytes;
     let starts = (0..end).step_by(step as usize);
     starts.map(move |start| start..end.min(start + step))
 }
 
-/// The chunks of all the `files`, in order.
+/// The chunks of all the `files`, in order. `layout` is that of their own bytes, if they have one.
 pub(super) fn read_ahead(
     store: &Store,
-    layout: Layout,
+    layout: Option<Layout>,
     files: &[File],
 ) -> impl Stream<Item = Result<Chunk>> + Unpin {
     let chunks = files
         .iter()
-        .flat_map(move |file| ranges(&layout, file).map(|range| (file.path.clone(), range)));
+        .flat_map(move |file| ranges(layout, file).map(|range| (file.path.clone(), range)));
     let read = move |(name, range): (String, Range<u64>)| {
         let store = store.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
             let bytes = store.open(&name, range, None).await?.read_to_end().await?;
-            Ok(Chunk::new(&layout, bytes))
+            Ok(Chunk::new(layout, bytes))
         }))
     };
     let joined = stream::iter(chunks).map(read).buffered(READ_AHEAD);
@@ -80,17 +87,17 @@ pub(super) fn read_ahead(
 /// may have been damaged on the way, so the file is read again, in one request.
 pub(super) async fn gather(
     store: &Store,
-    layout: Layout,
+    layout: Option<Layout>,
     file: &File,
     chunks: impl Stream<Item = Result<Chunk>> + Unpin,
 ) -> Result<Held> {
-    let check = |evidence: &Evidence| match layout.is_fixed() {
+    let check = |evidence: &Evidence| match layout.is_some() {
         true => compare(store, file, &evidence.summary),
         false => compare_bytes(store, file, evidence.crc.clone().finalize()),
     };
     let mut held = Held::new(store.url(&file.path));
     let mut evidence = Evidence::default();
-    let mut chunks = chunks.take(ranges(&layout, file).count());
+    let mut chunks = chunks.take(ranges(layout, file).count());
     while let Some(chunk) = chunks.next().await {
         chunk?.append_to(&mut held, &mut evidence)?;
     }
@@ -102,10 +109,10 @@ pub(super) async fn gather(
         held = Held::new(store.url(&file.path));
         evidence = Evidence::default();
         let mut reader = store.open(&file.path, 0..END, None).await?;
-        while let size @ 1.. = reader.remaining().min(layout.fit(CHUNK_BYTES)) {
+        while let size @ 1.. = reader.remaining().min(chunk_bytes(layout)) {
             let mut bytes = vec![0; size as usize];
             reader.read_exact(&mut bytes).await?;
-            Chunk::new(&layout, bytes).append_to(&mut held, &mut evidence)?;
+            Chunk::new(layout, bytes).append_to(&mut held, &mut evidence)?;
         }
     }
     check(&evidence).map(|()| held)
@@ -113,18 +120,16 @@ pub(super) async fn gather(
 
 #[cfg(test)]
 mod tests {
-    use skysort_core::records::RowEstimate;
-
     use super::*;
 
     /// With a step back at a seam and inside a chunk.
     #[test]
     fn a_file_in_chunks_has_the_evidence_of_the_whole() {
-        let evidence = |layout: Layout, bytes: &[u8], chunk_bytes| {
+        let evidence = |layout: Option<Layout>, bytes: &[u8], chunk_bytes| {
             let mut held = Held::new(String::new());
             let mut evidence = Evidence::default();
             for chunk in bytes.chunks(chunk_bytes) {
-                let chunk = Chunk::new(&layout, chunk.to_vec());
+                let chunk = Chunk::new(layout, chunk.to_vec());
                 chunk.append_to(&mut held, &mut evidence).unwrap();
             }
             evidence
@@ -132,13 +137,13 @@ mod tests {
         for step_back in [None, Some(90), Some(91)] {
             let key = |number| if Some(number) == step_back { 0 } else { number };
             let bytes: Vec<u8> = (0..120).flat_map(|number| [key(number); 100]).collect();
-            let summary = evidence(Layout::default(), &bytes, 300).summary;
+            let summary = evidence(Some(Layout::default()), &bytes, 300).summary;
             assert_eq!(
                 summary,
-                evidence(Layout::default(), &bytes, bytes.len()).summary
+                evidence(Some(Layout::default()), &bytes, bytes.len()).summary
             );
             assert_eq!(summary.disorder, step_back.map(u64::from));
-            let crc = evidence(RowEstimate::default().into(), &bytes, 300).crc;
+            let crc = evidence(None, &bytes, 300).crc;
             assert_eq!(crc.finalize(), crc32fast::hash(&bytes));
         }
     }

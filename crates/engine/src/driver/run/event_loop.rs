@@ -76,6 +76,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             generation: run.generation,
             layout: run.layout,
             table: run.table,
+            compression: run.compression,
             timeout: Duration::try_from_secs_f64(fleet.platform.timeout_s).ok(),
             waivers: run.waivers,
             memory_bytes: run.memory_bytes,
@@ -290,17 +291,11 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let blanks = series
             .filter(|&it| it == Series::Parts)
             .map(|_| Series::Blanks);
-        let (reads, job, table) = (
-            self.reads.clone(),
-            self.context.job,
-            self.context.table.clone(),
-        );
-        let has_rows = table.is_some();
+        let (reads, context) = (self.reads.clone(), self.context.clone());
+        let (job, has_rows) = (context.job, context.table.is_some());
         let names = move |cell| {
             let homes = series.into_iter().chain(blanks);
-            homes
-                .map(|it| it.file_name(job, cell, table.as_ref()))
-                .collect()
+            homes.map(|it| context.name(it, cell)).collect()
         };
         let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
         self.answers.spawn(async move {

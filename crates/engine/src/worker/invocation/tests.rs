@@ -34,6 +34,7 @@ fn invocation(allowance: Allowance, store: Fate) -> Invocation {
             generation: None,
             layout: Layout::default(),
             table: None,
+            compression: Default::default(),
             waivers: Waivers::default(),
             memory_bytes: allowance.billed_bytes,
             timeout: None,

@@ -1,9 +1,11 @@
 //! Reading a little of the input, to refuse it before any worker sorts, and to learn how well it
 //! compresses.
 //!
-//! It reads 260 kB at most, in one round of requests: a tenth of a second on a link of 20 Mbit/s.
+//! It reads 260 kB at most, or 430 kB if files are compressed, in one round of requests: a tenth of
+//! a second on a link of 20 Mbit/s.
 
 use std::collections::BTreeSet;
+use std::io::Read;
 
 use futures::future::{join_all, try_join_all};
 use skysort_core::input::{Foreign, HEAD_BYTES, InputFile, Piece, Refusal, Sample, Waivers};
@@ -19,6 +21,8 @@ use crate::worker::pieces::{Origin, check_protected, has_checksum, judge};
 const HEADS: usize = 4;
 /// How many blocks are compressed.
 const BLOCKS: u64 = 3;
+/// So much of a file of zstd holds its first block, if that has shrunk enough to matter.
+const ZSTD_HEAD_BYTES: u64 = 120_000;
 
 /// Refuses `files` if their sizes or a few of their heads show that they are not records of
 /// `layout`, or the `table` that is asked for.
@@ -57,15 +61,14 @@ pub(super) async fn examine(
         return Ok(Sample::new(layout, &[]));
     };
     let spread = (0..HEADS).map(|number| number * (files.len() - 1) / (HEADS - 1));
-    let suspects = (0..files.len()).filter(|&at| Foreign::is_suspect(&files[at].path));
+    let suspects = (0..files.len())
+        .filter(|&at| files[at].zstd_bytes.is_none() && Foreign::is_suspect(&files[at].path));
     let chosen: BTreeSet<_> = spread.chain(suspects.take(HEADS)).collect();
     let formats = chosen
         .into_iter()
         .map(|at| check_format(origin, files[at], layout, waivers));
     let blocks = blocks(&files, layout);
-    let blocks = blocks
-        .iter()
-        .map(|block| origin.read(block, block.range.clone()));
+    let blocks = blocks.iter().map(|block| read_block(origin, block));
     let (formats, guarded, blocks) = futures::join!(
         join_all(formats),
         check_guarded(origin, first, waivers),
@@ -78,13 +81,29 @@ pub(super) async fn examine(
     Ok(Sample::new(layout, &blocks?))
 }
 
+/// The records of `block`, or if its file is compressed, as many from that file's start.
+async fn read_block(origin: &Origin, block: &Piece) -> Result<Vec<u8>, StoreError> {
+    let Some(file) = block.compressed_file() else {
+        return origin.read(block, block.range.clone()).await;
+    };
+    let head = origin
+        .read(&file, 0..file.bytes().min(ZSTD_HEAD_BYTES))
+        .await?;
+    let mut records = Vec::new();
+    // Damage only makes the sample shorter. Workers check the whole file.
+    let _ = zstd::Decoder::with_buffer(&head[..])
+        .and_then(|file| file.take(block.bytes()).read_to_end(&mut records));
+    Ok(records)
+}
+
 async fn check_format(
     origin: &Origin,
     file: &InputFile,
     layout: &Layout,
     waivers: Waivers,
 ) -> Result<(), SurveyError> {
-    if waivers.fixed_format {
+    // A manifest says what a compressed file holds.
+    if waivers.fixed_format || file.zstd_bytes.is_some() {
         return Ok(());
     }
     let piece = Piece::new(file, 0..file.bytes.min(HEAD_BYTES as u64));

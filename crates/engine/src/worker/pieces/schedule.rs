@@ -68,10 +68,12 @@ impl Schedule {
         let memory_bytes = limits.buffers * limits.chunk_bytes;
         let are_small = bytes / (pieces.len() as u64).max(1) * LANES <= memory_bytes;
         let overlaps = are_small && (limits.splits_overlap || pieces.len() as u64 >= LANES);
+        // Each lane would read all of a compressed file.
+        let is_compressed = pieces.iter().any(|piece| piece.zstd_bytes.is_some());
         let mut schedule = Self::default();
         for window in cut(0..bytes, limits.window_bytes) {
             let chunks = (window.end - window.start).div_ceil(limits.chunk_bytes);
-            let lanes = if overlaps || limits.in_order {
+            let lanes = if overlaps || is_compressed || limits.in_order {
                 1
             } else {
                 (chunks / FEWEST_CHUNKS_IN_LANE).clamp(1, LANES)

@@ -1,5 +1,7 @@
 //! Reading one piece of a file into the slots that it is given.
 
+mod compressed;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -65,6 +67,17 @@ impl Source {
             answered: CancellationToken::new(),
             ended: CancellationToken::new(),
         }
+    }
+
+    /// How to check `piece`, now that the store has answered a read of it with these `checksums`.
+    fn check(&self, piece: &Piece, checksums: Checksums) -> Result<Option<Check>, Stop> {
+        self.answered.cancel();
+        let check = Check::new(self, piece, checksums);
+        if check.is_none() {
+            check_protected(&self.origin, self.waivers, &piece.path)
+                .map_err(|refusal| Stop::Halt(refusal.to_string()))?;
+        }
+        Ok(check)
     }
 
     pub fn misread(&self, piece: &Piece) -> Stop {
@@ -150,7 +163,37 @@ async fn serve_in_turn(source: &Source, piece: &Piece, mut slots: mpsc::Unbounde
 }
 
 /// One read of a piece.
-struct Reading<'a> {
+enum Reading<'a> {
+    Plain(PlainReading<'a>),
+    Compressed(compressed::Reading<'a>),
+}
+
+impl<'a> Reading<'a> {
+    async fn open(source: &'a Source, piece: &'a Piece) -> Result<Self, Stop> {
+        Ok(match piece.compressed_file() {
+            Some(file) => Self::Compressed(compressed::Reading::open(source, piece, file).await?),
+            None => Self::Plain(PlainReading::open(source, piece).await?),
+        })
+    }
+
+    async fn fill(&mut self, buffer: &mut [u8]) -> Result<(), Stop> {
+        match self {
+            Self::Plain(reading) => reading.fill(buffer).await,
+            Self::Compressed(reading) => reading.fill(buffer).await,
+        }
+    }
+
+    /// The piece's residue, or nothing if it is known to have been misread.
+    async fn finish(self) -> Result<Option<u64>, Stop> {
+        match self {
+            Self::Plain(reading) => reading.finish().await,
+            Self::Compressed(reading) => reading.finish().await,
+        }
+    }
+}
+
+/// One read of a piece of a file that is stored as it is.
+struct PlainReading<'a> {
     source: &'a Source,
     piece: &'a Piece,
     reader: Reader,
@@ -159,7 +202,7 @@ struct Reading<'a> {
     check: Option<Check>,
 }
 
-impl<'a> Reading<'a> {
+impl<'a> PlainReading<'a> {
     async fn open(source: &'a Source, piece: &'a Piece) -> Result<Self, Stop> {
         let is_judged = piece.range.start == 0 && !source.waivers.fixed_format;
         let head_bytes = if is_judged {
@@ -170,12 +213,7 @@ impl<'a> Reading<'a> {
         let (mut reader, checksums) = request(&source.origin, piece, head_bytes)
             .await
             .map_err(input_stop)?;
-        source.answered.cancel();
-        let check = Check::new(source, piece, checksums);
-        if check.is_none() {
-            check_protected(&source.origin, source.waivers, &piece.path)
-                .map_err(|refusal| Stop::Halt(refusal.to_string()))?;
-        }
+        let check = source.check(piece, checksums)?;
         let mut head = BytesMut::zeroed(head_bytes as usize);
         reader.read_exact(&mut head).await.map_err(input_stop)?;
         if is_judged
@@ -208,7 +246,6 @@ impl<'a> Reading<'a> {
         Ok(())
     }
 
-    /// The piece's residue, or nothing if it is known to have been misread.
     async fn finish(self) -> Result<Option<u64>, Stop> {
         drop(self.reader);
         match self.check {
