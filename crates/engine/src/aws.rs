@@ -1,6 +1,8 @@
 //! The one place where AWS clients are configured. Credentials, region and endpoint are found as
 //! the AWS CLI finds them.
 
+mod cached;
+
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
@@ -21,6 +23,7 @@ use aws_runtime::static_stability::StaticStabilityCache;
 use aws_sdk_s3::config::{RequestChecksumCalculation, ResponseChecksumValidation};
 use aws_types::service_config::ServiceConfigKey;
 
+pub(crate) use self::cached::CachedCredentials;
 use crate::http::{Client, Tuning, is_localhost};
 
 /// A `credential_process` may wait for a person to touch a key or sign in.
@@ -154,8 +157,16 @@ pub async fn load(settings: &Settings) -> Result<SdkConfig, ConfigError> {
 /// A client for the store with a connection pool of its own. It neither retries, times out nor
 /// checksums: the engine does.
 pub fn s3_client(config: &SdkConfig, tuning: Tuning) -> aws_sdk_s3::Client {
+    s3_client_over(config, s3_pool(config, tuning))
+}
+
+pub(crate) fn s3_pool(config: &SdkConfig, tuning: Tuning) -> Client {
+    Client::http1(ca_bundle(config), tuning)
+}
+
+pub(crate) fn s3_client_over(config: &SdkConfig, pool: Client) -> aws_sdk_s3::Client {
     let config = aws_sdk_s3::config::Builder::from(config)
-        .http_client(Client::http1(ca_bundle(config), tuning))
+        .http_client(pool)
         .force_path_style(is_path_style(config))
         .retry_config(RetryConfig::disabled())
         .timeout_config(TimeoutConfig::disabled())
@@ -188,7 +199,7 @@ pub fn endpoint_url(config: &SdkConfig, service: &str) -> Option<String> {
 
 /// Whether a bucket is named in a request's path, and not in its host. Other stores than S3 seldom
 /// have a host name for each bucket.
-fn is_path_style(config: &SdkConfig) -> bool {
+pub(crate) fn is_path_style(config: &SdkConfig) -> bool {
     // The AWS CLI's setting is a line `addressing_style = virtual` in the profile's `s3` block.
     let block = setting(config, "S3", "AWS_S3_ADDRESSING_STYLE", "s3").unwrap_or_default();
     let style = block.lines().find_map(|line| match line.split_once('=') {

@@ -7,7 +7,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
@@ -28,9 +28,6 @@ pub struct Arrivals {
     connection: Arc<AtomicU64>,
     client: Arc<AtomicU64>,
 }
-
-/// An extension of a request, which is given the counts of the connection that answers it.
-pub(crate) type ArrivalsSlot = Arc<OnceLock<Arrivals>>;
 
 impl Arrivals {
     /// So many more bytes have arrived.

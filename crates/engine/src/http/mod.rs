@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use arrivals::Arrivals;
-pub(crate) use arrivals::{ArrivalsSlot, Awaited};
+pub(crate) use arrivals::Awaited;
 use aws_smithy_runtime_api::client::http::{
     self as smithy, HttpConnectorFuture, HttpConnectorSettings,
 };
@@ -110,6 +110,14 @@ impl Client {
         }
     }
 
+    /// Sends `request`. The response has the [`Arrivals`] of its connection as an extension.
+    pub(crate) async fn request(
+        &self,
+        request: http::Request<SdkBody>,
+    ) -> Result<http::Response<Incoming>, ConnectorError> {
+        self.send(request).await.map_err(connector_error)
+    }
+
     async fn send(
         &self,
         mut request: http::Request<SdkBody>,
@@ -181,17 +189,12 @@ impl smithy::HttpConnector for Client {
             let request = request
                 .try_into_http1x()
                 .map_err(|error| ConnectorError::user(error.into()))?;
-            let slot = request.extensions().get::<ArrivalsSlot>().cloned();
             let response = tokio::time::timeout(
                 client.timeout.unwrap_or(Duration::MAX),
-                client.send(request),
+                client.request(request),
             )
             .await
-            .map_err(|elapsed| ConnectorError::timeout(elapsed.into()))?
-            .map_err(connector_error)?;
-            if let Some((slot, arrivals)) = slot.zip(response.extensions().get::<Arrivals>()) {
-                slot.get_or_init(|| arrivals.clone());
-            }
+            .map_err(|elapsed| ConnectorError::timeout(elapsed.into()))??;
             HttpResponse::try_from(response.map(SdkBody::from_body_1_x))
                 .map_err(|error| ConnectorError::other(error.into(), None))
         })

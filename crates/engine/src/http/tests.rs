@@ -105,11 +105,9 @@ async fn a_request_is_given_the_bytes_that_arrive_below_tls() {
     let server = Server::start("http/1.1", 2).await;
     let client = Client::http1(server.bundle(), Tuning::default());
     let request = async || {
-        let slot = ArrivalsSlot::default();
-        let mut request = HttpRequest::get(&server.url).unwrap();
-        request.add_extension(slot.clone());
-        client.call(request).await.unwrap();
-        slot.get().unwrap().clone()
+        let request = http::Request::get(&server.url).body(SdkBody::empty());
+        let mut response = client.request(request.unwrap()).await.unwrap();
+        response.extensions_mut().remove::<Arrivals>().unwrap()
     };
     let (first, second) = tokio::join!(request(), request());
     // The reply has under 100 bytes, and the handshake a certificate.

@@ -9,7 +9,7 @@ use super::files::Files;
 use super::location::Address;
 use super::policy::Policy;
 use super::{Backend, Location, Notify, Store, Traffic, s3};
-use crate::aws::{self, SdkConfig};
+use crate::aws::SdkConfig;
 use crate::http::Tuning;
 
 /// Gives the backend of a folder.
@@ -26,7 +26,7 @@ impl Stores {
     /// For folders in S3 and on this machine. A request is given up when it has failed for as long
     /// as `patience`.
     pub fn connect(config: &SdkConfig, tuning: Tuning, patience: Duration, notify: Notify) -> Self {
-        let service = s3::Service::new(aws::s3_client(config, tuning), aws::is_protected(config));
+        let service = s3::Service::new(config, tuning);
         Self::real(Some(service), patience, notify)
     }
 

@@ -1,36 +1,66 @@
 //! What S3's errors mean for a request.
 
 use aws_sdk_s3::config::http::HttpResponse;
-use aws_sdk_s3::error::{ProvideErrorMetadata, SdkError};
+use aws_sdk_s3::error::{ConnectorError, ProvideErrorMetadata, SdkError};
 
 use crate::error::describe;
 use crate::http::was_sent;
 use crate::store::Fault;
+
+/// An answer that is an error.
+#[derive(Debug, Default)]
+pub(super) struct Refusal {
+    pub status: u16,
+    pub code: String,
+    pub message: String,
+    /// The bucket's region, if the answer names it.
+    pub region: Option<String>,
+}
 
 /// Classifies the failure of a request that needs `permission`.
 pub(super) fn fault<E>(permission: &'static str) -> impl Fn(SdkError<E, HttpResponse>) -> Fault
 where
     E: ProvideErrorMetadata + std::error::Error + 'static,
 {
-    move |error| {
-        let response = match &error {
-            SdkError::ServiceError(service) => service.raw(),
-            SdkError::DispatchFailure(failure) if failure.is_user() => {
-                return Fault::Refused(describe(&error));
-            }
-            // Credentials that cannot be refreshed end up here.
-            SdkError::DispatchFailure(failure) if failure.is_other() => {
-                return Fault::Doubtful(describe(&error));
-            }
-            SdkError::ConstructionFailure(_) => return Fault::Refused(describe(&error)),
-            _ if was_sent(&error) => return Fault::Unanswered(describe(&error)),
-            _ => return Fault::Transient(describe(&error)),
-        };
-        let (status, code) = (response.status().as_u16(), error.code().unwrap_or_default());
-        let text = format!("{status} {code} {}", error.message().unwrap_or_default())
+    move |error| match &error {
+        SdkError::ServiceError(service) => Refusal {
+            status: service.raw().status().as_u16(),
+            code: error.code().unwrap_or_default().to_owned(),
+            message: error.message().unwrap_or_default().to_owned(),
+            region: (service.raw().headers().get("x-amz-bucket-region")).map(str::to_owned),
+        }
+        .fault(permission),
+        // Credentials that cannot be refreshed end up here.
+        SdkError::DispatchFailure(failure) if failure.is_other() => {
+            Fault::Doubtful(describe(&error))
+        }
+        SdkError::DispatchFailure(failure) if let Some(cause) = failure.as_connector_error() => {
+            in_transit(cause)
+        }
+        SdkError::ConstructionFailure(_) => Fault::Refused(describe(&error)),
+        _ => Fault::Unanswered(describe(&error)),
+    }
+}
+
+/// Classifies the failure of a request that got no answer.
+pub(super) fn in_transit(error: &ConnectorError) -> Fault {
+    if error.is_user() {
+        Fault::Refused(describe(error))
+    } else if was_sent(error) {
+        Fault::Unanswered(describe(error))
+    } else {
+        Fault::Transient(describe(error))
+    }
+}
+
+impl Refusal {
+    /// What it means for a request that needs `permission`.
+    pub fn fault(&self, permission: &str) -> Fault {
+        let (status, code) = (self.status, self.code.as_str());
+        let text = format!("{status} {code} {}", self.message)
             .trim_end()
             .to_owned();
-        match (status, code, response.headers().get("x-amz-bucket-region")) {
+        match (status, code, &self.region) {
             (301 | 307, _, Some(region)) | (400, "AuthorizationHeaderMalformed", Some(region)) => {
                 elsewhere(region)
             }

@@ -8,6 +8,7 @@ mod encryption;
 mod fault;
 mod list;
 mod read;
+mod signed;
 mod write;
 
 use std::collections::BTreeMap;
@@ -18,15 +19,20 @@ use std::sync::{Arc, Mutex, PoisonError};
 use async_trait::async_trait;
 use aws_sdk_s3::Client;
 use encryption::Encryption;
+use signed::{Address, Sender};
+use tokio::sync::OnceCell;
 
 use super::{Backend, Condition, Download, Fault, Head, Page, Part, Payload, Query, Version};
+use crate::aws::{self, SdkConfig};
+use crate::http::Tuning;
 
-/// The metadata field that holds a payload's label.
-const LABEL: &str = "skysort-summary";
+/// The header of the metadata field that holds a payload's label.
+const LABEL: &str = "x-amz-meta-skysort-summary";
 
 /// One endpoint, and what its answers have shown of each bucket.
 pub(super) struct Service {
     client: Client,
+    sender: Arc<Sender>,
     is_protected: bool,
     buckets: Mutex<BTreeMap<String, Arc<Bucket>>>,
 }
@@ -34,6 +40,7 @@ pub(super) struct Service {
 #[derive(Debug, Default)]
 struct Bucket {
     name: String,
+    address: OnceCell<Address>,
     encryption: Encryption,
     /// Whether an answer has named a version. To ask would take a request, and a permission.
     is_versioned: AtomicBool,
@@ -41,16 +48,19 @@ struct Bucket {
 
 pub(super) struct S3 {
     client: Client,
+    sender: Arc<Sender>,
     is_protected: bool,
     bucket: Arc<Bucket>,
     prefix: String,
 }
 
 impl Service {
-    pub fn new(client: Client, is_protected: bool) -> Self {
+    pub fn new(config: &SdkConfig, tuning: Tuning) -> Self {
+        let pool = aws::s3_pool(config, tuning);
         Self {
-            client,
-            is_protected,
+            client: aws::s3_client_over(config, pool.clone()),
+            sender: Arc::new(Sender::new(config, pool)),
+            is_protected: aws::is_protected(config),
             buckets: Mutex::default(),
         }
     }
@@ -65,6 +75,7 @@ impl Service {
         });
         S3 {
             client: self.client.clone(),
+            sender: self.sender.clone(),
             is_protected: self.is_protected,
             bucket: bucket.clone(),
             prefix,

@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
-use aws_sdk_s3::types::{ChecksumMode, ObjectAttributes, ObjectPart, RequestPayer};
+use aws_sdk_s3::types::{ChecksumMode, ChecksumType, ObjectAttributes, ObjectPart, RequestPayer};
+use aws_smithy_types::body::SdkBody;
+use http::Method;
 use skysort_core::input::StorageClass;
 
 use super::fault::{fault, incomplete};
+use super::signed::{Frames, text};
 use super::{LABEL, S3, checksum};
-use crate::http::ArrivalsSlot;
-use crate::store::{Download, END, Fault, Head, Part, ReadBody};
+use crate::store::{Download, END, Fault, Head, Part};
 
 impl S3 {
     pub(super) async fn get_object(
@@ -24,56 +26,41 @@ impl S3 {
         };
         // Only input is read by ETag, and only input has no checksums of its own.
         let wants_checksum = etag.is_some() && header.is_none();
-        let arrivals = ArrivalsSlot::default();
-        let slot = arrivals.clone();
-        let reply = self
-            .client
-            .get_object()
-            .bucket(&self.bucket.name)
-            .key(self.key(name))
-            .request_payer(RequestPayer::Requester)
-            .set_range(header)
-            .set_if_match(etag.map(str::to_owned))
-            .customize()
-            // Asked through its own option, the SDK would compute the checksum too.
-            .mutate_request(move |request| {
-                request.add_extension(slot.clone());
-                if wants_checksum {
-                    request
-                        .headers_mut()
-                        .insert("x-amz-checksum-mode", "ENABLED");
-                }
-            })
-            .send()
-            .await
-            .map_err(fault("s3:GetObject"))?;
-        self.note_version(reply.version_id());
+        let headers = [
+            ("range", header.as_deref()),
+            ("if-match", etag),
+            ("x-amz-checksum-mode", wants_checksum.then_some("ENABLED")),
+        ];
+        let reply = self.send(Method::GET, name, &headers, SdkBody::empty());
+        let reply = reply.await?.map_err(|it| it.fault("s3:GetObject"))?;
+        let (mut head, body) = reply.into_parts();
+        let header = |name| text(&head.headers, name);
 
         // A store that ignores Range answers with the whole object and no Content-Range.
-        let start = reply.content_range().map_or(Some(0), |text| {
+        let start = header("content-range").map_or(Some(0), |text| {
             text.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()
         });
-        let end = reply
-            .content_length()
-            .and_then(|length| range.start.checked_add_signed(length));
+        let end = header("content-length")
+            .and_then(|length| range.start.checked_add(length.parse().ok()?));
         let Some(end) = end.filter(|end| start == Some(range.start) && *end <= range.end) else {
             return Err(Fault::Doubtful(
                 "the store answered with other bytes than those asked for".to_owned(),
             ));
         };
         let fields = [
-            reply.checksum_crc64_nvme(),
-            reply.checksum_crc32(),
-            reply.checksum_crc32_c(),
+            header("x-amz-checksum-crc64nvme"),
+            header("x-amz-checksum-crc32"),
+            header("x-amz-checksum-crc32c"),
         ];
-        let (crc, composite) = checksum::of_object(reply.checksum_type(), fields);
+        let kind = header("x-amz-checksum-type").map(ChecksumType::from);
+        let (crc, composite) = checksum::of_object(kind.as_ref(), fields);
         Ok(Download {
             end,
             crc,
             composite,
-            other_checksum: reply.checksum_type.is_some() && fields == [None; 3],
-            body: Box::new(ReadBody(reply.body.into_async_read())),
-            arrivals: arrivals.get().cloned().unwrap_or_default(),
+            other_checksum: kind.is_some() && fields == [None; 3],
+            body: Box::new(Frames::from(body)),
+            arrivals: head.extensions.remove().unwrap_or_default(),
         })
     }
 
@@ -117,7 +104,7 @@ impl S3 {
             is_locked: reply.object_lock_mode.is_some(),
             label: reply
                 .metadata
-                .and_then(|mut metadata| metadata.remove(LABEL)),
+                .and_then(|mut metadata| metadata.remove(LABEL.trim_start_matches("x-amz-meta-"))),
             etag: reply.e_tag.ok_or_else(incomplete)?,
         })
     }

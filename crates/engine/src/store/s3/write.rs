@@ -1,14 +1,15 @@
 //! Writing and deleting objects.
 
-use aws_sdk_s3::error::ProvideErrorMetadata;
-use aws_sdk_s3::primitives::ByteStream;
 use aws_sdk_s3::types::{Delete, ObjectIdentifier, RequestPayer};
+use aws_smithy_types::body::SdkBody;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use bytes::Bytes;
+use http::Method;
 use http_body::Frame;
 use http_body_util::StreamBody;
 
 use super::fault::{denied, fault, incomplete};
+use super::signed::{read_refusal, text};
 use super::{LABEL, S3};
 use crate::store::{Condition, Fault, Payload, Version};
 
@@ -24,45 +25,54 @@ impl S3 {
         condition: &Condition,
     ) -> Result<String, Fault> {
         let encryption = &self.bucket.encryption;
-        let headers = encryption.headers().await;
-        let label = payload.label.clone();
-        let request = self
-            .client
-            .put_object()
-            .bucket(&self.bucket.name)
-            .key(self.key(name))
-            .request_payer(RequestPayer::Requester)
-            .set_server_side_encryption(headers.algorithm.clone())
-            .set_ssekms_key_id(headers.kms_key.clone())
-            .set_bucket_key_enabled(headers.bucket_key)
-            .set_metadata(label.map(|label| [(LABEL.to_owned(), label)].into()))
-            .content_length(payload.bytes() as i64)
-            .checksum_crc32(BASE64_STANDARD.encode(payload.crc32.to_be_bytes()))
-            .body(body(payload));
-        let request = match condition {
-            Condition::Absent => request.if_none_match("*"),
-            Condition::Matches(etag) => request.if_match(etag),
-            Condition::Any => request,
+        let named = encryption.headers().await;
+        let (if_none_match, if_match) = match condition {
+            Condition::Absent => (Some("*"), None),
+            Condition::Matches(etag) => (None, Some(etag.as_str())),
+            Condition::Any => (None, None),
         };
-        // The signature covers the CRC, which costs a fraction of a signed SHA-256 of the body.
-        let error = match request.customize().disable_payload_signing().send().await {
-            Ok(reply) => {
-                self.note_version(reply.version_id());
-                return reply.e_tag.ok_or_else(incomplete);
+        let length = payload.bytes().to_string();
+        let crc = BASE64_STANDARD.encode(payload.crc32.to_be_bytes());
+        let algorithm = named.algorithm.as_ref().map(|it| it.as_str());
+        let kms_key = named.kms_key.as_deref();
+        let bucket_key = named.bucket_key.map(|enabled| enabled.to_string());
+        let headers = [
+            ("content-length", Some(length.as_str())),
+            ("content-type", Some("application/octet-stream")),
+            ("if-match", if_match),
+            ("if-none-match", if_none_match),
+            ("x-amz-checksum-crc32", Some(&crc)),
+            ("x-amz-server-side-encryption", algorithm),
+            ("x-amz-server-side-encryption-aws-kms-key-id", kms_key),
+            (
+                "x-amz-server-side-encryption-bucket-key-enabled",
+                bucket_key.as_deref(),
+            ),
+            (LABEL, payload.label.as_deref()),
+        ];
+        let refusal = match self.send(Method::PUT, name, &headers, body(payload)).await {
+            Ok(Ok(reply)) => {
+                let (head, body) = reply.into_parts();
+                let refusal = read_refusal(&head, body).await?;
+                if refusal.code.is_empty() {
+                    let etag = text(&head.headers, "etag");
+                    return etag.map(str::to_owned).ok_or_else(incomplete);
+                }
+                refusal
             }
-            Err(error) => error,
+            Ok(Err(refusal)) => refusal,
+            // A body that was cut short was not served.
+            Err(Fault::Unanswered(cause)) if payload.progress.bytes() < payload.bytes() => {
+                return Err(Fault::Transient(cause));
+            }
+            Err(fault) => return Err(fault),
         };
-        let is_denied = error.code() == Some("AccessDenied");
-        match fault(PUT_PERMISSIONS)(error) {
-            Fault::Refused(cause) if is_denied => {
-                encryption
-                    .try_others(&headers, &self.client, &self.bucket.name, &self.key(name))
+        match refusal.fault(PUT_PERMISSIONS) {
+            Fault::Refused(cause) if refusal.code == "AccessDenied" => {
+                let key = self.key(name);
+                Box::pin(encryption.try_others(&named, &self.client, &self.bucket.name, &key))
                     .await;
                 Err(Fault::Denied(cause))
-            }
-            // A body that was cut short was not served.
-            Fault::Unanswered(cause) if payload.progress.bytes() < payload.bytes() => {
-                Err(Fault::Transient(cause))
             }
             fault => Err(fault),
         }
@@ -112,7 +122,7 @@ impl S3 {
 const PUT_PERMISSIONS: &str = "s3:PutObject (and s3:GetEncryptionConfiguration and s3:GetBucketPolicy, if the bucket's policy demands an encryption header)";
 
 /// The bytes of `payload`, which end in an error once it is abandoned.
-fn body(payload: &Payload) -> ByteStream {
+fn body(payload: &Payload) -> SdkBody {
     let Payload {
         chunks,
         abandon,
@@ -130,5 +140,5 @@ fn body(payload: &Payload) -> ByteStream {
         progress.add(piece.len() as u64);
         Ok(Frame::data(piece))
     });
-    ByteStream::from_body_1_x(StreamBody::new(futures::stream::iter(frames)))
+    SdkBody::from_body_1_x(StreamBody::new(futures::stream::iter(frames)))
 }
