@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,9 @@ use crate::http::Arrivals;
 const LIMIT_GROWTH: u32 = 4;
 /// A stream may be silent this many times as long while others are receiving.
 const BUSY_LINK_FACTOR: u32 = 4;
+/// So it may while more than this many streams are silent together. Stalls strike streams one by
+/// one, and what holds up a crowd would hold up their new streams too.
+const CROWD: usize = 16;
 
 /// Reads one range of one object. The store closes streams that sit unread, cuts others, and lets
 /// some fall silent. This reopens them.
@@ -149,10 +153,8 @@ impl Reader {
                 // Its descriptor is freed first: a merge may have no more.
                 self.download.body = Box::new(ReadBody(tokio::io::empty()));
                 let rest = self.position..self.download.end;
-                self.download = self
-                    .store
-                    .get(&self.name, rest, self.etag.as_deref())
-                    .await?;
+                let reopened = self.store.get(&self.name, rest, self.etag.as_deref());
+                self.download = Box::pin(reopened).await?;
             }
         }
     }
@@ -176,7 +178,7 @@ impl Reader {
                 biased;
                 received = sink.receive(&mut **body) => break (received, silence()),
                 () = moves(arrivals, limit / 4) => policy.download_silence.observe(silence()),
-                download = self.store.get(&self.name, rest, self.etag.as_deref()) => {
+                download = Box::pin(self.store.get(&self.name, rest, self.etag.as_deref())) => {
                     self.download = download?;
                     return Ok(Wait::Replaced);
                 }
@@ -200,34 +202,36 @@ impl Reader {
 async fn until_stalled<T>(
     policy: &Policy,
     arrivals: &Arrivals,
-    limit: Duration,
+    mut limit: Duration,
     next: impl Future<Output = T>,
 ) -> Option<(T, Duration)> {
     let mut next = pin!(next);
-    let step = limit / 4;
-    // What other streams have learnt since this wait began counts too.
-    let longest = || {
-        let longest = (limit * BUSY_LINK_FACTOR).max(policy.download_silence.get());
-        longest.min(policy.time_limit())
-    };
     let all_streams = || (policy.meter.traffic().read_bytes, arrivals.on_client());
+    let longest = limit * BUSY_LINK_FACTOR;
     let mut silence = Duration::ZERO;
+    let mut among_the_silent = None;
     loop {
         // Most waits end in the first stretch, which therefore leaves the other streams alone.
-        let all_before = (!silence.is_zero()).then(all_streams);
-        let stretch = all_before.map_or(limit - step, |_| step);
+        let step = limit / 4;
+        let all_before = among_the_silent.as_ref().map(|_| all_streams());
+        let stretch = (limit - step).saturating_sub(silence).max(step);
         let own_before = arrivals.on_connection();
         if let Some((value, took)) = within(stretch, &mut next).await {
             return Some((value, silence + took));
         }
+        // What other streams have learnt since this wait began counts too.
+        limit = (limit.max(policy.download_silence.get())).min(policy.time_limit());
         if arrivals.on_connection() != own_before {
             policy
                 .download_silence
                 .observe(std::mem::take(&mut silence));
+            among_the_silent = None;
             continue;
         }
         silence += stretch;
-        if silence >= longest() || all_before == Some(all_streams()) {
+        let silent = among_the_silent.get_or_insert_with(|| policy.silent_downloads.clone());
+        let is_alone = Arc::strong_count(silent) - 1 <= CROWD && all_before == Some(all_streams());
+        if silence >= limit && (is_alone || silence >= longest.min(policy.time_limit())) {
             return None;
         }
     }

@@ -9,7 +9,7 @@ use super::{Op, lock};
 
 /// A read is hedged when it has taken this many times the usual, and no sooner than `EARLIEST`.
 const FACTOR: u32 = 5;
-const EARLIEST: Duration = Duration::from_millis(200);
+pub(super) const EARLIEST: Duration = Duration::from_millis(200);
 /// After a few to begin with, one try in this many may be a hedge, so that a slow store does not
 /// get twice the load.
 const TRIES_PER_HEDGE: u64 = 20;
@@ -64,7 +64,8 @@ impl Hedging {
         }
     }
 
-    fn try_take(&self, op: Op) -> bool {
+    /// Counts a hedge of `op`, if one may be made now.
+    pub fn try_take(&self, op: Op) -> bool {
         let mut seen = lock(&self.0);
         let refused = *seen.last_refused(op);
         let may = refused.is_none_or(|at| at.elapsed() >= QUIET_AFTER_REFUSAL)

@@ -17,7 +17,7 @@ mod window;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 pub(super) use backoff::Backoff;
@@ -71,6 +71,8 @@ pub type Notify = Box<dyn Fn(String) + Send + Sync>;
 pub(super) struct Policy {
     pub meter: Meter,
     pub download_silence: SilenceLimit,
+    /// Each download that has been silent for a while holds a reference.
+    pub silent_downloads: Arc<()>,
     upload_silence: SilenceLimit,
     /// Listings and deletions are answered only when all their keys have crossed the link, which
     /// may be slow.
@@ -93,6 +95,7 @@ impl Policy {
         Self {
             meter: Meter::default(),
             download_silence: SilenceLimit::new(DOWNLOAD_SILENCE),
+            silent_downloads: Arc::default(),
             upload_silence: SilenceLimit::new(ANSWER_SILENCE),
             bulk_silence: SilenceLimit::new(ANSWER_SILENCE),
             patience,
@@ -227,8 +230,10 @@ impl Policy {
                 return (result, took + more);
             }
             took += limit;
-            // An answer that is on its way would only be begun again.
-            if took + limit > self.time_limit() || !awaited.has_moved() {
+            // An answer that is on its way would only be begun again, and so would one that other
+            // reads have since shown to be no later than is usual.
+            let is_usual = op == Op::Get && took < self.hedging.delay();
+            if took + limit > self.time_limit() || !(awaited.has_moved() || is_usual) {
                 return (Err(timed_out()), took);
             }
         }
@@ -272,11 +277,15 @@ impl Policy {
         };
         // The reads that began with this one may show meanwhile that all answers are slow.
         let mut waited = Duration::ZERO;
-        while let Some(more) = delay().checked_sub(waited).filter(|more| !more.is_zero()) {
+        loop {
+            let more = match delay().saturating_sub(waited) {
+                Duration::ZERO if self.hedging.try_take(op) => break,
+                Duration::ZERO => hedging::EARLIEST,
+                more => more,
+            };
             listen(more).await;
             waited += more;
         }
-        self.hedging.permission(op).await;
         let result = self.sampled(op, limit, attempt()).await;
         matches!(result, Ok(_) | Err(Fault::Missing)).then_some(result)
     }

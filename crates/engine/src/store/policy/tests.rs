@@ -283,3 +283,44 @@ async fn reads_that_are_answered_in_turn_start_together_and_are_not_hedged() {
     assert!(took < 5 * SECOND / 2, "{took:?}");
     assert_eq!(stores.usage().requests.get, 60);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_all_streams_share_reopens_none() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(SECOND)).client(0);
+    stores.start_reads_together(60);
+    try_join_all((0..60).map(|_| read(&store, 1)))
+        .await
+        .unwrap();
+    assert_eq!(stores.usage().requests.get, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_all_stall_together_are_all_reopened() {
+    let stalled = [Fate::Trickles(FOR_EVER); 60];
+    let (stores, store) = Scripted::new(stalled, Fate::Served).client(0);
+    stores.start_reads_together(60);
+    let (result, took) = timed(try_join_all((0..60).map(|_| read(&store, 1)))).await;
+    assert!(result.is_ok() && took < 3 * SECOND / 2, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_stream_heeds_what_others_learn_of_the_link() {
+    let next = [Fate::Trickles(SECOND * 7 / 10), Fate::Trickles(SECOND / 4)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    tokio::try_join!(biased; read(&store, 1), read(&store, 1)).unwrap();
+    assert_eq!(stores.usage().requests.get, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_are_not_hedged_or_given_up_once_their_lateness_is_usual() {
+    let turns = (0..60).map(|turn| Fate::AnswersAfter(SECOND + SECOND / 15 * turn));
+    let next = Vec::from_iter([Fate::Served].into_iter().chain(turns));
+    let (stores, store) = Scripted::new(next, Fate::AnswersAfter(5 * SECOND)).client(0);
+    read(&store, 1).await.unwrap();
+    stores.start_reads_together(60);
+    try_join_all((0..60).map(|_| read(&store, 1)))
+        .await
+        .unwrap();
+    // The first three hedges come before anything is known.
+    assert_eq!(stores.usage().requests.get, 61 + 3);
+}
