@@ -20,20 +20,33 @@ pub(super) const TICKS: u32 = 8;
 ///
 /// Only time in which the process could listen counts. The wait is a series of short sleeps, so
 /// when the thread computes, or the process or the laptop is suspended, one of them runs late and
-/// the others still follow.
+/// the others still follow. Each end of a sleep wakes the process, so the first, within which most
+/// waits end, is half of the limit. If that one runs late, it counts as a short one.
 pub(in crate::store) async fn within<T>(
     limit: Duration,
     future: impl Future<Output = T>,
 ) -> Option<(T, Duration)> {
     let tick = limit / TICKS;
     let mut future = pin!(future);
-    for ticks in 0..TICKS {
+    let mut ticks = 0;
+    while ticks < TICKS {
+        let stride = if ticks == 0 { TICKS / 2 } else { 1 };
         let started = Instant::now();
-        tokio::select! {
+        let value = tokio::select! {
             biased;
-            value = &mut future => return Some((value, tick * ticks + started.elapsed().min(tick))),
-            () = async { sleep(tick).await } => {}
+            value = &mut future => Some(value),
+            () = async { sleep(tick * stride).await } => None,
+        };
+        let elapsed = started.elapsed();
+        let listened = if elapsed > tick * (stride + 1) {
+            1
+        } else {
+            stride
+        };
+        if let Some(value) = value {
+            return Some((value, tick * ticks + elapsed.min(tick * listened)));
         }
+        ticks += listened;
     }
     None
 }
