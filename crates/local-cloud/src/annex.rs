@@ -18,7 +18,9 @@ use tokio::{
 use crate::{clients::FrontState, messages::Order, setup::Setup};
 
 /// Dozens of annexes share the machine, so each needs only a few threads.
-const THREADS: &str = "4";
+const MOST_THREADS: f64 = 4.0;
+/// What one thread serves with ease. Threads that are not needed only wake each other.
+const THREAD_BYTES_PER_S: f64 = 50e6;
 
 /// The parent's end.
 pub struct Annex {
@@ -37,11 +39,16 @@ impl Annex {
         program: &Path,
         setup: &Setup,
     ) -> anyhow::Result<(Self, BTreeMap<String, String>)> {
+        let seats = f64::from(setup.options.workers_per_process.get());
+        let threads = (seats * setup.options.conditions.link / THREAD_BYTES_PER_S).ceil();
         let mut command = Command::new(program);
         command
             .args(["local-cloud", "--annex", "--dir"])
             .arg(&setup.options.dir)
-            .env("TOKIO_WORKER_THREADS", THREADS);
+            .env(
+                "TOKIO_WORKER_THREADS",
+                threads.clamp(1.0, MOST_THREADS).to_string(),
+            );
         let spawned = command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

@@ -139,7 +139,7 @@ impl Process {
     /// Gives `None` for a process that is dead or has not begun, and where there is no `/proc`.
     pub fn usage(&self) -> Option<Usage> {
         // `spawn` can return a moment before the child lets go of the stand-in's memory.
-        let [flags] = self.stat([FLAGS])?;
+        let [flags, user, system] = self.stat([FLAGS, USER_TIME, SYSTEM_TIME])?;
         if flags & BEFORE_EXEC != 0 {
             return None;
         }
@@ -151,7 +151,7 @@ impl Process {
         let uncharged = bytes("RssFile:")?.saturating_sub(CHARGED_PROGRAM_BYTES);
         Some(Usage {
             peak_memory_bytes: bytes("VmHWM:")?.saturating_sub(uncharged),
-            cpu_time: self.cpu_time()?,
+            cpu_time: Duration::from_millis((user + system) * 10),
         })
     }
 
