@@ -9,6 +9,8 @@ mod fault;
 mod list;
 mod read;
 mod signed;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use std::collections::BTreeMap;
