@@ -59,16 +59,14 @@ def right_or_refused(job: Job) -> None:
         job.settle()
 
 
-@scenario(repeats=12)
-def repairs_under_other_faults(trial: Trial) -> None:
+def _repairs_under_other_faults(trial: Trial, buckets: int) -> None:
     """Repairs race with zombies, duplicates, lost replies and a second driver, and their own drivers die."""
-    trial.start_cloud("--kill 5% --kill-after-put 4% --invoke-twice 20% --pause 8% --pause-for 3s")
+    faults = "--kill 5% --kill-after-put 4% --invoke-twice 20% --pause 8% --pause-for 3s"
+    trial.start_cloud(f"{faults} --scratch-buckets {buckets}")
     job = trial.staged_job(trial.rng.choice("234"))
     job.record.damaged = True
-    all_but_input = "_work/" if job.record.scratch else job.output
-    trial.cloud.set_faults(
-        f"{MILD_MIX} --lose-object 6% --corrupt-object 6% --flip-byte 2% --fault-keys {all_but_input}"
-    )
+    struck = "_work/" if buckets else job.output
+    trial.cloud.set_faults(f"{MILD_MIX} --lose-object 6% --corrupt-object 6% --flip-byte 2% --fault-keys {struck}")
     for _ in range(trial.rng.randint(0, 3)):
         run = job.start("sort")
         wait_until(run.ended, trial.rng.uniform(0.5, 4))
@@ -76,6 +74,16 @@ def repairs_under_other_faults(trial: Trial) -> None:
     runs = [job.start("sort") for _ in range(trial.rng.randint(1, 2))]
     job.succeeds(runs[0].wait())
     job.finish(runs[-1])
+
+
+@scenario(repeats=12)
+def repairs_under_other_faults(trial: Trial) -> None:
+    _repairs_under_other_faults(trial, buckets=0)
+
+
+@scenario(repeats=4)
+def repairs_in_scratch_buckets(trial: Trial) -> None:
+    _repairs_under_other_faults(trial, buckets=16)
 
 
 @scenario(repeats=12, needs="flip-byte")

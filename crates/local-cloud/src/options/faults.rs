@@ -90,6 +90,14 @@ pub struct StoreFaults {
         value_name = "TEXT"
     )]
     pub fault_keys: String,
+    /// A worker can be killed at an upload only if its key contains this text
+    #[arg(
+        long,
+        default_value = "",
+        hide_default_value = true,
+        value_name = "TEXT"
+    )]
+    pub kill_keys: String,
     /// Share of the rate limits that is left
     #[arg(long, default_value = "100%", value_parser = parse_share, value_name = "SHARE")]
     pub rate_left: f64,

@@ -230,7 +230,7 @@ impl Exchange {
     /// Tells the launcher how far a watched worker's upload is. Fails if the launcher kills the
     /// worker there.
     pub async fn upload_reached(&self, moment: UploadMoment) -> Result<()> {
-        let may_strike = (self.record.lock().unwrap().key).contains(&self.faults.fault_keys);
+        let may_strike = (self.record.lock().unwrap().key).contains(&self.faults.kill_keys);
         if let Some(worker) = self
             .client
             .worker

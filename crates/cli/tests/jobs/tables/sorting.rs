@@ -158,7 +158,7 @@ fn a_split_that_cannot_be_divided_gets_further_with_each_worker() {
         ..Shape::plain(80_000)
     };
     let rows = shape.draw();
-    let world = World::cloud("--kill-after-put 100% --fault-keys /runs- --invocation-log invocations");
+    let world = World::cloud("--kill-after-put 100% --kill-keys /runs- --invocation-log invocations");
     world.put("in/a", &files::file(Format::Csv, Compression::Zstd, &rows, 0));
     world.run("sort @in @out --by amount --memory 64MiB").ok();
     assert_rows(&world, Format::Csv, &rows::sorted(&BY_AMOUNT, &rows));
