@@ -1,17 +1,26 @@
-//! Jobs that version 0.1.0 left in the store. `tests/fixtures/0.1.0` holds their objects, as that
-//! version wrote them on its stand-in cloud.
+//! Jobs that earlier versions left in the store. `tests/fixtures/VERSION` holds their objects, as
+//! that version wrote them on its stand-in cloud. Those of 0.2.0 had a driver that was interrupted,
+//! and workers that outlived it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
 
 use crate::world::{DATA, World};
 
-/// A cloud with the fixture's input in `in/` and `job` in `out/`, and the input's records sorted.
-fn world_with(job: &str) -> (World, Vec<u8>) {
+/// They wrote records of formats 1 and 2.
+const VERSIONS: [&str; 2] = ["0.1.0", "0.2.0"];
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{name}"))
+}
+
+/// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
+fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
     let world = World::cloud("");
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0");
-    for (from, to) in [("input", "in"), (job, "out")] {
-        let folder = fixtures.join(from);
+    for (from, to) in [("input", "in"), (&format!("{version}/{job}"), "out")] {
+        let folder = fixture(from);
         for entry in walkdir::WalkDir::new(&folder) {
             let path = entry.unwrap().into_path();
             if path.is_file() {
@@ -26,7 +35,8 @@ fn world_with(job: &str) -> (World, Vec<u8>) {
 
 #[test]
 fn every_command_takes_a_committed_result() {
-    let (world, expected) = world_with("committed");
+    for version in VERSIONS {
+    let (world, expected) = world_with(version, "committed");
     let before = world.snapshot();
     assert!(world.run("cat @out/").ok().out == expected);
     world.run("verify @out/ --input @in/").ok();
@@ -50,30 +60,61 @@ fn every_command_takes_a_committed_result() {
 
     world.run("sort @out/ @again/").ok();
     world.assert_result("again", &expected);
+    }
 }
 
 #[test]
 fn an_unfinished_job_can_be_cancelled_and_cleaned() {
-    let (world, _) = world_with("unfinished");
+    for version in VERSIONS {
+    let (world, _) = world_with(version, "unfinished");
     assert_eq!(
         world.run("status @out/ --json").ok().json()["state"],
         "unfinished"
     );
-    world
-        .run("sort @in/ @out/")
-        .fails(1, &["0.1.0", "--restart"]);
+    world.run("report @out/").ok();
     let late = world.names("out/_work/").remove(0);
     world.run("cancel @out/").ok();
     world.assert_tidy();
     world.put(&late, b"late");
     world.run("clean @out/").ok();
     world.assert_tidy();
+    }
 }
 
 #[test]
 fn an_unfinished_job_can_be_restarted() {
-    let (world, expected) = world_with("unfinished");
+    for version in VERSIONS {
+    let (world, expected) = world_with(version, "unfinished");
     world.run("sort @in/ @out/ --restart").ok();
     world.assert_result("out", &expected);
     world.assert_tidy();
+    }
+}
+
+#[test]
+fn an_unfinished_job_is_resumed_only_by_its_own_version() {
+    let (world, _) = world_with("0.1.0", "unfinished");
+    world.run("sort @in/ @out/").fails(1, &["0.1.0", "--restart"]);
+}
+
+#[test]
+fn status_gives_the_figures_that_the_jobs_own_version_gave() {
+    for job in ["committed", "unfinished"] {
+        let (world, _) = world_with("0.2.0", job);
+        let then = fs::read(fixture(&format!("0.2.0/{job}.status.json"))).unwrap();
+        let then: Value = serde_json::from_slice(&then).unwrap();
+        let now = world.run("status @out/ --json").ok().json();
+        for (name, figure) in then.as_object().unwrap() {
+            match (figure.as_f64(), now[name].as_f64()) {
+                // The time now includes that of the workers that outlived their driver.
+                (Some(then), Some(now)) if name == "seconds" => assert!((then..then + 1.0).contains(&now)),
+                (Some(then), Some(now)) => {
+                    assert!((now - then).abs() <= 1e-5 * then, "{job}: {name} is {now}, not {then}")
+                }
+                // A plan has gained fields.
+                _ if name == "plan" => assert_eq!(now[name]["runs"], figure["runs"]),
+                _ => assert_eq!(now[name], *figure, "{job}: {name}"),
+            }
+        }
+    }
 }
