@@ -49,6 +49,11 @@ fn they_hold_when_many_reads_are_wrong() {
 }
 
 #[test]
+fn they_hold_with_sixteen_scratch_buckets() {
+    assert_all_pass(Family::Scattered);
+}
+
+#[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }

@@ -119,6 +119,11 @@ fn the_bill_is_true_when_workers_are_killed() {
 }
 
 #[test]
+fn the_bill_is_true_when_they_are_killed_with_scratch_buckets() {
+    Meter::new("--kill 15% --scratch-buckets 16").finish();
+}
+
+#[test]
 fn the_bill_is_true_when_workers_vanish() {
     Meter::new("--vanish 10%").finish();
 }

@@ -33,12 +33,16 @@ fn a_job_finishes_although_every_reply_is_swallowed() {
 
 #[test]
 fn a_step_that_cannot_be_stored_ends_the_job_with_the_stores_error() {
-    let world = World::cloud("--request-timeout 100% --fault-keys /cuts-1-0/");
-    world.input(40_000);
-    let line = "sort @in/ @out/ --workers 8 --memory 32MiB --worker-link 1MiB --passes 3";
-    world
-        .run(&format!("{line} --patience 20s"))
-        .fails(1, &["cuts-1-0/", "RequestTimeout", "To resume"]);
+    // With the second group's cuts, the job has other work that it can do.
+    for (workers, step) in [(8, "/cuts-1-0/"), (64, "/cuts-1-1/")] {
+        let faults = format!("--request-timeout 100% --fault-keys {step}");
+        let world = World::cloud(&format!("--concurrency {workers} {faults}"));
+        world.input(40_000);
+        let options = "--memory 32MiB --worker-link 1MiB --passes 3 --patience 20s";
+        world
+            .run(&format!("sort @in/ @out/ --workers {workers} {options}"))
+            .fails(1, &[step, "RequestTimeout", "To resume"]);
+    }
 }
 
 #[test]

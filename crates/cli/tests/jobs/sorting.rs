@@ -113,13 +113,15 @@ proptest! {
 
     #[test]
     fn under_faults(case in cases(), seed in any::<u32>()) {
-        let world = World::cloud(&format!("{WORKER_FAULTS} --seed {seed}"));
-        case.check(&world, |line| {
-            world.set_faults(STORE_FAULTS);
-            let ran = world.run(line);
-            world.set_faults("");
-            ran
-        });
+        for buckets in [0, 16] {
+            let world = World::cloud(&format!("{WORKER_FAULTS} --seed {seed} --scratch-buckets {buckets}"));
+            case.check(&world, |line| {
+                world.set_faults(STORE_FAULTS);
+                let ran = world.run(line);
+                world.set_faults("");
+                ran
+            });
+        }
     }
 }
 

@@ -176,6 +176,13 @@ impl Script {
         script
     }
 
+    /// The script of [`draw`](Self::draw), with the default number of scratch buckets.
+    pub fn draw_scattered(seed: u64) -> Self {
+        let mut script = Self::draw(seed);
+        script.scenario.conditions.scratch_buckets = Conditions::default().scratch_buckets;
+        script
+    }
+
     /// Whether anyone does `action`.
     pub fn has(&self, action: Action) -> bool {
         self.laptops

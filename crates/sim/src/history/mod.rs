@@ -48,15 +48,18 @@ pub enum Family {
     Misread,
     /// A longer job, whose reported bill must also be within 5% of the true one.
     Billed,
+    /// A plain history, on the 16 scratch buckets that a new deployment has.
+    Scattered,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 4] = [
+    pub const ALL: [(&str, Self); 5] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
         ("billed", Self::Billed),
+        ("scattered", Self::Scattered),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -64,7 +67,7 @@ impl Family {
         0..match self {
             Self::Plain => 2000,
             Self::Table => 100,
-            Self::Misread => 400,
+            Self::Misread | Self::Scattered => 400,
             Self::Billed => 40,
         }
     }
@@ -76,6 +79,7 @@ impl Family {
             Self::Table => Script::draw_table(seed),
             Self::Misread => Script::draw_misread(seed),
             Self::Billed => Script::draw_billed(seed),
+            Self::Scattered => Script::draw_scattered(seed),
         };
         play(seed, script)
     }
