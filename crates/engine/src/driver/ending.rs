@@ -3,19 +3,24 @@
 //! Commit, cancel and failure race for one outcome record, and nothing is published or deleted
 //! until it is there. So `clean` cannot delete parts that a sleeping driver then commits.
 
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::maybe_done;
 use skysort_core::commit::Finding;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, MANIFEST, Series};
+use tokio::time::timeout;
 
 use super::input::result_files;
 use super::output::{Output, StoredJob};
-use super::sessions::Sessions;
+use super::sessions::{RECORD_PATIENCE, Sessions};
 use super::stages::Stages;
 use crate::commit::{Parts, check_manifest};
 use crate::error::{Error, ErrorKind, Result};
-use crate::store::{END, optional};
+use crate::store::{END, StoreError, optional};
 
 impl Output {
     /// Finishes what `outcome` says, without workers, and returns how many objects it deleted.
@@ -37,12 +42,23 @@ impl Output {
 
     /// Deletes what an ended job no longer needs, and returns how many objects that was. It
     /// deletes only names with the job's id in them.
+    ///
+    /// The workers' records go first, which stops the workers. They are small, so one that the store
+    /// will not serve keeps nothing else from being deleted, and fails no command.
     pub async fn clean(&self, job: JobId, outcome: &Outcome) -> Result<u64> {
-        let parts = Series::Parts.prefix(job);
-        // The workers' records go first, which stops the workers.
-        let mut deleted = self.store.delete_all(&job.attempts_folder()).await?;
-        deleted += self.store.delete_all(&job.work_folder()).await?;
-        let mut emptied = vec![job.work_folder()];
+        let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
+        let attempts = job.attempts_folder();
+        let mut records = pin!(maybe_done(self.store.delete_all(&attempts)));
+        let _ = timeout(RECORD_PATIENCE, &mut records).await;
+        let have_gone = matches!(records.as_mut().output_mut(), Some(Ok(_)));
+        let is_due = |name: &str| have_gone || !name.starts_with(&attempts);
+        let rest = self.store.delete_where(&work, is_due);
+        let ((), mut deleted) = tokio::try_join!(records.as_mut().map(Ok), rest)?;
+        match records.take_output().expect("it was awaited") {
+            Err(error @ StoreError::Unavailable(_)) => self.store.note_leftovers(&attempts, &error),
+            records => deleted += records?,
+        }
+        let mut emptied = vec![work];
         if matches!(outcome, Outcome::Committed { .. }) {
             self.store.tidy(&parts).await?;
         } else {

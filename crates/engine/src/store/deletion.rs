@@ -35,7 +35,17 @@ impl Store {
 
     /// Deletes every object whose name starts with `prefix`, and returns how many there were.
     pub async fn delete_all(&self, prefix: &str) -> Result<u64> {
-        let objects = self.objects(prefix).await?;
+        self.delete_where(prefix, |_| true).await
+    }
+
+    /// Likewise, but only those whose name `is_chosen`.
+    pub async fn delete_where(
+        &self,
+        prefix: &str,
+        is_chosen: impl Fn(&str) -> bool,
+    ) -> Result<u64> {
+        let mut objects = self.objects(prefix).await?;
+        objects.retain(|object| is_chosen(&object.path));
         let names: Vec<_> = objects.into_iter().map(|object| object.path).collect();
         self.delete(&names).await?;
         self.tidy(prefix).await?;
@@ -64,6 +74,13 @@ impl Store {
             ));
         }
         Ok(deleted.map_or(0, |()| names.len() as u64))
+    }
+
+    /// Tells the user that some objects under `prefix` could not be deleted, because of `error`.
+    pub fn note_leftovers(&self, prefix: &str, error: &StoreError) {
+        let url = self.url(prefix);
+        self.policy()
+            .notify(format!("some objects under {url} stay: {error}"));
     }
 
     /// Whether the bucket has been seen to keep old versions.
