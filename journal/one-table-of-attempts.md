@@ -44,6 +44,11 @@ record to the manifest, 1 GB took 3.34 s before and 3.33 s after (simulated, mea
 The lease also tells an outage from one bad name. A record that takes 5 s to read counts as missing only while renewals get through. While they
 do not, no worker is judged, and no time counts as silence.
 
+A term of a fixed length hung any job whose renewals all took longer: each term was over when its reply came, and nothing failed, so no
+patience ran. With a round trip of 6 s, 2 GB never ended, where fb35f82 took 48 s (simulated). Starting the term at the reply would let a
+laptop that slept in between invoke beside its successor (reasoned, not built). So the next term is longer by the last one's delay beyond 2 s,
+and the lease tells a successor so. It grows by 5 s at a time, so that one sleep does not make a successor wait as long again.
+
 ## The cost limit
 
 An allowance of 1.5 times the forecast would let no worker finish a cell on links that are 2.3 times slower than assumed (reasoned). So a worker

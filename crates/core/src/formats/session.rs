@@ -6,6 +6,8 @@
 
 mod migration;
 
+use std::time::Duration;
+
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -83,6 +85,8 @@ pub struct Leader {
     pub session: u32,
     /// When its present term began, in Unix seconds. This makes each renewal's ETag a new one.
     pub since: f64,
+    /// How much longer than usual that term is, because the store is slow to answer its driver.
+    pub extra: Duration,
 }
 
 /// The parts of a request to sort that the job's record does not show.

@@ -14,7 +14,7 @@ use skysort_core::scheduler::PassProgress;
 use tokio::time::sleep;
 
 use super::committing::{Committer, Ending};
-use super::lease::{LAPSE, Lease, PERIOD};
+use super::lease::{Lease, PERIOD};
 use super::ledger::Ledger;
 use super::opening::OpenJob;
 use super::sessions::{Purpose, Sessions};
@@ -172,7 +172,7 @@ impl Watch {
             *self = Self { etag, since: now };
         }
         let age = lease.and_then(|lease| lease.age).unwrap_or_default();
-        let left = LAPSE.saturating_sub(age.max(now - self.since));
+        let left = sessions.lapse().saturating_sub(age.max(now - self.since));
         let is_handed_back = sessions.leader().is_some_and(|leader| leader.ended);
         (!is_handed_back && !left.is_zero()).then_some(left)
     }

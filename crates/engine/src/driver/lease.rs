@@ -4,6 +4,9 @@
 //! only within its term. Another takes over by a conditional write, once the lease has lapsed or
 //! its holder's session has ended. By then each worker that the holder started has a record.
 //!
+//! A term runs from when its write was sent. Where writes are slow it is made longer, or it would be
+//! over by the time of the reply. The lease says by how much, and a successor waits that much more.
+//!
 //! The lease only saves work. The result is right however many drivers think that they lead.
 
 use std::sync::Arc;
@@ -42,11 +45,23 @@ pub(super) struct Lease {
 pub(super) struct Term {
     clock: Clock,
     start_ms: Arc<AtomicU64>,
+    end_ms: Arc<AtomicU64>,
 }
 
 impl Term {
     pub fn is_running(&self) -> bool {
+        self.clock.now() < Duration::from_millis(self.end_ms.load(Relaxed))
+    }
+
+    /// Whether the store has just answered a renewal, and in the usual time.
+    pub fn is_fresh(&self) -> bool {
         self.age() < TERM
+    }
+
+    fn begin(&self, start: Duration, extra: Duration) {
+        let end = start + TERM + extra;
+        self.start_ms.store(start.as_millis() as u64, Relaxed);
+        self.end_ms.store(end.as_millis() as u64, Relaxed);
     }
 
     fn age(&self) -> Duration {
@@ -66,18 +81,22 @@ impl Lease {
         etag: Option<String>,
         clock: &Clock,
     ) -> Self {
+        let term = Term {
+            clock: clock.clone(),
+            start_ms: Arc::default(),
+            end_ms: Arc::default(),
+        };
+        term.begin(clock.now(), Duration::ZERO);
         Self {
             store: store.clone(),
             name: generation.lease(),
             leader: Leader {
                 session,
                 since: clock.now().as_secs_f64(),
+                extra: Duration::ZERO,
             },
             etag,
-            term: Term {
-                clock: clock.clone(),
-                start_ms: Arc::new((clock.now().as_millis() as u64).into()),
-            },
+            term,
         }
     }
 
@@ -112,7 +131,10 @@ impl Lease {
             Written::Conflict => self.own_etag().await?,
         };
         if self.etag.is_some() {
-            self.term.start_ms.store(sent.as_millis() as u64, Relaxed);
+            self.term.begin(sent, self.leader.extra);
+            // It grows by steps, since one long wait may have been a sleep or an outage.
+            let delay = self.term.age().saturating_sub(PERIOD);
+            self.leader.extra = delay.min(self.leader.extra + TERM);
         }
         Ok(self.etag.is_some())
     }

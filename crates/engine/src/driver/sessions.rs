@@ -26,8 +26,8 @@ use crate::store::{Condition, END, Object, Store, StoreError};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
-/// A worker's record that takes longer to read, from a store that answers otherwise, counts as
-/// missing. Its worker is then a silent one.
+/// A record that a command can do without counts as missing if it takes longer to read, from a store
+/// that answers otherwise. If it is a worker's, that worker is then a silent one.
 pub(super) const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 /// Few enough that none of the reads waits its turn within the store's client.
 const RECORDS_AT_ONCE: usize = 32;
@@ -44,8 +44,8 @@ pub(super) struct Sessions {
     stored: BTreeMap<u32, (Session, Duration)>,
     /// The lease as it was listed.
     pub lease: Option<Object>,
-    /// The session that holds it, unless it is damaged.
-    leader: Option<u32>,
+    /// What it says, if another driver holds it and it can be read.
+    leader: Option<Leader>,
 }
 
 /// What the store is read for, which decides which workers' records are.
@@ -173,7 +173,13 @@ impl Sessions {
 
     /// The session of the lease's holder, if that is another driver.
     pub fn leader(&self) -> Option<&Session> {
-        self.stored.get(&self.leader?).map(|(session, _)| session)
+        let (session, _) = self.stored.get(&self.leader?.session)?;
+        Some(session)
+    }
+
+    /// The age at which the lease may be taken.
+    pub fn lapse(&self) -> Duration {
+        LAPSE.saturating_add(self.leader.map_or(Duration::ZERO, |it| it.extra))
     }
 
     /// Every session, oldest first, with its rows of `table`.
@@ -208,7 +214,7 @@ impl Sessions {
             }
         };
         let (listed, records) = tokio::try_join!(self.store.objects(&prefix), records)?;
-        let entries = self.read_sessions(&listed, known.session).await?;
+        let entries = self.read_sessions(&listed, &known).await?;
         let settled = entries.iter().filter(|(_, entry)| !entry.estimated);
         known
             .settled
@@ -222,10 +228,7 @@ impl Sessions {
         });
         let read = |(ticket, object): (Ticket, Object)| {
             let store = self.store.clone();
-            async move {
-                let record = timeout(RECORD_PATIENCE, read_record(&store, &object.path)).await;
-                Some((ticket, record.ok()??, object))
-            }
+            async move { Some((ticket, read_briefly(&store, &object.path).await?, object)) }
         };
         let reads = stream::iter(Vec::from_iter(wanted.map(read)));
         let found: Vec<_> = reads.buffer_unordered(RECORDS_AT_ONCE).collect().await;
@@ -275,13 +278,13 @@ impl Sessions {
         }
     }
 
-    /// Reads the lease, and the sessions and pages that are not of `own`. Gives their entries.
+    /// Reads the lease, and the sessions and pages of other drivers. Gives their entries.
     async fn read_sessions(
         &mut self,
         listed: &[Object],
-        own: u32,
+        known: &Known,
     ) -> Result<Vec<(u32, AttemptEntry)>> {
-        let prefix = self.generation.sessions();
+        let (prefix, own) = (self.generation.sessions(), known.session);
         let (mut sessions, mut pages) = (Vec::new(), Vec::new());
         for object in listed {
             match split_id(&object.path, &prefix).filter(|(id, _)| *id != own) {
@@ -292,18 +295,21 @@ impl Sessions {
         }
         let lease = self.generation.lease();
         let lease = listed.iter().find(|object| object.path == lease);
-        let leases = Vec::from_iter(lease.map(|object| (0, object)));
-        let (leaders, read, pages) = tokio::try_join!(
-            self.read_changed::<Leader>(&leases),
-            self.read_changed::<Session>(&sessions),
-            self.read_changed::<AttemptPage>(&pages),
+        let leader = async {
+            Ok(match lease {
+                Some(lease) if self.has_changed(lease) => {
+                    read_briefly(&self.store, &lease.path).await
+                }
+                Some(_) => self.leader,
+                None => None,
+            })
+        };
+        let (leader, read, pages) = tokio::try_join!(
+            leader,
+            self.read_changed::<Session>(&sessions, known.purpose),
+            self.read_changed::<AttemptPage>(&pages, known.purpose),
         )?;
-        if lease.is_none_or(|lease| self.has_changed(lease)) {
-            self.leader = leaders
-                .first()
-                .map(|(_, it)| it.session)
-                .filter(|&it| it != own);
-        }
+        self.leader = leader.filter(|it| it.session != own);
         self.lease = lease.cloned();
         let mut entries = Vec::new();
         for (id, mut session) in read {
@@ -323,16 +329,20 @@ impl Sessions {
         Ok(entries)
     }
 
-    /// No result depends on these `objects`, so one that is damaged or gone is left out.
+    /// No result depends on these `objects`, so one that is damaged or gone is left out. The bill
+    /// waits for one that does not answer, but the end of a job does not.
     async fn read_changed<T: DeserializeOwned>(
         &self,
         objects: &[(u32, &Object)],
+        purpose: Purpose,
     ) -> Result<Vec<(u32, T)>> {
         let mut changed = objects.to_vec();
         changed.retain(|(_, object)| self.has_changed(object));
-        let reads = changed
-            .iter()
-            .map(|(_, it)| read_if_sound(&self.store, &it.path));
+        let read = async |name| match purpose {
+            Purpose::Archive => Ok(read_briefly(&self.store, name).await),
+            _ => read_if_sound(&self.store, name).await,
+        };
+        let reads = changed.iter().map(|(_, it)| read(&it.path));
         let values = try_join_all(Vec::from_iter(reads)).await?;
         let with_ids = changed.iter().zip(values);
         Ok(with_ids
@@ -347,16 +357,23 @@ impl Sessions {
     /// The leader, if it has more workers than it lists. Reading all their records would take much
     /// of a laptop's link.
     fn trusted(&self, purpose: Purpose) -> Option<u32> {
-        let is_held = self.lease.as_ref()?.age.unwrap_or_default() < LAPSE;
+        let is_held = self.lease.as_ref()?.age.unwrap_or_default() < self.lapse();
         let has_many = self.leader()?.unlisted.usage.invocations > 0;
-        self.leader
-            .filter(|_| matches!(purpose, Purpose::Follow | Purpose::Look) && is_held && has_many)
+        let takes_its_word = matches!(purpose, Purpose::Follow | Purpose::Look);
+        (takes_its_word && is_held && has_many).then_some(self.leader?.session)
     }
 }
 
-/// The record of a worker, if it is there and can be read.
-pub(super) async fn read_record(store: &Store, name: &str) -> Option<Report> {
+/// The record `name`, if it is there and can be read.
+pub(super) async fn read_record<T: DeserializeOwned>(store: &Store, name: &str) -> Option<T> {
     store.fetch(name, 0..END, unseal).await.ok()
+}
+
+/// Likewise, within [`RECORD_PATIENCE`].
+async fn read_briefly<T: DeserializeOwned>(store: &Store, name: &str) -> Option<T> {
+    timeout(RECORD_PATIENCE, read_record(store, name))
+        .await
+        .ok()?
 }
 
 /// The session's id that follows `prefix` in `name`, and the rest.

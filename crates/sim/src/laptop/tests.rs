@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use skysort_core::cost::{Architecture, Prices};
 use skysort_engine::ErrorKind;
 use skysort_local_cloud::Conditions;
@@ -18,9 +18,13 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A job of two passes that take about 15 s each, if links are as fast as its driver assumes.
 fn job(link: f64) -> Arc<Tenant> {
+    distant_job(link, Duration::from_millis(80))
+}
+
+fn distant_job(link: f64, client_round_trip: Duration) -> Arc<Tenant> {
     let mut conditions = Conditions {
         link,
-        client_round_trip: Duration::from_millis(80),
+        client_round_trip,
         scratch_buckets: 0,
         ..Conditions::default()
     };
@@ -137,6 +141,20 @@ fn a_driver_that_wakes_to_find_another_leading_starts_no_workers() {
             let (first, second) = join(wake, Command::new(job).sort(false)).await;
             assert_eq!(first.unwrap().manifest, second.unwrap().manifest);
         });
+    }
+}
+
+#[test]
+fn drivers_whose_renewals_outlast_a_term_finish_the_job_one_at_a_time() {
+    for (round_trip_s, drivers) in [(6, 1), (6, 2), (9, 1), (9, 2)] {
+        let workers = run(async {
+            let job = distant_job(10e6, round_trip_s * SECOND);
+            let commands = Vec::from_iter((0..drivers).map(|_| Command::new(&job)));
+            let sorts = try_join_all(commands.iter().map(|it| it.sort(false)));
+            within(600 * SECOND, sorts).await.expect("it ends").unwrap();
+            most_workers(&job)
+        });
+        assert!(workers <= WORKERS, "{workers} workers ran at once");
     }
 }
 

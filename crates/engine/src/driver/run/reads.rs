@@ -60,7 +60,7 @@ impl Reads {
         loop {
             match timeout(RECORD_PATIENCE, &mut read).await {
                 Ok(answer) => return answer,
-                Err(_) if self.term.as_ref().is_some_and(Term::is_running) => return None,
+                Err(_) if self.term.as_ref().is_some_and(Term::is_fresh) => return None,
                 Err(_) => {}
             }
         }
