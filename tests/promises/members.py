@@ -27,8 +27,8 @@ DOWN_SECONDS = 20
 class Fleet:
     """Members on loopback, each with its own folder."""
 
-    def __init__(self, binary: Path, folder: Path, first_port: int) -> None:
-        self.binary, self.folder = binary, folder
+    def __init__(self, binary: Path, folder: Path, first_port: int, copies: int) -> None:
+        self.binary, self.folder, self.copies = binary, folder, copies
         self.addresses = [f"127.0.0.1:{first_port + member}" for member in range(len(ROLES))]
         (folder / "list").write_text("".join(f"{a} {role}\n" for a, role in zip(self.addresses, ROLES, strict=True)))
         (folder / "secret").write_text(secrets.token_hex())
@@ -37,6 +37,7 @@ class Fleet:
     def start(self, member: int, *options: str) -> dict[str, str]:
         command = [str(self.binary), "local-cloud", "--listen", self.addresses[member], *CLOUD.split(), *options]
         command += ["--dir", f"objects-{member}", "--fleet", "list", "--secret-file", "secret"]
+        command += ["--copies", str(self.copies)]
         command += ["--request-log", f"requests-{member}", "--invocation-log", f"invocations-{member}"]
         process = self.members[member] = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE)
         assert process.stdout is not None
@@ -73,15 +74,24 @@ SCENARIOS: dict[str, tuple[Callable[[Fleet], None], bool]] = {
     "pause-index": (lambda fleet: fleet.pause(INDEX), True),
     "destroy-launcher": (lambda fleet: fleet.kill(LAUNCHER), True),
     "crash-store-and-drivers": (lambda fleet: fleet.crash(STORE), True),
+    "destroy-store": (lambda fleet: fleet.kill(STORE), True),
+    "destroy-index": (lambda fleet: fleet.kill(INDEX), True),
+    "destroy-both": (lambda fleet: fleet.kill(BOTH), True),
+    "empty-store": (lambda fleet: fleet.replace(STORE), True),
+    "empty-index": (lambda fleet: fleet.replace(INDEX), True),
+    "one-copy-crash-store": (lambda fleet: fleet.crash(STORE), True),
+    "one-copy-crash-index": (lambda fleet: fleet.crash(INDEX), True),
+    "one-copy-pause-index": (lambda fleet: fleet.pause(INDEX), True),
     # It takes part of the input with it.
-    "destroy-store": (lambda fleet: fleet.replace(STORE), False),
+    "one-copy-empty-store": (lambda fleet: fleet.replace(STORE), False),
 }
 
 
 def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
     binary, seed = options.binary.resolve(), options.seed
     strike, must_commit = SCENARIOS[name]
-    fleet, checker = Fleet(binary, folder, options.first_port), [sys.executable, "-m", "tests.promises.fleet"]
+    fleet = Fleet(binary, folder, options.first_port, 1 if name.startswith("one-copy") else 2)
+    checker = [sys.executable, "-m", "tests.promises.fleet"]
     try:
         env = [fleet.start(member) for member in range(len(ROLES))][FRONT]
         run = [*checker, "run", str(folder / "job"), "--binary", str(binary), f"--sort-options={SORT}"]
@@ -95,7 +105,7 @@ def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
     finally:
         for member in list(fleet.members):
             fleet.kill(member)
-    judge = [*checker, "judge", str(folder / "job"), *([] if name.startswith("pause") else ["--lost-machines"])]
+    judge = [*checker, "judge", str(folder / "job"), *([] if "pause" in name else ["--lost-machines"])]
     for log in ("requests", "invocations"):
         judge += [f"--{log}", *map(str, folder.glob(f"{log}-*"))]
     verdict = subprocess.run(judge, stdout=subprocess.PIPE, text=True, check=False)

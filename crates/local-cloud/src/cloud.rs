@@ -17,14 +17,13 @@ use crate::{
     annex,
     clients::{self, FrontState},
     credentials::{CLIENT_KEY, REGION, Secret},
-    fleet::Fleet,
     front::{Front, server, tls},
     functions::Functions,
     member::Member,
     options::Options,
     s3::S3Endpoint,
     setup::{Setup, reachable},
-    store::{Blobs, Layout, Limiter, Storage, Store},
+    store::{Blobs, Limiter, Storage, Store},
     workers::Workers,
 };
 
@@ -56,9 +55,8 @@ impl Cloud {
         let durable = options.fleet.is_some();
         let chunk_bytes = clients::buffer_bytes(&options.conditions);
         let blobs = Arc::new(Blobs::new(&options.dir, durable, chunk_bytes).with_context(in_dir)?);
-        let fleet = Arc::new(Fleet::new(setup.peers.clone(), setup.me, &setup.secret));
-        let layout = Layout::new(fleet.stores().len(), options.stores_per_index as usize);
-        let store = Arc::new(Store::new(fleet.clone(), layout, blobs.clone()));
+        let fleet = Arc::new(setup.fleet());
+        let store = Arc::new(Store::new(&setup, fleet.clone(), blobs));
         let name = format!("{}.{}", setup.me, setup.annex);
         let state = Arc::new(FrontState::new(options.conditions.clone(), &name));
         let s3 = S3Endpoint::new(&setup, state.clone(), fleet.clone(), store.clone())?;
@@ -69,7 +67,7 @@ impl Cloud {
             annex::follow_orders(state.clone());
             None
         } else {
-            let open = || Storage::open(&options.dir, durable, fleet.clone(), layout, blobs);
+            let open = || Storage::open(&options.dir, durable, &store);
             let storage = setup.peers[setup.me]
                 .store
                 .then(open)
@@ -92,11 +90,12 @@ impl Cloud {
             });
             fleet.set_local(&member);
             if let Some(storage) = &member.storage {
-                tasks.spawn(storage.shard.clone().settle(options.declare_lost));
-                tasks.spawn(storage.index.clone().gather(fleet.clone()));
+                storage.start(&mut tasks, &fleet, options.declare_lost);
                 // A fleet's members start in any order, and answer 503 meanwhile. A single machine
                 // starts ready.
-                while options.fleet.is_none() && storage.shard.started().await.is_err() {}
+                if let (None, Storage::Single { shard, .. }) = (&options.fleet, storage) {
+                    while shard.started().await.is_err() {}
+                }
             }
             for bucket in &options.buckets {
                 s3.create_bucket(bucket)
@@ -144,7 +143,7 @@ impl Cloud {
             .as_ref()
             .and_then(|member| member.storage.as_ref())
         {
-            storage.shard.release();
+            storage.release();
         }
     }
 }

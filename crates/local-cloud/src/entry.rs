@@ -60,6 +60,9 @@ pub struct Entry {
     /// Present if it was uploaded in parts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part_table: Option<PartTable>,
+    /// The stores that hold the blob, in a fleet that keeps copies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holders: Vec<usize>,
 }
 
 /// The list of an object's parts follows its bytes in the blob, since 10,000 of them would weigh on
@@ -150,7 +153,12 @@ impl Entry {
             },
             labels: Labels::default(),
             part_table: None,
+            holders: Vec::new(),
         }
+    }
+
+    pub fn blob_bytes(&self) -> u64 {
+        self.summary.bytes + self.part_table.map_or(0, |table| table.bytes)
     }
 }
 

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use subtle::ConstantTimeEq;
 
 use crate::{
-    credentials::Secret,
+    lookout::Lookout,
     messages::{Call, Errand},
     refusal::{Refusal, Result},
 };
@@ -108,6 +108,9 @@ pub struct Fleet {
     stores: Vec<usize>,
     launchers: Vec<usize>,
     token: HeaderValue,
+    /// One for each member if the fleet keeps copies. Otherwise there is nobody else to ask, and
+    /// waiting is best.
+    lookouts: Vec<Lookout>,
     calls: Client<HttpConnector, Body>,
     downloads: Client<HttpConnector, Body>,
     uploads: Client<HttpConnector, Body>,
@@ -116,7 +119,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(peers: Vec<Peer>, me: usize, secret: &Secret) -> Self {
+    pub fn new(peers: Vec<Peer>, me: usize, token: String, keeps_copies: bool) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -151,8 +154,10 @@ impl Fleet {
             launchers: (0..peers.len())
                 .filter(|&member| peers[member].launcher)
                 .collect(),
-            token: HeaderValue::try_from(secret.derive("fleet"))
-                .expect("hex is a valid header value"),
+            token: HeaderValue::try_from(token).expect("hex is a valid header value"),
+            lookouts: (peers.iter().filter(|_| keeps_copies))
+                .map(|_| Lookout::default())
+                .collect(),
             local: OnceLock::new(),
             peers,
             me,
@@ -197,33 +202,77 @@ impl Fleet {
         &self.stores
     }
 
+    /// This member's place among the stores.
+    pub fn store_number(&self) -> usize {
+        self.stores.partition_point(|&member| member < self.me)
+    }
+
     pub fn set_local(&self, member: &Arc<impl Local + 'static>) {
         self.local.get_or_init(|| Arc::downgrade(member) as _);
     }
 
-    pub async fn call<R: DeserializeOwned>(&self, member: usize, call: &Call) -> Result<R> {
-        let body = serde_json::to_vec(call).expect("calls are plain data");
-        self.ask(member, &Errand::Call, body.into()).await
+    pub async fn call<R: DeserializeOwned>(
+        self: &Arc<Self>,
+        member: usize,
+        call: &Call,
+    ) -> Result<R> {
+        self.ask(member, &Errand::Call, json(call)).await
     }
 
     /// Runs an errand whose answer is JSON.
     pub async fn ask<R: DeserializeOwned>(
-        &self,
+        self: &Arc<Self>,
         member: usize,
         errand: &Errand,
         body: Body,
     ) -> Result<R> {
-        let answer = self
-            .open(member, errand, body)
-            .await?
-            .collect()
-            .await
-            .map_err(Refusal::unavailable)?;
+        let asking = async {
+            let answer = self.run(member, errand, body).await?;
+            answer.collect().await.map_err(Refusal::unavailable)
+        };
+        let answer = self.unless_silent(member, asking).await?;
         serde_json::from_slice(&answer.to_bytes()).map_err(Refusal::unavailable)
     }
 
     /// Runs an errand whose answer is a stream.
-    pub async fn open(&self, member: usize, errand: &Errand, body: Body) -> Result<Body> {
+    pub async fn open(
+        self: &Arc<Self>,
+        member: usize,
+        errand: &Errand,
+        body: Body,
+    ) -> Result<Body> {
+        self.unless_silent(member, self.run(member, errand, body))
+            .await
+    }
+
+    pub fn is_silent(&self, member: usize) -> bool {
+        self.lookouts.get(member).is_some_and(Lookout::is_silent)
+    }
+
+    /// Runs work that depends on `member`. A fleet that keeps copies gives it up if that member
+    /// falls silent.
+    pub async fn unless_silent<T>(
+        self: &Arc<Self>,
+        member: usize,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(lookout) = self.lookouts.get(member).filter(|_| member != self.me) else {
+            return work.await;
+        };
+        let fleet = Arc::downgrade(self);
+        let ping = move || {
+            let fleet = fleet.upgrade();
+            async move {
+                // A refusal is an answer too: the calls will get theirs as promptly.
+                if let Some(fleet) = fleet {
+                    _ = fleet.run(member, &Errand::Call, json(Call::Ping)).await;
+                }
+            }
+        };
+        Box::pin(lookout.guard(work, ping)).await
+    }
+
+    async fn run(&self, member: usize, errand: &Errand, body: Body) -> Result<Body> {
         let request = Request::post("/")
             .body(body)
             .expect("the request is well formed");
@@ -236,7 +285,11 @@ impl Fleet {
                     std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
                 let own = causes.find_map(|cause| cause.downcast_ref::<Refusal>().cloned());
                 own.unwrap_or_else(|| {
-                    Refusal::unavailable(format_args!("{}: {error}", self.peers[member].address))
+                    let cause = format!("{}: {error}", self.peers[member].address);
+                    match error.kind() {
+                        io::ErrorKind::NotConnected => Refusal::misdirected(cause),
+                        _ => Refusal::unavailable(cause),
+                    }
                 })
             })?;
         if response.status().is_success() {
@@ -294,10 +347,16 @@ impl Fleet {
         let token = headers.get(TOKEN_HEADER)?;
         let errand = bool::from(token.as_bytes().ct_eq(self.token.as_bytes()))
             .then(|| serde_json::from_slice(&hex::decode(headers.get(ERRAND_HEADER)?).ok()?).ok());
-        Some(
-            errand.flatten().ok_or_else(|| {
-                Refusal::unavailable("The members differ in their secret or version.")
-            }),
-        )
+        Some(errand.flatten().ok_or_else(|| {
+            Refusal::unavailable(
+                "The members differ in their secret, version, --copies or --stores-per-index.",
+            )
+        }))
     }
+}
+
+pub fn json(message: impl Serialize) -> Body {
+    serde_json::to_vec(&message)
+        .expect("messages are plain data")
+        .into()
 }

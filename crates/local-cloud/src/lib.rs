@@ -18,6 +18,7 @@ mod refusal;
 // The network.
 mod clients;
 mod fleet;
+mod lookout;
 mod setup;
 
 // The services.

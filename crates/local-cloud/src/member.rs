@@ -7,10 +7,9 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use http::{Request, Response, StatusCode};
 use http_body_util::BodyExt;
 use s3s::Body;
-use serde::Serialize;
 
 use crate::{
-    fleet::Local,
+    fleet::{Local, json},
     functions::Functions,
     messages::{Call, Errand},
     refusal::{Refusal, Result},
@@ -67,28 +66,18 @@ impl Member {
     }
 
     async fn answer(&self, call: Call) -> Result<Body> {
-        let storage = || {
-            self.storage
-                .as_ref()
-                .ok_or_else(|| Refusal::unavailable("The members' lists differ."))
-        };
         Ok(match call {
-            Call::Stat { name, version } => {
-                json(storage()?.shard.stat(&name, version.as_deref()).await?)
-            }
-            Call::Change(changes) => json(storage()?.shard.change(changes).await?),
-            Call::Report(report) => json(storage()?.index.receive(report).await?),
-            Call::ReportNow => {
-                storage()?.shard.report_now();
-                json(())
-            }
-            Call::List(query) => json(storage()?.index.list(&query)?),
+            Call::Ping => json(()),
             Call::Charge(charge) => json(self.limiter.charge(charge)),
             Call::Tell(order) => {
                 self.workers.tell_all(&order);
                 json(())
             }
             Call::Upload { worker, moment } => json(self.workers.upload_reached(&worker, moment)),
+            call => match &self.storage {
+                Some(storage) => storage.answer(call).await?,
+                None => return Err(Refusal::unavailable("The members' lists differ.")),
+            },
         })
     }
 }
@@ -105,10 +94,4 @@ async fn collect(body: Body) -> Result<Bytes> {
         .await
         .map_err(Refusal::unavailable)?
         .to_bytes())
-}
-
-fn json(value: impl Serialize) -> Body {
-    serde_json::to_vec(&value)
-        .expect("answers are plain data")
-        .into()
 }

@@ -1,11 +1,11 @@
 //! What the processes of a fleet say to each other.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    entry::{BlobId, Change, Put, Summary},
+    entry::{BlobId, Change, Entry, Put, Summary},
     options::StoreFaults,
 };
 
@@ -31,6 +31,8 @@ pub enum Call {
     /// An index that has restarted wants a report.
     ReportNow,
     List(Query),
+    Group(GroupCall),
+    Ping,
     Charge(Charge),
     /// An order for all of the member's fronts.
     Tell(Order),
@@ -38,6 +40,87 @@ pub enum Call {
         worker: String,
         moment: UploadMoment,
     },
+}
+
+/// What the stores of a group that keeps copies say to each other.
+#[derive(Deserialize, Serialize)]
+pub enum GroupCall {
+    /// Whether the store is its group's leader.
+    Leads,
+    /// Whether it expects to find another store for the copy of an upload.
+    HasCompany,
+    Standing,
+    Vote {
+        term: Term,
+        lease: bool,
+    },
+    Update(Update),
+    /// The number that the store drew when it started, and whether it has been vouched for since.
+    Run,
+    Inventory,
+    /// Copy a blob from another store.
+    Fetch {
+        blob: BlobId,
+        bytes: u64,
+        from: usize,
+    },
+    Discard(Vec<BlobId>),
+    /// Whatever this run of the store found missing from its disk has been made good.
+    Vouch {
+        run: u64,
+    },
+}
+
+/// One leader's time in office. A later one is greater.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Term {
+    pub number: u64,
+    /// The leader's run.
+    pub run: u64,
+}
+
+/// Names one state of a table. A later one is greater.
+#[derive(Clone, Copy, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Stamp {
+    pub term: Term,
+    pub version: u64,
+}
+
+/// What a replica holds, and what it has promised.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct Standing {
+    pub run: u64,
+    pub stamp: Stamp,
+    pub promised: Term,
+    /// Whether it has granted a lease that still holds.
+    pub is_bound: bool,
+    /// Whether a leader has brought it up to date since it started.
+    pub is_current: bool,
+}
+
+impl Standing {
+    /// A leader stands again only after it has given up its lease, so its own does not hold it off.
+    pub fn is_free_for(&self, run: u64) -> bool {
+        !self.is_bound || self.promised.run == run
+    }
+}
+
+/// A leader's changes after version `since` of its term, or with `None` all that it holds.
+#[derive(Deserialize, Serialize)]
+pub struct Update {
+    /// The run of the replica that it is meant for.
+    pub run: u64,
+    pub since: Option<u64>,
+    pub stamp: Stamp,
+    pub changes: Vec<(String, Option<Entry>)>,
+}
+
+/// A blob on a store's disk.
+#[derive(Deserialize, Serialize)]
+pub struct Held {
+    pub blob: BlobId,
+    pub bytes: u64,
+    pub age: Duration,
 }
 
 /// A shard's changes after version `since`, or with `None` all that it holds.

@@ -14,6 +14,7 @@ const NO_SUCH_PART: &str = "InvalidPartNumber";
 pub struct Refusal {
     code: String,
     message: String,
+    had_no_effect: bool,
 }
 
 impl Refusal {
@@ -21,12 +22,25 @@ impl Refusal {
         Self {
             code: code.as_str().to_owned(),
             message: message.to_string(),
+            had_no_effect: false,
         }
     }
 
     /// A 503: the truth is not known now, and the client should ask again.
     pub fn unavailable(cause: impl fmt::Display) -> Self {
         Self::new(S3ErrorCode::ServiceUnavailable, cause)
+    }
+
+    /// A 503 for a call that never reached a member who could act on it.
+    pub fn misdirected(cause: impl fmt::Display) -> Self {
+        Self {
+            had_no_effect: true,
+            ..Self::unavailable(cause)
+        }
+    }
+
+    pub fn had_no_effect(&self) -> bool {
+        self.had_no_effect
     }
 
     pub fn no_such_key() -> Self {
@@ -37,6 +51,7 @@ impl Refusal {
         Self {
             code: NO_SUCH_PART.to_owned(),
             message: format!("The object's parts are numbered from 1 to {parts}."),
+            had_no_effect: false,
         }
     }
 

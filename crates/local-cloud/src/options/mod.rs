@@ -57,12 +57,17 @@ pub struct Options {
     /// File that holds the secret from which all credentials are derived [default: a random secret]
     #[arg(long, value_name = "FILE", help_heading = "Fleet")]
     pub secret_file: Option<PathBuf>,
-    /// If this shard's disk lacks acknowledged writes, give up all its objects and serve again
+    /// Stores that hold each object outside the scratch buckets [default: 2 with three stores or
+    /// more, or else 1]
+    #[arg(long, requires = "fleet", value_name = "N", help_heading = "Fleet")]
+    pub copies: Option<NonZeroU32>,
+    /// With one copy, if this shard's disk lacks acknowledged writes, give up all its objects and serve again
     #[arg(long, requires = "fleet", help_heading = "Fleet")]
     pub declare_lost: bool,
-    /// Stores whose names one index lists; further stores get further indexes
-    #[arg(long, default_value = "128", value_parser = clap::value_parser!(u32).range(2..), value_name = "N", help_heading = "Fleet")]
-    pub stores_per_index: u32,
+    /// Stores whose names one index lists; further stores get further indexes [default: 128, or 32
+    /// with several copies]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..), value_name = "N", help_heading = "Fleet")]
+    pub stores_per_index: Option<u32>,
     /// The limits and faults.
     #[command(flatten)]
     pub conditions: Conditions,

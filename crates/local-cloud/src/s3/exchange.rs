@@ -203,6 +203,7 @@ impl Exchange {
         access: Access,
         requests: usize,
     ) -> Result<()> {
+        self.shared.store.caught_up().await?;
         let admitted = self
             .shared
             .limits

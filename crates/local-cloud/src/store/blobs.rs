@@ -22,6 +22,7 @@ use super::disk::on_disk;
 use crate::{
     checksum::{Algorithm, Checksum, Hasher},
     entry::BlobId,
+    messages::Held,
     refusal::{Refusal, Result},
 };
 
@@ -98,6 +99,21 @@ impl Blobs {
         Ok(draft.await?.keep(blob)?)
     }
 
+    /// Stores a copy of another store's blob. It has that name only once it is whole.
+    pub async fn write_copy(&self, blob: BlobId, bytes: u64, chunks: Chunks) -> Result<()> {
+        let written = self.write(chunks, None, None).await?;
+        let draft = tempfile::TempPath::try_from_path(self.path(written.blob))?;
+        if written.bytes != bytes {
+            return Err(Refusal::unavailable("The copy was cut short."));
+        }
+        let (path, folder) = (self.path(blob), self.folder.clone());
+        let naming = on_disk(move || {
+            draft.persist(path)?;
+            File::open(folder)?.sync_all()
+        });
+        Ok(naming.await?)
+    }
+
     pub async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
         let file = self.share(blob).await.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Refusal::no_such_key(),
@@ -144,15 +160,33 @@ impl Blobs {
 
     /// Removes the blobs that a crash left behind.
     pub fn sweep(&self, keep: &HashSet<BlobId>) -> io::Result<()> {
+        let unwanted = self
+            .inventory()?
+            .into_iter()
+            .filter(|held| !keep.contains(&held.blob));
+        unwanted
+            .map(|held| self.path(held.blob))
+            .try_for_each(fs::remove_file)
+    }
+
+    pub fn inventory(&self) -> io::Result<Vec<Held>> {
+        let mut held = Vec::new();
         for file in fs::read_dir(&self.folder)? {
             let file = file?;
-            if hex::FromHex::from_hex(file.file_name().as_encoded_bytes())
-                .is_ok_and(|id| !keep.contains(&BlobId(id)))
-            {
-                fs::remove_file(file.path())?;
+            let Ok(id) = hex::FromHex::from_hex(file.file_name().as_encoded_bytes()) else {
+                continue;
+            };
+            match file.metadata() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+                Ok(metadata) => held.push(Held {
+                    blob: BlobId(id),
+                    bytes: metadata.len(),
+                    age: metadata.modified()?.elapsed().unwrap_or_default(),
+                }),
             }
         }
-        Ok(())
+        Ok(held)
     }
 }
 

@@ -8,7 +8,6 @@ use std::{
     collections::BTreeMap,
     fs::File,
     io::{self, Read},
-    ops::Bound,
     os::unix::fs::FileExt,
     path::Path,
     sync::{
@@ -21,7 +20,7 @@ use std::{
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{disk::on_disk, layout::Layout};
+use super::{disk::on_disk, layout::Layout, listing};
 use crate::{
     entry::Summary,
     fleet::Fleet,
@@ -189,63 +188,6 @@ impl Index {
                 shard + 1
             )));
         }
-        let mut page = Page::default();
-        let mut last = query.after.as_str();
-        let mut from = Bound::Included(query.prefix.as_str().max(last).to_owned());
-        while let Some((name, (_, summary))) = state.names.range((from, Bound::Unbounded)).next() {
-            let Some(rest) = name.strip_prefix(&query.prefix) else {
-                break;
-            };
-            let folder = query.delimiter.as_ref().and_then(|delimiter| {
-                rest.find(delimiter)
-                    .map(|at| &name[..query.prefix.len() + at + delimiter.len()])
-            });
-            let end_of_folder = folder.map(|folder| format!("{folder}{}", char::MAX));
-            from = Bound::Excluded(end_of_folder.unwrap_or_default().max(name.clone()));
-            let item = folder.unwrap_or(name);
-            if item <= last {
-                continue;
-            }
-            if page.objects.len() + page.folders.len() == query.limit {
-                page.next = Some(last.to_owned());
-                break;
-            }
-            match folder {
-                Some(folder) => page.folders.push(folder.to_owned()),
-                None => page.objects.push((name.clone(), summary.clone())),
-            }
-            last = item;
-        }
-        Ok(page)
+        Ok(listing::page(&state.names, |(_, summary)| summary, query))
     }
-}
-
-/// Makes one page of the pages that several indexes gave for `query`.
-pub fn merge(pages: Vec<Page>, query: &Query) -> Page {
-    let mut has_more = pages.iter().any(|page| page.next.is_some());
-    let mut items = BTreeMap::new();
-    for page in pages {
-        items.extend(
-            page.objects
-                .into_iter()
-                .map(|(name, summary)| (name, Some(summary))),
-        );
-        items.extend(page.folders.into_iter().map(|folder| (folder, None)));
-    }
-    while items.len() > query.limit {
-        items.pop_last();
-        has_more = true;
-    }
-    let last = items.keys().next_back().unwrap_or(&query.after);
-    let mut merged = Page {
-        next: has_more.then(|| last.clone()),
-        ..Page::default()
-    };
-    for (name, summary) in items {
-        match summary {
-            Some(summary) => merged.objects.push((name, summary)),
-            None => merged.folders.push(name),
-        }
-    }
-    merged
 }

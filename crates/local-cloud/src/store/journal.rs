@@ -12,7 +12,10 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Entry;
+use crate::{
+    entry::Entry,
+    messages::{Stamp, Term},
+};
 
 const FILE_NAME: &str = "journal.jsonl";
 
@@ -22,11 +25,16 @@ const FILE_NAME: &str = "journal.jsonl";
 pub struct Place {
     pub shard: usize,
     pub shards: usize,
+    /// The number of groups in a fleet that keeps copies, or else 0.
+    #[serde(default)]
+    pub groups: usize,
 }
 
 #[derive(Deserialize, Serialize)]
 struct Line<Changes> {
     place: Place,
+    #[serde(default)]
+    term: Term,
     /// The number of changes that the shard has made, up to the end of this line.
     version: u64,
     changes: Changes,
@@ -38,19 +46,20 @@ pub struct Journal {
     file: File,
     bytes: u64,
     place: Place,
+    term: Term,
     durable: bool,
 }
 
 impl Journal {
-    /// Reads the version and the entries that `dir` holds.
-    pub fn replay(dir: &Path, place: Place) -> anyhow::Result<(u64, HashMap<String, Entry>)> {
+    /// Reads the stamp and the entries that `dir` holds.
+    pub fn replay(dir: &Path, place: Place) -> anyhow::Result<(Stamp, HashMap<String, Entry>)> {
         let path = dir.join(FILE_NAME);
         let text = if path.try_exists()? {
             fs::read(&path)?
         } else {
             Vec::new()
         };
-        let mut version = 0;
+        let mut stamp = Stamp::default();
         let mut entries = HashMap::new();
         let mut lines = text.split_inclusive(|&byte| byte == b'\n').peekable();
         while let Some(line) = lines.next() {
@@ -59,21 +68,31 @@ impl Journal {
                 Err(_) if lines.peek().is_none() && line.len() < text.len() => break,
                 parsed => parsed.with_context(|| format!("{} is damaged", path.display()))?,
             };
-            let Place { shard, shards } = line.place;
+            let Place {
+                shard,
+                shards,
+                groups,
+            } = line.place;
+            ensure!(
+                groups > 0 || place.groups == 0,
+                "it was written by a fleet with one copy of each object: start every member with --copies 1"
+            );
+            ensure!(
+                groups == place.groups,
+                "it was written by a fleet with another --copies or --stores-per-index"
+            );
             ensure!(
                 line.place == place,
                 "it holds shard {} of {shards}, but the fleet's list has changed",
                 shard + 1
             );
-            version = line.version;
-            for (name, entry) in line.changes {
-                match entry {
-                    Some(entry) => entries.insert(name, entry),
-                    None => entries.remove(&name),
-                };
-            }
+            stamp = Stamp {
+                term: line.term,
+                version: line.version,
+            };
+            apply(&mut entries, line.changes);
         }
-        Ok((version, entries))
+        Ok((stamp, entries))
     }
 
     /// Atomically replaces the journal in `dir` with one that holds just these entries.
@@ -81,11 +100,12 @@ impl Journal {
         dir: &Path,
         place: Place,
         durable: bool,
-        version: u64,
+        Stamp { term, version }: Stamp,
         entries: &HashMap<String, Entry>,
     ) -> io::Result<Self> {
         let line = encode(&Line {
             place,
+            term,
             version,
             changes: Vec::from_iter(entries),
         })?;
@@ -98,6 +118,7 @@ impl Journal {
             file,
             bytes: line.len() as u64,
             place,
+            term,
             durable,
         })
     }
@@ -106,6 +127,7 @@ impl Journal {
     pub fn append(&mut self, version: u64, changes: &Batch) -> io::Result<()> {
         let line = encode(&Line {
             place: self.place,
+            term: self.term,
             version,
             changes,
         })?;
@@ -115,6 +137,15 @@ impl Journal {
         }
         self.bytes += line.len() as u64;
         Ok(())
+    }
+}
+
+pub fn apply(entries: &mut HashMap<String, Entry>, changes: Batch) {
+    for (name, entry) in changes {
+        match entry {
+            Some(entry) => entries.insert(name, entry),
+            None => entries.remove(&name),
+        };
     }
 }
 
@@ -131,11 +162,13 @@ mod tests {
     const PLACE: Place = Place {
         shard: 0,
         shards: 2,
+        groups: 0,
     };
 
     fn journal_with(tail: &[u8]) -> tempfile::TempDir {
         let dir = tempfile::tempdir().unwrap();
-        let mut journal = Journal::create(dir.path(), PLACE, false, 6, &HashMap::new()).unwrap();
+        let mut journal =
+            Journal::create(dir.path(), PLACE, false, Stamp::default(), &HashMap::new()).unwrap();
         journal.append(7, &vec![("gone".to_owned(), None)]).unwrap();
         journal.file.write_all_at(tail, journal.bytes).unwrap();
         dir
@@ -146,7 +179,8 @@ mod tests {
         assert_eq!(
             Journal::replay(journal_with(b"{\"place\":{\"sh").path(), PLACE)
                 .unwrap()
-                .0,
+                .0
+                .version,
             7
         );
         assert!(Journal::replay(journal_with(b"junk\nmore\n").path(), PLACE).is_err());
@@ -159,7 +193,8 @@ mod tests {
                 journal_with(b"").path(),
                 Place {
                     shard: 0,
-                    shards: 3
+                    shards: 3,
+                    groups: 0
                 }
             )
             .is_err()

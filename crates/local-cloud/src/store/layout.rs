@@ -1,6 +1,13 @@
 //! Which store's index lists which shard. Stores and their shards are numbered from 0, in the order
 //! of the fleet's list.
 
+use twox_hash::XxHash3_64;
+
+/// The store that a name hashes to.
+pub fn home_of(name: &str, stores: usize) -> usize {
+    (XxHash3_64::oneshot(name.as_bytes()) % stores as u64) as usize
+}
+
 #[derive(Clone, Copy)]
 pub struct Layout {
     pub shards: usize,

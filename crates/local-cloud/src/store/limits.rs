@@ -22,6 +22,7 @@ use crate::{
 /// A rested partition serves this much of its rate at once.
 const BURST_SECONDS: f64 = 0.25;
 const MAX_SLICES: usize = 16;
+const SPARE_SLICES: usize = 2;
 /// Thinner slices would refuse requests by chance while the partition has room.
 const MIN_SLICE_PER_SECOND: usize = 200;
 /// How long a slice may be silent before another is asked as well.
@@ -95,7 +96,9 @@ impl RateLimits {
             self.fleet
                 .call(stores[(home + slice) % stores.len()], &call)
         };
-        first_answer((first..slices).chain(0..first).map(ask))
+        // Without a spare, a limit of one slice would refuse everything while its store is down.
+        let spare = slices..stores.len().min(slices + SPARE_SLICES);
+        first_answer((first..slices).chain(0..first).chain(spare).map(ask))
             .await
             .unwrap_or(false)
     }

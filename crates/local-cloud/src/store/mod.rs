@@ -1,23 +1,26 @@
 //! The store behind the S3 protocol: one flat, ordered space of names, spread over the fleet's
-//! shards.
+//! stores.
 //!
-//! A name hashes to one [`Shard`], which holds its bytes and decides its conditional writes. Each
-//! shard reports its changes to its [`Index`] before it acknowledges them, so that a listing takes
-//! one call for a hundred shards or so. [`Store`] is how any process of the fleet uses them.
+//! With one copy of each object, a name hashes to one `shard`, which holds its bytes and decides its conditional writes. Each
+//! shard reports its changes to its `index` before it acknowledges them, so that a listing takes
+//! one call for a hundred shards or so. With several `copies`, a group of stores does both jobs.
+//! [`Store`] is how any process of the fleet uses either, and [`Storage`] is what one store keeps.
 
 mod blobs;
+mod copies;
 mod disk;
 mod index;
 mod journal;
 mod layout;
 mod limits;
+mod listing;
 mod shard;
+mod storage;
 mod table;
 
 use std::{
     collections::BTreeMap,
     ops::Range,
-    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -25,76 +28,82 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use s3s::Body;
+use s3s::{Body, S3ErrorCode};
 use serde::de::DeserializeOwned;
-use twox_hash::XxHash3_64;
 
 pub use self::{
     blobs::{Blobs, Chunks},
-    layout::Layout,
     limits::{Limiter, Partition, RateLimits},
+    storage::Storage,
 };
-use self::{index::Index, shard::Shard};
+use self::{
+    copies::{Copies, Placement},
+    layout::{Layout, home_of},
+};
 use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, PartTable, Put, Summary},
     fleet::Fleet,
     messages::{Call, Errand, Page, Query},
     refusal::{Refusal, Result},
+    setup::Setup,
 };
 
 /// A paused shard keeps its connections open and never answers.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// What a member that holds objects keeps.
-pub struct Storage {
-    pub shard: Arc<Shard>,
-    pub index: Arc<Index>,
-}
-
-impl Storage {
-    pub fn open(
-        dir: &Path,
-        durable: bool,
-        fleet: Arc<Fleet>,
-        layout: Layout,
-        blobs: Arc<Blobs>,
-    ) -> anyhow::Result<Self> {
-        let number = fleet
-            .stores()
-            .partition_point(|&member| member < fleet.me());
-        Ok(Self {
-            shard: Arc::new(Shard::open(
-                dir.into(),
-                durable,
-                fleet,
-                layout,
-                number,
-                blobs,
-            )?),
-            index: Arc::new(Index::open(dir, layout, number)?),
-        })
-    }
-}
-
 pub struct Store {
     fleet: Arc<Fleet>,
-    layout: Layout,
+    scheme: Scheme,
     /// This machine's blobs, which all its processes read and write directly.
     blobs: Arc<Blobs>,
 }
 
+/// How names are spread over the stores.
+enum Scheme {
+    Single(Layout),
+    Copies(Arc<Copies>),
+}
+
 impl Store {
-    pub fn new(fleet: Arc<Fleet>, layout: Layout, blobs: Arc<Blobs>) -> Self {
+    pub fn new(setup: &Setup, fleet: Arc<Fleet>, blobs: Arc<Blobs>) -> Self {
+        let (stores, per_index) = (fleet.stores().len(), setup.stores_per_index);
+        let scheme = match setup.copies {
+            1 => Scheme::Single(Layout::new(stores, per_index)),
+            copies => {
+                let conditions = &setup.options.conditions;
+                let placement = Placement::new(stores, per_index, copies, conditions);
+                Scheme::Copies(Arc::new(Copies::new(fleet.clone(), placement)))
+            }
+        };
         Self {
             fleet,
-            layout,
+            scheme,
             blobs,
         }
     }
 
+    /// Waits until this process may answer clients.
+    pub async fn caught_up(&self) -> Result<()> {
+        match &self.scheme {
+            Scheme::Single(_) => Ok(()),
+            Scheme::Copies(copies) => copies.caught_up().await,
+        }
+    }
+
+    /// The number of the shard or the group that decides about `name`.
     fn owner(&self, name: &str) -> usize {
-        let stores = self.fleet.stores();
-        stores[(XxHash3_64::oneshot(name.as_bytes()) % stores.len() as u64) as usize]
+        let home = home_of(name, self.fleet.stores().len());
+        match &self.scheme {
+            Scheme::Single(_) => home,
+            Scheme::Copies(copies) => copies.placement.group_of(home),
+        }
+    }
+
+    async fn consult<R: DeserializeOwned>(&self, owner: usize, call: &Call) -> Result<R> {
+        match &self.scheme {
+            Scheme::Single(_) => self.fleet.call(self.fleet.stores()[owner], call).await,
+            Scheme::Copies(copies) => Box::pin(copies.consult(owner, call)).await,
+        }
     }
 
     /// The current entry, or the given version.
@@ -103,15 +112,17 @@ impl Store {
             name: name.to_owned(),
             version: version.map(str::to_owned),
         };
-        self.fleet.call(self.owner(name), &call).await
+        self.consult(self.owner(name), &call).await
     }
 
     pub async fn list(&self, query: Query) -> Result<Page> {
         let call = Call::List(query.clone());
-        let indexes = &self.fleet.stores()[..self.layout.indexes];
-        let pages =
-            try_join_all(indexes.iter().map(|&member| self.fleet.call(member, &call))).await?;
-        Ok(index::merge(pages, &query))
+        let indexes = match &self.scheme {
+            Scheme::Single(layout) => layout.indexes,
+            Scheme::Copies(copies) => copies.placement.groups,
+        };
+        let pages = try_join_all((0..indexes).map(|index| self.consult(index, &call))).await?;
+        Ok(listing::merge(pages, &query))
     }
 
     /// Every name that starts with `prefix`.
@@ -128,13 +139,32 @@ impl Store {
 
     /// Fails with `NoSuchKey` if the entry has been replaced or deleted since it was looked up.
     pub async fn read(&self, name: &str, entry: &Entry, range: Range<u64>) -> Result<Chunks> {
-        let owner = self.owner(name);
-        if owner == self.fleet.me() {
-            return self.read_here(entry.blob, range).await;
+        let owner = [self.owner(name)];
+        let holders = match self.scheme {
+            Scheme::Single(_) => &owner,
+            Scheme::Copies(_) => &entry.holders[..],
+        };
+        let mut failure = Refusal::no_such_key();
+        for &store in holders {
+            match self.read_from(store, entry.blob, range.clone()).await {
+                Ok(chunks) => return Ok(chunks),
+                Err(refusal) if refusal.is(S3ErrorCode::NoSuchKey) => {}
+                Err(refusal) => failure = refusal,
+            }
         }
-        let errand = Errand::Read(entry.blob, range);
-        let opening =
-            tokio::time::timeout(OPEN_TIMEOUT, self.fleet.open(owner, &errand, Body::empty()));
+        Err(failure)
+    }
+
+    async fn read_from(&self, store: usize, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
+        let member = self.fleet.stores()[store];
+        if member == self.fleet.me() {
+            return self.read_here(blob, range).await;
+        }
+        let errand = Errand::Read(blob, range);
+        let opening = tokio::time::timeout(
+            OPEN_TIMEOUT,
+            self.fleet.open(member, &errand, Body::empty()),
+        );
         Ok(opening
             .await
             .map_err(Refusal::unavailable)??
@@ -149,11 +179,15 @@ impl Store {
     /// Stores the object once `chunks` has ended well and the condition holds; otherwise nothing
     /// changes.
     pub async fn put(&self, put: Put, chunks: Chunks) -> Result<Summary> {
-        match self.owner(&put.name) {
-            owner if owner == self.fleet.me() => self.put_here(put, chunks).await,
-            owner => {
+        let store = match &self.scheme {
+            Scheme::Single(_) => self.owner(&put.name),
+            Scheme::Copies(copies) => Box::pin(copies.first_holder(&put.name)).await?,
+        };
+        match self.fleet.stores()[store] {
+            member if member == self.fleet.me() => self.put_here(put, chunks).await,
+            member => {
                 self.fleet
-                    .ask(owner, &Errand::Put(Box::new(put)), into_body(chunks))
+                    .ask(member, &Errand::Put(Box::new(put)), into_body(chunks))
                     .await
             }
         }
@@ -184,11 +218,19 @@ impl Store {
             summary.etag = assembly.etag;
             summary.checksum = assembly.checksum;
         }
+        let holders = match &self.scheme {
+            Scheme::Single(_) => Vec::new(),
+            Scheme::Copies(copies) => {
+                let spreading = Box::pin(copies.spread(&put.name, written.blob, written.bytes));
+                (spreading.await).inspect_err(|_| self.blobs.discard([written.blob]))?
+            }
+        };
         let entry = Entry {
             blob: written.blob,
             summary: summary.clone(),
             labels: put.labels,
             part_table,
+            holders,
         };
         let change = Change {
             name: put.name,
@@ -200,7 +242,7 @@ impl Store {
         Ok(summary)
     }
 
-    /// Takes each change to its shard, and returns what came of them, in order.
+    /// Takes each change to its owner, and returns what came of them, in order.
     pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
         let mut outcomes = vec![Changed::default(); changes.len()];
         let mut by_owner = BTreeMap::<usize, (Vec<usize>, Vec<Change>)>::new();
@@ -212,7 +254,7 @@ impl Store {
         let calls = by_owner
             .into_iter()
             .map(async |(owner, (places, changes))| {
-                let changed: Vec<Changed> = self.fleet.call(owner, &Call::Change(changes)).await?;
+                let changed: Vec<Changed> = self.consult(owner, &Call::Change(changes)).await?;
                 Ok::<_, Refusal>(places.into_iter().zip(changed))
             });
         for (place, changed) in try_join_all(calls).await?.into_iter().flatten() {

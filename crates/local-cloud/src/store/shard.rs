@@ -30,7 +30,7 @@ use super::{
 use crate::{
     entry::{Change, Changed, Entry},
     fleet::Fleet,
-    messages::{Call, Report, Verdict},
+    messages::{Call, Report, Stamp, Verdict},
     refusal::{Refusal, Result},
 };
 
@@ -68,11 +68,12 @@ impl Shard {
         let place = Place {
             shard: number,
             shards: layout.shards,
+            groups: 0,
         };
-        let (version, entries) = Journal::replay(&dir, place)?;
-        let journal = Mutex::new(Journal::create(&dir, place, durable, version, &entries)?);
+        let (stamp, entries) = Journal::replay(&dir, place)?;
+        let journal = Mutex::new(Journal::create(&dir, place, durable, stamp, &entries)?);
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
-        let state = Mutex::new(Table::new(version, entries));
+        let state = Mutex::new(Table::new(stamp.version, entries));
         Ok(Self {
             dir,
             place,
@@ -218,7 +219,7 @@ impl Shard {
             }
             sleep(DISK_RETRY_PAUSE).await;
         }
-        self.blobs.discard(replaced);
+        self.blobs.discard(replaced.iter().map(|entry| entry.blob));
         report
     }
 
@@ -241,7 +242,10 @@ impl Shard {
             &self.dir,
             self.place,
             self.durable,
-            version,
+            Stamp {
+                version,
+                ..Stamp::default()
+            },
             &HashMap::new(),
         )?;
         let empty = Table::new(version, HashMap::new());

@@ -1,11 +1,12 @@
-//! A shard's entries in memory, and the rules for changing them: conditions, versions and delete
+//! A shard's or a group's entries in memory, and the rules for changing them: conditions, versions and delete
 //! markers.
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::journal::Batch;
+use super::{journal::Batch, listing};
 use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, history_name},
+    messages::{Page, Query},
     refusal::{Refusal, Result},
 };
 
@@ -17,8 +18,8 @@ pub struct Table {
     pub version: u64,
     last_delete: u64,
     pub unjournaled: Batch,
-    /// Blobs that may go once the unjournaled changes are on disk.
-    pub replaced: Vec<BlobId>,
+    /// Entries whose blobs may go once the unjournaled changes are on disk.
+    pub replaced: Vec<Entry>,
 }
 
 impl Table {
@@ -46,9 +47,26 @@ impl Table {
         }
     }
 
+    pub fn list(&self, query: &Query) -> Page {
+        listing::page(&self.entries, |(_, entry)| &entry.summary, query)
+    }
+
+    /// The stores that hold `blob`, if that is still the one under `name`.
+    pub fn holders(&self, name: &str, blob: BlobId) -> Option<&[usize]> {
+        let (_, entry) = self.entries.get(name)?;
+        (entry.blob == blob).then_some(&entry.holders)
+    }
+
+    pub fn set_holders(&mut self, name: &str, holders: Vec<usize>) {
+        let entry = self.entries[name].1.clone();
+        self.set(name, Some(Entry { holders, ..entry }));
+    }
+
     pub fn apply(&mut self, change: Change) -> Result<Changed> {
         if let Err(refusal) = self.check(&change.name, &change.condition) {
-            self.replaced.extend(change.blob());
+            if let Action::Store(entry) = change.action {
+                self.replaced.push(*entry);
+            }
             return Err(refusal);
         }
         let name = &change.name;
@@ -87,7 +105,7 @@ impl Table {
 
     fn overwrite(&mut self, name: &str, entry: Option<Entry>) -> Changed {
         let old = self.set(name, entry);
-        self.replaced.extend(old.map(|old| old.blob));
+        self.replaced.extend(old);
         Changed::default()
     }
 
@@ -111,14 +129,15 @@ impl Table {
 
     fn remove_version(&mut self, name: &str, version: String) -> Changed {
         let removed = self.set(&self.place_of(name, Some(&version)), None);
-        self.replaced
-            .extend(removed.as_ref().map(|entry| entry.blob));
+        let is_delete_marker =
+            (removed.as_ref()).is_some_and(|entry| entry.summary.is_delete_marker);
+        self.replaced.extend(removed);
         if !self.entries.contains_key(name) {
             self.restore_newest(name);
         }
         Changed {
             version: Some(version),
-            is_delete_marker: removed.is_some_and(|entry| entry.summary.is_delete_marker),
+            is_delete_marker,
         }
     }
 

@@ -86,7 +86,7 @@ impl Members {
     }
 }
 
-async fn eventually(holds: impl AsyncFn() -> bool) {
+pub async fn eventually(holds: impl AsyncFn() -> bool) {
     let waiting = async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -139,7 +139,7 @@ fn copy_disk(from: &Path, to: &Path) {
 
 #[tokio::test]
 async fn every_member_serves_the_same_evenly_spread_objects() {
-    let members = Members::start("").await;
+    let members = Members::start("--copies 1").await;
     let keys = members.through(1).fill(150).await;
     for member in 0..4 {
         assert_eq!(members.through(member).list("", None, 40).await, keys);
@@ -210,7 +210,7 @@ async fn rate_limits_and_switched_faults_hold_across_the_fleet() {
 
 #[tokio::test]
 async fn a_store_that_is_down_answers_503_and_returns_with_everything() {
-    let mut members = Members::start("").await;
+    let mut members = Members::start("--copies 1").await;
     let bucket = members.through(0);
     let keys = bucket.fill(30).await;
     for store in STORES {
@@ -237,7 +237,7 @@ async fn a_store_that_is_down_answers_503_and_returns_with_everything() {
 }
 
 async fn a_disk_that_is_behind_answers_503_until_declared_lost(store: usize, is_empty: bool) {
-    let mut members = Members::start("").await;
+    let mut members = Members::start("--copies 1").await;
     let (bucket, old_disk) = (members.through(0), members.root.path().join("old"));
     bucket.fill(15).await;
     copy_disk(&members.dir(store), &old_disk);
@@ -312,7 +312,7 @@ async fn a_member_with_another_secret_is_refused() {
 
 #[tokio::test]
 async fn several_indexes_list_as_one_and_each_is_rebuilt_after_a_restart() {
-    let mut members = Members::start("--stores-per-index 2").await;
+    let mut members = Members::start("--copies 1 --stores-per-index 2").await;
     let bucket = members.through(0);
     let keys = bucket.fill(30).await;
     for store in STORES {

@@ -3,6 +3,7 @@
 mod buckets;
 mod checksums;
 mod conformance;
+mod copies;
 mod dead;
 mod faults;
 mod fleet;

@@ -1,0 +1,106 @@
+//! Notices a member that has fallen silent. One that is frozen or cut off closes no connection, so
+//! without this every call to it would wait out a timeout of its own.
+
+use std::{pin::pin, time::Duration};
+
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::refusal::{Refusal, Result};
+
+/// A member is pinged once a call to it has taken this long.
+const SUSPICION: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Trusted,
+    Pinged,
+    Silent,
+}
+
+/// What this process knows of one member.
+#[derive(Default)]
+pub struct Lookout(watch::Sender<State>);
+
+impl Lookout {
+    pub fn is_silent(&self) -> bool {
+        *self.0.borrow() == State::Silent
+    }
+
+    /// Runs `work`, however long it takes, unless the member leaves a ping unanswered. From then
+    /// until it answers one, all work is refused.
+    pub async fn guard<T, Ping: Future<Output = ()> + Send>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+        ping: impl Fn() -> Ping + Clone + Send + 'static,
+    ) -> Result<T> {
+        const SILENT: &str = "A member of the fleet does not answer.";
+        let mut state = self.0.subscribe();
+        if self.is_silent() {
+            return Err(Refusal::misdirected(SILENT));
+        }
+        let mut work = pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut work => return outcome,
+                _ = state.wait_for(|state| *state == State::Silent) => {
+                    return Err(Refusal::unavailable(SILENT));
+                }
+                () = sleep(SUSPICION) => self.check(ping.clone()),
+            }
+        }
+    }
+
+    fn check<Ping: Future<Output = ()> + Send>(&self, ping: impl Fn() -> Ping + Send + 'static) {
+        let mut is_first = false;
+        // The calls that wait need not hear of this.
+        self.0.send_if_modified(|state| {
+            is_first = *state == State::Trusted;
+            if is_first {
+                *state = State::Pinged;
+            }
+            false
+        });
+        if is_first {
+            let state = self.0.clone();
+            tokio::spawn(async move {
+                while timeout(PING_TIMEOUT, ping()).await.is_err() {
+                    state.send_replace(State::Silent);
+                }
+                state.send_replace(State::Trusted);
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep_until};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_work_is_waited_for_but_a_silent_member_is_not() {
+        let lookout = Lookout::default();
+        let minute = Duration::from_secs(60);
+        let slow = async || {
+            sleep(minute).await;
+            Ok(())
+        };
+        lookout.guard(slow(), || async {}).await.unwrap();
+
+        let frozen = Instant::now();
+        let ping = move || sleep_until(frozen + minute);
+        let cut_short = lookout.guard(slow(), ping).await.unwrap_err();
+        let never_sent = lookout.guard(slow(), ping).await.unwrap_err();
+        assert!(!cut_short.had_no_effect() && never_sent.had_no_effect());
+        assert_eq!(frozen.elapsed(), SUSPICION + PING_TIMEOUT);
+        sleep(minute).await;
+        lookout.guard(slow(), ping).await.unwrap();
+    }
+}

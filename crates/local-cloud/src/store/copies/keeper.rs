@@ -1,0 +1,144 @@
+//! What one store does for its group: it holds bytes, keeps a replica, and leads when it is chosen.
+
+use std::{
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt};
+use s3s::Body;
+use tokio::time::sleep;
+
+use super::{Copies, election::Electorate, leader::Leader, repair::Repair, replica::Replica};
+use crate::{
+    entry::BlobId,
+    fleet::json,
+    messages::{Errand, GroupCall},
+    refusal::{Refusal, Result},
+    store::{blobs::Blobs, disk::on_disk, journal::Place},
+};
+
+/// The pause between campaigns is drawn from this, so that two replicas seldom stand at once.
+const CAMPAIGN_PAUSE: std::ops::Range<Duration> =
+    Duration::from_millis(50)..Duration::from_millis(400);
+
+pub struct Keeper {
+    copies: Arc<Copies>,
+    blobs: Arc<Blobs>,
+    group: usize,
+    /// In a large group, most stores are never asked about theirs.
+    replica: Arc<Replica>,
+    has_vote: bool,
+    leader: Mutex<Option<Arc<Leader>>>,
+}
+
+impl Keeper {
+    pub fn open(dir: &Path, copies: Arc<Copies>, blobs: Arc<Blobs>) -> anyhow::Result<Self> {
+        let (store, placement) = (copies.fleet.store_number(), &copies.placement);
+        let place = Place {
+            shard: store,
+            shards: placement.stores,
+            groups: placement.groups,
+        };
+        let group = placement.group_of(store);
+        copies.is_caught_up.send_replace(false);
+        Ok(Self {
+            replica: Arc::new(Replica::open(dir.into(), place)?),
+            has_vote: placement.replicas_of(group).contains(&store),
+            leader: Mutex::default(),
+            copies,
+            blobs,
+            group,
+        })
+    }
+
+    /// Leads the group whenever it can, for as long as the store lives.
+    pub async fn run(self: Arc<Self>) {
+        if !self.has_vote {
+            return;
+        }
+        let electorate = Electorate {
+            copies: self.copies.clone(),
+            replicas: self.copies.placement.replicas_of(self.group),
+        };
+        loop {
+            sleep(rand::random_range(CAMPAIGN_PAUSE)).await;
+            let Some(mandate) = electorate.campaign(&self.replica).await else {
+                continue;
+            };
+            let leader = Arc::new(Leader::new(mandate, electorate.replicas.len()));
+            *self.leader.lock().unwrap() = Some(leader.clone());
+            eprintln!("this store now leads its group");
+            tokio::select! {
+                () = leader.lead(&electorate) => {}
+                () = Repair::new(&self.copies, &leader, self.group).run() => {}
+            }
+            *self.leader.lock().unwrap() = None;
+            eprintln!("this store no longer leads its group");
+        }
+    }
+
+    /// Lets another store open the folder.
+    pub fn release(&self) {
+        self.replica.release();
+    }
+
+    pub fn leader(&self) -> Result<Arc<Leader>> {
+        let leader = self.leader.lock().unwrap().clone();
+        (leader.filter(|leader| leader.has_lease()))
+            .ok_or_else(|| Refusal::misdirected("This store does not lead its group."))
+    }
+
+    pub async fn answer(&self, call: GroupCall) -> Result<Body> {
+        Ok(match call {
+            GroupCall::Leads => json(self.leader().is_ok()),
+            GroupCall::HasCompany => json(self.has_company()),
+            GroupCall::Standing => json(self.replica.standing()?),
+            GroupCall::Vote { term, lease } => json(self.replica.vote(term, lease)?),
+            GroupCall::Update(update) => {
+                let replica = self.replica.clone();
+                json(on_disk(move || Ok(replica.update(update))).await??)
+            }
+            GroupCall::Run => json((self.replica.run, *self.copies.is_caught_up.borrow())),
+            GroupCall::Inventory => {
+                let blobs = self.blobs.clone();
+                json(on_disk(move || blobs.inventory()).await?)
+            }
+            GroupCall::Fetch { blob, bytes, from } => json(self.fetch(blob, bytes, from).await?),
+            GroupCall::Discard(blobs) => {
+                self.blobs.discard(blobs);
+                json(())
+            }
+            GroupCall::Vouch { run } => {
+                let is_current = !self.has_vote || self.replica.standing()?.is_current;
+                if run == self.replica.run && is_current {
+                    self.copies.is_caught_up.send_replace(true);
+                }
+                json(())
+            }
+        })
+    }
+
+    fn has_company(&self) -> bool {
+        let Copies {
+            fleet, placement, ..
+        } = &*self.copies;
+        let mut members = placement
+            .stores_of(self.group)
+            .map(|store| fleet.stores()[store]);
+        members.any(|member| member != fleet.me() && !fleet.is_silent(member))
+    }
+
+    async fn fetch(&self, blob: BlobId, bytes: u64, from: usize) -> Result<()> {
+        let fleet = &self.copies.fleet;
+        let source = fleet.stores()[from];
+        let fetching = async {
+            let errand = Errand::Read(blob, 0..bytes);
+            let body = fleet.open(source, &errand, Body::empty()).await?;
+            let chunks = body.map_err(Refusal::unavailable).boxed();
+            self.blobs.write_copy(blob, bytes, chunks).await
+        };
+        fleet.unless_silent(source, fetching).await
+    }
+}

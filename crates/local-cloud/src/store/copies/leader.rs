@@ -1,0 +1,243 @@
+//! The authority on a group's names, for one term.
+//!
+//! A change applies in memory at once, under one lock, which makes conditional writes atomic. It is
+//! *settled* when a majority of the replicas have it on disk. Every answer is read off the table
+//! while the lease holds, and is given only once the state that it reveals is settled.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Mutex,
+    time::Duration,
+};
+
+use futures::FutureExt;
+use futures::future::{join_all, select_all};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use super::election::{Electorate, Mandate, RENEWAL_PERIOD};
+use crate::{
+    entry::{Action, BlobId, Change, Changed, Entry},
+    messages::{GroupCall, Page, Query, Stamp, Standing, Term, Update},
+    refusal::{Refusal, Result},
+    store::table::Table,
+};
+
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Lets changes gather, so that a busy leader does not spend itself on a call for each.
+const UPDATE_PAUSE: Duration = Duration::from_millis(5);
+/// An upload whose entry comes this late is refused, so that a much older blob that no entry names
+/// can be removed.
+pub const LATEST_ENTRY: Duration = Duration::from_secs(600);
+
+pub struct Leader {
+    term: Term,
+    lease_end: Mutex<Instant>,
+    state: Mutex<State>,
+    changed: watch::Sender<()>,
+    progress: watch::Sender<Progress>,
+}
+
+struct State {
+    table: Table,
+    /// For each replica that is in step, the names that have changed since its last update.
+    backlogs: Vec<Option<HashSet<String>>>,
+    /// Entries whose blobs may go once this version is settled.
+    replaced: Vec<(u64, Entry)>,
+}
+
+struct Progress {
+    /// The version that each replica has acknowledged in this term.
+    acknowledged: Vec<Option<u64>>,
+    is_over: bool,
+}
+
+impl Progress {
+    fn settled(&self) -> Option<u64> {
+        let mut versions = self.acknowledged.clone();
+        versions.sort_unstable();
+        versions[(versions.len() - 1) / 2]
+    }
+}
+
+impl Leader {
+    pub fn new(mandate: Mandate, replicas: usize) -> Self {
+        Self {
+            term: mandate.stamp.term,
+            lease_end: Mutex::new(mandate.lease_end),
+            state: Mutex::new(State {
+                table: Table::new(mandate.stamp.version, mandate.entries),
+                backlogs: vec![None; replicas],
+                replaced: Vec::new(),
+            }),
+            changed: watch::Sender::new(()),
+            progress: watch::Sender::new(Progress {
+                acknowledged: vec![None; replicas],
+                is_over: false,
+            }),
+        }
+    }
+
+    /// Leads until the lease ends, or a replica has promised a later term.
+    pub async fn lead(&self, electorate: &Electorate) {
+        let renewing = async {
+            let mut end = *self.lease_end.lock().unwrap();
+            while let Some(later) = electorate.renew(self.term, end).await {
+                end = later;
+                *self.lease_end.lock().unwrap() = end;
+            }
+        };
+        let feeds = (0..electorate.replicas.len()).map(|slot| self.feed(electorate, slot).boxed());
+        tokio::select! {
+            () = renewing => {}
+            _ = select_all(feeds) => {}
+            () = self.discard_replaced(electorate) => {}
+        }
+        self.progress
+            .send_modify(|progress| progress.is_over = true);
+    }
+
+    pub fn has_lease(&self) -> bool {
+        !self.progress.borrow().is_over && Instant::now() < *self.lease_end.lock().unwrap()
+    }
+
+    pub async fn stat(&self, name: &str, version: Option<&str>) -> Result<Option<Entry>> {
+        let (since, entry) = self.state.lock().unwrap().table.look_up(name, version);
+        self.confirm(since).await?;
+        Ok(entry)
+    }
+
+    pub async fn list(&self, query: &Query) -> Result<Page> {
+        self.decide(|table| table.list(query)).await
+    }
+
+    /// Applies each change whose condition holds, and fails if any does not.
+    pub async fn change(&self, changes: Vec<Change>) -> Result<Vec<Changed>> {
+        let apply = |table: &mut Table, change: Change| match &change.action {
+            Action::Store(entry)
+                if (entry.summary.modified.elapsed()).is_ok_and(|age| age > LATEST_ENTRY) =>
+            {
+                Err(Refusal::unavailable("The upload's entry came too late."))
+            }
+            _ => table.apply(change),
+        };
+        let apply_all = |table: &mut Table| {
+            Vec::from_iter(changes.into_iter().map(|change| apply(table, change)))
+        };
+        self.decide(apply_all).await?.into_iter().collect()
+    }
+
+    /// Reads or changes the table, and waits until the outcome is settled.
+    pub async fn decide<T>(&self, act: impl FnOnce(&mut Table) -> T) -> Result<T> {
+        let (version, outcome) = {
+            let state = &mut *self.state.lock().unwrap();
+            let outcome = act(&mut state.table);
+            let version = state.table.version;
+            for (name, _) in state.table.unjournaled.drain(..) {
+                for backlog in state.backlogs.iter_mut().flatten() {
+                    backlog.insert(name.clone());
+                }
+                self.changed.send_replace(());
+            }
+            let replaced = state.table.replaced.drain(..);
+            (state.replaced).extend(replaced.map(|entry| (version, entry)));
+            (version, outcome)
+        };
+        self.confirm(version).await?;
+        Ok(outcome)
+    }
+
+    /// Vouches for what has just been read off the table, which holds from `version` on.
+    async fn confirm(&self, version: u64) -> Result<()> {
+        let mut progress = self.progress.subscribe();
+        let is_settled = |progress: &Progress| progress.settled() >= Some(version);
+        let waiting = progress.wait_for(|progress| progress.is_over || is_settled(progress));
+        match self.has_lease()
+            && matches!(timeout(SETTLE_TIMEOUT, waiting).await, Ok(Ok(now)) if is_settled(&now))
+        {
+            true => Ok(()),
+            false => Err(Refusal::unavailable(
+                "Too few of this key's stores answer to vouch for it.",
+            )),
+        }
+    }
+
+    /// Keeps one replica in step. After any doubt it sends everything.
+    async fn feed(&self, electorate: &Electorate, slot: usize) {
+        let (copies, store) = (&electorate.copies, electorate.replicas[slot]);
+        let mut changed = self.changed.subscribe();
+        loop {
+            if let Ok(standing) = copies.ask::<Standing>(store, GroupCall::Standing).await {
+                if standing.promised > self.term {
+                    return;
+                }
+                let mut since = None;
+                loop {
+                    changed.mark_unchanged();
+                    let update = self.compose(slot, standing.run, since);
+                    let version = update.stamp.version;
+                    // A replica becomes current by this, so it must be the group's true state.
+                    if !self.has_lease() {
+                        return;
+                    }
+                    let call = GroupCall::Update(update);
+                    if copies.ask::<()>(store, call).await.is_err() {
+                        break;
+                    }
+                    since = Some(version);
+                    (self.progress).send_modify(|progress| progress.acknowledged[slot] = since);
+                    sleep(UPDATE_PAUSE).await;
+                    // An empty update finds a replica that has restarted while nothing changed.
+                    _ = timeout(RENEWAL_PERIOD * 2, changed.changed()).await;
+                }
+                self.state.lock().unwrap().backlogs[slot] = None;
+            }
+            sleep(RENEWAL_PERIOD).await;
+        }
+    }
+
+    fn compose(&self, slot: usize, run: u64, since: Option<u64>) -> Update {
+        let State {
+            table, backlogs, ..
+        } = &mut *self.state.lock().unwrap();
+        let backlog = backlogs[slot].replace(HashSet::new());
+        assert_eq!(backlog.is_some(), since.is_some());
+        let current = |name: String| {
+            let (_, entry) = table.look_up(&name, None);
+            (name, entry)
+        };
+        let changes = match backlog {
+            Some(names) => names.into_iter().map(current).collect(),
+            None => Vec::from_iter(table.entries().map(|(name, _)| current(name.clone()))),
+        };
+        let (term, version) = (self.term, table.version);
+        Update {
+            run,
+            since,
+            stamp: Stamp { term, version },
+            changes,
+        }
+    }
+
+    /// Tells stores to remove the blobs that no entry names any more. An audit finds those that a
+    /// store did not hear of.
+    async fn discard_replaced(&self, electorate: &Electorate) {
+        loop {
+            sleep(RENEWAL_PERIOD).await;
+            let settled = self.progress.borrow().settled();
+            let mut by_store = BTreeMap::<usize, Vec<BlobId>>::new();
+            for (_, entry) in (self.state.lock().unwrap().replaced)
+                .extract_if(.., |(version, _)| settled >= Some(*version))
+            {
+                for store in entry.holders {
+                    by_store.entry(store).or_default().push(entry.blob);
+                }
+            }
+            let discard =
+                |(store, blobs)| (electorate.copies).ask::<()>(store, GroupCall::Discard(blobs));
+            join_all(by_store.into_iter().map(discard)).await;
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! A leader's care for its group's bytes: it finds the copies that are gone, and has new ones made.
+//!
+//! A store that has restarted is *audited*: its disk is compared with the entries that name it. A
+//! store that is merely away stays a holder, since it may return, but others take copies too.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use s3s::S3ErrorCode;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Copies,
+    leader::{LATEST_ENTRY, Leader},
+};
+use crate::{
+    entry::{BlobId, Change, Entry},
+    messages::{GroupCall, Held},
+    refusal::Result,
+    store::table::Table,
+};
+
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// How long a store may be away before its objects are copied. A restart takes less.
+const GRACE: Duration = Duration::from_secs(10);
+/// Finds an upload that reached a disk just before that was replaced, and blobs that nobody needs.
+const AUDIT_PERIOD: Duration = Duration::from_secs(60);
+const ORPHAN_AGE: Duration = LATEST_ENTRY.saturating_mul(3);
+const COPIES_PER_ROUND: usize = 128;
+const COPIES_AT_ONCE: usize = 16;
+
+pub struct Repair<'a> {
+    copies: &'a Copies,
+    leader: &'a Leader,
+    stores: BTreeMap<usize, Health>,
+}
+
+#[derive(Clone, Copy)]
+struct Health {
+    answers: bool,
+    is_waiting: bool,
+    heard: Instant,
+    /// The run that was last audited, and when.
+    audited: Option<(u64, Instant)>,
+}
+
+/// A copy that is to be made.
+struct Job {
+    name: String,
+    entry: Entry,
+    from: usize,
+    to: usize,
+}
+
+impl<'a> Repair<'a> {
+    pub fn new(copies: &'a Copies, leader: &'a Leader, group: usize) -> Self {
+        let health = Health {
+            answers: false,
+            is_waiting: false,
+            heard: Instant::now(),
+            audited: None,
+        };
+        let stores = copies.placement.stores_of(group);
+        Self {
+            stores: stores.map(|store| (store, health)).collect(),
+            copies,
+            leader,
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let stores = self.stores.keys();
+            let health = join_all(stores.map(|&store| self.examine(store))).await;
+            self.stores.extend(health);
+            if !self.mend().await.unwrap_or(false) {
+                sleep(ROUND_PAUSE).await;
+            }
+        }
+    }
+
+    async fn examine(&self, store: usize) -> (usize, Health) {
+        let mut health = self.stores[&store];
+        let answer = self.copies.ask::<(u64, bool)>(store, GroupCall::Run).await;
+        health.answers = answer.is_ok();
+        health.is_waiting = matches!(answer, Ok((_, false)));
+        if let Ok((run, _)) = answer {
+            health.heard = Instant::now();
+            let is_fresh =
+                |(audited, at): (u64, Instant)| audited == run && at.elapsed() < AUDIT_PERIOD;
+            if !health.audited.is_some_and(is_fresh) && self.audit(store).await.is_ok() {
+                health.audited = Some((run, Instant::now()));
+            }
+        }
+        (store, health)
+    }
+
+    async fn audit(&self, store: usize) -> Result<()> {
+        // These are noted first, since a later entry's blob could be missing from the inventory.
+        let expected = self.leader.decide(|table| {
+            let entries = table.entries();
+            let named = entries.filter(|(_, entry)| entry.holders.contains(&store));
+            Vec::from_iter(
+                named.map(|(name, entry)| (name.clone(), entry.blob, entry.blob_bytes())),
+            )
+        });
+        let expected = expected.await?;
+        let held: Vec<Held> = self.copies.ask(store, GroupCall::Inventory).await?;
+        let sizes: HashMap<_, _> = held.iter().map(|held| (held.blob, held.bytes)).collect();
+        let orphans = self.leader.decide(|table| {
+            for (name, blob, bytes) in expected {
+                if sizes.get(&blob) != Some(&bytes) {
+                    self.note_loss(table, name, blob, store);
+                }
+            }
+            let needed: HashSet<_> = table.entries().map(|(_, entry)| entry.blob).collect();
+            let old = held.iter().filter(|held| held.age > ORPHAN_AGE);
+            Vec::from_iter(
+                old.map(|held| held.blob)
+                    .filter(|blob| !needed.contains(blob)),
+            )
+        });
+        let discard = GroupCall::Discard(orphans.await?);
+        self.copies.ask(store, discard).await
+    }
+
+    /// A scratch object goes with its only copy. Any other keeps its last holder and answers 503:
+    /// it must never seem not to have been written.
+    fn note_loss(&self, table: &mut Table, name: String, blob: BlobId, store: usize) {
+        let Some(holders) = table.holders(&name, blob) else {
+            return;
+        };
+        let others = Vec::from_iter(holders.iter().copied().filter(|&other| other != store));
+        if !others.is_empty() {
+            table.set_holders(&name, others);
+        } else if self.copies.placement.copies_of(&name) == 1 {
+            _ = table.apply(Change::delete(name));
+        }
+    }
+
+    /// Makes some of the copies that are lacking, and tells whether it made any. Stores are vouched
+    /// for once all that disks have lost is made good.
+    async fn mend(&self) -> Result<bool> {
+        let plan_all = |table: &mut Table| {
+            Vec::from_iter(
+                table
+                    .entries()
+                    .filter_map(|(name, entry)| self.plan(name, entry)),
+            )
+        };
+        let (lost, away): (Vec<_>, Vec<_>) = (self.leader.decide(plan_all).await?.into_iter())
+            .partition(|job| job.entry.holders.len() < self.copies.placement.copies_of(&job.name));
+        if lost.is_empty() {
+            let vouchers = self.stores.iter().filter_map(|(&store, health)| {
+                let (run, _) = health.audited.filter(|_| health.is_waiting)?;
+                Some(self.copies.ask::<()>(store, GroupCall::Vouch { run }))
+            });
+            join_all(vouchers).await;
+        }
+        let jobs = lost.into_iter().chain(away).take(COPIES_PER_ROUND);
+        let copying = Vec::from_iter(jobs.map(|job| self.copy(job)));
+        let outcomes = stream::iter(copying).buffer_unordered(COPIES_AT_ONCE);
+        Ok(outcomes.collect::<Vec<_>>().await.contains(&true))
+    }
+
+    fn plan(&self, name: &str, entry: &Entry) -> Option<Job> {
+        let holders = || entry.holders.iter().copied();
+        let counts = |store: &usize| {
+            let health = self.stores[store];
+            health.answers || health.heard.elapsed() < GRACE
+        };
+        if holders().filter(counts).count() >= self.copies.placement.copies_of(name) {
+            return None;
+        }
+        let answers = |store: &usize| self.stores[store].answers;
+        let mut candidates = self.copies.placement.candidates(name).filter(answers);
+        Some(Job {
+            from: holders().find(answers)?,
+            to: candidates.find(|store| !entry.holders.contains(store))?,
+            name: name.to_owned(),
+            entry: entry.clone(),
+        })
+    }
+
+    async fn copy(&self, job: Job) -> bool {
+        let (blob, bytes, from) = (job.entry.blob, job.entry.blob_bytes(), job.from);
+        let fetch = GroupCall::Fetch { blob, bytes, from };
+        if let Err(refusal) = self.copies.ask::<()>(job.to, fetch).await {
+            if refusal.is(S3ErrorCode::InternalError) {
+                eprintln!("store {} cannot copy {}: {refusal}", job.to + 1, job.name);
+            }
+            return false;
+        }
+        let noting = self.leader.decide(|table| {
+            if let Some(holders) = table.holders(&job.name, blob) {
+                table.set_holders(&job.name, [holders, &[job.to]].concat());
+            }
+        });
+        noting.await.is_ok()
+    }
+}

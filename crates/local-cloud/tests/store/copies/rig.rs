@@ -1,0 +1,235 @@
+//! A fleet on this machine whose stores can be killed, frozen and cut off. Each member has a thread
+//! of its own, and reaches each other one through a relay.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{SocketAddr, TcpListener, TcpStream},
+    path::PathBuf,
+    sync::mpsc,
+    thread,
+};
+
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::tcp::{OwnedReadHalf, OwnedWriteHalf},
+    runtime::{Builder, Handle},
+    sync::{oneshot, watch},
+};
+
+use crate::{fleet::eventually, harness, ports::claim_port, support::Bucket};
+
+/// The stores come first. The last member is a launcher, which nothing strikes.
+pub struct Rig {
+    pub stores: usize,
+    arguments: String,
+    addresses: Vec<SocketAddr>,
+    running: BTreeMap<usize, Running>,
+    /// Each store's side of a partition.
+    sides: watch::Sender<Vec<usize>>,
+    root: TempDir,
+    _claims: Vec<TcpListener>,
+}
+
+struct Running {
+    env: BTreeMap<String, String>,
+    runtime: Handle,
+    /// The member runs until this is dropped.
+    life: oneshot::Sender<()>,
+    thread: thread::JoinHandle<()>,
+}
+
+impl Rig {
+    pub async fn start(stores: usize, arguments: &str) -> Self {
+        let claims: Vec<_> = (0..=stores).map(|_| claim_port()).collect();
+        let address = |claim: &TcpListener| {
+            SocketAddr::from(([127, 0, 0, 1], claim.local_addr().unwrap().port() - 1))
+        };
+        let mut rig = Self {
+            stores,
+            arguments: arguments.to_owned(),
+            addresses: claims.iter().map(address).collect(),
+            running: BTreeMap::new(),
+            sides: watch::Sender::new(vec![0; stores]),
+            root: tempfile::tempdir().unwrap(),
+            _claims: claims,
+        };
+        fs::write(rig.root.path().join("secret"), "a secret of the fleet").unwrap();
+        for member in 0..=stores {
+            rig.write_list(member).await;
+            rig.boot(member).await;
+        }
+        for member in 0..=stores {
+            rig.until_it_answers(member).await;
+        }
+        let s3 = rig.front().s3;
+        eventually(async || s3.create_bucket().bucket("data").send().await.is_ok()).await;
+        rig
+    }
+
+    async fn write_list(&self, from: usize) {
+        let mut list = String::new();
+        for to in 0..=self.stores {
+            let address = match from != to && from.max(to) < self.stores {
+                true => relay(self.addresses[to], [from, to], self.sides.subscribe()).await,
+                false => self.addresses[to],
+            };
+            let role = if to < self.stores {
+                "store"
+            } else {
+                "launcher"
+            };
+            list += &format!("{address} {role}\n");
+        }
+        fs::write(self.root.path().join(format!("list-{from}")), list).unwrap();
+    }
+
+    pub async fn boot(&mut self, member: usize) {
+        self.try_boot(member, &self.arguments.clone())
+            .await
+            .unwrap();
+    }
+
+    pub async fn try_boot(&mut self, member: usize, arguments: &str) -> anyhow::Result<()> {
+        let (root, address) = (self.root.path().display(), self.addresses[member]);
+        let arguments = format!(
+            "--listen {address} --fleet {root}/list-{member} --secret-file {root}/secret {arguments}"
+        );
+        // A child that another test is spawning holds this process's sockets until it execs.
+        eventually(async || TcpStream::connect(address).is_err()).await;
+        let dir = self.dir(member);
+        let ((ready, started), (life, death)) = (oneshot::channel(), oneshot::channel());
+        let serving = async move {
+            match harness::start(&dir, &arguments).await {
+                Ok(cloud) => {
+                    _ = ready.send(Ok((cloud.env(), Handle::current())));
+                    _ = death.await;
+                    cloud.stop().await;
+                }
+                Err(error) => drop(ready.send(Err(error))),
+            }
+        };
+        let thread = thread::spawn(|| {
+            let runtime = Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(serving);
+        });
+        let (env, runtime) = started.await??;
+        let running = Running {
+            env,
+            runtime,
+            life,
+            thread,
+        };
+        assert!(self.running.insert(member, running).is_none());
+        Ok(())
+    }
+
+    /// The others get no notice, and whatever it was doing stays undone.
+    pub async fn kill(&mut self, member: usize) {
+        let Running { life, thread, .. } = self.running.remove(&member).unwrap();
+        drop(life);
+        let ending = tokio::task::spawn_blocking(|| thread.join().unwrap());
+        ending.await.unwrap();
+    }
+
+    pub async fn destroy(&mut self, store: usize) {
+        self.kill(store).await;
+        fs::remove_dir_all(self.dir(store)).unwrap();
+    }
+
+    /// Copies a running store's disk, less the blobs that go meanwhile.
+    pub fn back_up(&self, store: usize) {
+        let (dir, backup) = (self.dir(store), self.root.path().join("backup"));
+        fs::create_dir_all(backup.join("blobs")).unwrap();
+        fs::copy(dir.join("journal.jsonl"), backup.join("journal.jsonl")).unwrap();
+        for blob in fs::read_dir(dir.join("blobs")).unwrap().flatten() {
+            _ = fs::copy(blob.path(), backup.join("blobs").join(blob.file_name()));
+        }
+    }
+
+    /// Kills a store, and puts the backup in place of its disk.
+    pub async fn restore(&mut self, store: usize) {
+        self.destroy(store).await;
+        fs::rename(self.root.path().join("backup"), self.dir(store)).unwrap();
+    }
+
+    /// The member stands still until the result is dropped.
+    pub fn freeze(&self, member: usize) -> mpsc::Sender<()> {
+        let (thaw, thawed) = mpsc::channel();
+        let runtime = &self.running[&member].runtime;
+        runtime.spawn(async move { thawed.recv() });
+        thaw
+    }
+
+    /// Clients and the launcher still reach these stores. What is held up arrives late.
+    pub fn cut_off(&self, stores: &[usize]) {
+        self.divide(|store| stores.contains(&store).into());
+    }
+
+    pub fn divide(&self, side: impl Fn(usize) -> usize) {
+        self.sides
+            .send_replace((0..self.stores).map(side).collect());
+    }
+
+    pub async fn until_it_answers(&self, member: usize) {
+        let s3 = self.through(member).s3;
+        eventually(async || s3.list_buckets().send().await.is_ok()).await;
+    }
+
+    fn dir(&self, member: usize) -> PathBuf {
+        self.root.path().join(member.to_string())
+    }
+
+    /// How many blobs each running store has on its disk.
+    pub fn blobs(&self) -> Vec<usize> {
+        let stores = self.running.range(..self.stores);
+        let count = |store| fs::read_dir(self.dir(store).join("blobs")).unwrap().count();
+        stores.map(|(&store, _)| count(store)).collect()
+    }
+
+    pub fn through(&self, member: usize) -> Bucket {
+        Bucket::new(&self.running[&member].env, "data")
+    }
+
+    pub fn front(&self) -> Bucket {
+        self.through(self.stores)
+    }
+}
+
+type Sides = watch::Receiver<Vec<usize>>;
+
+async fn relay(target: SocketAddr, ends: [usize; 2], sides: Sides) -> SocketAddr {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            if let Ok(far) = tokio::net::TcpStream::connect(target).await {
+                let [near, far] = [near, far].map(|stream| {
+                    stream.set_nodelay(true).unwrap();
+                    stream.into_split()
+                });
+                tokio::spawn(pass_on(near.0, far.1, ends, sides.clone()));
+                tokio::spawn(pass_on(far.0, near.1, ends, sides.clone()));
+            }
+        }
+    });
+    address
+}
+
+async fn pass_on(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    [a, b]: [usize; 2],
+    mut sides: Sides,
+) -> anyhow::Result<()> {
+    let mut buffer = vec![0; 64 << 10];
+    loop {
+        let bytes = from.read(&mut buffer).await?;
+        sides.wait_for(|sides| sides[a] == sides[b]).await?;
+        if bytes == 0 {
+            return Ok(());
+        }
+        to.write_all(&buffer[..bytes]).await?;
+    }
+}
