@@ -1,6 +1,7 @@
 # One index gives the stand-in's fleet cheap listings and exposes lost disks
 
-A fleet of more than 128 stores now has [several indexes](stand-in-several-indexes.md).
+A fleet of more than 128 stores now has [several indexes](stand-in-several-indexes.md). All this is now the case of `--copies 1`:
+see [copies](stand-in-copies.md).
 
 ## The problem
 
