@@ -6,9 +6,10 @@ use serde_json::Value;
 use crate::world::{World, until};
 
 /// Sixteen workers with about three seconds of downloading in each pass.
-const CLOUD: &str = "--invocation-log invocations --concurrency 64 --memory 64MiB --link 512KiB";
+const CLOUD: &str = "--concurrency 64 --memory 64MiB --link 512KiB";
 const SORT: &str = "sort @in @out --workers 16 --worker-link 512KiB --passes 2";
 const RECORDS: usize = 250_000;
+const LINK_BYTES_PER_S: f64 = (512 << 10) as f64;
 
 /// The body of a report.
 struct Page(String);
@@ -60,6 +61,28 @@ fn number(value: &Value) -> f64 {
     value.as_f64().unwrap()
 }
 
+/// How much longer than its link needed each healthy invocation of `kind` took, in ascending order.
+/// That is next to nothing, unless this machine is busy.
+fn lags_s(log: &[Value], kind: &Value) -> Vec<f64> {
+    let is_peer = |it: &&Value| launch(it)["kind"] == *kind && it["faults"][0].is_null();
+    let lag_s = |it: &Value| {
+        let transfers = number(&launch(it)["cells"]) + 1.0;
+        let needed_s = transfers * number(&launch(it)["cell_bytes"]) / LINK_BYTES_PER_S;
+        (seconds(it) - needed_s).max(0.0)
+    };
+    let mut lags: Vec<_> = log.iter().filter(is_peer).map(lag_s).collect();
+    lags.sort_by(f64::total_cmp);
+    lags
+}
+
+fn launch(invocation: &Value) -> &Value {
+    &invocation["request"]["lease"]["launch"]
+}
+
+fn seconds(invocation: &Value) -> f64 {
+    number(&invocation["end"]) - number(&invocation["start"])
+}
+
 fn served_to_workers(world: &World) -> f64 {
     let served = |it: &&Value| !it["worker"].is_null() && it["status"] != 503 && it["status"] != 0;
     world.requests().iter().filter(served).count() as f64
@@ -95,7 +118,7 @@ fn workers_kills_and_requests_are_those_in_the_logs() {
     assert_near(page.figure(" served"), served_to_workers(&world), 0.1);
 
     assert_eq!(page.passes().len(), 2);
-    let link_floor_s = (RECORDS * 100) as f64 / 16.0 / f64::from(512 << 10);
+    let link_floor_s = (RECORDS * 100) as f64 / 16.0 / LINK_BYTES_PER_S;
     for (floor_s, seconds) in page.passes() {
         assert!(
             0.8 * link_floor_s < floor_s && floor_s <= seconds,
@@ -113,7 +136,12 @@ fn slowed_workers_are_stragglers_not_repairs() {
     let page = Page::of(&world);
     let log = invocations(&world, page.figure(" invocation"));
     // One that was stopped before a healthy worker would have got far cannot be told from one.
-    let evident = |it: &&Value| number(&it["end"]) - number(&it["start"]) > 3.0;
+    // A lag that all share hides a fivefold slowness until it is a quarter of the time.
+    let evident = |it: &&Value| {
+        let lags_s = lags_s(&log, &launch(it)["kind"]);
+        let lag_s = lags_s.get(lags_s.len() / 2).unwrap_or(&0.0);
+        seconds(it) > 3.0 + 4.0 * lag_s
+    };
     let slowed = log.iter().filter(|it| it["faults"][0]["fault"] == "slow");
     let evident = slowed.filter(evident).count() as f64;
     assert!(evident > 0.0);
@@ -142,9 +170,18 @@ fn a_busy_store_is_told_from_busy_links() {
         ("--reads-per-second 100", "the store"),
     ] {
         let world = World::cloud(&format!("{CLOUD} {option}"));
+        let job = "--size 12500kB --workers 16 --worker-link 512KiB --passes 2 --report page.html";
+        world.run(&format!("simulate {job} {CLOUD} --scratch-buckets 0 {option}")).ok();
+        let simulated = Page(std::fs::read_to_string(world.path("page.html")).unwrap());
+        assert_eq!(simulated.limits()[1], limit);
+
         world.input(RECORDS / 2);
         world.run(SORT).ok();
-        assert_eq!(Page::of(&world).limits()[1], limit);
+        // A machine that keeps workers waiting is itself the limit, which the report rightly shows.
+        let lags_s = lags_s(&world.invocations(), &"merge".into());
+        if !option.is_empty() || lags_s.last() < Some(&1.0) {
+            assert_eq!(Page::of(&world).limits()[1], limit);
+        }
     }
 }
 

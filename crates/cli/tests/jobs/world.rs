@@ -104,8 +104,9 @@ impl World {
             true => "",
             false => "--scratch-buckets 0",
         };
+        let logs = "--request-log requests --invocation-log invocations";
         let line = format!(
-            "local-cloud --dir cloud --bucket {BUCKET} --request-log requests {limits} {scratch} {options}"
+            "local-cloud --dir cloud --bucket {BUCKET} {logs} {limits} {scratch} {options}"
         );
         let mut process = Running::start(self.command(&line), Stdio::piped());
         let ready = BufReader::new(process.child.stdout.as_mut().unwrap())
@@ -188,6 +189,22 @@ impl World {
 
     pub fn run(&self, line: &str) -> Ran {
         self.start(line).wait()
+    }
+
+    /// Runs a sort into `out` that resumes its job, and waits for the workers that outlive it too.
+    pub fn resume_to_rest(&self, line: &str) -> Ran {
+        if self.cloud.is_none() {
+            return self.run(line);
+        }
+        let invoked = || {
+            let status = self.run("status @out/ --json").ok().json();
+            status["invocations"].as_u64().unwrap() as usize
+        };
+        let (ended_before, invoked_before) = (self.invocations().len(), invoked());
+        let ran = self.run(line);
+        let count = invoked() - invoked_before;
+        until(|| self.invocations().len() >= ended_before + count);
+        ran
     }
 
     /// Stores `count` records of [`DATA`] as two files in `in/`, and returns them sorted.
@@ -363,7 +380,7 @@ impl World {
         self.log("requests")
     }
 
-    /// The invocations that have ended so far, in a cloud with `--invocation-log invocations`.
+    /// The invocations that have ended so far.
     pub fn invocations(&self) -> Vec<Value> {
         self.log("invocations")
     }
