@@ -2,6 +2,7 @@
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use skysort_core::formats::job::Job;
+use skysort_core::input::InputFile;
 use skysort_engine::{Location, State, Status};
 
 use super::{bill, charts, incidents, stages, timeline};
@@ -9,8 +10,6 @@ use crate::history::{History, Invocation, Pass};
 use crate::state::{self, NextStep};
 use crate::{advice, figures, human};
 
-/// A list of files stops after this many.
-const MOST_NAMES: usize = 100;
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
 
 /// The page of the job in `output`, or if it `is_simulated`, of a job that no cloud has run.
@@ -54,7 +53,7 @@ pub fn render(output: &Location, status: &Status, is_simulated: bool) -> Markup 
                 @if let Some(manifest) = result { (charts::balance(&manifest.files)) }
                 @if output.is_s3() { (bill::section(&status.bill)) }
                 (plan(status))
-                (names(job))
+                (names(job, &status.first_files))
             }
         }
     }
@@ -154,16 +153,14 @@ fn plan(Status { job, manifest, .. }: &Status) -> Markup {
     }
 }
 
-fn names(job: &Job) -> Markup {
-    let files = job.files.inline();
-    let listed = &files[..files.len().min(MOST_NAMES)];
+fn names(job: &Job, listed: &[InputFile]) -> Markup {
     let count = human::count(job.files.count(), "file");
     html! {
         h2 { "Input" }
         @if listed.is_empty() { p { (count) } } @else {
             details {
                 summary {
-                    @if listed.len() < files.len() { "The first " (listed.len()) " of " }
+                    @if (listed.len() as u64) < job.files.count() { "The first " (listed.len()) " of " }
                     (count)
                 }
                 table {

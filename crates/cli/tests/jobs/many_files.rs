@@ -112,3 +112,15 @@ fn the_list_is_written_again_only_if_it_is_damaged() {
     assert_eq!(writes(), before);
     world.assert_result("out", &expected);
 }
+
+#[test]
+fn the_report_names_the_first_of_them() {
+    let world = World::cloud("");
+    many_files(&world);
+    world.run(SORT).ok();
+    let page = String::from_utf8(world.run("report @out").ok().out).unwrap();
+    assert!(page.contains("The first 100 of "));
+    let names = world.names("in/");
+    let is_named = |name: &String| page.contains(&format!(">{}<", &name["in/".len()..]));
+    assert!(names[..100].iter().all(is_named) && !is_named(&names[100]));
+}

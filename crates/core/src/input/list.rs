@@ -161,11 +161,23 @@ impl StoredList {
 
     /// The files in the `bytes` of its object.
     pub fn decode(&self, bytes: &[u8]) -> Result<Vec<InputFile>, Damage> {
-        let whole = Excerpt {
+        self.decode_start(u64::MAX, bytes)
+    }
+
+    /// Where its object has the first `count` files, with the rest of their frames.
+    pub fn start(&self, count: u64) -> Range<u64> {
+        let per_frame = (self.files + self.empty_files).div_ceil(FRAMES as u64);
+        let last = self.offsets.len() as u64 - 1;
+        0..self.offsets[count.div_ceil(per_frame.max(1)).min(last) as usize]
+    }
+
+    /// The files in the `bytes` that [`start`](Self::start) gives for `count`.
+    pub fn decode_start(&self, count: u64, bytes: &[u8]) -> Result<Vec<InputFile>, Damage> {
+        let excerpt = Excerpt {
             name: self.name.clone(),
-            bytes: 0..self.offsets[self.offsets.len() - 1],
+            bytes: self.start(count),
         };
-        whole.decode(bytes)
+        excerpt.decode(bytes)
     }
 
     pub(super) fn extent(&self) -> Extent {

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde::Serialize;
 use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Session;
+use skysort_core::input::{Files, InputFile};
 use skysort_core::names::Generation;
 use skysort_core::scheduler::{self, PassProgress};
+use tokio::time::timeout;
 
 use super::Client;
 use super::lease::LAPSE;
 use super::output::{Output, StoredJob};
-use super::sessions::{Purpose, Sessions};
+use super::sessions::{Purpose, RECORD_PATIENCE, Sessions};
 use super::stages::Stages;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
@@ -21,6 +24,8 @@ use crate::store::Location;
 /// Listing this many cells takes under a second at 20 Mbit/s. For a job with more, `status` gives
 /// the progress that its last driver saved.
 const MOST_LISTED_CELLS: u64 = 5000;
+/// How many of the input's files a status names.
+const FIRST_FILES: usize = 100;
 
 /// The job in one output folder, whoever started it.
 pub struct JobHandle<'a> {
@@ -51,6 +56,8 @@ pub enum State {
 pub struct Status {
     /// What it is.
     pub job: Job,
+    /// The first files of its input, up to a hundred. There are none if their list cannot be read.
+    pub first_files: Vec<InputFile>,
     /// Where it stands.
     pub state: State,
     /// How long ago a driver that has not stopped was last heard from, by the store's clock.
@@ -103,7 +110,8 @@ impl JobHandle<'_> {
                     false => Ok(None),
                 }
             };
-            let (table, manifest) = tokio::try_join!(table, manifest)?;
+            let first_files = first_files(output, job).map(Ok);
+            let (table, manifest, first_files) = tokio::try_join!(table, manifest, first_files)?;
             let silence = sessions.silence();
             let state = match stored.outcome {
                 Some(Outcome::Cancelled) => State::Cancelled,
@@ -119,6 +127,7 @@ impl JobHandle<'_> {
                 passes,
                 held_bytes,
                 job: job.clone(),
+                first_files,
                 state,
                 silence,
                 outcome: stored.outcome.clone(),
@@ -186,6 +195,21 @@ impl JobHandle<'_> {
         };
         self.client.interruptible(work).await
     }
+}
+
+async fn first_files(output: &Output, job: &Job) -> Vec<InputFile> {
+    let mut files = match &job.files {
+        Files::Inline(files) => files.clone(),
+        Files::Stored(list) => {
+            let count = FIRST_FILES as u64;
+            let decode = |bytes: &[u8]| list.decode_start(count, bytes);
+            let read = output.store.fetch(&list.name, list.start(count), decode);
+            let files = timeout(RECORD_PATIENCE, read).await;
+            files.into_iter().flatten().flatten().collect()
+        }
+    };
+    files.truncate(FIRST_FILES);
+    files
 }
 
 /// How far each pass has come, and what the job holds if its cells were listed.
