@@ -7,3 +7,4 @@ mod folders;
 mod guesses;
 mod rows;
 mod sorting;
+mod splits;

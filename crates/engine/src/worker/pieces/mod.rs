@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 pub(crate) use check::has_checksum;
+use futures::stream::{BoxStream, StreamExt, iter};
 pub(crate) use judge::{check_protected, judge};
 pub(crate) use origin::Origin;
 use schedule::{Limits, Schedule};
@@ -39,6 +40,9 @@ const FEWEST_STREAMS: u64 = 2 * schedule::LANES;
 /// A local file has no wait for a first byte to cover, and memory is slow the first time it is
 /// used.
 const LOCAL_CHUNKS_AHEAD: u64 = 5;
+
+/// The pieces of one split after another.
+type Splits = BoxStream<'static, Vec<Piece>>;
 
 /// The computing thread's end of a download.
 pub(super) struct Chunks {
@@ -145,6 +149,24 @@ pub(super) async fn read_splits(
     splits: Vec<Vec<Piece>>,
     window_bytes: u64,
 ) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
+    read_in_turn(
+        invocation,
+        outbox,
+        folder,
+        iter(splits).boxed(),
+        window_bytes,
+    )
+    .await
+}
+
+/// Like [`read_splits`]. Each split is asked for once the one before has memory for all its chunks.
+pub(super) async fn read_in_turn(
+    invocation: &Invocation,
+    outbox: &Outbox,
+    folder: &str,
+    splits: Splits,
+    window_bytes: u64,
+) -> Result<(AbortOnDropHandle<()>, Chunks), Stop> {
     let source = source(invocation, folder)?;
     let (task, chunks) = start(invocation, source.clone(), splits, window_bytes);
     tokio::select! {
@@ -172,7 +194,7 @@ fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
 fn start(
     invocation: &Invocation,
     source: Arc<Source>,
-    splits: Vec<Vec<Piece>>,
+    splits: Splits,
     window_bytes: u64,
 ) -> (AbortOnDropHandle<()>, Chunks) {
     let most_ahead = if source.origin.is_local() {
@@ -217,7 +239,7 @@ fn start(
 /// Gives each chunk a buffer as soon as one is free, and each stream its slots in that buffer.
 async fn dispatch(
     source: &Arc<Source>,
-    splits: Vec<Vec<Piece>>,
+    mut splits: Splits,
     limits: Limits,
     mut buffers: mpsc::UnboundedReceiver<BytesMut>,
     place: mpsc::UnboundedSender<Order>,
@@ -225,7 +247,7 @@ async fn dispatch(
     let mut tasks = JoinSet::new();
     let in_flight = Arc::new(Semaphore::new(BYTES_AT_ONCE as usize));
     let mut asked_for = 0;
-    for pieces in splits {
+    while let Some(pieces) = splits.next().await {
         if !limits.splits_overlap {
             source.progress.nearly(asked_for).await;
         }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
 use skysort_core::input::Piece;
@@ -11,12 +12,18 @@ use crate::store::StoreError;
 use crate::worker::pieces::Origin;
 use crate::worker::{input_stop, store_stop};
 
-/// The file that a piece is of.
+/// The most that is kept of each end of a file. A worker has about four files open.
+const KEPT_BYTES: u64 = 1 << 20;
+
+/// The file that a piece is of. It keeps what has been read of its start and its end, since every
+/// boundary and every stretch needs the header or the footer.
 pub(super) struct StoredFile {
     origin: Origin,
     piece: Piece,
     url: String,
     runtime: Handle,
+    head: Mutex<Bytes>,
+    tail: Mutex<Bytes>,
 }
 
 impl StoredFile {
@@ -27,6 +34,8 @@ impl StoredFile {
             piece: piece.clone(),
             url: origin.url(&piece.path),
             runtime: Handle::current(),
+            head: Mutex::default(),
+            tail: Mutex::default(),
         }
     }
 
@@ -64,7 +73,19 @@ impl skysort_tables::File for StoredFile {
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.fetch(range, true)
+        let bytes = (range.end - range.start) as usize;
+        let is_head = range.start == 0;
+        if !(is_head || range.end == self.bytes()) || bytes as u64 > KEPT_BYTES {
+            return self.fetch(range, true);
+        }
+        // A thread that wants the same end waits here, and then finds it.
+        let kept = if is_head { &self.head } else { &self.tail };
+        let mut kept = kept.lock().unwrap_or_else(PoisonError::into_inner);
+        if kept.len() < bytes {
+            *kept = self.fetch(range, true)?;
+        }
+        let start = if is_head { 0 } else { kept.len() - bytes };
+        Ok(kept.slice(start..start + bytes))
     }
 
     fn read_unchecked(&self, range: Range<u64>) -> io::Result<Bytes> {

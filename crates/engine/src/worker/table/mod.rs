@@ -1,5 +1,6 @@
 //! The first pass over a table: its files become rows, and the rows become runs.
 
+mod align;
 mod body;
 mod file;
 pub(super) mod read;
