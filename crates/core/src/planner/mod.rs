@@ -34,10 +34,10 @@ pub const MAX_PASSES: u8 = 6;
 pub const SUGGESTED_SCRATCH_BUCKETS: u32 = 16;
 /// Query engines read smaller files of Parquet slowly.
 const LEAST_PARQUET_BYTES: f64 = 100e6;
-/// A split looks at the text around each of its ends, or at the footers of its Parquet files. Each
-/// look is read twice.
-const TEXT_ALIGNING_READS: u32 = 4;
-const PARQUET_ALIGNING_READS: u32 = 8;
+/// A worker usually looks once at the text after each boundary, and once at the header or footer
+/// of each file that it divides. Each look is read twice.
+const BOUNDARY_READS: u32 = 2;
+const FILE_END_READS: u32 = 2;
 /// A file is refused if it is estimated to take this many times a worker's life. Files differ much
 /// in how well they are compressed, so one that is nearer the limit is tried.
 const HOPELESS_TIMEOUTS: f64 = 3.0;
@@ -55,8 +55,8 @@ pub struct Problem {
     pub files: u64,
     /// How its files hold the records.
     pub input: Encoding,
-    /// The reads that it takes to find where a split's rows begin and end.
-    pub aligning_reads: u32,
+    /// The reads that it takes to find where rows begin: at each boundary, and in each file.
+    pub aligning_reads: (u32, u32),
     /// How the result's files hold the records.
     pub result: Encoding,
     /// The records that each of those should have, if that leaves one for each worker.
@@ -143,7 +143,7 @@ impl Problem {
             weight: bytes + (input.weight() - input.bytes()),
             files: input.files(),
             input: Encoding::PLAIN,
-            aligning_reads: 0,
+            aligning_reads: (0, 0),
             result: Encoding::PLAIN,
             least_part_bytes: 0,
             ratios: Ratios::NONE,
@@ -169,9 +169,9 @@ impl Problem {
         Self {
             input: Encoding::of_input(table, rows),
             aligning_reads: match table.format {
-                _ if rows.whole_files => 0,
-                Format::Parquet => PARQUET_ALIGNING_READS,
-                _ => TEXT_ALIGNING_READS,
+                _ if rows.whole_files => (0, 0),
+                Format::Parquet => (0, FILE_END_READS),
+                _ => (BOUNDARY_READS, FILE_END_READS),
             },
             result,
             least_part_bytes: (least_file_bytes * result.ratio) as u64,

@@ -86,10 +86,15 @@ impl Terms<'_> {
         let speed = flow.speed(platform);
         let runs = f64::from(plan.runs);
         let splits = runs.min(problem.most_splits() as f64);
-        let aligning_reads = splits * f64::from(problem.aligning_reads);
+        let (boundary_reads, file_reads) = problem.aligning_reads;
+        let (boundary_reads, file_reads) = (f64::from(boundary_reads), f64::from(file_reads));
+        let spans = splits.min(plan.workers.into());
+        let divided_files = splits.min(problem.files as f64);
+        let aligning_reads =
+            (splits + spans) * boundary_reads + (divided_files + spans) * file_reads;
         let reads = splits + aligning_reads + problem.files as f64;
-        // A span aligns all its splits before it reads any, and all spans share the store for that.
-        let aligning_s = aligning_reads / platform.reads_per_s;
+        // A span waits only until its first split is aligned, but all spans share the store for that.
+        let aligning_s = spans * (2.0 * boundary_reads + file_reads) / platform.reads_per_s;
         let run_bytes = problem.bytes as f64 / runs;
         // Files are taken in order, so a batch of small ones is as slow as its slowest, at about
         // three times the median.

@@ -5,13 +5,14 @@ mod table;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::try_join3;
+use futures::future::{try_join, try_join3};
 use rand::Rng;
 use skysort_core::facts::{Bundle, SplitFacts};
 use skysort_core::group::Target;
 use skysort_core::input::{Evidence, Piece, Selection};
 use skysort_core::records::Checksum;
 use skysort_core::task::Stop;
+use skysort_engine::store::Store;
 use skysort_engine::worker::{input_stop, packer, resolve};
 use tokio::time::{Instant, sleep_until};
 
@@ -75,18 +76,18 @@ impl Worker<'_> {
         let reserve_bytes = reserve_pages * budget.page_bytes();
         let folder = sort.selection.folder.parse().map_err(Stop::Abort)?;
         let input = self.invocation.stores.open(&folder);
-        self.align(&input, &mut splits).await?;
+        self.align(&mut splits);
         let (runs, arrived) = mpsc::unbounded();
         let intake = Intake {
             worker: self,
             sort,
             limits,
-            reads: Reads::new(input, limits.ahead_bytes),
+            reads: Reads::new(input.clone(), limits.ahead_bytes),
             pool: Pool::new(budget.sort_pool_bytes() + limits.ahead_bytes - reserve_bytes),
             runs,
         };
         try_join3(
-            intake.read_all(splits),
+            intake.read_all(&input, splits),
             self.read_model(packs),
             self.write_runs(sort.target, arrived),
         )
@@ -154,7 +155,8 @@ impl Worker<'_> {
 }
 
 impl Intake<'_> {
-    async fn read_all(mut self, splits: Vec<Vec<Piece>>) -> Result<(), Stop> {
+    /// Each split is aligned while the one before it is read.
+    async fn read_all(mut self, input: &Store, splits: Vec<Vec<Piece>>) -> Result<(), Stop> {
         let mut schedule = Vec::new();
         for pieces in &splits {
             let size = |piece| self.worker.data().record_bytes_in(piece);
@@ -164,8 +166,17 @@ impl Intake<'_> {
                 .for_each(|batch| self.reads.push(batch, pieces));
             schedule.push(batches);
         }
+        let worker = self.worker;
+        let look = |number| {
+            worker.look(
+                input,
+                splits.get(number).map_or(&[], Vec::as_slice),
+                number == 0,
+            )
+        };
+        look(0).await?;
         for (number, (pieces, batches)) in splits.iter().zip(schedule).enumerate() {
-            self.read_split(number, pieces, &batches).await?;
+            try_join(self.read_split(number, pieces, &batches), look(number + 1)).await?;
         }
         Ok(())
     }

@@ -15,43 +15,49 @@ use crate::worker::{Worker, side_by_side};
 const READS_OF_UNCHECKED: usize = 2;
 
 impl Worker<'_> {
-    /// Moves the ends of `splits` to where files can be divided, and makes the reads that the
-    /// decoder needs besides the pieces themselves.
-    pub(super) async fn align(&self, input: &Store, splits: &mut [Vec<Piece>]) -> Result<(), Stop> {
+    /// Moves the ends of `splits` to where files can be divided.
+    pub(super) fn align(&self, splits: &mut [Vec<Piece>]) {
+        let is_divisible = self
+            .data()
+            .table
+            .as_ref()
+            .is_none_or(|it| it.is_divisible());
+        for pieces in splits.iter_mut().filter(|_| !is_divisible) {
+            pieces.retain(|piece| piece.range.start == 0);
+            (pieces.iter_mut()).for_each(|piece| piece.range.end = piece.file_bytes);
+        }
+    }
+
+    /// Makes the reads that it takes to align and decode the split of these `pieces`, besides those
+    /// of the pieces themselves. Unless it `is_first` in its task, the split before has found its
+    /// start, and has kept that file's header or footer.
+    pub(super) async fn look(
+        &self,
+        input: &Store,
+        pieces: &[Piece],
+        is_first: bool,
+    ) -> Result<(), Stop> {
         let Some(file) = &self.data().table else {
             return Ok(());
         };
-        let is_inner = |piece: &Piece, offset| (1..piece.file_bytes).contains(&offset);
         let looks = |piece: &Piece| {
-            let starts_inside = is_inner(piece, piece.range.start);
-            let reads_columns = match file.clicks.format {
-                Format::Parquet => true,
-                Format::Csv | Format::Tsv => starts_inside,
-                Format::Jsonl | Format::Lines => false,
-            };
-            [
-                starts_inside,
-                is_inner(piece, piece.range.end),
-                reads_columns,
-            ]
-            .map(usize::from)
-            .iter()
-            .sum::<usize>()
+            let is_new = is_first || piece.range.start == 0;
+            let is_inner = |offset| usize::from((1..piece.file_bytes).contains(&offset));
+            let boundaries =
+                usize::from(is_new) * is_inner(piece.range.start) + is_inner(piece.range.end);
+            let header = usize::from(is_new && boundaries > 0);
+            match file.clicks.format {
+                Format::Parquet => usize::from(is_new),
+                _ => header + boundaries,
+            }
         };
-        let pieces = splits.iter().flatten();
-        let reads =
-            pieces.flat_map(|piece| std::iter::repeat_n(piece, READS_OF_UNCHECKED * looks(piece)));
+        let reads = (pieces.iter())
+            .flat_map(|piece| std::iter::repeat_n(piece, READS_OF_UNCHECKED * looks(piece)));
         let read = async |piece: &Piece| {
             let reader = input.open(&piece.path, PROBE, Some(&piece.etag)).await;
             reader.map(drop).map_err(input_stop)
         };
-        side_by_side(reads.map(read)).await?;
-
-        for pieces in splits.iter_mut().filter(|_| !file.is_divisible()) {
-            pieces.retain(|piece| piece.range.start == 0);
-            (pieces.iter_mut()).for_each(|piece| piece.range.end = piece.file_bytes);
-        }
-        Ok(())
+        side_by_side(reads.map(read)).await.map(drop)
     }
 
     /// The facts about the rows of the split `cell`. It stores the profile that they name.
