@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use subtle::ConstantTimeEq;
 
 use crate::{
+    batch::Batcher,
     lookout::Lookout,
     messages::{Call, Errand},
     refusal::{Refusal, Result},
@@ -116,6 +117,8 @@ pub struct Fleet {
     uploads: Client<HttpConnector, Body>,
     /// Empty in an annex, which reaches its own member over the network like any other.
     local: OnceLock<Weak<dyn Local>>,
+    /// For an annex's calls to its own member.
+    batcher: OnceLock<Batcher>,
 }
 
 impl Fleet {
@@ -159,6 +162,7 @@ impl Fleet {
                 .map(|_| Lookout::default())
                 .collect(),
             local: OnceLock::new(),
+            batcher: OnceLock::new(),
             peers,
             me,
             calls,
@@ -216,7 +220,19 @@ impl Fleet {
         member: usize,
         call: &Call,
     ) -> Result<R> {
-        self.ask(member, &Errand::Call, json(call)).await
+        let is_frequent = matches!(call, Call::Stat { .. } | Call::Charge(_));
+        if !is_frequent || member != self.me || self.local.get().is_some() {
+            return self.ask(member, &Errand::Call, json(call)).await;
+        }
+        let batcher = self.batcher.get_or_init(|| {
+            let fleet = self.clone();
+            Batcher::new(move |calls| {
+                let fleet = fleet.clone();
+                async move { fleet.ask(fleet.me, &Errand::Batch, json(calls)).await }
+            })
+        });
+        let call = serde_json::value::to_raw_value(call).expect("calls are plain data");
+        serde_json::from_str(batcher.call(call).await?.get()).map_err(Refusal::unavailable)
     }
 
     /// Runs an errand whose answer is JSON.
@@ -331,7 +347,7 @@ impl Fleet {
         let client = match errand {
             Errand::Read(..) => &self.downloads,
             Errand::Put(_) => &self.uploads,
-            Errand::Call | Errand::Functions => &self.calls,
+            Errand::Call | Errand::Batch | Errand::Functions => &self.calls,
         };
         match client.request(request).await {
             Ok(response) => Ok(response.map(Body::from)),

@@ -8,6 +8,7 @@
 //! Each group of modules below uses only those before it, and no two modules use each other.
 
 // Plain data.
+mod batch;
 mod checksum;
 mod credentials;
 mod entry;

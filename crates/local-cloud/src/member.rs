@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt, future::BoxFuture};
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{BoxFuture, join_all},
+};
 use http::{Request, Response, StatusCode};
 use http_body_util::BodyExt;
 use s3s::Body;
 
 use crate::{
+    batch::Json,
     fleet::{Local, json},
     functions::Functions,
     messages::{Call, Errand},
@@ -55,6 +59,15 @@ impl Member {
                     )
                     .await?,
             ),
+            Errand::Batch => {
+                let calls: Vec<Call> =
+                    serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?;
+                let answers = calls.into_iter().map(async |call| -> Result<Json> {
+                    let answer = collect(self.answer(call).await?).await?;
+                    serde_json::from_slice(&answer).map_err(Refusal::unavailable)
+                });
+                json(join_all(answers).await)
+            }
             Errand::Call => {
                 self.answer(
                     serde_json::from_slice(&collect(body).await?).map_err(Refusal::unavailable)?,

@@ -14,6 +14,8 @@ use crate::{
 pub enum Errand {
     /// The body is a [`Call`].
     Call,
+    /// The body is a list of [`Call`]s.
+    Batch,
     /// The request is for the function service.
     Functions,
     Read(BlobId, Range<u64>),
