@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Sorts on real processes while the store serves only part of the reads that the job would like.
 
-It runs the job on a calm store, and then with each share of the reads a second that the calm job used. The floor of a
-busy job is the calm job's reads divided by the rate. Under each job it prints the simulator's median for the same one.
+It runs the job on one calm bucket, and then with each share of the reads a second that the calm job used. The floor of
+a busy job is the calm job's reads divided by the rate. Under each job it prints the simulator's median for it.
 """
 
 import argparse
@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig.product import AS_ON_THE_STAND_IN, QUICKLY, Json, Skysort
+from rig.product import AS_ON_THE_STAND_IN, ONE_BUCKET, QUICKLY, Json, Skysort
 from simulation.runs import Simulator, seconds
 
 FILE_SIZE = "6MB"
@@ -72,7 +72,7 @@ def main() -> None:
     def show(name: str, measured: Json, cloud: str) -> None:
         print(line(name, measured), line("  simulated", simulate(args, cloud)), sep="\n", flush=True)
 
-    calm_cloud = f"--memory 64MiB --link 512KiB --idle-timeout 5s --concurrency {args.workers}"
+    calm_cloud = f"--memory 64MiB --link 512KiB --idle-timeout 5s --concurrency {args.workers} {ONE_BUCKET}"
     calm = measure(args, calm_cloud)
     show("calm", calm, calm_cloud)
 

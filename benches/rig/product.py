@@ -15,6 +15,7 @@ Json = dict[str, Any]
 QUICKLY = "--local --workers 4 --memory 512MiB"
 # The simulator's client is otherwise a laptop, and its workers have Lambda's share of a processor.
 AS_ON_THE_STAND_IN = "--whole-cores --client-link unlimited --client-round-trip 0ms"
+ONE_BUCKET = "--scratch-buckets 0"
 
 
 @dataclass

@@ -2,11 +2,18 @@
 
 import math
 
+from rig.product import ONE_BUCKET
+
 from simulation.runs import FAULTS, Figure, Simulator, requests, seconds
 
 SIZES = {"1 GB": 1e9, "10 GB": 1e10, "100 GB": 1e11, "1 TB": 1e12, "10 TB": 1e13}
-# The number of passes, its line's name and colour, and the largest size that it has a plan for.
-LINES = [(2, "one exchange (2 passes)", "#c8552b", 1e12), (3, "with a merge stage (3 passes)", "#1f6fb2", 1e13)]
+# A line's options, name, colour and dashes, and the largest size that it has a plan for.
+LINES = [
+    ("--passes 2", "one exchange (2 passes)", "#c8552b", "none", 1e12),
+    (f"--passes 2 {ONE_BUCKET}", "the same on one bucket (dashed)", "#c8552b", "4", 1e12),
+    ("--passes 3", "with a merge stage (3 passes)", "#1f6fb2", "none", 1e13),
+    (f"--passes 3 {ONE_BUCKET}", "the same on one bucket (dashed)", "#1f6fb2", "4", 1e13),
+]
 WIDTH = 340
 HEIGHT = 240
 TOP = 40
@@ -18,12 +25,12 @@ class Plot:
 
     def __init__(self, simulator: Simulator) -> None:
         self.runs = {
-            passes: {
-                size: simulator.start(f"--size {size:.0f} {FAULTS} --passes {passes}", SEEDS)
+            options: {
+                size: simulator.start(f"--size {size:.0f} {FAULTS} {options}", SEEDS)
                 for size in SIZES.values()
                 if size <= largest
             }
-            for passes, _, _, largest in LINES
+            for options, *_, largest in LINES
         }
 
     def svg(self) -> str:
@@ -48,10 +55,11 @@ class Plot:
             parts.append(f'<text x="{left - 6}" y="{y(value) + 4}" text-anchor="end">{value:,}</text>')
         for name, size in SIZES.items():
             parts.append(f'<text x="{x(size)}" y="{TOP + HEIGHT + 18}" text-anchor="middle">{name}</text>')
-        for row, (passes, name, colour, _) in enumerate(LINES):
-            points = [(x(size), y(runs.median(figure))) for size, runs in self.runs[passes].items() if runs.results()]
+        for row, (options, name, colour, dashes, _) in enumerate(LINES):
+            points = [(x(size), y(runs.median(figure))) for size, runs in self.runs[options].items() if runs.results()]
             path = " ".join(f"{across},{down}" for across, down in points)
-            parts.append(f'<polyline points="{path}" fill="none" stroke="{colour}" stroke-width="2"/>')
+            stroke = f'stroke="{colour}" stroke-width="2" stroke-dasharray="{dashes}"'
+            parts.append(f'<polyline points="{path}" fill="none" {stroke}/>')
             parts += [f'<circle cx="{across}" cy="{down}" r="3" fill="{colour}"/>' for across, down in points]
             parts.append(f'<text x="{left + 6}" y="{TOP + 16 * row + 16}" fill="{colour}">{name}</text>')
         return parts

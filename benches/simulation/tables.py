@@ -3,11 +3,12 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from rig.product import ONE_BUCKET
+
 from simulation.runs import FAULTS, Runs, Simulator, dollars, seconds
 
 TEN_TB = f"--size 10TB {FAULTS}"
-CLICKS = "--keys clickstream"
-SCRATCH = "--scratch-buckets 8"
+CALM = f"{TEN_TB} {ONE_BUCKET}"
 
 
 @dataclass(frozen=True)
@@ -18,10 +19,10 @@ class Row:
     most_seeds: int | None = None
 
 
-# A column gets the runs of its row, and those of the calm 10 TB job.
-Column = Callable[[Runs, Callable[[], Runs]], str]
+# It gets the runs of its cell, and a function that gives those of the calm 10 TB job on one bucket.
+Show = Callable[[Runs, Callable[[], Runs]], str]
 
-COLUMNS: dict[str, Column] = {
+FIGURES: dict[str, Show] = {
     "passes": lambda runs, _: str(runs.results()[0]["passes"]),
     "seconds": lambda runs, _: f"{runs.worst():,.{0 if runs.worst() >= 100 else 1}f}",
     "cost": lambda runs, _: f"${runs.worst(dollars):,.2f}",
@@ -30,35 +31,56 @@ COLUMNS: dict[str, Column] = {
     "reads": lambda runs, _: f"{runs.worst(lambda run: run['requests']['get']):,.0f}",
     "writes": lambda runs, _: f"{runs.worst(lambda run: run['requests']['put']):,.0f}",
     "503s": lambda runs, _: f"{runs.worst(lambda run: run['throttled']):,.0f}",
-    "forecast seconds": lambda runs, _: f"{runs.median(lambda run: run['forecast_seconds']):,.1f}",
-    "median seconds": lambda runs, _: f"{runs.median(seconds):,.1f}",
-    "forecast cost": lambda runs, _: f"${runs.median(lambda run: run['forecast_dollars']):,.3f}",
-    "median cost": lambda runs, _: f"${runs.median(dollars):,.3f}",
+    "forecast": lambda runs, _: (
+        f"{runs.median(lambda run: run['forecast_seconds']):,.1f} s, "
+        f"${runs.median(lambda run: run['forecast_dollars']):,.3f}"
+    ),
+    "median": lambda runs, _: f"{runs.median(seconds):,.1f} s, ${runs.median(dollars):,.3f}",
 }
+
+
+@dataclass(frozen=True)
+class Column:
+    title: str
+    show: Show
+    options: str
+    """What it adds to the options of each row."""
+
+
+def columns(*figures: str) -> list[Column]:
+    return [Column(figure, FIGURES[figure], "") for figure in figures]
+
+
+def on_one_bucket(*figures: str) -> list[Column]:
+    return [Column(f"{figure}, one bucket", FIGURES[figure], ONE_BUCKET) for figure in figures]
 
 
 @dataclass(frozen=True)
 class Table:
     heading: str
-    columns: list[str]
+    columns: list[Column]
     rows: list[Row]
 
     def start(self, simulator: Simulator, rows: list[Row]) -> Callable[[], str]:
         """Starts the simulations of `rows`. The function that it returns waits for them, and gives the table."""
-        if "time ÷ calm" in self.columns:
-            simulator.start(TEN_TB)
-        started = [(row, simulator.start(row.options, row.most_seeds)) for row in rows]
 
-        def cells(runs: Runs) -> list[str]:
-            if runs.failures():
-                return [f"{runs.failures()} of {len(runs.futures)} failed"] + [""] * (len(self.columns) - 1)
-            return [COLUMNS[column](runs, lambda: simulator.start(TEN_TB)) for column in self.columns]
+        def runs(row: Row, column: Column) -> Runs:
+            return simulator.start(f"{row.options} {column.options}", row.most_seeds)
+
+        def cell(row: Row, column: Column) -> str:
+            done = runs(row, column)
+            if done.failures():
+                return f"{done.failures()} of {len(done.futures)} failed"
+            return column.show(done, lambda: simulator.start(CALM))
 
         def finish() -> str:
-            header = [self.heading, *self.columns]
-            lines = [header, ["---"] * len(header), *([row.title, *cells(runs)] for row, runs in started)]
-            return "\n".join("| " + " | ".join(line) + " |" for line in lines)
+            header = [self.heading, *(column.title for column in self.columns)]
+            body = ([row.title, *(cell(row, column) for column in self.columns)] for row in rows)
+            return "\n".join("| " + " | ".join(line) + " |" for line in [header, ["---"] * len(header), *body])
 
+        for row in rows:
+            for column in self.columns:
+                runs(row, column)
         return finish
 
 
@@ -66,19 +88,19 @@ def sized(size: str, name: str | None = None, most_seeds: int | None = None) -> 
     return Row(name or size.replace(" ", ""), size, f"--size {size.replace(' ', '')} {FAULTS}", most_seeds)
 
 
-def changed(name: str, options: str, title: str | None = None) -> Row:
+def changed(name: str, options: str, title: str) -> Row:
     """The 10 TB job with more options."""
-    return Row(name, title or f"`{options}`", f"{TEN_TB} {options}")
+    return Row(name, title, f"{TEN_TB} {options}")
 
 
-HEADLINE = [
-    changed("10TB", "", "10 TB, incompressible"),
-    changed("10TB-scratch", SCRATCH, "the same with 8 scratch buckets"),
-    changed("10TB-clicks", CLICKS, "10 TB of clickstream"),
-    changed("10TB-clicks-scratch", f"{CLICKS} {SCRATCH}", "the same with 8 scratch buckets"),
-    changed("10TB-cheap", "--prefer cost --arch arm64", "10 TB, incompressible, `--prefer cost` on arm64"),
-]
-PRICED = ["passes", "seconds", "cost", "reads", "writes"]
+def troubled(name: str, options: str, title: str | None = None) -> Row:
+    """The 10 TB job on one bucket, with more options."""
+    return Row(name, title or f"`{options}`", f"{CALM} {options}")
+
+
+RANDOM = changed("10TB", "", "incompressible")
+CLICKS = changed("10TB-clicks", "--keys clickstream", "clickstream")
+PRICED = columns("passes", "seconds", "cost", "reads", "writes") + on_one_bucket("seconds", "cost")
 # These take a minute or more each to simulate, and vary little with the seed.
 LONG_SEEDS = 3
 
@@ -91,16 +113,22 @@ TABLES = {
             Row("100TB-shared", "100 TB with `--shared-link`", f"--size 100TB {FAULTS} --shared-link", LONG_SEEDS),
             Row("four-jobs", "four 10 TB jobs at once", f"{TEN_TB} --jobs 4", LONG_SEEDS),
             changed("quota-1000", "--concurrency 1000", "10 TB with a quota of 1,000"),
-            sized("1 TB"),
-            Row("1TB-scratch", "1 TB with 8 scratch buckets", f"--size 1TB {FAULTS} {SCRATCH}"),
-            *map(sized, ["100 GB", "10 GB", "1 GB"]),
+            *map(sized, ["1 TB", "100 GB", "10 GB", "1 GB"]),
         ],
     ),
-    "headline": Table("job", PRICED, HEADLINE),
-    "shared-link": Table(
-        "job, with `--shared-link`",
+    "headline": Table(
+        "10 TB",
         PRICED,
-        [Row(f"shared-{row.name}", row.title, f"{row.options} --shared-link") for row in HEADLINE[:4]],
+        [
+            CLICKS,
+            RANDOM,
+            changed("10TB-cheap", "--prefer cost --arch arm64", "incompressible, `--prefer cost` on arm64"),
+        ],
+    ),
+    "shared-link": Table(
+        "10 TB with `--shared-link`",
+        PRICED,
+        [Row(f"shared-{row.name}", row.title, f"{row.options} --shared-link") for row in (CLICKS, RANDOM)],
     ),
     "formats": Table(
         "10 TB of clicks",
@@ -113,26 +141,27 @@ TABLES = {
     ),
     "exchange": Table(
         "10 TB",
-        ["seconds", "time ÷ calm", "cost", "cost ÷ calm", "reads", "503s"],
+        columns("seconds", "time ÷ calm", "cost", "cost ÷ calm", "reads", "503s"),
         [
-            changed("calm", "", "calm"),
-            changed("reads-4000", "--reads-per-second 4000", "4,000 reads a second"),
-            changed("reads-2500", "--reads-per-second 2500", "2,500 reads a second"),
-            changed("reads-1000", "--reads-per-second 1000", "1,000 reads a second"),
-            changed("rival", "--rival-reads 4500 --rival-on 30s --rival-off 60s", "a rival reader, 30 s in each 90"),
-            changed("million-files", "--input-file-size 10MB", "a million input files of 10 MB"),
-            changed("latency", "--latency 100ms"),
-            changed("idle", "--idle-timeout 5s --keys few"),
-            changed("hot", "--keys hot", "30% of the records have one key"),
-            changed("vanish", "--vanish 1%"),
-            changed("pause", "--pause 1%"),
-            changed("stall", "--stall 1%"),
-            changed("stream-rate", "--stream-rate 40MiB"),
+            troubled("calm", "", "calm"),
+            troubled("reads-4000", "--reads-per-second 4000", "4,000 reads a second"),
+            troubled("reads-2500", "--reads-per-second 2500", "2,500 reads a second"),
+            troubled("reads-1000", "--reads-per-second 1000", "1,000 reads a second"),
+            troubled("rival", "--rival-reads 4500 --rival-on 30s --rival-off 60s", "a rival reader, 30 s in each 90"),
+            troubled("million-files", "--input-file-size 10MB", "a million input files of 10 MB"),
+            troubled("latency", "--latency 100ms"),
+            troubled("idle", "--idle-timeout 5s --keys few"),
+            troubled("hot", "--keys hot", "30% of the records have one key"),
+            troubled("vanish", "--vanish 1%"),
+            troubled("pause", "--pause 1%"),
+            troubled("stall", "--stall 1%"),
+            troubled("stream-rate", "--stream-rate 40MiB"),
+            changed("shared-limits", "--shared-limits", "16 scratch buckets that share the bucket's limits"),
         ],
     ),
     "forecast": Table(
         "size",
-        ["forecast seconds", "median seconds", "forecast cost", "median cost"],
+        columns("forecast", "median") + on_one_bucket("forecast", "median"),
         [
             *(sized(size, f"forecast-{size.replace(' ', '')}") for size in ["10 GB", "100 GB", "1 TB", "10 TB"]),
             sized("100 TB", "forecast-100TB", LONG_SEEDS),
