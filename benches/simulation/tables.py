@@ -121,6 +121,7 @@ TABLES = {
         PRICED,
         [
             CLICKS,
+            changed("10TB-zstd", "--keys clickstream --compress zstd", "clickstream, with a zstd result"),
             RANDOM,
             changed("10TB-cheap", "--prefer cost --arch arm64", "incompressible, `--prefer cost` on arm64"),
         ],
