@@ -127,8 +127,8 @@ fn a_later_format_is_refused_by_its_number() {
             3,
         ),
         (
-            Manifest::decode(later("manifest.json", 3).as_bytes()).unwrap_err(),
-            2,
+            Manifest::decode(later("manifest.json", 4).as_bytes()).unwrap_err(),
+            3,
         ),
         (parsers::index(&index).unwrap_err(), 1),
     ];
