@@ -46,3 +46,17 @@ the shards give exactly the cuts that one worker would.
 
 Digests are written as each group finishes, so only the last groups' are on the critical path. A digest is also the
 proof that its group's merge is whole, which is what allows its sources to be deleted.
+
+## Who knows which spans have an index
+
+At first the digest named the spans whose indexes its worker had found. But spans depend on how the work was handed out, so a digest
+that was lost and made again had other bytes. The checker's `objects-are-written-once` objected in all three trials that lost one
+(measured). No result was wrong, since the cuts are the same either way.
+
+| option | verdict |
+| --- | --- |
+| excuse digests from the rule | every other argument about twins and repairs rests on it having no exception |
+| a second object, named by a hash of its list | one more read of each source for each shard (reasoned, not built) |
+| **the cut's task names the spans** | about 3 bytes a span in each shard's task; 10 TB of clicks took 175.3 s, and 175.5 s before (simulated, one seed) |
+
+A driver that takes over after the digests knows only the spans that it has heard of. Its cuts read the other cells' own indexes.

@@ -115,6 +115,11 @@ impl Group {
         })
     }
 
+    /// The earlier groups that are its sources, if any are.
+    pub fn source_groups(&self) -> impl Iterator<Item = GroupId> {
+        (0..self.fan_in()).filter_map(|source| self.source_group(source))
+    }
+
     /// The series and the cell that made an `object` of source number `source`. A run is one
     /// object.
     pub fn source_object(&self, source: u32, object: u32) -> (Series, u32) {

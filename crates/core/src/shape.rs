@@ -15,7 +15,7 @@ use std::ops::Range;
 use crate::facts::SplitFacts;
 use crate::formats::Damage;
 use crate::formats::cut_table::CutTable;
-use crate::formats::digest::{self, Digest};
+use crate::formats::digest::{Digest, Spans};
 use crate::formats::index::Index;
 use crate::group::{Group, Sources, Target};
 use crate::input::{Input, Splits};
@@ -41,6 +41,8 @@ pub struct Shape {
     /// What each step after the batches' is.
     merge_work: Vec<Work>,
     merged: BTreeMap<GroupId, MergedGroup>,
+    /// The spans of each merged group that this driver has seen finished.
+    spans: BTreeMap<GroupId, Spans>,
 }
 
 /// The steps that a later merge needs of a group.
@@ -72,6 +74,7 @@ impl Shape {
             steps: Vec::new(),
             merge_work: Vec::new(),
             merged: BTreeMap::new(),
+            spans: BTreeMap::new(),
         };
         shape.steps = (0..shape.batches.len())
             .map(|batch| shape.sort_step(batch))
@@ -165,7 +168,7 @@ impl Shape {
     /// What a worker must be told to do `span`, of a job whose input is in `folder`.
     pub fn work(&self, folder: &str, span: &Span) -> Work {
         let Some(batch) = self.batches.get(span.step) else {
-            return self.merge_work[span.step - self.batches.len()].clone();
+            return self.with_spans(self.merge_work[span.step - self.batches.len()].clone());
         };
         let splits = batch.start + span.cells.start..batch.start + span.cells.end;
         let settled = splits.clone().filter_map(|split| self.settled_facts(split));
@@ -177,18 +180,25 @@ impl Shape {
         }
     }
 
-    /// Takes in that one worker did all these `cells` of `step`. If they are merged cells, their
-    /// digest is told to look for the span's index.
+    /// The same `work`, with the spans whose indexes it may read.
+    fn with_spans(&self, mut work: Work) -> Work {
+        let spans_of = |id| self.spans.get(&id).cloned().unwrap_or_default();
+        match &mut work {
+            Work::Digest { group, spans } => *spans = spans_of(group.id),
+            Work::Cut { group, spans } => *spans = group.source_groups().map(spans_of).collect(),
+            _ => {}
+        }
+        work
+    }
+
+    /// Takes in that one worker did all these `cells` of `step`. If they are merged cells, those who
+    /// read their indexes are told to look for the span's.
     pub fn note_span(&mut self, step: StepId, cells: Range<u32>) {
-        let Some(Series::Merged(id)) = self.steps[step].series else {
-            return;
-        };
-        let work = &mut self.merge_work[self.merged[&id].digest - self.batches.len()];
-        if let Work::Digest { spans, .. } = work
-            && digest::is_worth_indexing(&cells)
-            && !spans.contains(&cells)
+        let step = &self.steps[step];
+        if let Some(Series::Merged(id)) = step.series
+            && cells.end <= step.cells
         {
-            spans.push(cells);
+            self.spans.entry(id).or_default().add(cells);
         }
     }
 
@@ -278,8 +288,7 @@ impl Shape {
                     && cells.end as usize <= stage.splits.len()
             }
             Sources::Groups(_) => {
-                let mut sources =
-                    (0..group.fan_in()).filter_map(|source| group.source_group(source));
+                let mut sources = group.source_groups();
                 group.id.pass > 1 && sources.all(|id| self.merged.contains_key(&id))
             }
         };
@@ -325,8 +334,7 @@ impl Shape {
         // The steps that the cuts are placed from, and those whose records are merged.
         let (indexed, sorted): (Vec<_>, Vec<_>) = match group.sources {
             Sources::Runs { batch, .. } => (vec![batch as StepId], vec![batch as StepId]),
-            Sources::Groups(_) => (0..fan_in)
-                .filter_map(|source| group.source_group(source))
+            Sources::Groups(_) => (group.source_groups())
                 .map(|id| (self.merged[&id].digest, self.merged[&id].merge))
                 .unzip(),
         };
@@ -354,7 +362,11 @@ impl Shape {
                 common_bytes + divided_bytes,
             )
         };
-        let cut = self.push(cut, Work::Cut(group.clone()));
+        let work = Work::Cut {
+            group: group.clone(),
+            spans: Vec::new(),
+        };
+        let cut = self.push(cut, work);
 
         let source_objects: u32 = sorted.iter().map(|&source| self.steps[source].cells).sum();
         let merge = Step {
@@ -386,7 +398,7 @@ impl Shape {
         };
         let work = Work::Digest {
             group: group.clone(),
-            spans: Vec::new(),
+            spans: Spans::default(),
         };
         let digest = self.push(digest, work);
         self.merged.insert(group.id, MergedGroup { merge, digest });

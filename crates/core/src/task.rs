@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowance;
 use crate::commit::CommitTask;
+use crate::formats::digest::Spans;
 use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
 use crate::input::{Selection, SurveyTask, Waivers};
@@ -115,15 +116,20 @@ pub enum Work {
         expected: Vec<Checksum>,
     },
     /// Each cell is a shard of the group's cuts.
-    Cut(Group),
+    Cut {
+        /// The group.
+        group: Group,
+        /// Those of each source, if the sources are merged groups.
+        spans: Vec<Spans>,
+    },
     /// Each cell is the range between two cuts, merged.
     Merge(Group),
     /// The one cell is a merged group's digest.
     Digest {
         /// The group.
         group: Group,
-        /// The spans that are known to have been finished, and so to have indexes.
-        spans: Vec<Range<u32>>,
+        /// Those of its merge.
+        spans: Spans,
     },
     /// Check that the result's files are all stored, and perhaps store the manifest.
     Commit(CommitTask),
@@ -165,7 +171,7 @@ impl Work {
     pub fn series(&self) -> Option<Series> {
         match self {
             Self::Sort { target, .. } | Self::Merge(Group { target, .. }) => Some(target.series),
-            Self::Cut(group) => Some(Series::Cuts(group.id)),
+            Self::Cut { group, .. } => Some(Series::Cuts(group.id)),
             Self::Digest { group, .. } => Some(Series::Digest(group.id)),
             Self::Generate { .. } => Some(Series::Generated),
             Self::List(_) | Self::Probe | Self::Commit(_) | Self::Scan(_) => None,

@@ -1,7 +1,6 @@
 //! One user of the cloud: an INPUT, an OUTPUT, a bill, and a log of what was done to them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -9,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use skysort_core::cost::Usage;
-use skysort_core::names::{GroupId, Series};
+use skysort_core::names::Series;
 use skysort_core::plan::Blocks;
 
 use crate::figures::Timeline;
@@ -32,8 +31,6 @@ pub struct Tenant {
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
-    /// The spans that the digest of each merged group names.
-    pub indexed_spans: Mutex<BTreeMap<GroupId, Vec<Range<u32>>>>,
     commands: AtomicUsize,
     /// Kept only for fault histories.
     log: Option<Mutex<Vec<Event>>>,
@@ -92,7 +89,6 @@ impl Tenant {
             thaws: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
-            indexed_spans: Mutex::default(),
             commands: AtomicUsize::new(0),
             log: keeps_log.then(Mutex::default),
         };

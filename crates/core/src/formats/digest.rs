@@ -2,16 +2,18 @@
 //!
 //! A merger that finishes its span also stores the *span's index*: an [`Entry`] for each of its
 //! cells, and then a copy of each cell's [`Index`]. The group's [`Digest`] gathers the entries of
-//! all its cells, and says which spans have an index.
+//! all its cells.
 //!
 //! A span's index is only a shortcut. Where there is none, because a worker was killed or the object
-//! was lost, the same bytes are read from the head of each cell.
+//! was lost, the same bytes are read from the head of each cell. Which spans have one depends on how
+//! the work was handed out, and a digest must be the same whenever it is made. So tasks carry that,
+//! as [`Spans`].
 
-use std::ops::Range;
+use std::num::ParseIntError;
+use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::Damage;
 use super::frame::{Framer, frame_bytes};
 use super::index::Index;
 use crate::input::Intake;
@@ -22,8 +24,6 @@ use crate::records::Layout;
 pub struct Digest {
     /// What the input behind this group adds up to.
     pub intake: Intake,
-    /// The spans whose indexes were there to be read.
-    pub spans: Vec<Range<u32>>,
     /// The cells, in order.
     pub cells: Vec<Entry>,
 }
@@ -38,6 +38,14 @@ pub struct Entry {
     /// The size of its index's frame.
     pub index_bytes: u32,
 }
+
+/// The spans of a merged group that are known to have been finished, and so to have indexes.
+///
+/// One task can name thousands, so they are written briefly. Each is its length, after its first cell
+/// and a `+` unless it follows the one before: `28,27,60+28` is `0..28`, `28..55` and `60..88`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Spans(Vec<Range<u32>>);
 
 /// Consecutive cells whose indexes are found in the same way.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,15 +74,6 @@ impl Digest {
         u64::from(cells) * (layout.key_size() as u64 + 14) + 96
     }
 
-    /// Takes a digest off the front of `bytes`.
-    pub fn take(framer: Framer, bytes: &mut &[u8]) -> Result<Self, Damage> {
-        let digest: Self = framer.take(bytes)?;
-        let has_cells =
-            |span: &Range<u32>| !span.is_empty() && span.end as usize <= digest.cells.len();
-        let is_sound = digest.spans.iter().all(has_cells);
-        Damage::unless(is_sound, "a digest names cells that it lacks").map(|()| digest)
-    }
-
     /// The size of the records in the cells before `cell`.
     pub fn bytes_before(&self, cell: u32) -> u64 {
         let before = self.entries(0..cell).iter();
@@ -94,6 +93,55 @@ impl Digest {
     /// The entries of `cells`.
     pub fn entries(&self, cells: Range<u32>) -> &[Entry] {
         &self.cells[cells.start as usize..cells.end as usize]
+    }
+}
+
+impl Spans {
+    /// Adds `span` in its place, unless it is there or is too short to have an index.
+    pub fn add(&mut self, span: Range<u32>) {
+        let bounds = |span: &Range<u32>| (span.start, span.end);
+        if let Err(at) = self.binary_search_by_key(&bounds(&span), bounds)
+            && is_worth_indexing(&span)
+        {
+            self.0.insert(at, span);
+        }
+    }
+}
+
+impl Deref for Spans {
+    type Target = [Range<u32>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl From<Spans> for String {
+    fn from(spans: Spans) -> Self {
+        let mut end = 0;
+        let write = |span: &Range<u32>| match std::mem::replace(&mut end, span.end) == span.start {
+            true => span.len().to_string(),
+            false => format!("{}+{}", span.start, span.len()),
+        };
+        Vec::from_iter(spans.iter().map(write)).join(",")
+    }
+}
+
+impl TryFrom<String> for Spans {
+    type Error = ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, ParseIntError> {
+        let mut spans = Self::default();
+        let mut end = 0;
+        for span in text.split_terminator(',') {
+            let (start, length): (u32, _) = match span.split_once('+') {
+                Some((start, length)) => (start.parse()?, length),
+                None => (end, span),
+            };
+            end = start.saturating_add(length.parse()?);
+            spans.add(start..end);
+        }
+        Ok(spans)
     }
 }
 
@@ -134,6 +182,18 @@ pub fn stretches(spans: &[Range<u32>], mut cells: Range<u32>) -> Vec<Stretch> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spans_are_written_as_lengths_where_they_follow_each_other() {
+        let mut spans = Spans::default();
+        assert_eq!(String::from(spans.clone()).try_into(), Ok(spans.clone()));
+        for span in [60..88, 28..55, 0..28, 70..88, 28..55, 88..89] {
+            spans.add(span);
+        }
+        let text = String::from(spans.clone());
+        assert_eq!(text, "28,27,60+28,70+18");
+        assert_eq!(text.try_into(), Ok(spans));
+    }
 
     #[test]
     fn stretches_take_the_span_that_reaches_furthest_and_mark_the_gaps() {

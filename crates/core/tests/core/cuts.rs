@@ -158,17 +158,15 @@ proptest! {
     #[test]
     fn shards_placed_from_some_indexes_agree_with_the_whole(case in cases(), cuts_per_shard in 1..8usize, span in 1..5u32, stride in 1..5usize) {
         let (sources, framer) = (case.sources(), Framer::new("span"));
-        let digest = |source: &Source| {
-            let cells = source.indexes.len() as u32;
-            // Spans that overlap, and leave gaps.
-            let spans = (0..cells).step_by(stride).map(|first| first..cells.min(first + span));
-            Digest { intake: Intake::default(), spans: spans.collect(), cells: source.indexes.iter().map(Entry::of).collect() }
-        };
+        let digest = |source: &Source| Digest { intake: Intake::default(), cells: source.indexes.iter().map(Entry::of).collect() };
         let digests: Vec<_> = sources.iter().map(digest).collect();
         let ranks: Vec<_> = (0..=case.cells).map(|cut| case.rank(cut)).collect();
         let shard = |ranks: &[u64]| {
             let window = |(source, objects): (usize, Range<u32>)| {
                 let digest = &digests[source];
+                let cells = digest.cells.len() as u32;
+                // Spans that overlap, and leave gaps.
+                let spans = Vec::from_iter((0..cells).step_by(stride).map(|first| first..cells.min(first + span)));
                 let stored = |cells: &Range<u32>| &sources[source].indexes[cells.start as usize..cells.end as usize];
                 let read = |stretch: digest::Stretch| {
                     let Some(span) = stretch.span else {
@@ -181,7 +179,7 @@ proptest! {
                 Window {
                     first_object: objects.start,
                     bytes_before: digest.bytes_before(objects.start),
-                    indexes: digest::stretches(&digest.spans, objects).into_iter().flat_map(read).collect(),
+                    indexes: digest::stretches(&spans, objects).into_iter().flat_map(read).collect(),
                 }
             };
             let needed = cuts::objects_needed(&digests, ranks[0], ranks[ranks.len() - 1]);

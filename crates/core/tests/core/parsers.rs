@@ -121,27 +121,21 @@ pub fn index(mut bytes: &[u8]) -> Result<Index, Damage> {
     Damage::unless(bytes.is_empty(), "more than an index").map(|()| index)
 }
 
-/// A digest, followed by the index of the one span that it names.
+/// A digest, followed by the index of one span of all its cells.
 pub fn digest(mut bytes: &[u8]) -> Result<(Intake, Vec<Index>), Damage> {
     let framer = Framer::new(OBJECT_NAME);
-    let digest = Digest::take(framer, &mut bytes)?;
+    let digest: Digest = framer.take(&mut bytes)?;
     Damage::unless(!digest.cells.is_empty(), "no cells")?;
     cuts::objects_needed(&[digest.clone(), digest.clone()], 500, 1000);
     let entries: Vec<digest::Entry> = framer.take(&mut &bytes[..])?;
     Damage::unless(entries == digest.cells, "other entries")?;
+    let span = 0..digest.cells.len() as u32;
     let index = |cell| {
-        let [stretch] = &digest::stretches(&digest.spans, cell..cell + 1)[..] else {
-            panic!("one cell is one stretch");
-        };
-        let span = stretch
-            .span
-            .as_ref()
-            .ok_or_else(|| Damage::new("no span"))?;
-        let extent = digest.extent(span, &stretch.cells);
+        let extent = digest.extent(&span, &(cell..cell + 1));
         let frame = bytes.get(extent.start as usize..extent.end as usize);
         index(frame.ok_or_else(|| Damage::new("cut short"))?)
     };
-    let indexes = (0..digest.cells.len() as u32).map(index);
+    let indexes = span.clone().map(index);
     Ok((digest.intake, indexes.collect::<Result<_, _>>()?))
 }
 

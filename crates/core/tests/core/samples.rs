@@ -185,7 +185,6 @@ pub fn cell(codec: Codec) -> Vec<u8> {
 fn digest_and_span_index(framer: Framer) -> Vec<u8> {
     let digest = Digest {
         intake: intake(),
-        spans: Vec::from_iter(Some(0..2)),
         cells: indexes().iter().map(Entry::of).collect(),
     };
     let mut bytes = Vec::new();

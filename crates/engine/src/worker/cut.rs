@@ -6,7 +6,7 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use skysort_core::cuts::{self, Window};
 use skysort_core::formats::cut_table::CutTable;
-use skysort_core::formats::digest::Digest;
+use skysort_core::formats::digest::{Digest, Spans};
 use skysort_core::formats::frame::Framer;
 use skysort_core::formats::index::Index;
 use skysort_core::formats::sealed::unseal;
@@ -24,10 +24,11 @@ use super::store_stop;
 use crate::store::END;
 
 /// Places the cuts of some shards of `group`, once it has proved that the sources hold the group's
-/// records.
+/// records. If the sources are merged groups, their `spans` are expected to have indexes.
 pub(super) async fn run(
     invocation: &Invocation,
     group: &Group,
+    spans: &[Spans],
     outbox: Outbox,
 ) -> Result<(), Stop> {
     invocation.stores.start_reads_together(group.fan_in());
@@ -38,7 +39,7 @@ pub(super) async fn run(
             runs(invocation, group).await?
         } else {
             let first = rank(numbers.start);
-            groups(invocation, group, first, rank(numbers.end - 1)).await?
+            groups(invocation, group, spans, first, rank(numbers.end - 1)).await?
         };
         prove(group, intake)?;
         let cuts = cuts::place(&windows, numbers.map(rank));
@@ -124,26 +125,30 @@ async fn check_splits(
 async fn groups(
     invocation: &Invocation,
     group: &Group,
+    spans: &[Spans],
     first: u64,
     last: u64,
 ) -> Result<(Vec<Window>, Intake), Stop> {
-    let sources: Vec<_> = (0..group.fan_in())
-        .filter_map(|source| group.source_group(source))
+    assert_eq!(spans.len(), group.fan_in() as usize, "a list a source");
+    let sources: Vec<_> = (group.source_groups().zip(spans))
+        .map(|(id, spans)| MergedGroup {
+            invocation,
+            id,
+            spans,
+        })
         .collect();
-    let digest = async |&id| {
-        let parse = |framer, mut bytes: &[u8]| Digest::take(framer, &mut bytes);
-        Intermediate::of_cell(invocation, Series::Digest(id), 0)
+    let digest = async |source: &MergedGroup<'_>| {
+        let parse = |framer: Framer, mut bytes: &[u8]| framer.take::<Digest>(&mut bytes);
+        Intermediate::of_cell(invocation, Series::Digest(source.id), 0)
             .fetch(invocation, 0..END, parse)
             .await
     };
     let digests = try_join_all(sources.iter().map(digest)).await?;
-    let window = async |((&id, digest), cells): ((_, &Digest), Range<u32>)| {
+    let window = async |((source, digest), cells): ((&MergedGroup<'_>, &Digest), Range<u32>)| {
         Ok::<_, Stop>(Window {
             first_object: cells.start,
             bytes_before: digest.bytes_before(cells.start),
-            indexes: MergedGroup { invocation, id }
-                .indexes(digest, cells)
-                .await?,
+            indexes: source.indexes(digest, cells).await?,
         })
     };
     let needed = cuts::objects_needed(&digests, first, last);

@@ -3,9 +3,8 @@
 
 use std::ops::Range;
 
-use futures::future::try_join_all;
 use futures::try_join;
-use skysort_core::formats::digest::{self, Digest};
+use skysort_core::formats::digest::Digest;
 use skysort_core::formats::frame::Framer;
 use skysort_core::formats::index::Index;
 use skysort_core::names::Series;
@@ -32,18 +31,13 @@ pub(super) async fn run(
     let merged = MergedGroup {
         invocation,
         id: group.id,
+        spans,
     };
-    let stretches = digest::stretches(spans, 0..group.cells).into_iter();
-    let (found, intake) = try_join!(
-        try_join_all(stretches.map(|stretch| merged.entries(stretch, hint))),
+    let (cells, intake) = try_join!(
+        merged.entries(0..group.cells, hint),
         fetch::intake(invocation, group)
     )?;
-    let (entries, spans): (Vec<_>, Vec<_>) = found.into_iter().unzip();
-    let digest = Digest {
-        intake,
-        spans: spans.into_iter().flatten().collect(),
-        cells: entries.concat(),
-    };
+    let digest = Digest { intake, cells };
     let written = digest.bytes_before(group.cells);
     if written != group.bytes {
         return Err(Stop::Abort(format!(

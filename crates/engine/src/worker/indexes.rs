@@ -55,16 +55,19 @@ impl SpanIndex {
 pub(super) struct MergedGroup<'a> {
     pub invocation: &'a Invocation,
     pub id: GroupId,
+    /// The spans that are expected to have indexes.
+    pub spans: &'a [Range<u32>],
 }
 
 impl MergedGroup<'_> {
-    /// The entries of `stretch`, and the span that gave them if one did. A cell's own index is
-    /// seldom longer than `index_hint`.
-    pub async fn entries(
-        &self,
-        stretch: Stretch,
-        index_hint: u64,
-    ) -> Result<(Vec<Entry>, Option<Range<u32>>), Stop> {
+    /// The entries of `cells`. A cell's own index is seldom longer than `index_hint`.
+    pub async fn entries(&self, cells: Range<u32>, index_hint: u64) -> Result<Vec<Entry>, Stop> {
+        let stretches = digest::stretches(self.spans, cells).into_iter();
+        let entries = try_join_all(stretches.map(|stretch| self.entries_in(stretch, index_hint)));
+        Ok(entries.await?.into_iter().flatten().collect())
+    }
+
+    async fn entries_in(&self, stretch: Stretch, index_hint: u64) -> Result<Vec<Entry>, Stop> {
         if let Some(span) = stretch.span {
             let hint = Digest::size_hint(&self.invocation.layout, span.len() as u32);
             let parse = |framer: Framer, mut bytes: &[u8]| framer.take(&mut bytes);
@@ -74,16 +77,16 @@ impl MergedGroup<'_> {
             if let Some(all) = all.filter(|all| all.len() == span.len()) {
                 let skipped = (stretch.cells.start - span.start) as usize;
                 let entries = all.into_iter().skip(skipped).take(stretch.cells.len());
-                return Ok((entries.collect(), Some(span)));
+                return Ok(entries.collect());
             }
         }
         let indexes = self.heads(stretch.cells, index_hint).await?;
-        Ok((indexes.iter().map(Entry::of).collect(), None))
+        Ok(indexes.iter().map(Entry::of).collect())
     }
 
-    /// The indexes of `cells`, from wherever the group's `digest` says that they are.
+    /// The indexes of `cells`, whose sizes the group's `digest` gives.
     pub async fn indexes(&self, digest: &Digest, cells: Range<u32>) -> Result<Vec<Index>, Stop> {
-        let stretches = digest::stretches(&digest.spans, cells).into_iter();
+        let stretches = digest::stretches(self.spans, cells).into_iter();
         let indexes = try_join_all(stretches.map(|stretch| self.indexes_in(digest, stretch)));
         Ok(indexes.await?.into_iter().flatten().collect())
     }

@@ -187,7 +187,7 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         }
         Work::List(task) => super::list::run(invocation, task, outbox).await,
         Work::Probe => super::probe::run(outbox).await,
-        Work::Cut(group) => cut::run(invocation, group, outbox).await,
+        Work::Cut { group, spans } => cut::run(invocation, group, spans, outbox).await,
         Work::Merge(group) => merge::run(invocation, group, outbox).await,
         Work::Digest { group, spans } => digest::run(invocation, group, spans, outbox).await,
         Work::Commit(task) => crate::commit::serve(invocation, task, outbox).await,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use skysort_core::formats::cut_table::CutTable;
-use skysort_core::formats::digest::{self, Digest, Stretch};
+use skysort_core::formats::digest::{self, Digest, Spans, Stretch};
 use skysort_core::formats::index::Index;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::group::{Group, Sources};
@@ -27,7 +27,7 @@ struct Holder {
 }
 
 impl Worker<'_> {
-    pub(super) async fn cut(&self, group: &Group) -> Result<(), Stop> {
+    pub(super) async fn cut(&self, group: &Group, spans: &[Spans]) -> Result<(), Stop> {
         let layout = &self.invocation.layout;
         let source = |source| match group.source_group(source) {
             Some(earlier) => self.object(Series::Digest(earlier), 0),
@@ -41,7 +41,7 @@ impl Worker<'_> {
             let mut index_bytes = Index::size_hint(layout, group.bytes, group.block_bytes);
             // A digest says where this shard's indexes lie.
             if group.id.pass > 1 {
-                let (holders, cells) = self.index_holders(group, shard);
+                let (holders, cells) = self.index_holders(group, spans, shard);
                 index_bytes = index_bytes * cells / self.source_cells(group);
                 let streams = holders.len();
                 self.read_indexes(holders).await?;
@@ -74,7 +74,6 @@ impl Worker<'_> {
         let intake = self.read_all(vec![self.object(Series::Cuts(group.id), 0)]);
         futures::try_join!(self.read_indexes(holders), intake)?;
         self.download(bytes + heads * head_bytes, streams).await;
-        (self.machine.tenant.indexed_spans.lock()).insert(group.id, spans.to_vec());
         self.send_index(0, bytes)
     }
 
@@ -106,16 +105,15 @@ impl Worker<'_> {
 
     /// The objects that a `shard` of `group` reads its indexes from, and how many cells they are
     /// of. It takes its share of each source, and a cell more on each side.
-    fn index_holders(&self, group: &Group, shard: u32) -> (Vec<Holder>, u64) {
-        let tenant = &self.machine.tenant;
-        let (shapes, spans) = (tenant.shapes.lock(), tenant.indexed_spans.lock());
-        let sources = (0..group.fan_in()).filter_map(|source| group.source_group(source));
-        let of_source = |id| {
+    fn index_holders(&self, group: &Group, spans: &[Spans], shard: u32) -> (Vec<Holder>, u64) {
+        let shapes = self.machine.tenant.shapes.lock();
+        let sources = group.source_groups().zip(spans);
+        let of_source = |(id, spans): (_, &Spans)| {
             let cells = shapes[&Series::Merged(id)].objects;
             let start =
                 |shard| (u64::from(cells) * u64::from(shard) / u64::from(group.shards())) as u32;
             let window = start(shard).saturating_sub(1)..cells.min(start(shard + 1) + 1);
-            self.holders(id, &spans[&id], window)
+            self.holders(id, spans, window)
         };
         let holders: Vec<_> = sources.flat_map(of_source).collect();
         let cells = holders.iter().map(|holder| holder.cells.len() as u64).sum();

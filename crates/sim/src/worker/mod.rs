@@ -140,7 +140,7 @@ impl Worker<'_> {
                 self.sort(sort).await
             }
             Work::Merge(group) => self.merge(group).await,
-            Work::Cut(group) => Box::pin(self.cut(group)).await,
+            Work::Cut { group, spans } => Box::pin(self.cut(group, spans)).await,
             Work::Digest { group, spans } => Box::pin(self.digest(group, spans)).await,
             Work::Probe => self.probe().await,
             // These touch no records, so the engine's own code can do them.
