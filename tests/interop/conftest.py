@@ -68,6 +68,7 @@ def minio(isolated, tmp_path_factory):
         "MINIO_ROOT_PASSWORD": env["AWS_SECRET_ACCESS_KEY"],
         "MINIO_BROWSER": "off",
         "MINIO_UPDATE": "off",
+        "MINIO_DOMAIN": "s3.localhost",
     }
     command = ["minio", "server", "--quiet", "--address", f"127.0.0.1:{port}", tmp_path_factory.mktemp("minio")]
     with running(command, isolated | settings, port):

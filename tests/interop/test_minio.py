@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from support import assert_result, client, upload_records
+from support import assert_result, client, temporary_keys, upload_records
 
 AWKWARD_NAMES = ["raw/plain", "raw/a b+c", "raw/100%25&x=<y>?#", "raw/データ/é", "raw/Z"]
 
@@ -21,6 +21,19 @@ def test_sort_verify_and_repeat(skysort, minio, bucket, passes):
     skysort(minio, "verify", out, "--input", raw, "--local")
     again = json.loads(skysort(minio, *command).stdout.splitlines()[-1])
     assert again["checksum"] == first["checksum"]
+
+
+@pytest.mark.parametrize("style", ["path", "virtual"])
+def test_odd_names_are_signed_rightly_with_a_session_token(skysort, minio, bucket, tmp_path, style):
+    s3 = client("s3", minio)
+    names = [f"raw/a{mark}b" for mark in [*"~!*'()[]{}|^`\"$,;:@\t", "  ", "%2F", "%", "😀"]]
+    expected = upload_records(s3, bucket, [*names, "raw/ends in a space "], 100)
+    (tmp_path / "config").write_text(f"[default]\ns3 =\n  addressing_style = {style}\n")
+    env = minio | temporary_keys(minio) | {"AWS_CONFIG_FILE": str(tmp_path / "config"), "AWS_REGION": "eu-north-1"}
+    if style == "virtual":
+        env["AWS_ENDPOINT_URL"] = env["AWS_ENDPOINT_URL"].replace("127.0.0.1", "s3.localhost")
+    skysort(env, "sort", f"s3://{bucket}/raw/", f"s3://{bucket}/a+b ~%20/", "--local", "--passes", 2)
+    assert_result(s3, bucket, "a+b ~%20/", expected)
 
 
 def test_a_listing_of_several_pages(skysort, minio, bucket):
