@@ -14,6 +14,8 @@ from .record import Json, Layout
 Rows = NDArray[np.uint8]
 
 KEY_SHAPES = ("uniform", "zipf", "hot", "equal", "few", "sorted", "reversed", "long-prefix", "edge-bytes")
+#: How records that can be packed may differ from those of the sample.
+DRIFTS = ("none", "other words", "noise")
 STANDARD = Layout(record_size=100, key_offset=0, key_size=10)
 
 # Bytewise path order differs here from the order by locale, by folder, by number and by URL encoding.
@@ -136,11 +138,43 @@ def draw(rng: random.Random, size_bytes: int, layout: Layout | None = None, keys
     return Dataset(layout, files, f"{len(rows)} records, {shape} keys, {payload} payload, {len(files)} files, {layout}")
 
 
-def _layout(rng: random.Random) -> Layout:
+def draw_packable(
+    rng: random.Random, size_bytes: int, layout: Layout | None, keys: str | None, kinds: tuple[str, ...] = DRIFTS
+) -> Dataset:
+    """Records that pack well at the start of each third, where a sort takes its sample, and may not in between."""
+    layout = layout or _layout(rng, (48, 64, 100, 101, 255), (1, 2, 8, 10, 17))
+    shape, count = keys or rng.choice(KEY_SHAPES), size_bytes // layout.record_size
+    source = np.random.default_rng(rng.getrandbits(64))
+    rows = _events(source, count, layout.record_size)
+    drifts = [rng.choice(kinds) for _ in range(3)]
+    for third, drift in zip(np.array_split(rows, 3), drifts, strict=True):
+        stretch = third[len(third) // 10 : -len(third) // 10]
+        if drift == "other words":
+            stretch[:] = _events(source, *stretch.shape)
+        elif drift == "noise":
+            stretch[:] = source.integers(0, 256, stretch.shape, np.uint8)
+    _shape_keys(source, rows[:, layout.key_offset : layout.key_offset + layout.key_size], shape)
+    files = _split(rng, rows)
+    return Dataset(layout, files, f"{count} records, {shape} keys, drifting to {drifts}, {len(files)} files, {layout}")
+
+
+def _events(source: np.random.Generator, count: int, record_size: int) -> Rows:
+    """Each is one of a few texts, with two random digits at each end to tell it from its like."""
+    texts = source.integers(ord("a"), ord("z") + 1, (8, record_size), np.uint8)
+    rows: Rows = texts[source.integers(0, len(texts), count)]
+    rows[:, [0, 1, -2, -1]] = source.integers(ord("0"), ord("9") + 1, (count, 4), np.uint8)
+    return rows
+
+
+def _layout(
+    rng: random.Random,
+    record_sizes: tuple[int, ...] = (16, 33, 64, 100, 101, 257, 1000, 4096, 30_000),
+    key_sizes: tuple[int, ...] = (1, 2, 7, 8, 9, 10, 16, 17, 33, 64),
+) -> Layout:
     if rng.random() < 0.4:
         return STANDARD
-    record_size = rng.choice((16, 33, 64, 100, 101, 257, 1000, 4096, 30_000))
-    key_size = min(record_size, rng.choice((1, 2, 7, 8, 9, 10, 16, 17, 33, 64)))
+    record_size = rng.choice(record_sizes)
+    key_size = min(record_size, rng.choice(key_sizes))
     room = record_size - key_size
     return Layout(record_size, rng.choice((0, room, rng.randint(0, room))), key_size)
 

@@ -371,7 +371,7 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
         and invocation["fate"] not in ("ok", "error")
         and change.request["at"] > decided
     }
-    writes = history.stored(CELL) + history.stored(OCCASIONAL["spill"])
+    writes = history.stored(CELL) + history.stored(OCCASIONAL["spill"]) + history.stored(OCCASIONAL["index"])
     for late in (write for write in writes if write.request.get("fault") == "stall" and write.request["at"] > decided):
         tries = (write.request for write in writes if write.key == late.key)
         if any(it["worker"] == late.request["worker"] and late.request["began"] < it["began"] for it in tries):

@@ -88,3 +88,11 @@ def alter(trial: Trial, job: Job, key: str, contents: bytes | None, metadata_of:
         else:
             bucket.put(key, contents, bucket.metadata(metadata_of or key))
     trial.struck["altered"] += 1
+
+
+def spoil(trial: Trial, job: Job, keys: list[str]) -> None:
+    """Deletes each object, flips its last bit or cuts it in half."""
+    for key in keys:
+        sound = job.store.get(key) or b""
+        flipped = sound[:-1] + bytes(byte ^ 1 for byte in sound[-1:])
+        alter(trial, job, key, trial.rng.choice((None, flipped, sound[: len(sound) // 2])))

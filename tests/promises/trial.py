@@ -23,8 +23,8 @@ from .stores import SCRATCH, Folder
 
 MB = 1_000_000
 #: What a scenario's input may be besides plain fixed-width records. `ties` is such records, with a flag for equal keys,
-#: and `zstd` is such records with a compressed result.
-FORMS = (*table.FORMS, "ties", "zstd")
+#: `zstd` is such records with a compressed result, and `packed` is such records of a kind that a sort packs.
+FORMS = (*table.FORMS, "ties", "zstd", "packed")
 TIES = (data.Ties(True, False), data.Ties(False, True), data.Ties(True, True))
 #: The key shapes that leave most records after `--unique`.
 VARIED_KEYS = ("uniform", "zipf", "hot", "sorted", "reversed")
@@ -121,6 +121,9 @@ class Trial:
         ties = self.rng.choice(TIES if self.form == "ties" else (*TIES, *[data.Ties()] * len(TIES)))
         if layout and ties.unique:
             keys = keys or self.rng.choice(VARIED_KEYS)
+        if self.form == "packed":
+            codec = self.rng.choice(("none", "none", "zstd"))
+            return replace(data.draw_packable(self.rng, size_bytes, layout, keys), ties=ties, codec=codec)
         if self.form in ("ties", "zstd"):
             codec = "zstd" if self.form == "zstd" else "none"
             return replace(data.draw(self.rng, size_bytes, layout, keys), ties=ties, codec=codec)

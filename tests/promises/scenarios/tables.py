@@ -1,4 +1,4 @@
-"""Tables, `--unique`, `--keep-together` and zstd: the other scenarios once more, and faults that only these have."""
+"""The other scenarios once more in each form, and the faults that only tables and `--unique` have."""
 
 import fnmatch
 import re
@@ -8,10 +8,26 @@ from .. import rows, table
 from ..data import Ties
 from ..job import Job
 from ..processes import wait_until
-from ..steps import STEPS, alter, before_commit, reaches, stop_at
+from ..steps import STEPS, alter, before_commit, reaches, spoil, stop_at
 from ..table import Storage
 from ..trial import FORMS, MB, SCENARIOS, Trial, in_forms, scenario
-from . import bill, commit, cost, damage, driver, handover, load, local, patience, races, sanity, store, usage, workers  # noqa: F401
+from . import (  # noqa: F401
+    bill,
+    commit,
+    cost,
+    damage,
+    driver,
+    handover,
+    indexes,
+    load,
+    local,
+    patience,
+    races,
+    sanity,
+    store,
+    usage,
+    workers,
+)
 from .store import MILD_MIX
 
 #: The scenarios that make or forge fixed-width bytes themselves.
@@ -31,6 +47,7 @@ FIXED_WIDTH_ONLY = (
     "bill-of-cold-input",
     "many-files-and-cells",
     "workers-have-the-least-memory",
+    "packed-*",
 )
 QUICK = {
     "everything-at-once": FORMS,
@@ -38,25 +55,19 @@ QUICK = {
     "every-rule-can-fail": ("parquet",),
     "input-flipped-on-the-way": ("csv-gzip", "parquet"),
     "shared-input-misread": ("csv",),
-    "intermediates-damaged-between-drivers": ("csv-gzip", "to-parquet"),
+    "intermediates-damaged-between-drivers": ("csv-gzip", "to-parquet", "packed"),
     "part-spoiled-while-the-driver-waits": ("parquet", "zstd"),
     "driver-killed-after-outcome": ("to-parquet",),
     "sort-again-before-the-clean-up-is-complete": ("ties", "zstd"),
     "zombies-wake-after-the-end": ("to-parquet",),
     "two-drivers": ("jsonl",),
     "local-driver-killed": ("csv",),
+    "span-indexes-damaged": ("packed",),
 }
 
 for _name in list(SCENARIOS):
     if not any(fnmatch.fnmatch(_name, pattern) for pattern in FIXED_WIDTH_ONLY):
         in_forms(_name, QUICK.get(_name, ()))
-
-
-def _spoil(trial: Trial, job: Job, keys: list[str]) -> None:
-    for key in keys:
-        sound = job.store.get(key) or b""
-        flipped = sound[:-1] + bytes(byte ^ 1 for byte in sound[-1:])
-        alter(trial, job, key, trial.rng.choice((None, flipped, sound[: len(sound) // 2])))
 
 
 def _damaged_for_a_while(folder: str, form: str, keys: str | None, ties: Ties) -> None:
@@ -84,7 +95,7 @@ def profiles_damaged_between_drivers(trial: Trial) -> None:
     trial.start_cloud("--link 4MiB")
     job = trial.job(trial.draw_table(("to-parquet", "parquet")[trial.seed % 2]), trial.options(trial.rng.choice("23")))
     stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", "cuts-")))
-    _spoil(trial, job, job.keys("/profiles/"))
+    spoil(trial, job, job.keys("/profiles/"))
     job.finish()
 
 
@@ -98,7 +109,7 @@ def blanks_damaged_around_the_commit(trial: Trial) -> None:
     survives = trial.rng.random() < 0.5
     if not survives:
         run.kill()
-    _spoil(trial, job, job.keys("/blanks/"))
+    spoil(trial, job, job.keys("/blanks/"))
     job.finish(run if survives else None)
 
 
@@ -125,7 +136,7 @@ def spills_damaged_between_drivers(trial: Trial) -> None:
     dataset = trial.draw_table("csv-gzip")
     job = trial.job(dataset.recut(50 * MB), trial.options(trial.rng.choice("23")))
     stop_at(trial, job, trial.rng.choice((r"runs-\d+/\d+$", r"runs-\d+/\d+-\d+$", "cuts-")))
-    _spoil(trial, job, job.keys(r"/runs-\d+/\d+-\d+$"))
+    spoil(trial, job, job.keys(r"/runs-\d+/\d+-\d+$"))
     job.finish()
 
 
@@ -272,6 +283,6 @@ def table_damaged_after_the_commit(trial: Trial) -> None:
     job = trial.job(trial.draw_table(table.FORMS[trial.seed % len(table.FORMS)]))
     job.finish()
     key = trial.rng.choice(job.keys("part-"))
-    _spoil(trial, job, [key])
+    spoil(trial, job, [key])
     for verb in ("cat", "verify"):
         job.fails(job.run(verb), re.escape(key.removeprefix(job.output)))
