@@ -23,7 +23,7 @@ DATA = {keys: f"--keys {keys}" for keys in KEYS} | {
 }
 MISSION_FAULTS = "--kill 1% --slow 1%"
 WORKER_SIZES_MIB = [384, 512, 640, 768, 1024, 1280, 1536, 2048]
-WORKER_DATA = {"uniform": ("uniform", "lz4"), "lz4": ("clickstream", "lz4"), "zstd": ("clickstream", "zstd")}
+WORKER_DATA = {"uniform": ("uniform", "lz4")} | {codec: ("clickstream", codec) for codec in ("lz4", "zstd", "packed")}
 
 
 def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json]]:

@@ -17,7 +17,8 @@ BLOCK_BYTES = 100_000
 CELL_BYTES = 100_000_000
 # A run's share of memory: a little less than two plain runs allow, or than one and its compressed form do.
 RUN_SHARE = {"uniform": 0.36, "clickstream": 0.5}
-JOB = "000000000000"
+PACKED_RUN_SHARE = 1
+JOB_RECORD = "_job/000001.job.json"
 
 
 def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: str, codec: str) -> Json:
@@ -28,11 +29,13 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
         made = client.run(f"gen s3://bench/in/ {data} {QUICKLY}")
         rig = Rig(client, memory_mib << 20, {"bytes": BLOCK_BYTES, "codec": codec})
         pieces = rig.input_pieces()
+        if packs := codec == "packed":
+            rig.learn_model(pieces[0])
 
-        files_in_run = int(RUN_SHARE[keys] * rig.memory_bytes * FAN_IN / size)
+        files_in_run = int((PACKED_RUN_SHARE if packs else RUN_SHARE[keys]) * rig.memory_bytes * FAN_IN / size)
         splits = [pieces[at : at + files_in_run] for at in range(0, FAN_IN, files_in_run)]
         _, sorting = rig.invoke(rig.sort(splits, batch=1), len(splits), size)
-        rig.delete(f"out/_work/{JOB}/runs-1/")
+        rig.delete(f"out/_work/{rig.job}/runs-1/")
         rig.prepare(rig.sort([[piece] for piece in pieces], batch=0), FAN_IN)
         rig.delete("in/")
 
@@ -41,6 +44,7 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
             "id": {"pass": 1, "number": 0},
             "sources": {"runs": {"batch": 0, "cells": {"start": 0, "end": FAN_IN}, "spills": []}},
             "block_bytes": BLOCK_BYTES,
+            "is_packed": packs,
             "source_index_bytes": 16384,
             "totals": {"records": made["records"], "checksum": made["checksum"]},
             "bytes": size,
@@ -51,8 +55,8 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
         last = group | {"target": {"series": "parts", "blocks": None}}
         rig.prepare({"cut": middle}, 1)
         _, merging = rig.invoke({"merge": middle}, cells, size)
-        rig.prepare({"digest": middle}, 1)
-        rig.delete(f"out/_work/{JOB}/merged-1-0/")
+        rig.prepare({"digest": {"group": middle, "spans": []}}, 1)
+        rig.delete(f"out/_work/{rig.job}/merged-1-0/")
         report, finishing = rig.invoke({"merge": last}, cells, size)
 
     check(report, made["checksum"])
@@ -73,6 +77,16 @@ class Rig:
     client: Skysort
     memory_bytes: int
     blocks: Json
+    job: str = "000000000000"
+
+    def learn_model(self, piece: Json) -> None:
+        """Takes on the record of a real job that packs the file of `piece`, since workers read the model there."""
+        options = f"--passes 2 --worker-link 100KiB {QUICKLY}"
+        self.client.run(f"sort s3://bench/in/{piece['path']} s3://bench/model/ {options}")
+        s3 = self.service("s3")
+        record = s3.get_object(Bucket="bench", Key=f"model/{JOB_RECORD}")["Body"].read()
+        s3.put_object(Bucket="bench", Key=f"out/{JOB_RECORD}", Body=record)
+        self.job = json.loads(record)["record"]["id"]
 
     def sort(self, splits: list[list[Json]], batch: int) -> Json:
         return {
@@ -115,7 +129,8 @@ class Rig:
             "engine": subprocess.check_output([self.client.binary, "--version"], text=True).split()[1],
             "output": "s3://bench/out/",
             "scratch": {"prefix": "", "count": 0},
-            "job": JOB,
+            "job": self.job,
+            "generation": 1,
             "layout": {"record_size": 100, "key_offset": 0, "key_size": 10},
             "waivers": {"fixed_format": False, "unchecked_input": False},
             "memory_bytes": self.memory_bytes,
