@@ -4,115 +4,134 @@
 //! on the data. A byte that is not among its column's symbols is put right by a *patch*, which is
 //! its offset and its value.
 
+use std::array::from_fn;
+
 use super::model::Column;
 
-/// The bits of a word that hold codes.
-const WORD_BITS: u32 = 56;
-/// Set in a word if one of its bytes needs a patch.
+/// A record is coded in groups of this many neighbouring bytes. Their codes then fit in a word,
+/// after up to seven bits of the group before, and below [`MISFIT`].
+const GROUP_BYTES: usize = 7;
+/// Set in a group's word if one of its bytes needs a patch.
 const MISFIT: u64 = 1 << 63;
 
 /// The tables for the columns of a model.
 pub(super) struct Columns {
-    words: Vec<Word>,
+    /// Those that have any columns, in order.
+    groups: Vec<Group>,
+    code_bytes: usize,
 }
 
-/// Columns whose codes are stored together, in whole bytes.
-#[derive(Default)]
-struct Word {
-    bits: u32,
-    columns: Vec<Tables>,
-}
-
-struct Tables {
-    offset: u8,
-    shift: u8,
-    /// The code of each byte, in its place in the word.
-    codes: [u64; 256],
-    /// The byte for the word's eight bits at `shift`, whatever those above the code are.
-    symbols: [u8; 256],
+/// The tables for neighbouring bytes. One that is not a column has no code, and is decoded as 0.
+struct Group {
+    offset: usize,
+    /// Where its word starts in a record's code.
+    code_offset: usize,
+    /// How many bits of its word lie before the next group's word.
+    own_bits: u32,
+    /// For each of its bytes, the code of each value, in its place in the word.
+    codes: [[u64; 256]; GROUP_BYTES],
+    shifts: [u8; GROUP_BYTES],
+    /// For each of its bytes, the value for the word's eight bits at that byte's shift.
+    symbols: [[u8; 256]; GROUP_BYTES],
 }
 
 impl Columns {
-    pub fn new(columns: &[Column]) -> Self {
-        let mut words: Vec<Word> = Vec::new();
-        for column in columns {
-            if (words.last()).is_none_or(|word| word.bits + column.bits() > WORD_BITS) {
-                words.push(Word::default());
-            }
-            let word = words.last_mut().expect("there is one");
-            word.columns.push(Tables::new(column, word.bits));
-            word.bits += column.bits();
+    /// The tables for `columns`, which are in order, of records of `record_size`.
+    pub fn new(columns: &[Column], record_size: usize) -> Self {
+        // Groups count from the end, so only the first can overlap another, which is decoded later.
+        let group_offset = |column: &Column| {
+            let from_end = record_size - usize::from(column.offset);
+            record_size.saturating_sub(from_end.next_multiple_of(GROUP_BYTES))
+        };
+        let mut bits = 0;
+        let groups = (columns.chunk_by(|a, b| group_offset(a) == group_offset(b)))
+            .map(|columns| Group::new(group_offset(&columns[0]), columns, &mut bits))
+            .collect();
+        Self {
+            groups,
+            code_bytes: bits.div_ceil(8) as usize,
         }
-        Self { words }
     }
 
     /// Writes the codes of `record` at the start of `out`, which needs eight bytes to spare.
     /// Returns their size, and whether the record needs patches.
     #[inline]
     pub fn encode(&self, record: &[u8], out: &mut [u8]) -> (usize, bool) {
-        let (mut at, mut all) = (0, 0);
-        for word in &self.words {
-            let codes = (word.columns.iter()).fold(0, |codes, it| codes | it.code(record));
-            out[at..at + 8].copy_from_slice(&codes.to_le_bytes());
-            at += word.bytes();
+        let (mut carried, mut all) = (0, 0);
+        for group in &self.groups {
+            let codes = group.word(record);
+            let word = carried | codes & !MISFIT;
+            out[group.code_offset..][..8].copy_from_slice(&word.to_le_bytes());
+            carried = word >> group.own_bits;
             all |= codes;
         }
-        (at, all & MISFIT != 0)
+        (self.code_bytes, all & MISFIT != 0)
     }
 
-    /// The patches that `record` needs.
-    pub fn patches(&self, record: &[u8]) -> impl Iterator<Item = [u8; 2]> {
-        (self.words.iter().flat_map(|word| &word.columns))
-            .filter(|column| column.code(record) == MISFIT)
-            .map(|column| [column.offset, record[usize::from(column.offset)]])
-    }
-
-    /// Fills the columns of `record` from the start of `code`, and returns the rest of that.
-    #[inline]
-    pub fn decode<'a>(&self, mut code: &'a [u8], record: &mut [u8]) -> Option<&'a [u8]> {
-        for word in &self.words {
-            let codes = match code.first_chunk() {
-                Some(&bytes) => u64::from_le_bytes(bytes),
-                None => (code.iter().rev()).fold(0, |codes, &byte| codes << 8 | u64::from(byte)),
-            };
-            code = code.get(word.bytes()..)?;
-            for column in &word.columns {
-                let bits = (codes >> column.shift) as u8;
-                record[usize::from(column.offset)] = column.symbols[usize::from(bits)];
+    /// Gives `take` the patches that `record` needs.
+    pub fn patch(&self, record: &[u8], mut take: impl FnMut([u8; 2])) {
+        for group in (self.groups.iter()).filter(|group| group.word(record) & MISFIT != 0) {
+            for (offset, codes) in (group.offset..).zip(&group.codes) {
+                if codes[usize::from(record[offset])] == MISFIT {
+                    take([offset as u8, record[offset]]);
+                }
             }
         }
-        Some(code)
     }
-}
 
-impl Word {
+    /// Fills the columns of `record` from the start of `code`, and returns the rest of that. Other
+    /// bytes of the record may be written over.
     #[inline]
-    fn bytes(&self) -> usize {
-        self.bits.div_ceil(8) as usize
+    pub fn decode<'a>(&self, code: &'a [u8], record: &mut [u8]) -> Option<&'a [u8]> {
+        let rest = code.get(self.code_bytes..)?;
+        for group in &self.groups {
+            let code = &code[group.code_offset..];
+            let word = match code.first_chunk() {
+                Some(&bytes) => u64::from_le_bytes(bytes),
+                None => (code.iter().rev()).fold(0, |word, &byte| word << 8 | u64::from(byte)),
+            };
+            for (at, byte) in record[group.offset..][..GROUP_BYTES].iter_mut().enumerate() {
+                *byte = group.symbols[at][usize::from((word >> group.shifts[at]) as u8)];
+            }
+        }
+        Some(rest)
     }
 }
 
-impl Tables {
-    fn new(column: &Column, shift: u32) -> Self {
-        let symbols: Vec<u8> = match &column.symbols[..] {
-            [] => (0..=u8::MAX).collect(),
-            symbols => symbols.to_vec(),
+impl Group {
+    /// The group at `offset`, whose codes follow the `bits` of those before. It adds its own.
+    fn new(offset: usize, columns: &[Column], bits: &mut u32) -> Self {
+        let code_offset = *bits / 8;
+        let mut group = Self {
+            offset,
+            code_offset: code_offset as usize,
+            own_bits: 0,
+            codes: [[0; _]; _],
+            shifts: [0; _],
+            symbols: [[0; _]; _],
         };
-        let mut codes = [MISFIT; 256];
-        for (code, &symbol) in (0_u64..).zip(&symbols) {
-            codes[usize::from(symbol)] = code << shift;
+        for column in columns {
+            let (at, shift) = (usize::from(column.offset) - offset, *bits - 8 * code_offset);
+            let symbols: Vec<u8> = match &column.symbols[..] {
+                [] => (0..=u8::MAX).collect(),
+                symbols => symbols.to_vec(),
+            };
+            group.codes[at].fill(MISFIT);
+            for (code, &symbol) in (0_u64..).zip(&symbols) {
+                group.codes[at][usize::from(symbol)] = code << shift;
+            }
+            let symbol = |code: usize| symbols.get(code % (1 << column.bits())).copied();
+            group.symbols[at] = from_fn(|code| symbol(code).unwrap_or_default());
+            group.shifts[at] = shift as u8;
+            *bits += column.bits();
         }
-        let symbol = |bits: usize| symbols.get(bits % (1 << column.bits())).copied();
-        Self {
-            offset: column.offset,
-            shift: shift as u8,
-            codes,
-            symbols: std::array::from_fn(|bits| symbol(bits).unwrap_or_default()),
-        }
+        group.own_bits = 8 * (*bits / 8 - code_offset);
+        group
     }
 
     #[inline]
-    fn code(&self, record: &[u8]) -> u64 {
-        self.codes[usize::from(record[usize::from(self.offset)])]
+    fn word(&self, record: &[u8]) -> u64 {
+        let bytes = &record[self.offset..][..GROUP_BYTES];
+        (0..GROUP_BYTES).fold(0, |word, at| word | self.codes[at][usize::from(bytes[at])])
     }
 }

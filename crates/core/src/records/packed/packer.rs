@@ -33,7 +33,7 @@ impl Packer {
         let stretches = stretches(packed, &model.columns);
         Ok(Self {
             packed,
-            columns: Columns::new(&model.columns),
+            columns: Columns::new(&model.columns, packed.record_size()),
             phrases,
             text: Text::new(&stretches),
             stretches,
@@ -56,10 +56,10 @@ impl Packer {
         let (mut bytes, needs_patches) = self.columns.encode(record, code);
         bytes += self.phrases.encode(&self.text, &mut code[bytes..]);
         if needs_patches {
-            for patch in self.columns.patches(record) {
+            self.columns.patch(record, |patch| {
                 code[bytes..][..2].copy_from_slice(&patch);
                 bytes += 2;
-            }
+            });
         }
         let body_bytes = fixed.record_size - fixed.key_size;
         if bytes >= body_bytes {
