@@ -8,6 +8,8 @@ const FEWEST_COUNTED: usize = 512;
 /// How far ahead records are loaded into the cache as they are taken out in order. Without that,
 /// three quarters of the time went to waiting for each row's size.
 const PREFETCH_RECORDS: usize = 16;
+/// A record of 100 bytes lies in up to this many lines of the cache.
+const PREFETCH_LINES: usize = 3;
 /// So few records are compared by their keys sooner than they are given new tags.
 const MOST_COMPARED: usize = 4;
 
@@ -106,7 +108,9 @@ impl<'a> Sorted<'a> {
     #[inline]
     fn peek(&self) -> Option<&'a [u8]> {
         if let Some(&later) = self.tags.as_slice().get(PREFETCH_RECORDS) {
-            prefetch_index::prefetch_index(self.chunk, later as u32 as usize);
+            for line in 0..PREFETCH_LINES {
+                prefetch_index::prefetch_index(self.chunk, later as u32 as usize + 64 * line);
+            }
         }
         let offset = *self.tags.as_slice().first()? as u32 as usize;
         Some(self.layout.record(&self.chunk[offset..]))

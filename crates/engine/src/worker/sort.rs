@@ -185,8 +185,8 @@ impl ChunkSorter {
                 if run.bytes == self.run_bytes {
                     hand_over(std::mem::take(&mut run), None)?;
                 }
-                let pages = self.sort(chunk, &run).ok_or(Interruption::Overflow(cell))?;
                 run.totals.absorb(&self.layout, chunk);
+                let pages = self.sort(chunk, &run).ok_or(Interruption::Overflow(cell))?;
                 run.bytes += chunk.len() as u64;
                 run.pages += pages.len() as u64;
                 run.chunks.insert(offset, pages);
