@@ -26,6 +26,7 @@ pub mod names;
 pub mod plan;
 pub mod planner;
 pub mod platform;
+pub mod processor;
 pub mod records;
 pub mod report;
 pub mod safeguard;

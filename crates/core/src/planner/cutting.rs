@@ -10,10 +10,9 @@ use crate::formats::digest::Digest;
 use crate::formats::index::Index;
 use crate::plan::{MergePass, Plan};
 use crate::platform::Platform;
+use crate::processor::PLACE_S;
 use crate::records::Layout;
 
-/// The processor seconds to place cuts from a GB of indexes: about five times a merge's.
-const PLACING_S: f64 = 15.0;
 /// A shard is brief, so when slots are free it is given to two workers at once.
 const COPIES: f64 = 2.0;
 /// What the driver sends and gets back for one shard.
@@ -107,6 +106,6 @@ impl<'a> Cutting<'a> {
 
     /// The time to download so much index, and to go through it.
     fn placing_s(&self, bytes: f64) -> f64 {
-        bytes * (1.0 / self.platform.link_bytes_per_s + PLACING_S / 1e9 / self.processors)
+        bytes * (1.0 / self.platform.link_bytes_per_s + PLACE_S / 1e9 / self.processors)
     }
 }

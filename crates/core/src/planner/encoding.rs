@@ -1,39 +1,10 @@
 //! The forms in which records are stored, and what it takes to change between them.
-//!
-//! Times are processor seconds for a GB of records, measured on one AMD EPYC core with clicks
-//! (docs/performance.md).
 
 use crate::formats::frame::Codec;
+use crate::processor::{self, PACK_S, UNPACK_S, WRITE_ZSTD_S};
 use crate::records::{Row, RowEstimate};
 use crate::table::{Compression, Format, Table};
 
-/// To compress blocks, and to expand them.
-const LZ4_S: (f64, f64) = (1.9, 0.3);
-const ZSTD_S: (f64, f64) = (3.5, 0.8);
-/// Likewise for blocks of packed records, which stay packed.
-const PACKED_S: (f64, f64) = (0.1, 0.1);
-/// To pack records, and to unpack them.
-const PACK_S: f64 = 1.3;
-const UNPACK_S: f64 = 0.45;
-/// To parse text, apart from its rows.
-const PARSE_S: f64 = 0.2;
-/// The seconds to find one row's end and make its key.
-const ROW_S: f64 = 60e-9;
-/// To expand a file of text that is compressed.
-const INFLATE_S: f64 = 0.5;
-/// To decode Parquet, apart from its rows.
-const READ_PARQUET_S: f64 = 0.5;
-/// To find the types of text's columns, and to convert its fields to them.
-const PROFILE_S: f64 = 0.9;
-const CONVERT_S: f64 = 0.8;
-
-/// To write a table's result.
-const WRITE_TEXT_S: f64 = 0.1;
-const WRITE_GZIP_S: f64 = 2.4;
-const WRITE_ZSTD_S: f64 = 1.2;
-const WRITE_PARQUET_S: f64 = 1.4;
-/// To write a result of fixed-width records in zstd.
-const WRITE_ZSTD_RECORDS_S: f64 = 2.0;
 /// How many times smaller clicks are as compressed text, or as Parquet, than as plain text.
 const TEXT_RATIO: f64 = 4.2;
 
@@ -65,19 +36,20 @@ impl Ratios {
     pub(super) fn of_zstd_result(self) -> Encoding {
         Encoding {
             ratio: self.zstd,
-            encode_s: WRITE_ZSTD_RECORDS_S,
+            encode_s: WRITE_ZSTD_S,
             ..Encoding::PLAIN
         }
     }
 
     /// Blocks as they cross a link under `codec`.
     pub(super) fn encoding(self, codec: Codec) -> Encoding {
-        let (ratio, (encode_s, decode_s)) = match codec {
-            Codec::Lz4 if self.lz4 >= Self::WORTHWHILE => (self.lz4, LZ4_S),
-            Codec::Zstd if self.zstd >= Self::WORTHWHILE => (self.zstd, ZSTD_S),
-            Codec::Packed if self.held >= Self::WORTHWHILE => (self.packed, PACKED_S),
+        let ratio = match codec {
+            Codec::Lz4 if self.lz4 >= Self::WORTHWHILE => self.lz4,
+            Codec::Zstd if self.zstd >= Self::WORTHWHILE => self.zstd,
+            Codec::Packed if self.held >= Self::WORTHWHILE => self.packed,
             _ => return Encoding::PLAIN,
         };
+        let (encode_s, decode_s) = processor::blocks_s(codec);
         Encoding {
             ratio,
             encode_s,
@@ -122,18 +94,8 @@ impl Encoding {
 
     /// The input of `table`, whose sample showed these `rows`.
     pub fn of_input(table: &Table, rows: RowEstimate) -> Self {
-        let mut decode_s = 1e9 / f64::from(rows.row_bytes.max(1)) * ROW_S;
-        if table.format == Format::Parquet {
-            decode_s += READ_PARQUET_S;
-        } else {
-            decode_s += PARSE_S;
-            if rows.whole_files {
-                decode_s += INFLATE_S;
-            }
-            if table.output == Format::Parquet {
-                decode_s += PROFILE_S;
-            }
-        }
+        let row_bytes = rows.row_bytes.into();
+        let decode_s = processor::decode_s(table.format, rows.whole_files, table.output, row_bytes);
         Self {
             ratio: f64::from(rows.expansion_percent.max(1)) / 100.0,
             decode_s,
@@ -143,13 +105,7 @@ impl Encoding {
 
     /// The result of `table`, whose sample showed these `rows`.
     pub fn of_result(table: &Table, rows: RowEstimate) -> Self {
-        let encode_s = match (table.output, table.compression) {
-            (Format::Parquet, _) if table.format == Format::Parquet => WRITE_PARQUET_S,
-            (Format::Parquet, _) => CONVERT_S + WRITE_PARQUET_S,
-            (_, Compression::None) => WRITE_TEXT_S,
-            (_, Compression::Gzip) => WRITE_GZIP_S,
-            (_, Compression::Zstd) => WRITE_ZSTD_S,
-        };
+        let encode_s = processor::encode_s(table.format, table.output, table.compression);
         // A line is its row without the header and the key, and with a line ending.
         let beside_bytes = rows.key_bytes.saturating_add(Row::HEADER_BYTES as u32);
         let line_bytes = rows.row_bytes.saturating_sub(beside_bytes) + 1;

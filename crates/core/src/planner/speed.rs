@@ -2,15 +2,7 @@
 
 use super::encoding::Encoding;
 use crate::platform::Platform;
-
-// Processor seconds for a GB, measured on one core of a busy AMD EPYC (docs/performance.md).
-/// For each GB of records that a first pass sorts, and that a later one merges.
-const SORT_S: f64 = 0.9;
-const MERGE_S: f64 = 0.6;
-/// For each GB that crosses the link in either direction, mostly in TLS and the kernel.
-const TRANSFER_S: f64 = 1.3;
-/// The part of a sort's own work that has to wait for a run's last byte. Assumed.
-const FINISH_S: f64 = 0.4 * SORT_S;
+use crate::processor::{FINISH_S, MERGE_S, SORT_S, TRANSFER_S};
 
 /// The share of its processor time that a worker is planned to use. One that needs all of it lets
 /// its link go idle at every hiccup, and Lambda's processors are not those that were measured.

@@ -1,61 +1,34 @@
 //! What records cost a worker in processor time, and how large they are in each form.
 //!
-//! Times are processor seconds for a GB of records. Sources are in `docs/simulation.md`.
+//! Times are seconds for a GB of records, from the table in [`processor`].
 
 use std::time::Duration;
 
 use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Blocks;
+use skysort_core::planner::Ratios;
+use skysort_core::processor::{
+    self, FINISH_S, MERGE_S, PACK_S, PLACE_S, SORT_S, TRANSFER_S, UNPACK_S, WRITE_ZSTD_S,
+};
 use skysort_core::records::Keys;
 use skysort_core::table::{Compression, Format};
 
-use crate::data::{ClickFile, Data};
+use crate::data::{ClickFile, Clicks, Data};
 
-/// Sorting records, apart from moving them. Measured.
-const SORT: f64 = 0.9;
-/// Merging records, apart from moving them. Measured.
-const MERGE: f64 = 0.6;
-/// Moving stored bytes one way, with TLS and checksums. Measured.
-const TRANSFER: f64 = 1.3;
-/// Measured on sorted blocks of `gen`'s clickstream.
-const LZ4: Form = Form {
-    ratio: 1.9,
-    write: 1.9,
-    read: 0.3,
+/// How many times smaller sorted blocks of `gen`'s clickstream are. Measured, in runs of 30 MB.
+const CLICKS: Ratios = Ratios {
+    lz4: 1.9,
+    zstd: 3.4,
+    packed: 3.55,
+    held: 2.9,
 };
-/// Likewise, in runs of 10 MB.
-const ZSTD: Form = Form {
-    ratio: 3.4,
-    write: 3.5,
-    read: 0.8,
-};
-/// Likewise, for blocks of packed records, which stay packed.
-const PACKED: Form = Form {
-    ratio: 3.55,
-    write: 0.1,
-    read: 0.1,
-};
-/// How many times smaller packed clicks are in a sorter's memory, and the time to pack and to
-/// unpack them. Measured.
-const HELD_RATIO: f64 = 2.9;
-const PACK: f64 = 1.3;
-const UNPACK: f64 = 0.45;
-/// Likewise, as the files of a result. A quarter is added to the codec's time, for taking records
-/// one at a time.
-const ZSTD_RESULT: Form = Form {
-    ratio: 3.4,
-    write: 2.0,
-    read: 0.0,
-};
-/// Other keys have random payloads, of which only the first few blocks of an object are tried.
+/// Records as they are.
 const PLAIN: Form = Form {
     ratio: 1.0,
     write: 0.0,
     read: 0.0,
 };
 
-/// The part of a sort's own work that comes after a run's last byte has arrived. Assumed.
-const FINISH_SHARE: f64 = 0.4;
 /// The memory that comes with one vCPU. Published by AWS.
 const VCPU_BYTES: f64 = 1769.0 * 1024.0 * 1024.0;
 
@@ -72,8 +45,7 @@ struct Form {
 #[derive(Clone, Copy)]
 pub struct Costs {
     input: Form,
-    lz4: Form,
-    zstd: Form,
+    blocks: Ratios,
     result: Form,
 }
 
@@ -93,19 +65,21 @@ impl Costs {
     pub fn new(keys: Keys, compression: Compression, data: &Data) -> Self {
         let plain = Self {
             input: PLAIN,
-            lz4: PLAIN,
-            zstd: PLAIN,
+            blocks: Ratios::NONE,
             result: PLAIN,
         };
         match &data.table {
             Some(file) => Self::of_table(file),
             None if keys == Keys::Clickstream => Self {
-                lz4: LZ4,
-                zstd: ZSTD,
+                blocks: CLICKS,
                 result: if compression.is_none() {
                     PLAIN
                 } else {
-                    ZSTD_RESULT
+                    Form {
+                        ratio: CLICKS.zstd,
+                        write: WRITE_ZSTD_S,
+                        ..PLAIN
+                    }
                 },
                 ..plain
             },
@@ -115,24 +89,22 @@ impl Costs {
 
     fn of_table(file: &ClickFile) -> Self {
         let row_bytes = file.row_bytes as f64;
-        let (decode_ns, encode_ns) = row_nanoseconds(file);
+        let Clicks {
+            format,
+            compression,
+            to_parquet,
+        } = file.clicks;
+        let output = if to_parquet { Format::Parquet } else { format };
         Self {
             input: Form {
                 ratio: row_bytes * file.rows as f64 / file.bytes() as f64,
-                read: decode_ns / row_bytes,
+                read: processor::decode_s(format, !compression.is_none(), output, row_bytes),
                 ..PLAIN
             },
-            lz4: Form {
-                ratio: file.sample.lz4_ratio,
-                ..LZ4
-            },
-            zstd: Form {
-                ratio: file.sample.zstd_ratio,
-                ..ZSTD
-            },
+            blocks: file.sample.ratios(),
             result: Form {
                 ratio: row_bytes / file.result_bytes,
-                write: encode_ns / row_bytes,
+                write: processor::encode_s(format, output, compression),
                 ..PLAIN
             },
         }
@@ -142,18 +114,18 @@ impl Costs {
     pub fn of_sort(&self, runs: Option<Blocks>) -> (Cost, Cost) {
         let output = self.form(runs);
         let (pack, held_ratio) = if is_packed(runs) {
-            (PACK, HELD_RATIO)
+            (PACK_S, self.blocks.held)
         } else {
             (0.0, 1.0)
         };
-        let sorting = self.input.read + pack + SORT * (1.0 - FINISH_SHARE);
+        let sorting = self.input.read + pack + SORT_S - FINISH_S;
         let streaming = Cost {
             download_share: 1.0 / self.input.ratio,
             memory_share: 1.0 / held_ratio,
-            cpu_s_per_gb: TRANSFER / self.input.ratio + sorting + TRANSFER / output.ratio,
+            cpu_s_per_gb: TRANSFER_S / self.input.ratio + sorting + TRANSFER_S / output.ratio,
             serial_s_per_gb: sorting,
         };
-        let merging = SORT * FINISH_SHARE + output.write;
+        let merging = FINISH_S + output.write;
         let finishing = Cost {
             cpu_s_per_gb: merging,
             serial_s_per_gb: merging,
@@ -166,13 +138,13 @@ impl Costs {
     pub fn of_merge(&self, sources: Option<Blocks>, cells: Option<Blocks>) -> Cost {
         let input = self.form(sources);
         let output = self.form(cells);
-        let merging = MERGE + output.write;
+        let merging = MERGE_S + output.write;
         let unpacks = is_packed(sources) && cells.is_none();
-        let reading = input.read + if unpacks { UNPACK } else { 0.0 };
+        let reading = input.read + if unpacks { UNPACK_S } else { 0.0 };
         Cost {
             download_share: 1.0 / input.ratio,
             memory_share: 1.0 / output.ratio,
-            cpu_s_per_gb: TRANSFER / input.ratio + reading + merging + TRANSFER / output.ratio,
+            cpu_s_per_gb: TRANSFER_S / input.ratio + reading + merging + TRANSFER_S / output.ratio,
             serial_s_per_gb: merging,
         }
     }
@@ -183,13 +155,18 @@ impl Costs {
     }
 
     fn form(&self, blocks: Option<Blocks>) -> Form {
-        match blocks.map(|blocks| blocks.codec) {
-            Some(Codec::None) => PLAIN,
-            Some(Codec::Lz4) => self.lz4,
-            Some(Codec::Zstd) => self.zstd,
-            Some(Codec::Packed) => PACKED,
-            None => self.result,
-        }
+        let Some(Blocks { codec, .. }) = blocks else {
+            return self.result;
+        };
+        let ratio = match codec {
+            Codec::None => 1.0,
+            Codec::Lz4 => self.blocks.lz4,
+            Codec::Zstd => self.blocks.zstd,
+            Codec::Packed => self.blocks.packed,
+        };
+        // If records do not compress, only the first few blocks of an object are tried.
+        let (write, read) = processor::blocks_s(if ratio > 1.0 { codec } else { Codec::None });
+        Form { ratio, write, read }
     }
 }
 
@@ -198,32 +175,12 @@ pub fn is_packed(blocks: Option<Blocks>) -> bool {
     blocks.is_some_and(|blocks| blocks.codec == Codec::Packed)
 }
 
-/// The time to decode a click of `file`, and the time to write it into the result. Measured.
-fn row_nanoseconds(file: &ClickFile) -> (f64, f64) {
-    let clicks = file.clicks;
-    let (decode, encode) = match (clicks.format, clicks.compression) {
-        (Format::Parquet, _) => return (140.0, 195.0),
-        (Format::Jsonl, Compression::None) => (110.0, 25.0),
-        (Format::Jsonl, Compression::Gzip) => (200.0, 485.0),
-        (Format::Jsonl, Compression::Zstd) => (200.0, 265.0),
-        (_, Compression::None) => (70.0, 15.0),
-        (_, Compression::Gzip) => (145.0, 380.0),
-        (_, Compression::Zstd) => (125.0, 170.0),
-    };
-    match (clicks.to_parquet, clicks.format) {
-        (false, _) => (decode, encode),
-        (true, Format::Jsonl) => (decode + 210.0, 405.0),
-        (true, _) => (decode + 155.0, 325.0),
-    }
-}
-
 impl Cost {
-    /// Of placing cuts, by the size of the indexes. Samples go through a heap as records do, but
-    /// are much smaller, so this is five times a merge's. Assumed.
+    /// Of placing cuts, by the size of the indexes.
     pub const OF_INDEXES: Self = Self {
         download_share: 1.0,
         memory_share: 1.0,
-        cpu_s_per_gb: 5.0 * (MERGE + 2.0 * TRANSFER),
+        cpu_s_per_gb: PLACE_S,
         serial_s_per_gb: 0.0,
     };
 

@@ -1,0 +1,79 @@
+//! What each kind of work takes of a processor. The planner and the simulator both go by this.
+//!
+//! Times are processor seconds for a GB of records. Unless one says otherwise, it was measured with
+//! clicks, on a core of AMD's Zen 5 whose other thread was busy too (docs/performance.md).
+
+use crate::formats::frame::Codec;
+use crate::table::{Compression, Format};
+
+/// To sort records in a first pass, apart from moving them.
+pub const SORT_S: f64 = 0.9;
+/// The part of that which has to wait for a run's last byte. Assumed.
+pub const FINISH_S: f64 = 0.4 * SORT_S;
+/// To merge records, apart from moving them.
+pub const MERGE_S: f64 = 0.6;
+/// For each GB that crosses the link in either direction, mostly in TLS and the kernel.
+pub const TRANSFER_S: f64 = 1.3;
+/// To place cuts, for each GB of indexes. Samples go through a heap as records do, but are much
+/// smaller. Assumed.
+pub const PLACE_S: f64 = 5.0 * (MERGE_S + 2.0 * TRANSFER_S);
+/// To pack records, in the first pass.
+pub const PACK_S: f64 = 1.5;
+/// To unpack them, in the last.
+pub const UNPACK_S: f64 = 0.6;
+/// To write a result in zstd, whether it is text or fixed-width records.
+pub const WRITE_ZSTD_S: f64 = 2.0;
+
+/// The seconds to find one row's end and make its key.
+const ROW_S: f64 = 150e-9;
+/// To parse text, apart from its rows.
+const PARSE_S: f64 = 0.15;
+/// To expand a file of text that is compressed.
+const INFLATE_S: f64 = 0.55;
+/// To decode Parquet, apart from its rows.
+const READ_PARQUET_S: f64 = 1.3;
+/// To find the types of text's columns.
+const PROFILE_S: f64 = 0.9;
+const PROFILE_JSON_S: f64 = 1.9;
+/// To convert text's fields to those types.
+const CONVERT_S: f64 = 1.6;
+const WRITE_TEXT_S: f64 = 0.2;
+const WRITE_GZIP_S: f64 = 3.5;
+const WRITE_PARQUET_S: f64 = 3.7;
+/// A row of JSON is half names, which Parquet does not get.
+const WRITE_JSON_AS_PARQUET_S: f64 = 2.4;
+
+/// To write blocks under `codec`, and to read them. Packed records stay packed in both.
+pub fn blocks_s(codec: Codec) -> (f64, f64) {
+    match codec {
+        Codec::None => (0.0, 0.0),
+        Codec::Lz4 => (1.9, 0.3),
+        Codec::Zstd => (3.5, 0.8),
+        Codec::Packed => (0.15, 0.1),
+    }
+}
+
+/// To decode a table in `format` into rows of `row_bytes`, for a result in `output`.
+pub fn decode_s(format: Format, is_compressed: bool, output: Format, row_bytes: f64) -> f64 {
+    let rows_s = 1e9 / row_bytes.max(1.0) * ROW_S;
+    let inflate_s = if is_compressed { INFLATE_S } else { 0.0 };
+    rows_s
+        + match (format, output) {
+            (Format::Parquet, _) => READ_PARQUET_S,
+            (Format::Jsonl, Format::Parquet) => inflate_s + PARSE_S + PROFILE_JSON_S,
+            (_, Format::Parquet) => inflate_s + PARSE_S + PROFILE_S,
+            _ => inflate_s + PARSE_S,
+        }
+}
+
+/// To encode the rows of a table in `format` as a result in `output`, with `compression`.
+pub fn encode_s(format: Format, output: Format, compression: Compression) -> f64 {
+    match (format, output, compression) {
+        (Format::Parquet, ..) => WRITE_PARQUET_S,
+        (Format::Jsonl, Format::Parquet, _) => CONVERT_S + WRITE_JSON_AS_PARQUET_S,
+        (_, Format::Parquet, _) => CONVERT_S + WRITE_PARQUET_S,
+        (.., Compression::None) => WRITE_TEXT_S,
+        (.., Compression::Gzip) => WRITE_GZIP_S,
+        (.., Compression::Zstd) => WRITE_ZSTD_S,
+    }
+}
