@@ -40,6 +40,8 @@ over itself. Before, each stream waited for a second page.
 
 ## Holding a run's chunks compressed: not built
 
+`packed-records.md` supersedes this for fixed-width records of 48 to 255 bytes.
+
 A sorter could compress each sorted chunk, and expand it again for the merge. That would make runs larger and fan-ins lower.
 From the table, it adds 1.5 CPU seconds a GB for runs 1.9 times as large under LZ4, or 2.4 s for 3.5 times under zstd. At 75 MiB/s
 that is 0.12 or 0.19 of a processor, which Lambda sells with 210 or 330 MiB of memory. The same memory holds a third to a half of
