@@ -15,8 +15,8 @@ pub const MERGE_S: f64 = 0.6;
 /// For each GB that crosses the link in either direction, mostly in TLS and the kernel.
 pub const TRANSFER_S: f64 = 1.3;
 /// To place cuts, for each GB of indexes. Samples go through a heap as records do, but are much
-/// smaller. Assumed.
-pub const PLACE_S: f64 = 5.0 * (MERGE_S + 2.0 * TRANSFER_S);
+/// smaller, so it is about five times a merge's. Assumed.
+pub const PLACE_S: f64 = 15.0;
 /// To pack records, in the first pass.
 pub const PACK_S: f64 = 1.5;
 /// To unpack them, in the last.
