@@ -20,8 +20,8 @@ use crate::tuning::stream_lag_bytes;
 const FAULT_SHARE: f64 = 0.02;
 /// What the last fault of a pass costs: the time to notice it, and this many times the time of a
 /// span of one cell.
-const NOTICE_S: f64 = 0.7;
-const REPAIR_SPANS: f64 = 0.65;
+const NOTICE_S: f64 = 0.4;
+const REPAIR_SPANS: f64 = 0.5;
 
 /// The share of a bucket's reads and of its writes that a pass gets out of it. Reads are paced to
 /// stay under the limit, and most writes come in the second half of a short pass.
