@@ -105,7 +105,9 @@ impl Scheduler<'_> {
         let victim = &self.table.open[&ticket];
         let step = step_of(victim);
         // The thief would need this long for no cells at all, and the two share the rest.
-        let overhead = self.speeds.span_time(step, 0) + self.admission.round_trip();
+        let overhead = self.speeds.span_time(step, 0)
+            + self.speeds.lag_time(step, unstarted(victim) / 2)
+            + self.admission.round_trip();
         let shared = end.saturating_sub(self.now + overhead);
         let cell = self.speeds.cell_time(step);
         let cells = ((shared / 2).div_duration_f64(cell).round() as u32).min(unstarted(victim));

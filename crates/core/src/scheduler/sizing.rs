@@ -259,7 +259,15 @@ fn margin(is_paced: bool, shortest: f64, tuning: &Tuning) -> f64 {
 fn slot_free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {
     let due = match attempt.role {
         Role::Dismissed | Role::Stray => attempt.heard + attempt.renewal_pause(),
-        _ => attempt.estimated_end(&inputs.board.steps()[attempt.span.step], inputs.speeds),
+        _ => {
+            let step = &inputs.board.steps()[attempt.span.step];
+            // Its wait for its slowest stream shows in its progress only once it has stored a cell.
+            let unseen_lag = match attempt.report.done.is_empty() {
+                true => inputs.speeds.lag_time(step, attempt.span.count()),
+                false => Duration::ZERO,
+            };
+            attempt.estimated_end(step, inputs.speeds) + unseen_lag
+        }
     };
     // What has outlasted its time is likely to last as long again.
     now + due.abs_diff(now)

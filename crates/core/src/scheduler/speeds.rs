@@ -11,7 +11,7 @@ use super::{Ticket, Tuning};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Span, Step};
-use crate::tuning::UPLOADS_AT_ONCE;
+use crate::tuning::{UPLOADS_AT_ONCE, stream_lag_bytes};
 
 /// What an estimate rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +107,12 @@ impl Speeds {
         // The outcome, the cuts, the last upload and the last record, and 32 openings at a time.
         let round_trips = 4.0 + f64::from(step.opens) / 32.0;
         Duration::from_secs_f64(self.platform.invoke_s + self.platform.latency_s * round_trips)
+    }
+
+    /// How long a span of `cells` cells of `step` waits for its slowest stream.
+    pub fn lag_time(&self, step: &Step, cells: u32) -> Duration {
+        let span_bytes = u64::from(cells) * step.cell_bytes;
+        self.time_for(step, stream_lag_bytes(step.opens.into(), span_bytes))
     }
 
     /// The time for a worker of `step` to move `bytes`.
