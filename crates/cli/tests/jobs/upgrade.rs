@@ -93,8 +93,10 @@ fn an_unfinished_job_can_be_restarted() {
 
 #[test]
 fn an_unfinished_job_is_resumed_only_by_its_own_version() {
-    let (world, _) = world_with("0.1.0", "unfinished");
-    world.run("sort @in/ @out/").fails(1, &["0.1.0", "--restart"]);
+    for version in VERSIONS {
+        let (world, _) = world_with(version, "unfinished");
+        world.run("sort @in/ @out/").fails(1, &[version, "--restart"]);
+    }
 }
 
 #[test]
