@@ -26,7 +26,7 @@ pub fn renewal_pause(period: Duration, elapsed: Duration) -> Duration {
 
 /// How much a merge of `span_bytes` downloads ahead of need, and so before its first upload. Its
 /// `streams` share the link evenly, whichever of them it is waiting for. Only slow links notice
-/// this, and it was measured on one (journal/two-thousand-workers.md).
+/// this, and it was measured on one (journal/slow-streams.md).
 pub fn stream_lag_bytes(streams: u64, span_bytes: u64) -> u64 {
     (streams.saturating_sub(1) * (14 << 10)).min(span_bytes / 20 * 9)
 }
