@@ -70,6 +70,9 @@ pub struct Context {
     pub job: JobId,
     /// Its generation, if it is a sort, and so can have an outcome.
     pub generation: Option<Generation>,
+    /// Whether it has committed, so that the work mends its result and its outcome stops nobody.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_committed: bool,
     /// How bytes divide into records.
     pub layout: Layout,
     /// How those are read and written, if they are rows.
@@ -89,6 +92,11 @@ pub struct Context {
 }
 
 impl Context {
+    /// The job's generation, if an outcome of it would end the work.
+    pub fn undecided_generation(&self) -> Option<Generation> {
+        self.generation.filter(|_| !self.is_committed)
+    }
+
     /// The name of the job's object for `cell` of `series`.
     pub fn name(&self, series: Series, cell: u32) -> String {
         series.file_name(self.job, cell, self.table.as_ref(), self.compression)

@@ -18,7 +18,7 @@ use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::session::AttemptEntry;
 use skysort_core::input::Waivers;
-use skysort_core::names::{Generation, Series};
+use skysort_core::names::Series;
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stop, Work};
 use tokio::time::Instant;
@@ -177,7 +177,7 @@ impl<'a> Committer<'a> {
                 Phase::Publish { crc32, fresh } => self.publish(crc32, fresh).await?,
                 Phase::Remake { crc32, lost } => {
                     // Workers stop at an outcome, so these are not told where to look for it.
-                    self.run_stages(Start::Stored(lost), None).await??;
+                    self.run_stages(Start::Stored(lost), true).await??;
                     Phase::Publish { crc32, fresh: None }
                 }
                 Phase::Ended(ending) => return Ok(ending),
@@ -186,7 +186,7 @@ impl<'a> Committer<'a> {
     }
 
     async fn work(&mut self, start: Start) -> Result<Phase> {
-        match self.run_stages(start, Some(self.stored.generation)).await? {
+        match self.run_stages(start, false).await? {
             Ok(()) => Ok(Phase::Decide),
             Err(Stop::Abort(error)) => self.fail(Cause::Input, error).await,
             Err(Stop::Ended) => {
@@ -324,12 +324,9 @@ impl<'a> Committer<'a> {
         Ok(lost)
     }
 
-    /// Runs the stages until every part has been stored, or `generation` has an outcome.
-    async fn run_stages(
-        &mut self,
-        start: Start,
-        generation: Option<Generation>,
-    ) -> Result<Result<(), Stop>> {
+    /// Runs the stages until every part has been stored, or the job has an outcome. If it
+    /// `is_committed` already, that stops nothing.
+    async fn run_stages(&mut self, start: Start, is_committed: bool) -> Result<Result<(), Stop>> {
         let mut stages = self.stages();
         let (stored, lost) = match start {
             Start::Empty => (Vec::new(), Lost::new()),
@@ -341,7 +338,8 @@ impl<'a> Committer<'a> {
         };
         let steps = stages.shape().steps().to_vec();
         let run = Run {
-            generation,
+            generation: Some(self.stored.generation),
+            is_committed,
             stored,
             damaged: lost
                 .iter()
@@ -450,6 +448,7 @@ impl<'a> Committer<'a> {
             scratch: self.job.scratch.clone(),
             job: self.job.id,
             generation: None,
+            is_committed: false,
             layout: self.job.layout,
             table: self.job.table.clone(),
             compression: self.job.compression,

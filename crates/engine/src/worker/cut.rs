@@ -98,7 +98,8 @@ async fn check_splits(
     indexes: &[Index],
 ) -> Result<(), Stop> {
     let context = &invocation.task.context;
-    let (Some(generation), Series::Runs(batch)) = (context.generation, runs[0].series) else {
+    let (Some(generation), Series::Runs(batch)) = (context.undecided_generation(), runs[0].series)
+    else {
         return Ok(());
     };
     let name = generation.stage(context.job, StageId::of_batch(batch));

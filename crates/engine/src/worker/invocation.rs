@@ -314,7 +314,7 @@ impl Invocation {
     /// A store that does not answer counts as no outcome. Then the work is failing too, and will
     /// say so.
     async fn outcome(&self) -> Option<Outcome> {
-        let name = self.task.context.generation?.outcome();
+        let name = self.task.context.undecided_generation()?.outcome();
         optional(self.output.fetch(&name, 0..END, unseal).await)
             .ok()
             .flatten()

@@ -74,6 +74,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             scratch: run.scratch,
             job: run.job,
             generation: run.generation,
+            is_committed: run.is_committed,
             layout: run.layout,
             table: run.table,
             compression: run.compression,

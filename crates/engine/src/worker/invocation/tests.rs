@@ -32,6 +32,7 @@ fn invocation(allowance: Allowance, store: Fate) -> Invocation {
             scratch: Scratch::default(),
             job: JobId([0; 6]),
             generation: None,
+            is_committed: false,
             layout: Layout::default(),
             table: None,
             compression: Default::default(),
