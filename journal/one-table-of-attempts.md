@@ -72,3 +72,6 @@ with its true invocation showed why. The rows that are marked measured came from
 | 2,100 reads were missing | Two frozen workers of the tally woke after the clean-up, found no receipts, and inspected every part. | Such a worker stops. |
 | on a machine with five times as much work as cores, GB-seconds were 5.1% too low (measured) | A last record left out the time of its own write. | It adds twice the time of the write before. |
 | one flipped bit made format 3 read as format 2 | The checksum did not cover the format. | Now it does. |
+
+The report's count of kills missed one in 2 of 34 real jobs (measured). Each was a backup that died after the outcome was stored. To count it,
+the command would have to wait for workers that it does not need, so the test asks for every kill up to the last part, and no more.

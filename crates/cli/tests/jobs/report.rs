@@ -104,9 +104,16 @@ fn workers_kills_and_requests_are_those_in_the_logs() {
     let page = Page::of(&world);
     let log = invocations(&world, page.figure(" invocation"));
     assert_eq!(page.figure(" invocation"), log.len() as f64);
-    let killed = log.iter().filter(|it| it["fate"] == "killed").count();
-    assert!(killed > 0);
-    assert_eq!(page.figure(" kill"), killed as f64);
+    // The count is exact, but for spare workers that die once the result is whole. No command
+    // waits for those.
+    let is_part = |it: &&Value| it["op"] == "put" && it["status"] == 200 && it["key"].to_string().contains("/part-");
+    let requests = world.requests();
+    let parts_at = requests.iter().filter(is_part).map(|it| number(&it["at"]));
+    let whole_at = parts_at.fold(0.0, f64::max);
+    let killed: Vec<_> = log.iter().filter(|it| it["fate"] == "killed").collect();
+    let in_time = killed.iter().filter(|it| number(&it["end"]) < whole_at);
+    let (kills, shown) = (in_time.count()..=killed.len(), page.figure(" kill") as usize);
+    assert!(*kills.start() > 0 && kills.contains(&shown), "{shown} of {kills:?}");
     assert!(page.0.contains("Runtime.ExitError"), "the cause is given");
 
     let running_at = |moment: f64| {
