@@ -30,8 +30,9 @@ type Result<T> = std::result::Result<T, StoreError>;
 /// The whole job waits for a worker's tally, and nothing else reads then. At 45 ms a read, this
 /// many at once are about what one partition serves.
 const READS_OF_A_TALLY: usize = 256;
-/// How long a tally waits for the workers' records. It inspects the parts of those that it lacks.
-const RECORD_PATIENCE: Duration = Duration::from_secs(5);
+/// How long to wait for a record that can be done without. A tally then inspects that worker's
+/// parts, and a driver takes the worker to be silent.
+pub(crate) const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 /// How much of a local part is read at a time.
 const READ_BYTES: u64 = 1 << 20;
 
@@ -280,21 +281,18 @@ pub async fn serve(
 }
 
 /// Gives nothing if the job seems to have been cleaned up, since a worker that is so late would
-/// inspect every part for nobody.
+/// inspect parts for nobody.
 async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     let mut parts = Parts::new(store, task.expected.clone());
     if task.publish.is_none() || !parts.load_receipts().await? {
         let folder = task.expected.job.attempts_folder();
-        let record = async |name| {
-            let name = format!("{folder}{name}");
-            let read = timeout(RECORD_PATIENCE, read_if_sound::<Report>(store, &name));
-            read.await.ok()?.ok()?
-        };
+        let record = async |name| read_briefly::<Report>(store, &format!("{folder}{name}")).await;
         for report in join_all(task.records.iter().map(record)).await {
             parts.receipts.extend(report.iter().flat_map(receipts));
         }
     }
-    if parts.receipts.is_empty() && store.head(MANIFEST).await?.is_some() {
+    let lacks_receipts = parts.receipts.len() < task.expected.parts as usize;
+    if lacks_receipts && store.head(MANIFEST).await?.is_some() {
         return Ok(None);
     }
     if let Some(crc32) = task.publish {
@@ -334,6 +332,17 @@ async fn read_back(store: &Store, payload: &Payload, prefix: &str) -> Result<()>
     tracing::warn!(%error, "writing the manifest again");
     store.put(MANIFEST, payload, &condition).await?;
     store.fetch(MANIFEST, 0..END, compare).await
+}
+
+/// The record `name`, if it is there and can be read within [`RECORD_PATIENCE`].
+pub(crate) async fn read_briefly<T: serde::de::DeserializeOwned>(
+    store: &Store,
+    name: &str,
+) -> Option<T> {
+    timeout(RECORD_PATIENCE, read_if_sound(store, name))
+        .await
+        .ok()?
+        .ok()?
 }
 
 /// A record that no result depends on, so that one that is damaged counts as missing.

@@ -1,4 +1,5 @@
-//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED [plain|table|misread|billed]]]`.
+//! Replays many fault histories on all cores: `histories [COUNT [FIRST_SEED [FAMILY]]]`.
+//! [`Family::ALL`] has the families' names.
 //!
 //! Build it with `--profile checked`, which keeps the assertions on invariants.
 //!

@@ -58,6 +58,17 @@ fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }
 
+/// Its tally freezes while it reads the workers' records, and wakes after the clean-up.
+#[test]
+fn a_late_tally_adds_little_to_the_bill() {
+    assert_pass(Family::Billed, [7711742]);
+}
+
+#[test]
+fn they_hold_when_many_reads_of_the_jobs_records_are_wrong() {
+    assert_all_pass(Family::Garbled);
+}
+
 #[test]
 fn a_store_that_breaks_its_contract_is_found_out() {
     for (defect, harm) in [

@@ -82,7 +82,7 @@ fn the_input_is_checked_against_its_crcs() {
 
 #[test]
 fn small_records_are_checked_against_theirs() {
-    assert_needed(Safeguard::RecordChecksum, Family::Misread, NEEDLESS_FAILURE);
+    assert_needed(Safeguard::RecordChecksum, Family::Garbled, NEEDLESS_FAILURE);
 }
 
 #[test]

@@ -16,9 +16,9 @@ use tokio::time::timeout;
 
 use super::input::result_files;
 use super::output::{Output, StoredJob};
-use super::sessions::{RECORD_PATIENCE, Sessions};
+use super::sessions::Sessions;
 use super::stages::Stages;
-use crate::commit::{Parts, check_manifest};
+use crate::commit::{Parts, RECORD_PATIENCE, check_manifest};
 use crate::error::{Error, ErrorKind, Result};
 use crate::store::{END, StoreError, optional};
 

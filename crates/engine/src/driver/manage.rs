@@ -16,8 +16,9 @@ use tokio::time::timeout;
 use super::Client;
 use super::lease::LAPSE;
 use super::output::{Output, StoredJob};
-use super::sessions::{Purpose, RECORD_PATIENCE, Sessions};
+use super::sessions::{Purpose, Sessions};
 use super::stages::Stages;
+use crate::commit::RECORD_PATIENCE;
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::Location;
 

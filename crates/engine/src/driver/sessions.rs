@@ -13,22 +13,18 @@ use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use skysort_core::attempts::{Table, Ticket};
 use skysort_core::cost::{Architecture, Prices};
-use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, Session};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::report::Report;
-use tokio::time::timeout;
 pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Writer};
 
 use super::lease::LAPSE;
-use crate::commit::read_if_sound;
-use crate::store::{Condition, END, Object, Store, StoreError};
+use crate::commit::{read_briefly, read_if_sound};
+use crate::store::{Condition, Object, Store, StoreError};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
-/// A record that a command can do without counts as missing if it takes longer to read, from a store
-/// that answers otherwise. If it is a worker's, that worker is then a silent one.
-pub(super) const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 /// Few enough that none of the reads waits its turn within the store's client.
 const RECORDS_AT_ONCE: usize = 32;
 
@@ -362,18 +358,6 @@ impl Sessions {
         let takes_its_word = matches!(purpose, Purpose::Follow | Purpose::Look);
         (takes_its_word && is_held && has_many).then_some(self.leader?.session)
     }
-}
-
-/// The record `name`, if it is there and can be read.
-pub(super) async fn read_record<T: DeserializeOwned>(store: &Store, name: &str) -> Option<T> {
-    store.fetch(name, 0..END, unseal).await.ok()
-}
-
-/// Likewise, within [`RECORD_PATIENCE`].
-async fn read_briefly<T: DeserializeOwned>(store: &Store, name: &str) -> Option<T> {
-    timeout(RECORD_PATIENCE, read_record(store, name))
-        .await
-        .ok()?
 }
 
 /// The session's id that follows `prefix` in `name`, and the rest.

@@ -183,6 +183,14 @@ impl Script {
         script
     }
 
+    /// The script of [`draw`](Self::draw), with flipped bits in one read in ten of the job's records.
+    pub fn draw_garbled(seed: u64) -> Self {
+        let mut script = Self::draw(seed);
+        script.faults.store.fault_keys = "/_job/".to_owned();
+        script.faults.store.flip_byte = 0.1;
+        script
+    }
+
     /// Whether anyone does `action`.
     pub fn has(&self, action: Action) -> bool {
         self.laptops

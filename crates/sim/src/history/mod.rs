@@ -50,16 +50,19 @@ pub enum Family {
     Billed,
     /// A plain history, on the 16 scratch buckets that a new deployment has.
     Scattered,
+    /// A plain history, with flipped bits in many reads of the job's own records.
+    Garbled,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 5] = [
+    pub const ALL: [(&str, Self); 6] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
         ("billed", Self::Billed),
         ("scattered", Self::Scattered),
+        ("garbled", Self::Garbled),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -67,7 +70,7 @@ impl Family {
         0..match self {
             Self::Plain => 2000,
             Self::Table => 100,
-            Self::Misread | Self::Scattered => 400,
+            Self::Misread | Self::Scattered | Self::Garbled => 400,
             Self::Billed => 40,
         }
     }
@@ -80,6 +83,7 @@ impl Family {
             Self::Misread => Script::draw_misread(seed),
             Self::Billed => Script::draw_billed(seed),
             Self::Scattered => Script::draw_scattered(seed),
+            Self::Garbled => Script::draw_garbled(seed),
         };
         play(seed, script)
     }

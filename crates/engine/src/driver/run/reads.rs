@@ -9,8 +9,8 @@ use skysort_core::report::Report;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::timeout;
 
+use crate::commit::{RECORD_PATIENCE, read_if_sound};
 use crate::driver::lease::Term;
-use crate::driver::sessions::{RECORD_PATIENCE, read_record};
 use crate::store::Store;
 
 /// The store of one run.
@@ -23,7 +23,8 @@ pub(super) struct Reads {
 impl Reads {
     /// The record of a worker.
     pub async fn record(&self, name: &str) -> Option<Report> {
-        self.briefly(read_record(&self.output, name)).await
+        let read = async { read_if_sound(&self.output, name).await.ok()? };
+        self.briefly(read).await
     }
 
     /// Those of `cells` that a worker has stored, each under one of its `names`. It stores them in
