@@ -82,8 +82,9 @@ impl Congestion {
     /// is too long holds up its pass, so a dip is taken to be passing.
     pub fn expected_rate(&self) -> f64 {
         let recent = self.deliveries.iter().sum::<f64>() / self.tuning.remembered_rounds as f64;
-        self.average
-            .map_or(self.rate, |(average, _)| average.max(recent.min(self.rate)))
+        let expected = |(average, _): (f64, f64)| average.max(recent.min(self.rate));
+        // Deliveries are estimates, and in a storm of refusals they can be nothing, or less.
+        (self.average.map_or(self.rate, expected)).max(self.tuning.least_rate.min(self.rate))
     }
 
     /// When the rate was last set.
@@ -265,6 +266,13 @@ mod tests {
             let rate = path.run(1, 150.0, 0.0, 0.0);
             assert!((125.0..225.0).contains(&rate), "{rate}");
         }
+    }
+
+    #[test]
+    fn a_store_that_delivers_nothing_is_still_expected_to_serve() {
+        let mut path = Path::new();
+        path.run(10, 0.0, 0.0, 0.0);
+        assert_eq!(path.congestion.expected_rate(), TUNING.least_rate);
     }
 
     #[test]
