@@ -10,7 +10,7 @@ use super::attempt::{Attempt, State};
 use super::table::Table;
 use crate::allowance::Allowance;
 use crate::cost::{Bill, InputReads, Prices, Usage};
-use crate::formats::session::{AttemptEntry, Fate, Launch};
+use crate::formats::session::{AttemptEntry, Fate, Launch, Silences};
 use crate::report::Report;
 
 /// A worker is allowed at least this many times what it is expected to cost.
@@ -28,19 +28,8 @@ pub(super) struct Account {
     closed: (Usage, InputReads),
     /// What its vanished workers were allowed beyond that. They may only have been cut off.
     unseen_dollars: f64,
-}
-
-/// What became of the workers that went silent. One that is frozen is billed and one that has
-/// vanished is not, and only time tells them apart.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Silences {
-    /// How many were given up.
-    gone: u32,
-    /// How many spoke again.
-    frozen: u32,
-    /// How long those had been silent, in all and at most.
-    frozen_s: f64,
-    longest_s: f64,
+    /// The silences whose ends its driver saw.
+    pub silences: Silences,
 }
 
 impl Account {
@@ -50,6 +39,7 @@ impl Account {
             unlisted: Default::default(),
             closed: Default::default(),
             unseen_dollars: 0.0,
+            silences: Silences::default(),
         }
     }
 
@@ -81,7 +71,7 @@ impl Account {
 }
 
 impl Silences {
-    pub fn on_heard(&mut self, attempt: &Attempt, report: &Report) {
+    pub(super) fn on_heard(&mut self, attempt: &Attempt, report: &Report) {
         if attempt.is_silent() && !attempt.has_ended() {
             let silent_s =
                 (report.elapsed.as_secs_f64() - f64::from(attempt.entry.billed_s)).max(0.0);
@@ -91,8 +81,17 @@ impl Silences {
         }
     }
 
-    pub fn on_gone(&mut self, attempt: &Attempt) {
+    pub(super) fn on_gone(&mut self, attempt: &Attempt) {
         self.gone += u32::from(attempt.is_silent());
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self {
+            gone: self.gone.saturating_add(other.gone),
+            frozen: self.frozen.saturating_add(other.frozen),
+            frozen_s: self.frozen_s + other.frozen_s,
+            longest_s: self.longest_s.max(other.longest_s),
+        }
     }
 
     /// Whether `attempt` has been silent for longer than any worker that spoke again.
@@ -197,7 +196,8 @@ impl Table {
         }
         if attempt.is_silent() {
             let mut entry = self.vanished(attempt);
-            let mean_s = self.silences.frozen_s / f64::from(self.silences.frozen.max(1));
+            let silences = self.silences();
+            let mean_s = silences.frozen_s / f64::from(silences.frozen.max(1));
             entry.billed_s += (self.chance_frozen(attempt) * mean_s) as f32;
             return entry;
         }
@@ -244,16 +244,20 @@ impl Table {
         entry
     }
 
+    /// The silences of all the job's sessions, since a new driver has seen none end.
+    fn silences(&self) -> Silences {
+        let all = self.accounts.values().map(|it| it.silences);
+        all.fold(Silences::default(), Silences::plus)
+    }
+
     /// How likely a silent worker is to speak again.
     fn chance_frozen(&self, attempt: &Attempt) -> f64 {
-        let Silences { gone, frozen, .. } = self.silences;
-        if frozen == 0 || self.silences.is_outlasted_by(attempt) {
+        let silences = self.silences();
+        let Silences { gone, frozen, .. } = silences;
+        if frozen == 0 || silences.is_outlasted_by(attempt) {
             return 0.0;
         }
-        let dead = self
-            .open
-            .values()
-            .filter(|it| self.silences.is_outlasted_by(it));
+        let dead = self.open.values().filter(|it| silences.is_outlasted_by(it));
         f64::from(frozen) / f64::from(frozen + gone + dead.count() as u32)
     }
 

@@ -29,6 +29,7 @@ impl Table {
         session.seconds = self.seconds();
         session.prices = Some(account.prices);
         session.driver_usage = account.unlisted.0;
+        session.silences = account.silences;
         let is_own = |ticket: &Ticket| ticket.session == self.session && ticket.copy == 0;
         let has_many = self.open.keys().filter(|it| is_own(it)).count() > most;
         for (ticket, attempt) in &self.open {
@@ -57,6 +58,7 @@ impl Table {
         let account = self.account(id);
         account.prices = session.prices.unwrap_or(account.prices);
         account.unlisted = (session.driver_usage, Default::default());
+        account.silences = session.silences;
         if is_trusted {
             let Unlisted { usage, input } = session.unlisted;
             account.unlisted.0 += usage;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::attempt::{Attempt, State, Ticket, reported, shorten};
-use super::bill::{Account, Silences};
+use super::bill::Account;
 use super::peers::Peers;
 use crate::cost::Prices;
 use crate::formats::session::{AttemptEntry, Fate, Launch};
@@ -64,7 +64,6 @@ pub struct Table {
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
     pub(super) peers: Peers,
-    pub(super) silences: Silences,
 }
 
 impl Table {
@@ -86,7 +85,6 @@ impl Table {
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             limit: None,
             peers: Peers::default(),
-            silences: Silences::default(),
         }
     }
 
@@ -165,9 +163,10 @@ impl Table {
     /// Takes in an `event` of the open row `ticket`.
     pub fn apply(&mut self, ticket: Ticket, event: Event<'_>) {
         let attempt = self.open.get_mut(&ticket).expect("the row is open");
+        let account = (self.accounts.get_mut(&self.session)).expect("it has an account");
         match event {
             Event::Heard(report) => {
-                self.silences.on_heard(attempt, report);
+                account.silences.on_heard(attempt, report);
                 self.overdue -= usize::from(attempt.state == State::Overdue);
                 attempt.hear(self.now, report);
             }
@@ -181,7 +180,7 @@ impl Table {
             }
             Event::Replied(Reply::Refused | Reply::NotStarted(_)) => drop(self.remove(ticket)),
             Event::Replied(Reply::Reported(report)) => {
-                self.silences.on_heard(attempt, report);
+                account.silences.on_heard(attempt, report);
                 let attempt = self.remove(ticket);
                 self.close(ticket, self.replied(ticket, &attempt.entry, report));
             }
@@ -198,7 +197,7 @@ impl Table {
                 attempt if attempt.has_ended() => self.close(ticket, attempt.entry),
                 attempt if attempt.state == State::Doubtful => {}
                 attempt => {
-                    self.silences.on_gone(&attempt);
+                    self.account(self.session).silences.on_gone(&attempt);
                     self.close(ticket, self.vanished(&attempt));
                 }
             },

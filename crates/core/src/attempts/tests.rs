@@ -247,6 +247,17 @@ fn replayed(old: &mut Table, age: Duration, records: &[(u64, Phase, u64, Duratio
 }
 
 #[test]
+fn a_new_driver_bills_silence_as_it_turned_out_for_the_last_one() {
+    let mut old = at_work(2);
+    stay_awake_until(&mut old, 34);
+    old.apply(0.into(), Event::Missed(old.now()));
+    old.apply(0.into(), Event::Heard(&report(Phase::Ended, 34, 1, 9)));
+    old.apply(0.into(), Event::Gone);
+    let table = replayed(&mut old, SECOND, &[(1, Phase::Working, 4, 20 * SECOND)]);
+    assert_eq!(gb_seconds(&table), 34.0 + (5.0 + 30.0));
+}
+
+#[test]
 fn workers_that_a_dead_driver_never_saved_are_billed_from_their_records() {
     let long_ago = 2 * VANISHED;
     let records = [

@@ -40,6 +40,9 @@ pub struct Session {
     /// What its running workers have used, if they are too many to list.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unlisted: Unlisted,
+    /// How the silences of workers have ended, by which later drivers bill silent ones.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub silences: Silences,
     /// The driver's own requests.
     pub driver_usage: Usage,
     /// The prices that it pays.
@@ -76,6 +79,20 @@ pub struct Unlisted {
     pub usage: Usage,
     /// Their reads of the input.
     pub input: InputReads,
+}
+
+/// What became of the workers that went silent. One that is frozen is billed and one that has
+/// vanished is not, and only time tells them apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Silences {
+    /// How many were given up.
+    pub gone: u32,
+    /// How many spoke again.
+    pub frozen: u32,
+    /// How long those had been silent, in all.
+    pub frozen_s: f64,
+    /// The longest of those silences.
+    pub longest_s: f64,
 }
 
 /// The lease of a job, which names the driver that may invoke workers.
