@@ -38,6 +38,14 @@ fn histories_that_once_hung_end() {
     );
 }
 
+/// In the first, a storm of refusals made the store's expected rate negative. In the second, the
+/// last driver takes over while many workers are frozen.
+#[test]
+fn histories_that_once_failed_pass() {
+    assert_pass(Family::Plain, [910035331]);
+    assert_pass(Family::Billed, [911001735]);
+}
+
 #[test]
 fn they_hold_for_tables_too() {
     assert_all_pass(Family::Table);
