@@ -52,3 +52,6 @@ On 2,000 workers and a quiet machine, the time from the last digest to the first
   to 8 s in the simulator. Reading 9/8 of a usual index in place of twice it (945ec8e) takes a third off that, by calculation.
 - Every shard reads every digest whole, which is 2 s of its 5 here.
 - A wrong guess: more shards were expected to be free on 16 buckets. They are 90,000 reads of this job's 780,000.
+- Another: with the digest's read of each cell gone, a merged cell's fee in the planner was cut from 1.2 reads to 0.7. The smaller cells cost 1 TB on
+  one bucket 2 s and 7% more money (64.0 to 67.1 s against 62.8 to 64.0; simulated, 4 seeds). On 16 buckets they gained 10 TB of clicks 2 s. So the
+  reads went back to 1.2, and the fee for the PUT came down by what keeps that gain.

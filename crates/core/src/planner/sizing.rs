@@ -22,11 +22,11 @@ const LOST_CELLS: f64 = 2.0;
 /// How long the whole job waits for each file of the result, which the commit lists twice, plus
 /// the time that its PUT's price is worth. Simulated (journal/planner.md).
 const PART_S: f64 = 60e-6;
-/// A merged cell is read by a stream that runs into it. Other work hides some of the wait for that,
-/// and this many reads' worth is left.
-const READS_PER_MERGED_CELL: f64 = 0.7;
+/// A merged cell is read by a stream that runs into it, and by the cuts if its span has no index.
+/// The job waits for about this many reads. Simulated (journal/between-the-merges.md).
+const READS_PER_MERGED_CELL: f64 = 1.2;
 /// The time that the price of its PUT is worth.
-const MERGED_CELL_S: f64 = 15e-6;
+const MERGED_CELL_S: f64 = 9.4e-6;
 /// Digests are read by several workers, which also make several times the reads. At 10 TB that
 /// gains about as much as this many would that made none.
 const DIGEST_READERS: u64 = 4;
