@@ -13,6 +13,10 @@ use bytes::BytesMut;
 /// one, on top of the next invocation's.
 const OWN_MAPPING_BYTES: usize = 33 << 20;
 
+/// A smaller mapping gets no huge pages. One that is barely used takes 2 MiB, which is more than the
+/// smallest workers have to spare.
+const HUGE_PAGES_FROM_BYTES: usize = 8 << 20;
+
 static KEPT: Mutex<Kept> = Mutex::new(Kept(Vec::new()));
 
 /// Stretches of memory that have been touched, and that nothing uses.
@@ -22,7 +26,9 @@ struct Kept(Vec<BytesMut>);
 pub(super) fn own_mapping(bytes: usize) -> BytesMut {
     let mut memory = BytesMut::zeroed(bytes.max(OWN_MAPPING_BYTES));
     memory.truncate(bytes);
-    advise(&mut memory, Advice::HugePages);
+    if bytes >= HUGE_PAGES_FROM_BYTES {
+        advise(&mut memory, Advice::HugePages);
+    }
     memory
 }
 
