@@ -176,7 +176,6 @@ impl<'a> Committer<'a> {
                 Phase::Adopt { crc32 } => self.adopt(crc32).await?,
                 Phase::Publish { crc32, fresh } => self.publish(crc32, fresh).await?,
                 Phase::Remake { crc32, lost } => {
-                    // Workers stop at an outcome, so these are not told where to look for it.
                     self.run_stages(Start::Stored(lost), true).await??;
                     Phase::Publish { crc32, fresh: None }
                 }
