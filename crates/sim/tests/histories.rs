@@ -38,12 +38,12 @@ fn histories_that_once_hung_end() {
     );
 }
 
-/// In the first, a storm of refusals made the store's expected rate negative. In the second, the
-/// last driver takes over while many workers are frozen.
+/// In the first, a storm of refusals made the store's expected rate negative. The others end while
+/// many workers are silent.
 #[test]
 fn histories_that_once_failed_pass() {
     assert_pass(Family::Plain, [910035331]);
-    assert_pass(Family::Billed, [911001735]);
+    assert_pass(Family::Billed, [911001735, 911001038, 921002446]);
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub(crate) struct Attempt {
     pub advanced: Duration,
     /// Why its reply will not come, if that is known.
     pub lost: Option<String>,
+    /// Whether it was found in the store, so that no reply is awaited.
+    pub is_replayed: bool,
 
     // The rest is the scheduler's to decide.
     /// The cells that it is expected to do.
@@ -155,6 +157,7 @@ impl Attempt {
             missed: Duration::ZERO,
             advanced: started,
             lost: None,
+            is_replayed: false,
             span: Span {
                 step: 0,
                 cells: 0..0,

@@ -75,10 +75,14 @@ impl Silences {
         if attempt.is_silent() && !attempt.has_ended() {
             let silent_s =
                 (report.elapsed.as_secs_f64() - f64::from(attempt.entry.billed_s)).max(0.0);
-            self.frozen += 1;
-            self.frozen_s += silent_s;
-            self.longest_s = self.longest_s.max(silent_s);
+            self.on_thawed(silent_s);
         }
+    }
+
+    pub(super) fn on_thawed(&mut self, silent_s: f64) {
+        self.frozen += 1;
+        self.frozen_s += silent_s;
+        self.longest_s = self.longest_s.max(silent_s);
     }
 
     pub(super) fn on_gone(&mut self, attempt: &Attempt) {
@@ -88,6 +92,7 @@ impl Silences {
     fn plus(self, other: Self) -> Self {
         Self {
             gone: self.gone.saturating_add(other.gone),
+            died: self.died.saturating_add(other.died),
             frozen: self.frozen.saturating_add(other.frozen),
             frozen_s: self.frozen_s + other.frozen_s,
             longest_s: self.longest_s.max(other.longest_s),
@@ -258,7 +263,11 @@ impl Table {
             return 0.0;
         }
         let dead = self.open.values().filter(|it| silences.is_outlasted_by(it));
-        f64::from(frozen) / f64::from(frozen + gone + dead.count() as u32)
+        // With no reply to come, a worker that was killed is as silent as one that has vanished.
+        let is_unanswered = attempt.is_replayed || attempt.lost.is_some();
+        let died = if is_unanswered { silences.died } else { 0 };
+        let others = f64::from(gone) + f64::from(died) + dead.count() as f64;
+        f64::from(frozen) / (f64::from(frozen) + others)
     }
 
     pub(super) fn age_s(&self, attempt: &Attempt) -> f64 {

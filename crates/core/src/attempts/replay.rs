@@ -190,6 +190,7 @@ impl Table {
     fn reopen(&mut self, ticket: Ticket, launch: Launch, started: Duration) -> &mut Attempt {
         let mut attempt = Attempt::new(launch, started);
         attempt.entry.copy = ticket.copy;
+        attempt.is_replayed = true;
         self.insert(ticket, attempt)
     }
 

@@ -182,9 +182,10 @@ impl Table {
             Event::Replied(Reply::Reported(report)) => {
                 account.silences.on_heard(attempt, report);
                 let attempt = self.remove(ticket);
-                self.close(ticket, self.replied(ticket, &attempt.entry, report));
+                self.close_replied(ticket, &attempt.entry, report);
             }
             Event::Replied(Reply::Died(error)) => {
+                account.silences.died += 1;
                 let attempt = self.remove(ticket);
                 self.close(ticket, self.died(ticket, &attempt, error));
             }
@@ -207,8 +208,8 @@ impl Table {
 
     /// Takes in a reply that has come after the row `ticket` was closed. Its worker was frozen.
     pub(crate) fn correct_for_reply(&mut self, ticket: Ticket, report: &Report) {
-        if let Some(known) = self.closed.get(&ticket) {
-            self.close(ticket, self.replied(ticket, known, report));
+        if let Some(known) = self.closed.get(&ticket).cloned() {
+            self.close_replied(ticket, &known, report);
         }
     }
 
@@ -314,18 +315,20 @@ impl Table {
         }
     }
 
-    /// The entry of a worker whose reply has come.
-    fn replied(&self, ticket: Ticket, known: &AttemptEntry, report: &Report) -> AttemptEntry {
+    /// Books the entry of a worker whose reply has come.
+    fn close_replied(&mut self, ticket: Ticket, known: &AttemptEntry, report: &Report) {
         let mut entry = reported(known, report);
         if self.has_timed(ticket, known) {
             entry.end_s = self.seconds() as f32;
             // A worker cannot count the time for which it is frozen after its last report.
             let observed_s = entry.end_s - entry.start_s;
             if observed_s > entry.billed_s + LONGEST_TRANSIT_S {
+                let silences = &mut self.account(self.session).silences;
+                silences.on_thawed((observed_s - entry.billed_s).into());
                 entry.billed_s = observed_s;
             }
         }
-        entry
+        self.close(ticket, entry);
     }
 
     /// The entry of a worker that has been seen to die of `error`.

@@ -228,6 +228,18 @@ fn silence_is_billed_as_earlier_silences_turned_out() {
     );
 }
 
+#[test]
+fn a_reply_long_after_the_last_record_shows_that_silent_workers_may_be_frozen() {
+    let mut table = at_work(2);
+    let last = report(Phase::Ended, 4, 1, 9);
+    table.apply(0.into(), Event::Heard(&last));
+    table.apply(0.into(), Event::Gone);
+    stay_awake_until(&mut table, 34);
+    table.apply(1.into(), Event::Missed(table.now()));
+    table.correct_for_reply(0.into(), &last);
+    assert_eq!(gb_seconds(&table), 34.0 + (5.0 + 30.0));
+}
+
 /// A new driver's table, once it has read what `old` saved `age` ago, and these `records`.
 fn replayed(old: &mut Table, age: Duration, records: &[(u64, Phase, u64, Duration)]) -> Table {
     let mut session = Session::default();
@@ -255,6 +267,18 @@ fn a_new_driver_bills_silence_as_it_turned_out_for_the_last_one() {
     old.apply(0.into(), Event::Gone);
     let table = replayed(&mut old, SECOND, &[(1, Phase::Working, 4, 20 * SECOND)]);
     assert_eq!(gb_seconds(&table), 34.0 + (5.0 + 30.0));
+}
+
+#[test]
+fn a_silent_worker_whose_reply_is_lost_may_have_been_killed() {
+    let mut table = at_work(3);
+    die(&mut table, 0);
+    stay_awake_until(&mut table, 34);
+    (1..3).for_each(|number| table.apply(number.into(), Event::Missed(table.now())));
+    table.apply(1.into(), Event::Heard(&report(Phase::Ended, 34, 1, 9)));
+    assert_eq!(gb_seconds(&table), 4.0 + 34.0 + (5.0 + 30.0));
+    table.apply(2.into(), Event::Replied(&Reply::Lost("cut".to_owned())));
+    assert_eq!(gb_seconds(&table), 4.0 + 34.0 + (5.0 + 15.0));
 }
 
 #[test]

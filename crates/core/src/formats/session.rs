@@ -84,9 +84,12 @@ pub struct Unlisted {
 /// What became of the workers that went silent. One that is frozen is billed and one that has
 /// vanished is not, and only time tells them apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Silences {
     /// How many were given up.
     pub gone: u32,
+    /// How many a reply showed to have died.
+    pub died: u32,
     /// How many spoke again.
     pub frozen: u32,
     /// How long those had been silent, in all.
