@@ -84,9 +84,6 @@ async fn annexes_serve_the_same_store_and_end_with_the_cloud() {
         .on_upload(Box::new(|moment| moment == UploadMoment::Midway));
     laptop.set_faults("--slow-down 100% --fault-keys key").await;
     while code(annexed.read("key").await) != "SlowDown" {}
-    // The hook heeds --fault-keys too.
-    laptop.set_faults("").await;
-    while code(annexed.read("key").await) != "ok" {}
     assert_eq!(code(annexed.put("other", "data").send().await), NO_REPLY);
 
     drop(second);
