@@ -156,14 +156,9 @@ fn a_compressed_file_that_outlasts_a_worker() {
 }
 
 #[test]
-fn keys_that_are_far_longer_than_the_sample_s_are_sorted() {
+fn keys_that_are_far_longer_than_the_sample_s() {
     let short = (0..300_000).map(|number| format!("{number}\n"));
     let long = (0..150).map(|number| format!("{number}{}\n", "k".repeat(900_000)));
-    let mut lines: Vec<String> = short.chain(long).collect();
-    let world = World::local();
-    world.put("in/a.txt", lines.concat().as_bytes());
-    let sort = "sort in out --workers 3 --memory 64MiB --format lines";
-    world.run(sort).ok();
-    lines.sort_unstable();
-    assert!(world.run("cat out").ok().out == lines.concat().as_bytes());
+    let text: String = short.chain(long).collect();
+    assert_refused(&[("a.txt", text.as_bytes())], "--format lines", &["more memory"]);
 }
