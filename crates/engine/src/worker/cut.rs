@@ -141,7 +141,7 @@ async fn groups(
     let digest = async |source: &MergedGroup<'_>| {
         let parse = |framer: Framer, mut bytes: &[u8]| framer.take::<Digest>(&mut bytes);
         Intermediate::of_cell(invocation, Series::Digest(source.id), 0)
-            .fetch(invocation, 0..END, parse)
+            .first_frame(invocation, group.source_index_bytes, parse)
             .await
     };
     let digests = try_join_all(sources.iter().map(digest)).await?;
