@@ -72,11 +72,11 @@ impl LeaseHolder {
                     self.write_time = sent.elapsed().min(LONGEST_USUAL_WRITE);
                     return Ok(Renewal::Held);
                 }
-                Written::Missing => return Ok(Renewal::Revoked),
+                Written::Missing => return Ok(self.revoked()),
                 Written::Conflict => {}
             }
             let Some(head) = self.store.head(&self.name).await? else {
-                return Ok(Renewal::Revoked);
+                return Ok(self.revoked());
             };
             // Usually an earlier try took effect, and its reply was lost. But a record that this
             // worker did not send is another's, because the task was delivered twice.
@@ -86,7 +86,7 @@ impl LeaseHolder {
                     self.name.push_str(DUPLICATE_SUFFIX);
                     self.etag = None;
                 }
-                None => return Ok(Renewal::Revoked),
+                None => return Ok(self.revoked()),
             }
         }
     }
@@ -99,10 +99,15 @@ impl LeaseHolder {
             ..report.clone()
         };
         if self.renew(report).await? == Renewal::Revoked {
-            self.etag = None;
             self.renew(report).await?;
         }
         Ok(())
+    }
+
+    /// Takes in that the record is gone, so that the last one is created with a single write.
+    fn revoked(&mut self) -> Renewal {
+        self.etag = None;
+        Renewal::Revoked
     }
 
     async fn holds_own(&self) -> Result<bool, StoreError> {
