@@ -12,10 +12,11 @@ use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
 use skysort_core::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tokio::time::{Interval, MissedTickBehavior, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep, timeout_at};
 
 use super::reads::Reads;
 use super::{Run, RunResults};
+use crate::commit::RECORD_PATIENCE;
 use crate::driver::lease::PERIOD;
 use crate::driver::ledger::{Ledger, Recorder};
 use crate::driver::workflow::{Change, Workflow};
@@ -298,15 +299,19 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             let homes = series.into_iter().chain(blanks);
             homes.map(|it| context.name(it, cell)).collect()
         };
-        let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
+        // Spills take a listing of every bucket, and count only towards the job's patience. So they
+        // are not worth money at the cost limit, or a wait for a store that does not answer.
+        let may_list = has_rows && self.stopping_until.is_none();
+        let spilling = series.filter(|it| may_list && matches!(it, Series::Runs(_)));
+        let deadline = Instant::now() + RECORD_PATIENCE;
         self.answers.spawn(async move {
             let stored = reads.stored(span.cells.clone(), names).await;
             let mut spills = None;
             if let Some((series, cell)) =
                 spilling.zip(span.cells.clone().find(|it| !stored.contains(it)))
             {
-                let count = reads.output.spills(job, series, cell).await;
-                spills = count.ok().map(|count| (span.step, cell, count));
+                let count = timeout_at(deadline, reads.output.spills(job, series, cell)).await;
+                spills = (count.ok().and_then(Result::ok)).map(|count| (span.step, cell, count));
             }
             Answer::Peek(ticket, stored, spills)
         });

@@ -56,7 +56,11 @@ pub(super) fn in_transit(error: &ConnectorError) -> Fault {
 impl Refusal {
     /// What it means for a request that needs `permission`.
     pub fn fault(&self, permission: &str) -> Fault {
-        let (status, code) = (self.status, self.code.as_str());
+        let (status, code) = match (self.status, self.code.as_str()) {
+            // The answer to a HEAD has no code, but S3 has only this one for that status.
+            (500, "") => (500, "InternalError"),
+            answer => answer,
+        };
         let text = format!("{status} {code} {}", self.message)
             .trim_end()
             .to_owned();
