@@ -73,11 +73,14 @@ impl Client {
         let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
         if !open.is_new {
             // The leader's word was enough to follow it, but not to take over its workers.
+            ledger.recorder.save_before_look(&mut ledger.table);
             let (is_taken, look) = tokio::join!(lease.renew(), ledger.look(Purpose::Look));
             look?;
             if !is_taken? {
                 return Ok(None);
             }
+            // Their drivers have lost the lease, however lately they saved their sessions.
+            (ledger.recorder.sessions()).end_local_workers(&mut ledger.table, |_, _| true);
             if open.stored.outcome.is_none() {
                 let url = open.output.url();
                 self.notice(format!(

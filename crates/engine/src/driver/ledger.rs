@@ -318,10 +318,26 @@ impl Recorder {
 
     /// Starts to save the session, unless that is under way.
     pub fn save(&mut self, table: &mut Table) {
+        self.save_with_listings(table, 0);
+    }
+
+    /// The same, with the listings of a look counted beforehand. There is one for each bucket, which
+    /// is much of a small job's bill to lose if the driver is killed.
+    pub fn save_before_look(&mut self, table: &mut Table) {
+        self.save_with_listings(table, self.listings_of_a_look());
+    }
+
+    fn listings_of_a_look(&self) -> u32 {
+        let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
+        1 + buckets.max(1)
+    }
+
+    fn save_with_listings(&mut self, table: &mut Table, listings: u32) {
         if !self.job.as_mut().is_some_and(|job| job.writer.is_idle()) {
             return;
         }
-        let session = self.snapshot(table, ATTEMPTS_PER_PAGE);
+        let mut session = self.snapshot(table, ATTEMPTS_PER_PAGE);
+        session.driver_usage.requests.list += u64::from(listings);
         // A save grows with the running workers, so many of them make early ones rarer.
         let fewest = FEWEST_UNSAVED.max(table.running() / 2);
         let share = table.bill().usage.requests.total() as f64 * UNSAVED_SHARE;
@@ -336,6 +352,7 @@ impl Recorder {
     /// were run twice. Without one, it is enough to find them when the job ends.
     pub fn look_around(&mut self, table: &mut Table) {
         let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
+        let look_dollars = writes_dollars(table.prices(), self.listings_of_a_look());
         let Some(job) = &mut self.job else {
             return;
         };
@@ -347,8 +364,6 @@ impl Recorder {
         let is_due = job.looking.is_none() && Instant::now() >= job.next_look;
         let dollars = table.bill().dollars();
         if is_due && dollars >= job.next_look_dollars && is_limited {
-            let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
-            let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
             job.next_look_dollars = dollars + LOOK_COST_FACTOR * look_dollars;
             let (mut sessions, known) = (job.sessions.clone(), Known::new(table, Purpose::Run));
             job.looking = Some(AbortOnDropHandle::new(tokio::spawn(async move {

@@ -266,9 +266,20 @@ impl Sessions {
         if news.purpose != Purpose::Follow {
             table.end_replay(&followed);
         }
+        if news.purpose != Purpose::Run {
+            self.end_local_workers(table, |session, age| session.ended || age >= LAPSE);
+        }
+    }
+
+    /// Closes the rows of each session that ran its workers on its own machine and `is_over`, going
+    /// by its record and that record's age. Such workers end with their driver.
+    pub fn end_local_workers(
+        &self,
+        table: &mut Table,
+        is_over: impl Fn(&Session, Duration) -> bool,
+    ) {
         for (&id, (session, age)) in &self.stored {
-            let is_local = session.limits.is_some_and(|limits| !limits.on_lambda);
-            if is_local && (session.ended || *age >= LAPSE) && news.purpose != Purpose::Run {
+            if session.limits.is_some_and(|limits| !limits.on_lambda) && is_over(session, *age) {
                 table.end_workers_of(id);
             }
         }
