@@ -15,6 +15,9 @@ from ..stores import Folder
 from ..trial import MB, Trial, Unavailable, scenario
 from .store import MILD_MIX
 
+#: Ample for a lease to lapse and a job to end, but less than the minute for which a silent worker holds its slot.
+RESUME_SECONDS = 45
+
 
 @scenario(repeats=10)
 def local_plain(trial: Trial) -> None:
@@ -43,6 +46,8 @@ def local_driver_killed(trial: Trial) -> None:
         job.expect(stopped, "workers should not outlive their driver for long")
         job.snapshot()
     job.finish()
+    longest = max(sort.end - sort.start for sort in job.record.sorts)
+    job.expect(longest < RESUME_SECONDS, f"a resume took {longest:.0f} s, as if it waited for the dead workers")
 
 
 @scenario(repeats=5, needs="worker-killed")

@@ -58,7 +58,8 @@ def every_invoke_is_cut(trial: Trial) -> None:
 def every_reply_is_lost_with_many_files(trial: Trial) -> None:
     """A worker lists this input, before there is a job whose records could stand in for its reply."""
     trial.start_cloud(("--swallow-reply 100%", "--cut-invoke 100%")[trial.seed % 2])
-    job = trial.job(trial.dataset(12, STANDARD).recut(10_000), trial.options("2"))
+    # So many files of a table may not fit two passes.
+    job = trial.job(trial.dataset(12, STANDARD).recut(10_000), trial.options("auto" if trial.form else "2"))
     job.finish(job.start("sort", PATIENCE))
 
 
