@@ -110,7 +110,7 @@ TABLES = {
         PRICED,
         [
             sized("100 TB", most_seeds=LONG_SEEDS),
-            Row("100TB-shared", "100 TB with `--shared-link`", f"--size 100TB {FAULTS} --shared-link", LONG_SEEDS),
+            Row("100TB-shared", "100 TB with `--shared-link`", f"--size 100TB {FAULTS} --shared-link", 1),
             Row("four-jobs", "four 10 TB jobs at once", f"{TEN_TB} --jobs 4", LONG_SEEDS),
             changed("quota-1000", "--concurrency 1000", "10 TB with a quota of 1,000"),
             *map(sized, ["1 TB", "100 GB", "10 GB", "1 GB"]),
