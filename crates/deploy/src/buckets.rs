@@ -111,11 +111,19 @@ impl Buckets {
                 tags => tags?.tag_set,
             };
             let is_tagged = tags.iter().any(|tag| (tag.key(), tag.value()) == OWNER_TAG);
-            if !is_tagged && !self.some_keys(&name).await?.is_empty() {
-                return Err(Error::NotOurs {
-                    kind: "bucket",
-                    name,
-                });
+            if !is_tagged {
+                match self.some_keys(&name).await {
+                    // MinIO says of a missing bucket only that it has no tags.
+                    Err(error) if error.code() == Some("NoSuchBucket") => break,
+                    Err(error) => return Err(error),
+                    Ok(keys) if keys.is_empty() => {}
+                    Ok(_) => {
+                        return Err(Error::NotOurs {
+                            kind: "bucket",
+                            name,
+                        });
+                    }
+                }
             }
             buckets.push(Existing {
                 encryption: self.encryption(&name).await?,
