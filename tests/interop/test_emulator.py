@@ -35,7 +35,9 @@ def test_the_deployed_package_sorts_under_the_deployed_policy(skysort, worker, m
     with serving(lambda_api) as url:
         laptop = moto | {"AWS_ENDPOINT_URL_LAMBDA": url, "AWS_ENDPOINT_URL_S3": minio["AWS_ENDPOINT_URL"]}
         # The output holds the input, so only the policy's Deny keeps the input read-only.
-        skysort(laptop, "deploy", "--input", raw, "--output", f"s3://{bucket}/", "--worker-binary", worker)
+        places = ["--input", raw, "--output", f"s3://{bucket}/"]
+        # MinIO has no PutPublicAccessBlock, without which deploy makes no scratch bucket.
+        skysort(laptop, "deploy", *places, "--scratch-buckets", 0, "--worker-binary", worker)
         subprocess.run(["unzip", "-q", "package.zip"], cwd=tmp_path, check=True)
         function = client("lambda", moto).get_function_configuration(FunctionName="skysort")
         role = function["Role"].rpartition("/")[2]
