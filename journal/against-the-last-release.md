@@ -53,6 +53,19 @@ the change was not committed. The 315 was a separate fault, in how long a slow c
 | local files | 3.2, 3.3, 3.4 | within its range |
 | 100 MB | 2.3, 1.7 | still slower |
 
+## Later, against fb35f82
+
+Measured alternately on a quiet machine, with a new seed for each run. 11ae44f was not run again.
+
+| seconds | fb35f82 | 5be6ca2 | 11ae44f, from above |
+| --- | --- | --- | --- |
+| local files | 3.4, 3.5, 3.7 | 3.3, 3.9, 3.6 | 3.1 to 3.9 |
+| 100 MB | 1.7, 1.9, 1.6 | 1.9, 1.8, 1.9 | 1.2 to 1.5 |
+
+So 100 MB is still slower than at 11ae44f. [Four workers](../docs/performance.md#four-workers-as-lambda-gives-them) were measured
+in the same runs. Their goals were 0.95 of fb35f82's seconds and 0.75 of its GB-seconds for clicks, and 0.94 and 0.95 for random keys.
+Only the GB-seconds of clicks met theirs.
+
 ## Open
 
 A hot key took 99 to 117 s on a loaded machine, and 98.0 s on a quiet one. In the one slow run that was traced, the late workers had neighbouring
