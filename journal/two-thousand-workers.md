@@ -48,7 +48,7 @@ get a full record in 0.17 s. A worker that counted bytes below TLS would not nee
 | commit | outcome | requests sent | 503s | merge invocations |
 | --- | --- | --- | --- | --- |
 | ef85bf7 | stopped at 750 s, with 99% of the last pass stored | 2.1 million | 273,000 | 14,400 |
-| ed519da | committed in 501 s; [its figures](../docs/scale.md#2000-workers-on-one-machine) | 0.80 million | 81 | 4,700 |
+| ed519da | committed in 501 s, where the simulator gave 341 s (313 to 475) and 91,000 503s | 0.80 million | 81 | 4,700 |
 
 In the first, the scheduler replaced 1,984 workers as slow and 897 as silent, and copied 1,274 as overdue. The processors were full
 whenever a thousand mergers opened their streams. The middle pass was nearly done at 200 s but ended at 567: late groups came one at a
@@ -66,3 +66,33 @@ after a success.
 **A worker that was never out of memory.** In that run of 400, on an overloaded machine, one new worker was ended with a peak of 95 MB
 before it had used any processor time. Our reading is that the peak was the stand-in's own: `spawn` can return just before the child
 lets go of its parent's memory. Readings now wait for the kernel's flag that says the child has done so (4550440). We did not reproduce it.
+
+## Against fb35f82
+
+521e105 and fb35f82 sorted 5 GB alternately on a quiet machine. [The manual](../docs/scale.md#2000-workers-on-one-machine) has each run's
+totals. The third run on one bucket was left out for lack of time, and the simulator was not run beside them.
+
+| | goal | measured | |
+| --- | --- | --- | --- |
+| 16 buckets | 130 s | 135 to 138 s | missed |
+| its cost | $0.65 | $1.00 to $1.02, where fb35f82 costs $0.85 | missed |
+| with TLS | 1.15 times the seconds | 1.31, in one run | missed |
+| one bucket | 190 s | 161 and 168 s | met |
+| the forecast | within 20% | 10% under with 16 buckets, and 14 and 17% under on one; 31% under with TLS | met, but for TLS |
+
+For each step: its invocations, and then the seconds at which the first began and the last ended.
+
+| run | seed | sort | middle merges | last merge |
+| --- | --- | --- | --- | --- |
+| 16 buckets | 701182805 | 2,098: 0 to 52 | 3,855: 31 to 97 | 2,206: 95 to 139 |
+| | 1733486694 | 2,142: 0 to 52 | 3,837: 31 to 102 | 2,303: 99 to 144 |
+| | 966271694 | 2,121: 0 to 52 | 3,875: 31 to 95 | 2,326: 94 to 135 |
+| with TLS | 1172074606 | 2,071: 0 to 41 | 4,839: 31 to 123 | 3,159: 122 to 186 |
+| one bucket | 786964565 | 2,342: 0 to 60 | 2,648: 24 to 86, and 3,861: 57 to 122 | 2,266: 116 to 160 |
+| | 132698671 | 2,333: 0 to 60 | 3,740: 22 to 83, and 3,313: 58 to 135 | 2,373: 125 to 169 |
+| fb35f82 | 346718601 | 2,564: 0 to 63 | 2,465: 35 to 171 | 2,043: 193 to 282 |
+| | 1136429186 | 2,509: 0 to 66 | 2,209: 35 to 123 | 2,386: 167 to 245 |
+| | 2079160571 | 2,512: 0 to 66 | 2,079: 30 to 135 | 2,298: 191 to 282 |
+
+The fleet now drains for 10 to 30 s before the last merge, where it stood nearly empty for 60 to 80 s. With 16 buckets the job makes
+300,000 more reads and 9,000 more writes than fb35f82, which at S3's prices is about $0.16: the whole rise in cost.
