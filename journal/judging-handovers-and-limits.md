@@ -45,3 +45,20 @@ Measured on the first driver with a lease, 9c4e384, and the commits just after i
 - A following driver listed 16 scratch buckets every 2 s. No work was redone, yet a small job cost 1.44 to 1.53 times its control.
 - A driver that died while it probed the bucket left the probe under `_job/` for good.
 - A profile of columns that was lost and made again had other contents.
+
+## What still fails
+
+Measured at 6fda452, in about 1,450 trials from new seeds, across the forms of input. No result was wrong, and `--quick` passed twice.
+
+| trial and seed | finding | cause |
+| --- | --- | --- |
+| `bill-under-everything` 7511, 16 buckets | the bill is 94.9% of the truth | a killed driver had not saved its listings |
+| `bill-under-cut-replies@packed` 7407 | the bill is 94.9% | probably four spare workers that outlived the commit |
+| `cost-limit-under-cut-replies@to-parquet` 7403 | `status` shows 90% | sorting a finished job again makes 76 listings, and stores no session |
+| `every-worker-vanishes@jsonl` 7202 | a patience of 10 s took 71 s | vanished workers hold every slot for 60 s |
+| `cost-limit-while-the-store-stalls@jsonl` 7602 | 9 workers ran where 8 were allowed | probably a live worker lost its slot after 60 s of silence |
+| `cost-limit-counts-across-resumes@jsonl` 7602 | a job without faults stopped at 78% of a limit of twice its forecast | not diagnosed |
+| `worker-record-is-unreadable@csv-gzip` 7201, `@ties` 7405 | objects are left behind | the scenario's fault also blocks their deletion |
+
+No scenario has more than 256 workers, and the ledger's code for that case has no test. By hand, 280 workers with a killed driver gave
+the right result and final bill, but a live `status` showed 84% of the requests.

@@ -130,6 +130,24 @@ class Record:
         return Record(**fields)
 
 
+def parse_entries(lines: list[str]) -> list[Json]:
+    """A process that is killed as the stand-in stops can leave half an entry, to which another appends a whole one.
+
+    Only the log's last second may have such a line.
+    """
+    entries: list[Json] = []
+    tears: list[float] = []
+    for line in lines:
+        try:
+            entries.append(json.loads(line))
+        except json.JSONDecodeError:
+            entries.append(json.loads(line[max(0, line.rfind('{"at":')) :]))
+            tears.append(entries[-1]["at"])
+    if tears and tears[0] < entries[-1]["at"] - 1:
+        raise ValueError(f"the log has a torn entry at {tears[0]}, before its last second")
+    return entries
+
+
 class Log:
     """A file of JSON lines. It may be missing, or end in a torn line if it is being written or lost its power."""
 
@@ -145,7 +163,7 @@ class Log:
                 file.seek(self._read_bytes)
                 lines = [line for line in file.read().splitlines(keepends=True) if line.endswith(b"\n")]
             self._read_bytes += sum(map(len, lines))
-            self._entries += (json.loads(line.decode(errors="replace")) for line in lines if b"\0" not in line)
+            self._entries += parse_entries([line.decode(errors="replace") for line in lines if b"\0" not in line])
         return list(self._entries)
 
 
