@@ -1,7 +1,6 @@
 //! What a scheduler, and whoever reads its mail, need: failures that can be told apart, and advice
 //! that works when it is followed.
 
-
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

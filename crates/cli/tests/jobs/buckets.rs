@@ -121,7 +121,9 @@ fn ctrl_c_says_how_much_the_job_holds() {
     world.input(50_000);
     let driver = world.start_until_upload("sort @in @out --passes 1", ".outcome.json");
     driver.signal(Signal::INT);
-    driver.wait().fails(130, &["the job holds", " 5 MB of storage"]);
+    driver
+        .wait()
+        .fails(130, &["the job holds", " 5 MB of storage"]);
 }
 
 #[test]

@@ -185,7 +185,10 @@ fn a_damaged_job_record_does_not_keep_a_job_from_being_given_up() {
 #[test]
 fn a_result_of_format_2_is_not_made_again_after_a_part_of_its_clean_up() {
     for world in World::both() {
-        world.put("in/a.csv", format!("id\n{}2\n", "1\n".repeat(100_000)).as_bytes());
+        world.put(
+            "in/a.csv",
+            format!("id\n{}2\n", "1\n".repeat(100_000)).as_bytes(),
+        );
         let line = "sort @in/ @out/ --by id --unique --file-size 20kB --memory 64MiB --json";
         let first = world.run(line).ok().json();
         let manifest = world.manifest("out");

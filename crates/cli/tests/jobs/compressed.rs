@@ -49,7 +49,12 @@ fn the_files_are_ordinary_zstd_and_every_command_reads_them() {
         assert!(world.run("cat @out/ --key U").ok().out == with_key(|byte| byte == b'U'));
         let range = world.run("cat @out/ --from A --through z").ok().out;
         assert!(range == with_key(|byte| (b'A'..=b'z').contains(&byte)));
-        for line in ["verify @out/", "verify @out/ --input @in/", "status @out/", "clean @out/"] {
+        for line in [
+            "verify @out/",
+            "verify @out/ --input @in/",
+            "status @out/",
+            "clean @out/",
+        ] {
             world.run(line).ok();
         }
         world.run(sort).ok();

@@ -396,7 +396,11 @@ fn a_table_is_recognised_although_most_of_its_files_hold_no_rows() {
 #[test]
 fn a_line_feed_in_a_repeated_binary_key_is_no_line_ending() {
     let world = World::local();
-    let session = |key: &[u8]| [key, format!("{:89}\n", "view").as_bytes()].concat().repeat(40);
+    let session = |key: &[u8]| {
+        [key, format!("{:89}\n", "view").as_bytes()]
+            .concat()
+            .repeat(40)
+    };
     let late = session(b"\xf1x\x9c\nQ\xe0\xb7z\x85!");
     let early = session(b"\x90k\xd3\xd3 \xfe7\xa1\xc4~");
     world.put("in/a.dat", &[&late[..], &early].concat());

@@ -61,7 +61,10 @@ fn sort(input: &[u8]) -> (Vec<String>, u64) {
 fn a_split_that_is_larger_than_the_memory_for_it_is_one_run() {
     let (runs, largest_bytes) = sort(&clicks());
     assert_eq!(runs.len(), SPLITS, "{runs:?}");
-    assert!(largest_bytes < 100 * SPLIT_RECORDS as u64 / 3, "{largest_bytes}");
+    assert!(
+        largest_bytes < 100 * SPLIT_RECORDS as u64 / 3,
+        "{largest_bytes}"
+    );
 }
 
 /// The sample is of the first, third and fifth split.

@@ -58,7 +58,10 @@ fn patterns_may_not_empty_an_input_or_match_nothing() {
         (format!("raw late/b.csv out {day2}"), ["none of", "b.csv"]),
         (format!("old raw out {day2}"), ["none of", "old/"]),
         ("raw late out --exclude b.*".into(), ["none of", "late/"]),
-        (format!("raw out {day2} --include dya1/**"), ["dya1/**", "no file"]),
+        (
+            format!("raw out {day2} --include dya1/**"),
+            ["dya1/**", "no file"],
+        ),
         (format!("old/week1 out {day2}"), ["day2/**", "no file"]),
     ] {
         world.run(&format!("sort {line} --by k")).fails(1, &words);
@@ -107,7 +110,10 @@ fn the_plan_gives_the_files_and_bytes_of_each_input() {
     assert_eq!(preview["inputs"], inputs);
 
     let preview = world.run(&format!("{sort} --dry-run")).ok().out;
-    for plan in [String::from_utf8(preview).unwrap(), world.run(sort).ok().err] {
+    for plan in [
+        String::from_utf8(preview).unwrap(),
+        world.run(sort).ok().err,
+    ] {
         assert!(plan.contains(&format!("{a}: 2 files, 600 B")), "{plan}");
         assert!(plan.contains(&format!("{b}: 1 file, 300 B")), "{plan}");
     }

@@ -106,14 +106,22 @@ fn workers_kills_and_requests_are_those_in_the_logs() {
     assert_eq!(page.figure(" invocation"), log.len() as f64);
     // The count is exact, but for spare workers that die once the result is whole. No command
     // waits for those.
-    let is_part = |it: &&Value| it["op"] == "put" && it["status"] == 200 && it["key"].to_string().contains("/part-");
+    let is_part = |it: &&Value| {
+        it["op"] == "put" && it["status"] == 200 && it["key"].to_string().contains("/part-")
+    };
     let requests = world.requests();
     let parts_at = requests.iter().filter(is_part).map(|it| number(&it["at"]));
     let whole_at = parts_at.fold(0.0, f64::max);
     let killed: Vec<_> = log.iter().filter(|it| it["fate"] == "killed").collect();
     let in_time = killed.iter().filter(|it| number(&it["end"]) < whole_at);
-    let (kills, shown) = (in_time.count()..=killed.len(), page.figure(" kill") as usize);
-    assert!(*kills.start() > 0 && kills.contains(&shown), "{shown} of {kills:?}");
+    let (kills, shown) = (
+        in_time.count()..=killed.len(),
+        page.figure(" kill") as usize,
+    );
+    assert!(
+        *kills.start() > 0 && kills.contains(&shown),
+        "{shown} of {kills:?}"
+    );
     assert!(page.0.contains("Runtime.ExitError"), "the cause is given");
 
     let running_at = |moment: f64| {
@@ -178,7 +186,11 @@ fn a_busy_store_is_told_from_busy_links() {
     ] {
         let world = World::cloud(&format!("{CLOUD} {option}"));
         let job = "--size 12500kB --workers 16 --worker-link 512KiB --passes 2 --report page.html";
-        world.run(&format!("simulate {job} {CLOUD} --scratch-buckets 0 {option}")).ok();
+        world
+            .run(&format!(
+                "simulate {job} {CLOUD} --scratch-buckets 0 {option}"
+            ))
+            .ok();
         let simulated = Page(std::fs::read_to_string(world.path("page.html")).unwrap());
         assert_eq!(simulated.limits()[1], limit);
 
@@ -214,7 +226,9 @@ fn an_interrupted_run_shows_its_requests_its_progress_and_how_to_resume() {
 #[test]
 fn a_simulated_report_says_so() {
     let world = World::local();
-    world.run("simulate --size 100MB --report simulated.html").ok();
+    world
+        .run("simulate --size 100MB --report simulated.html")
+        .ok();
     let page = std::fs::read_to_string(world.path("simulated.html")).unwrap();
     assert!(page.contains("This job was simulated"));
 }

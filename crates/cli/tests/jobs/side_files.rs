@@ -32,7 +32,10 @@ fn no_option_writes_to_a_file_of_a_job_or_of_its_input() {
     for (line, files) in [
         ("report out --out", [&of_any_job[..], &of_this_job].concat()),
         ("status out --log", [&of_any_job[..], &of_this_job].concat()),
-        ("sort in out --log", [&of_any_job[..], &of_this_job].concat()),
+        (
+            "sort in out --log",
+            [&of_any_job[..], &of_this_job].concat(),
+        ),
         ("sort in new --log", vec![input, "hard-input", "in/new.log"]),
         (&format!("sort {input} new --log"), vec![input]),
         ("verify out --input in --log", vec![input, "in/new.log"]),

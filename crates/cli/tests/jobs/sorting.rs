@@ -183,7 +183,8 @@ fn one_key_is_cut_into_files_of_even_size() {
 fn compressible_records_are_compressed_between_passes() {
     let world = World::cloud("");
     world.run("gen @in/ --size 5MB --keys clickstream").ok();
-    world.run(&format!("sort @in/ @out/ {SMALL_CELLS} --passes 3"))
+    world
+        .run(&format!("sort @in/ @out/ {SMALL_CELLS} --passes 3"))
         .ok();
     let input: Vec<_> = world
         .names("in/")

@@ -36,58 +36,58 @@ fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
 #[test]
 fn every_command_takes_a_committed_result() {
     for version in VERSIONS {
-    let (world, expected) = world_with(version, "committed");
-    let before = world.snapshot();
-    assert!(world.run("cat @out/").ok().out == expected);
-    world.run("verify @out/ --input @in/").ok();
+        let (world, expected) = world_with(version, "committed");
+        let before = world.snapshot();
+        assert!(world.run("cat @out/").ok().out == expected);
+        world.run("verify @out/ --input @in/").ok();
 
-    let status = world.run("status @out/ --json").ok().json();
-    assert_eq!(status["state"], "committed");
-    assert_eq!(status["records"], 200);
-    assert!(status["invocations"].as_u64() > Some(0) && status["dollars"].as_f64() > Some(0.0));
-    world.run("report @out/").ok();
+        let status = world.run("status @out/ --json").ok().json();
+        assert_eq!(status["state"], "committed");
+        assert_eq!(status["records"], 200);
+        assert!(status["invocations"].as_u64() > Some(0) && status["dollars"].as_f64() > Some(0.0));
+        world.run("report @out/").ok();
 
-    assert!(
-        world
-            .run("sort @in/ @out/")
-            .ok()
-            .out
-            .starts_with(b"Already sorted")
-    );
-    world.run("cancel @out/").fails(1, &["too late"]);
-    world.run("clean @out/").ok();
-    assert_eq!(world.snapshot(), before);
+        assert!(
+            world
+                .run("sort @in/ @out/")
+                .ok()
+                .out
+                .starts_with(b"Already sorted")
+        );
+        world.run("cancel @out/").fails(1, &["too late"]);
+        world.run("clean @out/").ok();
+        assert_eq!(world.snapshot(), before);
 
-    world.run("sort @out/ @again/").ok();
-    world.assert_result("again", &expected);
+        world.run("sort @out/ @again/").ok();
+        world.assert_result("again", &expected);
     }
 }
 
 #[test]
 fn an_unfinished_job_can_be_cancelled_and_cleaned() {
     for version in VERSIONS {
-    let (world, _) = world_with(version, "unfinished");
-    assert_eq!(
-        world.run("status @out/ --json").ok().json()["state"],
-        "unfinished"
-    );
-    world.run("report @out/").ok();
-    let late = world.names("out/_work/").remove(0);
-    world.run("cancel @out/").ok();
-    world.assert_tidy();
-    world.put(&late, b"late");
-    world.run("clean @out/").ok();
-    world.assert_tidy();
+        let (world, _) = world_with(version, "unfinished");
+        assert_eq!(
+            world.run("status @out/ --json").ok().json()["state"],
+            "unfinished"
+        );
+        world.run("report @out/").ok();
+        let late = world.names("out/_work/").remove(0);
+        world.run("cancel @out/").ok();
+        world.assert_tidy();
+        world.put(&late, b"late");
+        world.run("clean @out/").ok();
+        world.assert_tidy();
     }
 }
 
 #[test]
 fn an_unfinished_job_can_be_restarted() {
     for version in VERSIONS {
-    let (world, expected) = world_with(version, "unfinished");
-    world.run("sort @in/ @out/ --restart").ok();
-    world.assert_result("out", &expected);
-    world.assert_tidy();
+        let (world, expected) = world_with(version, "unfinished");
+        world.run("sort @in/ @out/ --restart").ok();
+        world.assert_result("out", &expected);
+        world.assert_tidy();
     }
 }
 
@@ -95,7 +95,9 @@ fn an_unfinished_job_can_be_restarted() {
 fn an_unfinished_job_is_resumed_only_by_its_own_version() {
     for version in VERSIONS {
         let (world, _) = world_with(version, "unfinished");
-        world.run("sort @in/ @out/").fails(1, &[version, "--restart"]);
+        world
+            .run("sort @in/ @out/")
+            .fails(1, &[version, "--restart"]);
     }
 }
 
@@ -109,9 +111,14 @@ fn status_gives_the_figures_that_the_jobs_own_version_gave() {
         for (name, figure) in then.as_object().unwrap() {
             match (figure.as_f64(), now[name].as_f64()) {
                 // The time now includes that of the workers that outlived their driver.
-                (Some(then), Some(now)) if name == "seconds" => assert!((then..then + 1.0).contains(&now)),
+                (Some(then), Some(now)) if name == "seconds" => {
+                    assert!((then..then + 1.0).contains(&now))
+                }
                 (Some(then), Some(now)) => {
-                    assert!((now - then).abs() <= 1e-5 * then, "{job}: {name} is {now}, not {then}")
+                    assert!(
+                        (now - then).abs() <= 1e-5 * then,
+                        "{job}: {name} is {now}, not {then}"
+                    )
                 }
                 // A plan has gained fields.
                 _ if name == "plan" => assert_eq!(now[name]["runs"], figure["runs"]),

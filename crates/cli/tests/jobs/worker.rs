@@ -79,8 +79,7 @@ fn a_spill_of_misread_input_is_made_again() {
         .finish(Some(Intake {
             totals,
             ..Intake::default()
-        }))
-        ;
+        }));
     world.put(name, &[head.index_frame, frames].concat());
 
     world.run(&line).ok();
@@ -139,7 +138,8 @@ fn spills_that_an_earlier_attempt_stored_are_not_uploaded_again() {
 
 #[test]
 fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
-    let mut world = World::cloud("--memory 640MiB --out-of-memory 100% --invocation-log invocations");
+    let mut world =
+        World::cloud("--memory 640MiB --out-of-memory 100% --invocation-log invocations");
     // This fault strikes after the work if that is short, so the work must be lost too.
     world.set_faults("--lose-object 100% --damage-keys /part-");
     let expected = world.input(1000);

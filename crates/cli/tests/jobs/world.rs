@@ -76,11 +76,7 @@ impl World {
             self.reseal(&name, |record: &mut Report| record.phase = Phase::Ended);
         }
         let is_session = |name: &String| name.matches('.').count() == 2 && !name.contains("lease");
-        for name in self
-            .names(".session-")
-            .into_iter()
-            .filter(is_session)
-        {
+        for name in self.names(".session-").into_iter().filter(is_session) {
             self.reseal(&name, |session: &mut Session| session.running.clear());
         }
     }

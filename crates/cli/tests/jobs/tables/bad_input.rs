@@ -66,9 +66,17 @@ fn a_malformed_record_whose_neighbours_disagree_on_its_end() {
 fn a_value_that_does_not_fit_its_key() {
     let (text, line) = ending_with(Format::Csv, "1,n/a,a,03/04/2026,b\n");
     let files = [("a.csv", &text[..])];
-    assert_refused(&files, "--by amount", &["a.csv", &line, "n/a", "--by amount:text"]);
+    assert_refused(
+        &files,
+        "--by amount",
+        &["a.csv", &line, "n/a", "--by amount:text"],
+    );
     assert_refused(&files, "--by amount:number", &["a.csv", &line, "n/a"]);
-    assert_refused(&files, "--by name,seen:desc", &["a.csv", &line, "03/04/2026", "--by"]);
+    assert_refused(
+        &files,
+        "--by name,seen:desc",
+        &["a.csv", &line, "03/04/2026", "--by"],
+    );
 }
 
 #[test]
@@ -83,7 +91,11 @@ fn a_missing_column() {
     let rows = Shape::plain(10).draw();
     for format in files::FORMATS {
         let file = files::file(format, Compression::None, &rows, 0);
-        assert_refused(&[("a", &file)], "--by amuont", &["in/a", "amuont", "amount"]);
+        assert_refused(
+            &[("a", &file)],
+            "--by amuont",
+            &["in/a", "amuont", "amount"],
+        );
     }
 }
 
@@ -101,7 +113,11 @@ fn a_file_that_is_cut_short_or_damaged() {
     }
     let mut gzip = files::file(Format::Csv, Compression::Gzip, &rows, 0);
     *gzip.iter_mut().nth_back(5).unwrap() ^= 1;
-    assert_refused(&[("flipped", &gzip)], "--by amount", &["in/flipped", "gzip"]);
+    assert_refused(
+        &[("flipped", &gzip)],
+        "--by amount",
+        &["in/flipped", "gzip"],
+    );
 }
 
 /// The odd file lies among so many that the driver does not sample it.
@@ -160,5 +176,9 @@ fn keys_that_are_far_longer_than_the_sample_s() {
     let short = (0..300_000).map(|number| format!("{number}\n"));
     let long = (0..150).map(|number| format!("{number}{}\n", "k".repeat(900_000)));
     let text: String = short.chain(long).collect();
-    assert_refused(&[("a.txt", text.as_bytes())], "--format lines", &["more memory"]);
+    assert_refused(
+        &[("a.txt", text.as_bytes())],
+        "--format lines",
+        &["more memory"],
+    );
 }

@@ -23,8 +23,14 @@ fn sort(world: &World, format: Format, options: &str) -> Vec<Row> {
     world.put("in/a", &files::file(format, Compression::None, &rows, 1));
     let line = format!("sort @in/ @out/ --file-size 50KB {SMALL_CELLS}");
     // An amount has several spellings, which --unique takes for one value only if told to.
-    let amount = if options.contains("--unique") { "amount:number" } else { "amount" };
-    world.run(&format!("{line} --by {amount},name:desc {options}")).ok();
+    let amount = if options.contains("--unique") {
+        "amount:number"
+    } else {
+        "amount"
+    };
+    world
+        .run(&format!("{line} --by {amount},name:desc {options}"))
+        .ok();
     assert!(world.manifest("out").files.len() > 3);
     rows::sorted(&KEYS, &rows)
 }
@@ -37,15 +43,27 @@ fn cat(world: &World, options: &str) -> String {
 fn flags_that_contradict_each_other_are_named() {
     let world = World::local();
     for (line, words) in [
-        ("sort in out --by id --format fixed", ["--by", "--format fixed"]),
+        (
+            "sort in out --by id --format fixed",
+            ["--by", "--format fixed"],
+        ),
         ("sort in out --by id --key-size 4", ["--by", "--key-size"]),
-        ("sort in out --format lines --record-size 8", ["--format", "--record-size"]),
+        (
+            "sort in out --format lines --record-size 8",
+            ["--format", "--record-size"],
+        ),
         ("sort in out --format csv", ["--format csv", "--by"]),
         ("sort in out --to parquet", ["--to", "--by"]),
         ("sort in out --compress gzip", ["--compress", "--by"]),
         ("sort in out --by id:upward", ["upward", "desc"]),
-        ("gen out --size 1MB --compress gzip", ["--compress", "--format"]),
-        ("gen out --size 1MB --format csv --key-size 4", ["--format", "--key-size"]),
+        (
+            "gen out --size 1MB --compress gzip",
+            ["--compress", "--format"],
+        ),
+        (
+            "gen out --size 1MB --format csv --key-size 4",
+            ["--format", "--key-size"],
+        ),
         ("cat out --key 1 --from 2", ["--key", "--from"]),
     ] {
         world.run(line).fails(2, &words);
@@ -73,8 +91,14 @@ fn generated_clicks_have_the_checksum_of_their_sort_however_they_are_divided() {
     for (format, compression) in formats.zip(COMPRESSIONS.into_iter().cycle()) {
         let world = World::local();
         let data = format!("--size 1MB --format {format} --compress {compression} --json");
-        let made = world.run(&format!("gen in {data} --file-size 300KB")).ok().json();
-        let again = world.run(&format!("gen other {data} --workers 1")).ok().json();
+        let made = world
+            .run(&format!("gen in {data} --file-size 300KB"))
+            .ok()
+            .json();
+        let again = world
+            .run(&format!("gen other {data} --workers 1"))
+            .ok()
+            .json();
         let keys = match format {
             Format::Lines => "--format lines",
             _ => "--by user_id,ts",
@@ -82,10 +106,17 @@ fn generated_clicks_have_the_checksum_of_their_sort_however_they_are_divided() {
         let sorted = world.run(&format!("sort in out {keys} --json")).ok().json();
 
         assert_eq!(made["files"], 4);
-        let stored = world.names("in/").into_iter().map(|name| world.get(&name).len());
+        let stored = world
+            .names("in/")
+            .into_iter()
+            .map(|name| world.get(&name).len());
         assert_eq!(made["bytes"], stored.sum::<usize>());
         for figure in ["records", "checksum"] {
-            assert_eq!([&again[figure], &sorted[figure]], [&made[figure]; 2], "{format}");
+            assert_eq!(
+                [&again[figure], &sorted[figure]],
+                [&made[figure]; 2],
+                "{format}"
+            );
         }
     }
 }
@@ -103,10 +134,14 @@ fn verify_finds_a_changed_result_and_a_changed_input() {
         world.run("verify out --input in").ok();
 
         // Under --unique this row is one of those that were dropped.
-        let repeated = rows.iter_mut().filter(|row| row.amount == Some(0) && row.name.is_none());
+        let repeated = rows
+            .iter_mut()
+            .filter(|row| row.amount == Some(0) && row.name.is_none());
         repeated.last().unwrap().note += "!";
         world.put("in/a", &files::file(format, Compression::None, &rows, 0));
-        world.run("verify out --input in").fails(1, &["the input has"]);
+        world
+            .run("verify out --input in")
+            .fails(1, &["the input has"]);
 
         let path = &world.manifest("out").files[1].path;
         world.edit(&format!("out/{path}"), |bytes| {
@@ -133,7 +168,9 @@ fn verify_finds_an_order_or_a_uniqueness_that_the_manifest_only_claims() {
     sort(&unique, Format::Parquet, "");
     claim(&unique, &|manifest| manifest.ties.unique = true);
     sort(&reversed, Format::Csv, "");
-    claim(&reversed, &|manifest| manifest.table.as_mut().unwrap().keys[1].descending = false);
+    claim(&reversed, &|manifest| {
+        manifest.table.as_mut().unwrap().keys[1].descending = false
+    });
 }
 
 #[test]
@@ -144,7 +181,9 @@ fn cat_writes_text_with_one_header_and_stops_before_a_damaged_file() {
         assert!(cat(&world, "") == files::text(format, &rows, "\n"));
 
         let files = world.manifest("out").files;
-        world.edit(&format!("out/{}", files[1].path), |bytes| *bytes.last_mut().unwrap() ^= 1);
+        world.edit(&format!("out/{}", files[1].path), |bytes| {
+            *bytes.last_mut().unwrap() ^= 1
+        });
         let written = world.run("cat out").fails(1, &[&files[1].path]).out;
         let sound = files::text(format, &rows[..files[0].records as usize], "\n");
         assert!(written == sound.as_bytes());
@@ -162,7 +201,10 @@ fn cat_writes_parquet_as_json_lines() {
     let all = objects("");
     assert_eq!(all.len(), rows.len());
     for (object, row) in all.iter().zip(&rows) {
-        assert_eq!((&object["id"], &object["note"]), (&row.id.into(), &row.note.clone().into()));
+        assert_eq!(
+            (&object["id"], &object["note"]),
+            (&row.id.into(), &row.note.clone().into())
+        );
         assert_eq!(object["seen"].is_string(), row.seen.is_some());
     }
     let zeros = all.into_iter().filter(|object| object["amount"] == 0.0);
@@ -191,23 +233,41 @@ fn cat_reads_only_the_files_that_can_hold_its_keys() {
         ("--key ,", having(None, None)),
     ] {
         let before = world.requests().len();
-        assert!(cat(&world, options) == files::text(Format::Csv, &expected, "\n"), "{options}");
+        assert!(
+            cat(&world, options) == files::text(Format::Csv, &expected, "\n"),
+            "{options}"
+        );
         let requests = world.requests().split_off(before);
-        let reads = requests.iter().filter(|it| it["key"].to_string().contains("part-"));
+        let reads = requests
+            .iter()
+            .filter(|it| it["key"].to_string().contains("part-"));
         let files = files::assert_rows(&world, Format::Csv, &rows);
-        let holding = files.iter().filter(|file| file.iter().any(|row| expected.contains(row)));
+        let holding = files
+            .iter()
+            .filter(|file| file.iter().any(|row| expected.contains(row)));
         assert!(reads.count() <= holding.count().max(1), "{options}");
     }
-    world.run("cat @out/ --key seven").fails(2, &["seven", "number"]);
-    world.run("cat @out/ --key 1,a,b").fails(2, &["amount", "name"]);
-    world.run("cat @out/ --from 2 --through 1").fails(2, &["--from"]);
+    world
+        .run("cat @out/ --key seven")
+        .fails(2, &["seven", "number"]);
+    world
+        .run("cat @out/ --key 1,a,b")
+        .fails(2, &["amount", "name"]);
+    world
+        .run("cat @out/ --from 2 --through 1")
+        .fails(2, &["--from"]);
 }
 
 #[test]
 fn cat_takes_the_start_of_a_fixed_width_key() {
     let world = World::local();
     let sorted = world.input(20_000);
-    world.run(&format!("sort in out --file-size 100KB {}", world::SMALL_CELLS)).ok();
+    world
+        .run(&format!(
+            "sort in out --file-size 100KB {}",
+            world::SMALL_CELLS
+        ))
+        .ok();
     let within = |low: &[u8], high: &[u8]| -> Vec<u8> {
         let records = sorted.chunks(DATA.record_size);
         let is_within = |record: &&[u8]| *record >= low && record[..high.len()] <= *high;
@@ -220,6 +280,9 @@ fn cat_takes_the_start_of_a_fixed_width_key() {
         ("--from 0x1080 --through 0xc0", within(b"\x10\x80", b"\xc0")),
     ] {
         assert!(!expected.is_empty());
-        assert!(world.run(&format!("cat out {options}")).ok().out == expected, "{options}");
+        assert!(
+            world.run(&format!("cat out {options}")).ok().out == expected,
+            "{options}"
+        );
     }
 }

@@ -21,7 +21,8 @@ const COLUMNS: [&str; 5] = ["id", "amount", "name", "seen", "note"];
 const NOON_MILLIS: i64 = 1_797_854_400_000;
 
 pub const FORMATS: [Format; 4] = [Format::Csv, Format::Tsv, Format::Jsonl, Format::Parquet];
-pub const COMPRESSIONS: [Compression; 3] = [Compression::None, Compression::Gzip, Compression::Zstd];
+pub const COMPRESSIONS: [Compression; 3] =
+    [Compression::None, Compression::Gzip, Compression::Zstd];
 
 /// The record of `row` in a text `format`. Its id chooses among the ways to spell a value.
 pub fn record(format: Format, row: &Row) -> String {

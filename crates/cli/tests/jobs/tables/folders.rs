@@ -17,14 +17,23 @@ fn put(world: &World, files: &[(&str, &str)]) {
 /// Sorts `inputs` into `output`, verifies that against them, and returns its text.
 fn sort(world: &World, inputs: &[&str], output: &str, options: &str) -> String {
     let inputs: Vec<String> = inputs.iter().map(|input| format!("@{input}/")).collect();
-    world.run(&format!("sort {} @{output}/ {options}", inputs.join(" "))).ok();
-    world.run(&format!("verify @{output}/ --input {}", inputs.join(" --input "))).ok();
+    world
+        .run(&format!("sort {} @{output}/ {options}", inputs.join(" ")))
+        .ok();
+    world
+        .run(&format!(
+            "verify @{output}/ --input {}",
+            inputs.join(" --input ")
+        ))
+        .ok();
     String::from_utf8(world.run(&format!("cat @{output}/")).ok().out).unwrap()
 }
 
 fn types(world: &World, output: &str) -> Vec<String> {
     let columns = world.manifest(output).schema.into_iter();
-    columns.map(|column| format!("{} {}", column.name, column.column_type)).collect()
+    columns
+        .map(|column| format!("{} {}", column.name, column.column_type))
+        .collect()
 }
 
 fn ids(values: &[i64]) -> (&'static str, ArrayRef) {
@@ -34,12 +43,18 @@ fn ids(values: &[i64]) -> (&'static str, ArrayRef) {
 #[test]
 fn csv_gains_them_as_its_last_fields_and_they_can_be_keys() {
     for world in World::both() {
-        put(&world, &[
-            ("in/dt=2026-12-21/hour=10/a.csv", "id,x\n2,a\n1,b\n"),
-            ("in/dt=2026-12-21/hour=9/a.csv", "id,x\n1,c\n"),
-            ("in/dt=2026-12-22/hour=__HIVE_DEFAULT_PARTITION__/a.csv", "id,x\n1,d\n"),
-            ("in/loose.csv", "id,x\n0,e\n"),
-        ]);
+        put(
+            &world,
+            &[
+                ("in/dt=2026-12-21/hour=10/a.csv", "id,x\n2,a\n1,b\n"),
+                ("in/dt=2026-12-21/hour=9/a.csv", "id,x\n1,c\n"),
+                (
+                    "in/dt=2026-12-22/hour=__HIVE_DEFAULT_PARTITION__/a.csv",
+                    "id,x\n1,d\n",
+                ),
+                ("in/loose.csv", "id,x\n0,e\n"),
+            ],
+        );
         assert_eq!(
             sort(&world, &["in"], "out", "--by hour,id,DT"),
             "id,x,dt,hour\n1,c,2026-12-21,9\n1,b,2026-12-21,10\n2,a,2026-12-21,10\n0,e,,\n\
@@ -50,20 +65,48 @@ fn csv_gains_them_as_its_last_fields_and_they_can_be_keys() {
             "id,x\n0,e\n1,b\n1,c\n1,d\n2,a\n"
         );
         sort(&world, &["in"], "typed", "--by dt:desc --to parquet");
-        assert_eq!(types(&world, "typed"), ["id Int64", "x Utf8", "dt Date32", "hour Int64"]);
+        assert_eq!(
+            types(&world, "typed"),
+            ["id Int64", "x Utf8", "dt Date32", "hour Int64"]
+        );
     }
 }
 
 #[test]
 fn last_weeks_text_merges_with_this_weeks_folders() {
     for (extension, keys, [one, two], expected) in [
-        ("csv", "--by id,m", ["id;x\n2;a\n", "id;x\n1;b\n"], "id;x;m\n1;b;10\n2;a;09\n"),
-        ("tsv", "--by m,id", ["id\tx\n2\ta\n", "id\tx\n1\tb\n"], "id\tx\tm\n2\ta\t09\n1\tb\t10\n"),
+        (
+            "csv",
+            "--by id,m",
+            ["id;x\n2;a\n", "id;x\n1;b\n"],
+            "id;x;m\n1;b;10\n2;a;09\n",
+        ),
+        (
+            "tsv",
+            "--by m,id",
+            ["id\tx\n2\ta\n", "id\tx\n1\tb\n"],
+            "id\tx\tm\n2\ta\t09\n1\tb\t10\n",
+        ),
         ("csv", "--by 1,m", ["2,a\n", "1,b\n"], "1,b,10\n2,a,09\n"),
-        ("txt", "--format lines", ["b\tx\n", "a\n"], "a\t10\nb\tx\t09\n"),
-        ("txt", "--by m:desc,line:number --format lines", ["1\n", "2\n"], "2\t10\n1\t09\n"),
+        (
+            "txt",
+            "--format lines",
+            ["b\tx\n", "a\n"],
+            "a\t10\nb\tx\t09\n",
+        ),
+        (
+            "txt",
+            "--by m:desc,line:number --format lines",
+            ["1\n", "2\n"],
+            "2\t10\n1\t09\n",
+        ),
         // The month stays a string, as it was last week.
-        ("jsonl", "--by id,m", [r#"{"id":2}"#, r#"{"id":1}"#], "{\"id\":1,\"m\":\"10\"}\n{\"id\":2,\"m\":\"09\"}\n"),
+        (
+            "jsonl",
+            "--by id,m",
+            [r#"{"id":2}"#, r#"{"id":1}"#],
+            "{\"id\":1,\"m\":\"10\"}\n{\"id\":2,\"m\":\"09\"}\n",
+        ),
     ] {
         let world = World::local();
         world.put(&format!("old/m=09/a.{extension}"), one.as_bytes());
@@ -77,8 +120,14 @@ fn last_weeks_text_merges_with_this_weeks_folders() {
 #[test]
 fn parquet_gains_them_and_merges_with_last_weeks_result() {
     let world = World::local();
-    world.put("old/dt=2026-09-30/m=09/a.parquet", &files::parquet(vec![ids(&[3, 1])], 1));
-    world.put("new/dt=2026-10-01/m=10/a.parquet", &files::parquet(vec![ids(&[2])], 1));
+    world.put(
+        "old/dt=2026-09-30/m=09/a.parquet",
+        &files::parquet(vec![ids(&[3, 1])], 1),
+    );
+    world.put(
+        "new/dt=2026-10-01/m=10/a.parquet",
+        &files::parquet(vec![ids(&[2])], 1),
+    );
     sort(&world, &["old"], "week1", "--by id");
     assert_eq!(
         sort(&world, &["week1", "new"], "week2", "--by dt:desc,id"),
@@ -87,7 +136,10 @@ fn parquet_gains_them_and_merges_with_last_weeks_result() {
          {\"id\":3,\"dt\":\"2026-09-30\",\"m\":\"09\"}\n"
     );
     assert_eq!(types(&world, "week2"), ["id Int64", "dt Date32", "m Utf8"]);
-    assert_eq!(sort(&world, &["new"], "bare", "--by id --no-folder-columns"), "{\"id\":2}\n");
+    assert_eq!(
+        sort(&world, &["new"], "bare", "--by id --no-folder-columns"),
+        "{\"id\":2}\n"
+    );
 }
 
 #[test]
@@ -96,13 +148,21 @@ fn january_joins_the_integers_of_decembers_result() {
     for (week, month, id) in [("old", "12", 1), ("new", "01", 2)] {
         let parquet = files::parquet(vec![ids(&[id])], 1);
         world.put(&format!("{week}.parquet/m={month}/a"), &parquet);
-        world.put(&format!("{week}.json/m={month}/a"), format!(r#"{{"id":{id}}}"#).as_bytes());
+        world.put(
+            &format!("{week}.json/m={month}/a"),
+            format!(r#"{{"id":{id}}}"#).as_bytes(),
+        );
     }
     for format in ["parquet", "json"] {
         let [old, new, first] = ["old", "new", "first"].map(|name| format!("{name}.{format}"));
         sort(&world, &[&old], &first, "--by id");
         assert_eq!(
-            sort(&world, &[&first, &new], &format!("second.{format}"), "--by m"),
+            sort(
+                &world,
+                &[&first, &new],
+                &format!("second.{format}"),
+                "--by m"
+            ),
             "{\"id\":2,\"m\":1}\n{\"id\":1,\"m\":12}\n"
         );
     }
@@ -112,32 +172,51 @@ fn january_joins_the_integers_of_decembers_result() {
 fn they_can_be_given_a_type_even_beside_parquet() {
     let world = World::local();
     world.put("parquet/m=01/a", &files::parquet(vec![ids(&[1])], 1));
-    put(&world, &[("csv/m=01/a", "id\n1\n"), ("json/m=01/a", r#"{"id":1}"#)]);
+    put(
+        &world,
+        &[("csv/m=01/a", "id\n1\n"), ("json/m=01/a", r#"{"id":1}"#)],
+    );
     for input in ["parquet", "csv", "json"] {
         let options = "--by m --to parquet --type m=int64";
         let sorted = sort(&world, &[input], &format!("{input}.out"), options);
         assert_eq!(sorted, "{\"id\":1,\"m\":1}\n");
     }
     let line = "sort parquet out --by id --to parquet --type";
-    world.run(&format!("{line} m=date")).fails(1, &["the folder m=01"]);
-    world.run(&format!("{line} id=text")).fails(1, &["the input is Parquet"]);
+    world
+        .run(&format!("{line} m=date"))
+        .fails(1, &["the folder m=01"]);
+    world
+        .run(&format!("{line} id=text"))
+        .fails(1, &["the input is Parquet"]);
 }
 
 #[test]
 fn a_files_own_column_wins() {
     let world = World::local();
-    put(&world, &[
-        ("csv/k=1/a.csv", "K,id\n7,1\n"),
-        ("json/k=1/a.jsonl", "{\"id\":1,\"k\":7}\n{ }\n{\"id\":2,\"in\":{\"k\":8} }\n"),
-    ]);
+    put(
+        &world,
+        &[
+            ("csv/k=1/a.csv", "K,id\n7,1\n"),
+            (
+                "json/k=1/a.jsonl",
+                "{\"id\":1,\"k\":7}\n{ }\n{\"id\":2,\"in\":{\"k\":8} }\n",
+            ),
+        ],
+    );
     let own: ArrayRef = Arc::new(StringArray::from(vec!["own"]));
-    world.put("parquet/k=1/a.parquet", &files::parquet(vec![("K", own), ids(&[1])], 1));
+    world.put(
+        "parquet/k=1/a.parquet",
+        &files::parquet(vec![("K", own), ids(&[1])], 1),
+    );
     assert_eq!(sort(&world, &["csv"], "a", "--by k"), "K,id\n7,1\n");
     assert_eq!(
         sort(&world, &["json"], "b", "--by k,id"),
         "{\"id\":2,\"in\":{\"k\":8},\"k\":1 }\n{\"k\":1 }\n{\"id\":1,\"k\":7}\n"
     );
-    assert_eq!(sort(&world, &["parquet"], "c", "--by k"), "{\"K\":\"own\",\"id\":1}\n");
+    assert_eq!(
+        sort(&world, &["parquet"], "c", "--by k"),
+        "{\"K\":\"own\",\"id\":1}\n"
+    );
 }
 
 #[test]
@@ -155,9 +234,17 @@ fn values_are_unescaped_and_then_written_as_their_format_needs() {
     let object = |value| format!("{{\"id\":1,\"x\":\"y\",\"k\":{value}}}\n");
     let expected = [r#""""#, "null", r#""a,b\"\n""#].map(object).concat();
     assert_eq!(sort(&world, &["json"], "b", "--by id"), expected);
-    assert_eq!(sort(&world, &["csv"], "c", "--by id --to parquet"), expected);
-    assert_eq!(sort(&world, &["json"], "d", "--by id --to parquet"), expected);
-    world.run("sort lines e --format lines").fails(1, &["a.txt", "--no-folder-columns"]);
+    assert_eq!(
+        sort(&world, &["csv"], "c", "--by id --to parquet"),
+        expected
+    );
+    assert_eq!(
+        sort(&world, &["json"], "d", "--by id --to parquet"),
+        expected
+    );
+    world
+        .run("sort lines e --format lines")
+        .fails(1, &["a.txt", "--no-folder-columns"]);
 }
 
 #[test]
@@ -165,7 +252,12 @@ fn lines_get_columns_of_their_own_in_parquet() {
     let world = World::local();
     put(&world, &[("in/n=10/a", "a\tb\n"), ("in/n=9/a", "c\n\n")]);
     assert_eq!(
-        sort(&world, &["in"], "out", "--format lines --by n,line --to parquet"),
+        sort(
+            &world,
+            &["in"],
+            "out",
+            "--format lines --by n,line --to parquet"
+        ),
         "{\"line\":\"\",\"n\":9}\n{\"line\":\"c\",\"n\":9}\n{\"line\":\"a\\tb\",\"n\":10}\n"
     );
 }
@@ -173,8 +265,17 @@ fn lines_get_columns_of_their_own_in_parquet() {
 #[test]
 fn only_folders_below_the_one_that_the_inputs_share_count() {
     let world = World::local();
-    put(&world, &[("env=x/d=1/a.csv", "id,x\n2,a\n"), ("env=x/d=2/a.csv", "id,x\n1,b\n")]);
-    assert_eq!(sort(&world, &["env=x/d=1"], "d=3/one", "--by id"), "id,x\n2,a\n");
+    put(
+        &world,
+        &[
+            ("env=x/d=1/a.csv", "id,x\n2,a\n"),
+            ("env=x/d=2/a.csv", "id,x\n1,b\n"),
+        ],
+    );
+    assert_eq!(
+        sort(&world, &["env=x/d=1"], "d=3/one", "--by id"),
+        "id,x\n2,a\n"
+    );
     let both = sort(&world, &["env=x/d=1", "env=x/d=2"], "d=3/both", "--by id");
     assert_eq!(both, "id,x,d\n1,b,2\n2,a,1\n");
 }
@@ -184,10 +285,14 @@ fn files_that_workers_divide_get_them_too() {
     let world = World::local();
     let rows = |from: usize, tail: &str| -> String {
         let ids = (from..200_000).step_by(2);
-        ids.map(|id| format!("{id},\"two\nlines\"{tail}\n")).collect()
+        ids.map(|id| format!("{id},\"two\nlines\"{tail}\n"))
+            .collect()
     };
     world.put("in/d=1/a.csv", format!("id,x\n{}", rows(0, "")).as_bytes());
-    world.put("in/older.csv", format!("id,x,d\n{}", rows(1, ",0")).as_bytes());
+    world.put(
+        "in/older.csv",
+        format!("id,x,d\n{}", rows(1, ",0")).as_bytes(),
+    );
     let row = |id| format!("{id},\"two\nlines\",{}\n", 1 - id % 2);
     let expected = format!("id,x,d\n{}", (0..200_000).map(row).collect::<String>());
     assert!(sort(&world, &["in"], "out", &format!("--by id {SMALL_CELLS}")) == expected);
@@ -202,8 +307,13 @@ fn faults_are_still_found_on_their_lines() {
         ("id,y\n1,a\n", "id", ["line 1", "header differs"]),
     ] {
         let world = World::local();
-        put(&world, &[("in/d=1/a.csv", "id,x\n1,a\n"), ("in/d=2/a.csv", text)]);
-        world.run(&format!("sort in out --by d,{keys}")).fails(1, &words);
+        put(
+            &world,
+            &[("in/d=1/a.csv", "id,x\n1,a\n"), ("in/d=2/a.csv", text)],
+        );
+        world
+            .run(&format!("sort in out --by d,{keys}"))
+            .fails(1, &words);
     }
 }
 
@@ -214,22 +324,40 @@ fn the_command_that_resumes_a_job_leaves_them_out_too() {
     let options = "--by id --no-folder-columns --to parquet --type id=text";
     world.run_until_upload(&format!("sort @in/ @out/ {options}"), "/runs-");
     let status = String::from_utf8(world.run("status @out/").ok().out).unwrap();
-    assert!(status.contains("--no-folder-columns") && status.contains("id=text"), "{status}");
+    assert!(
+        status.contains("--no-folder-columns") && status.contains("id=text"),
+        "{status}"
+    );
 }
 
 #[test]
 fn verify_finds_a_file_that_has_moved_to_another_folder() {
     let world = World::local();
-    put(&world, &[("in/d=1/a.csv", "id,x\n1,a\n"), ("moved/d=2/a.csv", "id,x\n1,a\n")]);
+    put(
+        &world,
+        &[
+            ("in/d=1/a.csv", "id,x\n1,a\n"),
+            ("moved/d=2/a.csv", "id,x\n1,a\n"),
+        ],
+    );
     sort(&world, &["in"], "out", "--by id");
-    world.run("verify out --input moved").fails(1, &["the input has"]);
+    world
+        .run("verify out --input moved")
+        .fails(1, &["the input has"]);
 }
 
 #[test]
 fn the_type_that_other_files_have_makes_no_two_folders_equal() {
     let world = World::local();
     let row = "{\"n\":1}\n";
-    put(&world, &[("old/a", "{\"n\":0,\"z\":5}\n"), ("new/z=007/a", row), ("new/z=7/a", row)]);
+    put(
+        &world,
+        &[
+            ("old/a", "{\"n\":0,\"z\":5}\n"),
+            ("new/z=007/a", row),
+            ("new/z=7/a", row),
+        ],
+    );
     assert_eq!(
         sort(&world, &["old", "new"], "out", "--by z --unique"),
         "{\"n\":1,\"z\":\"007\"}\n{\"n\":0,\"z\":5}\n{\"n\":1,\"z\":\"7\"}\n"

@@ -113,7 +113,11 @@ impl Shape {
             let letters = ["", " ", "a", "Z", "é", ",", "\"", "😀"];
             let tail = format!("{value:o}");
             let tail = tail.bytes().map(|digit| letters[usize::from(digit - b'0')]);
-            format!("n{}{}", "/".repeat(self.prefix_bytes), String::from_iter(tail))
+            format!(
+                "n{}{}",
+                "/".repeat(self.prefix_bytes),
+                String::from_iter(tail)
+            )
         });
         let seen = value().map(|value| i64::from(value) * 500 % 3_600_000);
         let repeats = if id % 997 == 5 { self.repeats } else { 1 };

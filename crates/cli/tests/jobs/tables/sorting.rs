@@ -32,7 +32,10 @@ struct Case {
 
 fn cases() -> impl Strategy<Value = Case> {
     let compression = || select(&COMPRESSIONS[..]);
-    let file = (0..10usize, prop_oneof![Just(Compression::None), compression()]);
+    let file = (
+        0..10usize,
+        prop_oneof![Just(Compression::None), compression()],
+    );
     let input = (Shape::any(), select(&FORMATS[..]), vec(file, 1..6));
     let result = (
         Key::any_list(),
@@ -82,7 +85,11 @@ impl Case {
             (self.passes).map(|passes| format!("--passes {passes} --file-size 200KB")),
         ];
         // An amount has several spellings, which --unique takes for one value only if told to.
-        let amount = if self.unique { "amount:number" } else { "amount" };
+        let amount = if self.unique {
+            "amount:number"
+        } else {
+            "amount"
+        };
         format!(
             "sort @in/ @out/ --by {} --workers {} {SMALL_CELLS} {}",
             rows::by(&self.keys).replace("amount", amount),
@@ -158,13 +165,23 @@ fn a_split_that_cannot_be_divided_gets_further_with_each_worker() {
         ..Shape::plain(80_000)
     };
     let rows = shape.draw();
-    let world = World::cloud("--kill-after-put 100% --kill-keys /runs- --invocation-log invocations");
-    world.put("in/a", &files::file(Format::Csv, Compression::Zstd, &rows, 0));
+    let world =
+        World::cloud("--kill-after-put 100% --kill-keys /runs- --invocation-log invocations");
+    world.put(
+        "in/a",
+        &files::file(Format::Csv, Compression::Zstd, &rows, 0),
+    );
     world.run("sort @in @out --by amount --memory 64MiB").ok();
     assert_rows(&world, Format::Csv, &rows::sorted(&BY_AMOUNT, &rows));
     let invocations = world.invocations();
-    let killed = invocations.iter().filter(|it| it["fate"] == "killed").count();
-    assert!(killed > 16, "{killed} failures would never have ended the job");
+    let killed = invocations
+        .iter()
+        .filter(|it| it["fate"] == "killed")
+        .count();
+    assert!(
+        killed > 16,
+        "{killed} failures would never have ended the job"
+    );
 }
 
 #[test]
@@ -218,7 +235,9 @@ fn fixed_width_records_can_be_made_unique_and_kept_together_too() {
     let mut records: Vec<_> = sorted.chunks(DATA.record_size).collect();
     let options = format!("--file-size 200KB {}", world::SMALL_CELLS);
 
-    world.run(&format!("sort in whole --keep-together {options}")).ok();
+    world
+        .run(&format!("sort in whole --keep-together {options}"))
+        .ok();
     world.assert_result("whole", &sorted);
     world.run(&format!("sort in out --unique {options}")).ok();
     records.dedup_by_key(|record| &record[..DATA.key_size]);
@@ -251,7 +270,9 @@ fn an_interrupted_job_resumes_only_with_the_same_keys_and_does_not_read_its_inpu
         let line = format!("sort @in/ @out/ --by amount --to parquet --passes 2 {SMALL_CELLS}");
         world.run_until_parts(&line);
         for other in ["--by amount:desc", "--unique", "--compress gzip"] {
-            world.run(&format!("{line} {other}")).fails(1, &["--restart"]);
+            world
+                .run(&format!("{line} {other}"))
+                .fails(1, &["--restart"]);
         }
         let before = world.requests().len();
         world.run(&line).ok();
@@ -268,7 +289,9 @@ fn files_without_rows_give_an_empty_result() {
     for format in [Format::Csv, Format::Jsonl, Format::Parquet] {
         let world = World::local();
         world.put("in/a", &files::file(format, Compression::Gzip, &[], 0));
-        world.run(&format!("sort in out --by amount --format {format}")).ok();
+        world
+            .run(&format!("sort in out --by amount --format {format}"))
+            .ok();
         assert_rows(&world, format, &[]);
         world.run("verify out --input in").ok();
     }

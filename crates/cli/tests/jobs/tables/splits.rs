@@ -20,19 +20,30 @@ fn requests(format: Format) -> (Vec<(u64, u64, f64)>, Vec<f64>, u64) {
     world.put("in/a", &file);
     let line = "sort @in @out --by name --workers 1 --memory 64MiB";
     world.run(line).ok();
-    assert_rows(&world, format, &rows::sorted(&[Key::ascending(Column::Name)], &rows));
+    assert_rows(
+        &world,
+        format,
+        &rows::sorted(&[Key::ascending(Column::Name)], &rows),
+    );
 
     let mut requests = world.requests();
     requests.retain(|it| !it["worker"].is_null());
     let time = |it: &Value, field: &str| it[field].as_f64().unwrap();
     let read = |it: &Value| {
-        let (first, last) = it["range"].as_str()?.strip_prefix("bytes=")?.split_once('-')?;
+        let (first, last) = it["range"]
+            .as_str()?
+            .strip_prefix("bytes=")?
+            .split_once('-')?;
         let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
         Some((first, last + 1 - first, time(it, "began")))
     };
     let is_run = |it: &&Value| it["op"] == "put" && it["key"].as_str().unwrap().contains("/runs-");
     let reads = requests.iter().filter(|it| it["key"] == "in/a");
-    let runs: Vec<_> = requests.iter().filter(is_run).map(|it| time(it, "at")).collect();
+    let runs: Vec<_> = requests
+        .iter()
+        .filter(is_run)
+        .map(|it| time(it, "at"))
+        .collect();
     assert!(runs.len() >= 8, "{runs:?}");
     (reads.filter_map(read).collect(), runs, file.len() as u64)
 }
@@ -43,7 +54,11 @@ fn text_is_sorted_before_its_last_boundary_is_sought_and_its_header_is_kept() {
     looks.retain(|&(_, bytes, _)| bytes == 16 << 10);
     assert!(looks.iter().any(|&(_, _, began)| began > runs[0]));
     let headers = looks.iter().filter(|&&(start, ..)| start == 0).count();
-    assert!((2..runs.len()).contains(&headers), "{headers} reads, {} runs", runs.len());
+    assert!(
+        (2..runs.len()).contains(&headers),
+        "{headers} reads, {} runs",
+        runs.len()
+    );
 }
 
 #[test]
@@ -51,5 +66,9 @@ fn a_footer_is_kept_for_all_the_splits_of_its_file() {
     let (reads, runs, file_bytes) = requests(Format::Parquet);
     let is_footer = |&&(start, bytes, _): &&_| bytes == 64 << 10 && start + bytes == file_bytes;
     let footers = reads.iter().filter(is_footer).count();
-    assert!((2..runs.len()).contains(&footers), "{footers} reads, {} runs", runs.len());
+    assert!(
+        (2..runs.len()).contains(&footers),
+        "{footers} reads, {} runs",
+        runs.len()
+    );
 }
