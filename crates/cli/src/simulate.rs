@@ -13,7 +13,7 @@ use skysort_core::scheduler::Tuning;
 use skysort_core::table::{Compression, Format};
 use skysort_engine::{Error, ErrorKind};
 use skysort_local_cloud::Conditions;
-use skysort_sim::{Clicks, PassFigures, Scenario};
+use skysort_sim::{Arrival, Clicks, PassFigures, Scenario};
 
 use crate::figures::{self, Bill, Figures};
 use crate::flags::{self, FormatName, LayoutFlags, Passes, parse_finite_rate, parse_positive_size};
@@ -23,6 +23,7 @@ const EXAMPLES: &str = "\
 Examples:
   skysort simulate --size 10TB --kill 1% --slow 1%
   skysort simulate --size 1TB --concurrency 1000 --keys hot --json
+  skysort simulate --size 1TB --also 100GB@10s
   skysort simulate --size 10TB --format jsonl --compress gzip --to parquet";
 
 /// The job to simulate. Unlike the stand-in's, its client is by default a laptop on a slow link.
@@ -54,6 +55,9 @@ pub struct Simulate {
     /// Jobs that start together, on one bucket and one quota
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1000))]
     jobs: u32,
+    /// Another job of that size starts then, such as 100GB@30s. May be repeated
+    #[arg(long, value_name = "SIZE@TIME", value_parser = parse_arrival)]
+    also: Vec<Arrival>,
     /// The most workers that run at once [default: the planner chooses]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     workers: Option<u32>,
@@ -97,6 +101,9 @@ struct Simulated<'a> {
     forecast_seconds: f64,
     forecast_dollars: f64,
     longest_invocation_seconds: f64,
+    /// From each job's own command to its manifest, if there are several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    job_seconds: Option<&'a [f64]>,
     plan: &'a Plan,
 }
 
@@ -122,6 +129,7 @@ impl Simulate {
                 .unwrap_or_default(),
             keys: self.keys,
             jobs: self.jobs,
+            also: self.also,
             workers: self.workers,
             passes: self.passes.0,
             file_bytes: self.file_size,
@@ -141,6 +149,7 @@ impl Simulate {
             let page = crate::report::render(output, status, true);
             crate::report::write(&page.into_string(), &file)?;
         }
+        let job_seconds = Some(&run.job_seconds[..]).filter(|jobs| jobs.len() > 1);
         if self.json {
             figures::print_json(&Simulated {
                 figures: Figures {
@@ -154,6 +163,7 @@ impl Simulate {
                 forecast_seconds: run.forecast.seconds,
                 forecast_dollars: prices.dollars(&run.forecast.usage),
                 longest_invocation_seconds: run.longest_invocation_s,
+                job_seconds,
                 plan,
             });
             return Ok(());
@@ -168,6 +178,13 @@ impl Simulate {
             .zip(&run.passes)
         {
             println!("  {work}\n    {}", timeline(pass));
+        }
+        if let Some(jobs) = job_seconds {
+            let times: Vec<_> = jobs.iter().map(|it| format!("{it:.1} s")).collect();
+            println!(
+                "That was the first job. From their own commands, all took {}",
+                times.join(", ")
+            );
         }
         println!("{bill}");
         Ok(())
@@ -197,6 +214,15 @@ impl Simulate {
             to_parquet: self.to.is_some(),
         }))
     }
+}
+
+fn parse_arrival(text: &str) -> Result<Arrival, String> {
+    let (size, time) =
+        (text.split_once('@')).ok_or("expected a size and a time, such as 100GB@30s")?;
+    Ok(Arrival {
+        bytes: parse_positive_size(size)?,
+        at: skysort_units::parse_time(time)?,
+    })
 }
 
 fn parse_setting(text: &str) -> Result<(String, f64), &'static str> {

@@ -17,14 +17,16 @@ pub struct Figures {
     pub plan: Plan,
     /// What the planner expected of it.
     pub forecast: Forecast,
-    /// How many records each job sorted.
+    /// How many records the first job sorted.
     pub records: u64,
     /// The size of its input, as it is stored.
     pub input_bytes: u64,
     /// The size of its records between passes, before any compression.
     pub record_bytes: u64,
-    /// From the commands to the last manifest.
+    /// From the first command to the last manifest.
     pub seconds: f64,
+    /// From each job's own command to its manifest, in order of their starts.
+    pub job_seconds: Vec<f64>,
     /// The true bill, up to the end of the clean-up and of the last worker.
     pub usage: Usage,
     /// The bill that the drivers reported.

@@ -1,6 +1,7 @@
 //! A sort to simulate.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use skysort_core::cost::Usage;
@@ -36,6 +37,8 @@ pub struct Scenario {
     pub keys: Keys,
     /// How many such jobs start together, on one bucket and one quota.
     pub jobs: u32,
+    /// Further jobs, which differ from those only in their sizes and their starts.
+    pub also: Vec<Arrival>,
     /// The most workers that a job may run at once.
     pub workers: Option<u32>,
     /// The number of passes, if the planner is not to choose.
@@ -55,6 +58,15 @@ pub struct Scenario {
     pub tuning: Tuning,
     /// The cloud.
     pub conditions: Conditions,
+}
+
+/// One job of a scenario.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// The size of its input.
+    pub bytes: u64,
+    /// When its command is given.
+    pub at: Duration,
 }
 
 /// Why a scenario gives no figures.
@@ -82,6 +94,7 @@ impl Scenario {
             compression: Compression::None,
             keys: Keys::Uniform,
             jobs: 1,
+            also: Vec::new(),
             workers: None,
             passes: None,
             file_bytes: None,
@@ -94,45 +107,62 @@ impl Scenario {
         }
     }
 
-    /// How many records the input has. A table may have a few less, so that its files are equal.
-    pub fn records(&self) -> u64 {
+    /// All its jobs, in order of their starts.
+    pub(crate) fn arrivals(&self) -> Vec<Arrival> {
+        let first = Arrival {
+            bytes: self.bytes,
+            at: Duration::ZERO,
+        };
+        let mut arrivals = vec![first; self.jobs.max(1) as usize];
+        arrivals.extend(&self.also);
+        arrivals.sort_by_key(|job| job.at);
+        arrivals
+    }
+
+    /// How many records an input of `bytes` has. A table may have a few less, so that its files are
+    /// equal.
+    pub(crate) fn records(&self, bytes: u64) -> u64 {
         match self.table {
-            Some(clicks) => self.bytes / Generator::click_bytes(clicks.format),
-            None => self.layout.count(self.bytes),
+            Some(clicks) => bytes / Generator::click_bytes(clicks.format),
+            None => self.layout.count(bytes),
         }
     }
 }
 
 /// Runs `scenario` from its commands to the end of its last worker.
 pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
-    if scenario.records() == 0 {
+    let arrivals = scenario.arrivals();
+    if arrivals.iter().any(|job| scenario.records(job.bytes) == 0) {
         return Err(SimulationError::Empty);
     }
     time::run(async {
         let world = World::new(scenario.clone());
-        let tenants: Vec<_> = (0..scenario.jobs.max(1))
+        let tenants: Vec<_> = (0..arrivals.len() as u32)
             .map(|number| Tenant::new(&world, number, false))
             .collect();
         let commands: Vec<_> = tenants.iter().map(Command::new).collect();
-        let results = try_join_all(commands.iter().map(|command| sort(&world, command))).await?;
+        let sorts = (commands.iter().zip(&arrivals)).map(|(it, job)| sort(&world, it, job.at));
+        let results = try_join_all(sorts).await?;
         world.settle().await;
 
         let (plan, forecast) = commands[0].plan().expect("a new job is planned");
+        let data = &tenants[0].data;
         let mut figures = Figures {
             plan,
             forecast,
-            records: world.data.records(),
-            input_bytes: world.data.bytes(),
-            record_bytes: world.data.records() * world.data.record_bytes(),
+            records: data.records(),
+            input_bytes: data.bytes(),
+            record_bytes: data.records() * data.record_bytes(),
             seconds: 0.0,
+            job_seconds: results.iter().map(|sorted| sorted.seconds).collect(),
             usage: Usage::default(),
             reported_usage: Usage::default(),
             longest_invocation_s: world.launcher.longest().as_secs_f64(),
             passes: tenants[0].timeline.lock().passes.clone(),
             status: None,
         };
-        for (tenant, sorted) in tenants.iter().zip(results) {
-            figures.seconds = figures.seconds.max(sorted.seconds);
+        for ((tenant, job), sorted) in tenants.iter().zip(arrivals).zip(results) {
+            figures.seconds = figures.seconds.max(job.at.as_secs_f64() + sorted.seconds);
             figures.usage += *tenant.bill.lock();
             figures.reported_usage += sorted.bill.usage;
         }
@@ -145,7 +175,12 @@ pub fn simulate(scenario: &Scenario) -> Result<Figures, SimulationError> {
     })
 }
 
-async fn sort(world: &Arc<World>, command: &Command) -> Result<Sorted, SimulationError> {
+async fn sort(
+    world: &Arc<World>,
+    command: &Command,
+    at: Duration,
+) -> Result<Sorted, SimulationError> {
+    time::sleep(at).await;
     command.sort(false).await.map_err(|error| {
         if command.plan().is_none() && !error.is_resumable() {
             SimulationError::Refused(error)

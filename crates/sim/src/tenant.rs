@@ -11,6 +11,7 @@ use skysort_core::cost::Usage;
 use skysort_core::names::Series;
 use skysort_core::plan::Blocks;
 
+use crate::data::Data;
 use crate::figures::Timeline;
 use crate::records::Marker;
 use crate::store::{Content, Object, Objects};
@@ -23,6 +24,7 @@ pub const BUCKET: &str = "bucket";
 pub struct Tenant {
     pub world: Arc<World>,
     number: u32,
+    pub data: Data,
     pub objects: Mutex<Objects>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
@@ -79,11 +81,13 @@ pub enum Event {
 }
 
 impl Tenant {
-    /// A tenant with the scenario's input in place.
+    /// The tenant of the scenario's job with this `number`, with its input in place.
     pub fn new(world: &Arc<World>, number: u32, keeps_log: bool) -> Arc<Self> {
+        let bytes = world.scenario.arrivals()[number as usize].bytes;
         let tenant = Self {
             world: world.clone(),
             number,
+            data: Data::new(&world.scenario, bytes),
             objects: Mutex::default(),
             bill: Mutex::default(),
             thaws: Mutex::default(),
@@ -108,7 +112,7 @@ impl Tenant {
 
     /// Puts `version` of every input file in place. All versions have the same names and sizes.
     pub fn write_input(&self, version: u8) {
-        let data = &self.world.data;
+        let data = &self.data;
         let mut objects = self.objects.lock();
         for file in 0..data.files() {
             let object = Object {

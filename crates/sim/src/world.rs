@@ -12,7 +12,6 @@ use skysort_local_cloud::Conditions;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
-use crate::data::Data;
 use crate::functions::Launcher;
 use crate::scenario::Scenario;
 use crate::store::RateLimits;
@@ -28,7 +27,6 @@ const TAIL_MEDIANS: Range<f64> = 33.3..333.3;
 pub struct World {
     /// What is sorted, and the limits of the cloud. They never change.
     pub scenario: Scenario,
-    pub data: Data,
     pub limits: RateLimits,
     pub launcher: Launcher,
     /// The writes that have been sent whole, and have yet to take effect.
@@ -74,7 +72,6 @@ impl World {
     pub fn new(scenario: Scenario) -> Arc<Self> {
         let conditions = &scenario.conditions;
         Arc::new(Self {
-            data: Data::new(&scenario),
             limits: RateLimits::new(conditions),
             launcher: Launcher::new(&conditions.functions),
             writes: TaskTracker::new(),

@@ -25,10 +25,10 @@ pub struct Data {
 }
 
 impl Data {
-    /// The input of `scenario`, which must have a record.
-    pub fn new(scenario: &Scenario) -> Self {
-        let records = scenario.records();
-        let files = scenario.bytes.div_ceil(scenario.input_file_bytes.max(1));
+    /// The input of a job of `bytes` in `scenario`, which must have a record.
+    pub fn new(scenario: &Scenario, bytes: u64) -> Self {
+        let records = scenario.records(bytes);
+        let files = bytes.div_ceil(scenario.input_file_bytes.max(1));
         let files = u32::try_from(files.min(records)).unwrap_or(u32::MAX);
         let generator = Generator {
             keys: scenario.keys,

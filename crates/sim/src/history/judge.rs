@@ -167,7 +167,7 @@ impl<'a> Judge<'a> {
         };
         self.require(self.commit.is_some(), "a manifest came before its commit");
         self.require(
-            manifest.records == self.tenant.world.data.records(),
+            manifest.records == self.tenant.data.records(),
             "the result is not the size of the input",
         );
         let mut keys = BTreeSet::from([key.to_owned()]);

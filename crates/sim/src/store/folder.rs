@@ -80,7 +80,7 @@ impl Folder {
         let range = range.start..range.end.min(object.bytes);
         match &object.content {
             Content::Bytes(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
-            Content::Input { file, .. } => Ok(self.machine.world().data.read(*file, range)),
+            Content::Input { file, .. } => Ok(self.machine.tenant.data.read(*file, range)),
             Content::Made(_) => Err(Fault::Refused("it has no bytes".to_owned())),
         }
     }

@@ -81,7 +81,7 @@ pub async fn run(host: &Host, task: Task) -> Report {
             invocation,
             outbox,
             machine,
-            costs: Costs::new(scenario.keys, scenario.compression, &machine.world().data),
+            costs: Costs::new(scenario.keys, scenario.compression, &machine.tenant.data),
             cpu: Mutex::new(Queue::new()),
             vcpus: vcpus * host.speed,
             stream_bytes_per_s: stream_bytes_per_s(invocation, &scenario.conditions),
@@ -113,9 +113,7 @@ pub fn record_bytes(tenant: &Tenant, task: &Task) -> u64 {
             });
             let pieces = splits.pieces(&task.context.layout, &excerpt.unwrap_or_default());
             let pieces = pieces.iter().flatten().flatten();
-            pieces
-                .map(|piece| tenant.world.data.record_bytes_in(piece))
-                .sum()
+            pieces.map(|piece| tenant.data.record_bytes_in(piece)).sum()
         }
         Work::Merge(group) => group.bytes / u64::from(group.cells) * task.cells.len() as u64,
         _ => 0,
@@ -169,7 +167,7 @@ impl Worker<'_> {
     }
 
     fn data(&self) -> &Data {
-        &self.machine.world().data
+        &self.machine.tenant.data
     }
 
     /// Notes that each source that is stored as `target` has this many `objects`.
