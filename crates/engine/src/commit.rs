@@ -74,9 +74,13 @@ impl Parts {
     /// Checks that every part is in the store as it was written, and proves that they are the
     /// result.
     pub async fn tally(&mut self) -> Result<Tally> {
-        let Expected { job, parts, .. } = self.expected;
-        let listed = self.store.cells(job, Series::Parts, 0..parts).await?;
-        let listed = BTreeMap::from_iter(listed);
+        let listed = list(&self.store, &self.expected).await?;
+        self.tally_listed(listed).await
+    }
+
+    /// The same, by a listing that has just been made.
+    async fn tally_listed(&mut self, listed: BTreeMap<u32, Object>) -> Result<Tally> {
+        let parts = self.expected.parts;
         let checks = stream::iter(0..parts).map(|cell| self.check(cell, listed.get(&cell)));
         let checks: Vec<_> = checks.buffered(READS_OF_A_TALLY).try_collect().await?;
         let mut damaged = BTreeMap::new();
@@ -284,29 +288,40 @@ pub async fn serve(
 /// inspect parts for nobody.
 async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     let mut parts = Parts::new(store, task.expected.clone());
-    if task.publish.is_none() || !parts.load_receipts().await? {
-        let folder = task.expected.job.attempts_folder();
-        let record = async |name| read_briefly::<Report>(store, &format!("{folder}{name}")).await;
-        for report in join_all(task.records.iter().map(record)).await {
-            parts.receipts.extend(report.iter().flat_map(receipts));
+    let gather = async {
+        if task.publish.is_none() || !parts.load_receipts().await? {
+            let folder = task.expected.job.attempts_folder();
+            let read = async |name| read_briefly::<Report>(store, &format!("{folder}{name}")).await;
+            for report in join_all(task.records.iter().map(read)).await {
+                parts.receipts.extend(report.iter().flat_map(receipts));
+            }
         }
-    }
+        Ok(())
+    };
+    let (listed, ()) = futures::try_join!(list(store, &task.expected), gather)?;
     let lacks_receipts = parts.receipts.len() < task.expected.parts as usize;
     if lacks_receipts && store.head(MANIFEST).await?.is_some() {
         return Ok(None);
     }
+    let tally = parts.tally_listed(listed).await?;
+    let Some(manifest) = tally.manifest else {
+        return Ok(Some(tally.finding));
+    };
     if let Some(crc32) = task.publish {
-        return Ok(Some(parts.publish(crc32, None).await?.finding));
+        return Ok(Some(parts.publish(crc32, Some(manifest)).await?.finding));
     }
-    let tally = parts.tally().await?;
-    if tally.manifest.is_some() {
-        // Any sound tally's receipts will do: a part that has been made again since is inspected.
-        let payload = seal(&parts.receipts).into();
-        store
-            .put(&parts.receipts_name(), &payload, &Condition::Absent)
-            .await?;
-    }
+    // Any sound tally's receipts will do: a part that has been made again since is inspected.
+    let payload = seal(&parts.receipts).into();
+    store
+        .put(&parts.receipts_name(), &payload, &Condition::Absent)
+        .await?;
     Ok(Some(tally.finding))
+}
+
+/// The parts that are in the store, by cell.
+async fn list(store: &Store, expected: &Expected) -> Result<BTreeMap<u32, Object>> {
+    let listed = store.cells(expected.job, Series::Parts, 0..expected.parts);
+    Ok(listed.await?.into_iter().collect())
 }
 
 /// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.
