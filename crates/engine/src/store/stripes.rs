@@ -91,10 +91,15 @@ impl Stripes {
 
 /// Part of the stored format: a job that is resumed must find its objects.
 fn position(name: &str, stripes: usize) -> usize {
+    // The cells of a series take the buckets in turn. Every merger reads all of a batch's runs, so
+    // the bucket that had the most of them would set the pace.
+    let cell =
+        (name.rsplit_once('/')).and_then(|(series, cell)| Some((series, cell.parse().ok()?)));
+    let (hashed, turn): (_, usize) = cell.unwrap_or((name, 0));
     // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ
     // breaks them.
-    let hash = crc32fast::hash(name.as_bytes()).wrapping_mul(0x9e37_79b1);
-    ((u64::from(hash) * stripes as u64) >> 32) as usize
+    let hash = crc32fast::hash(hashed.as_bytes()).wrapping_mul(0x9e37_79b1);
+    (((u64::from(hash) * stripes as u64) >> 32) as usize + turn) % stripes
 }
 
 #[cfg(test)]
@@ -108,10 +113,7 @@ mod tests {
             for cell in 0..200 * stripes {
                 counts[position(&format!("_work/0123456789ab/runs-0/{cell:08}"), stripes)] += 1;
             }
-            assert!(
-                counts.iter().all(|count| (150..250).contains(count)),
-                "{counts:?}"
-            );
+            assert_eq!(counts, vec![200; stripes]);
         }
     }
 }
