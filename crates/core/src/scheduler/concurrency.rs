@@ -4,13 +4,14 @@
 //! off to what is running at a refusal, then try for more. A few slots are kept spare, so that what
 //! a failed worker leaves is taken up at once.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tracing::debug;
 
 use super::Tuning;
 use crate::platform::Platform;
+use crate::step::Step;
 
 #[derive(Debug)]
 pub(super) struct Concurrency {
@@ -24,9 +25,8 @@ pub(super) struct Concurrency {
     /// When others were last seen to hold part of the quota, and how many workers this job had.
     crowded: Option<(Duration, u32)>,
     paused_until: Duration,
-    /// The sizes of worker that have been asked for, and when the latest first was.
-    sizes: BTreeSet<u64>,
-    resized: Duration,
+    /// The sizes of worker that have been asked for, and when each first was.
+    sizes: BTreeMap<u64, Duration>,
     began: Duration,
 }
 
@@ -42,15 +42,14 @@ impl Concurrency {
             next_probe: Duration::ZERO,
             crowded: None,
             paused_until: Duration::ZERO,
-            sizes: BTreeSet::new(),
-            resized: Duration::ZERO,
+            sizes: BTreeMap::new(),
             began: Duration::ZERO,
         }
     }
 
     /// Takes in that the run begins `now`, and the function with it begins to scale up.
     pub fn begin(&mut self, now: Duration) {
-        (self.began, self.resized) = (now, now);
+        self.began = now;
     }
 
     /// How many slots are free beside those `running`.
@@ -82,9 +81,15 @@ impl Concurrency {
             .is_some_and(|(at, _)| now < at + 8 * self.tuning.probe_period)
     }
 
-    /// When the function will have scaled up to `count` workers.
-    pub fn scaled_up_at(&self, count: u32) -> Duration {
-        self.began + self.scale_up_time(count)
+    /// The size of the workers that are invoked for `step`.
+    pub fn size_of(&self, step: &Step) -> u64 {
+        let memory_bytes = step.memory_bytes.unwrap_or(self.platform.memory_bytes);
+        self.platform.billed_bytes(memory_bytes)
+    }
+
+    /// When the function will have scaled up to `count` workers of `size`, as seen from `now`.
+    pub fn scaled_up_at(&self, now: Duration, size: u64, count: u32) -> Duration {
+        *self.sizes.get(&size).unwrap_or(&now) + self.scale_up_time(count)
     }
 
     fn scale_up_time(&self, count: u32) -> Duration {
@@ -99,7 +104,8 @@ impl Concurrency {
             self.probe = self.probe.saturating_mul(2);
             self.next_probe = now + self.tuning.probe_period;
         }
-        running < self.limit && now >= self.paused_until.max(self.scaled_up_at(running + 1))
+        let scaled_up = self.began + self.scale_up_time(running + 1);
+        running < self.limit && now >= self.paused_until.max(scaled_up)
     }
 
     /// Whether all slots beside those `running` are spare.
@@ -107,19 +113,18 @@ impl Concurrency {
         running >= Platform::busy_workers(self.most)
     }
 
-    /// Takes in that a worker of `memory_bytes` starts. A new size has no warm workers, so the
-    /// function must scale up again.
-    pub fn on_start(&mut self, now: Duration, memory_bytes: u64) {
-        if self.sizes.insert(self.platform.billed_bytes(memory_bytes)) {
-            self.resized = now;
-        }
+    /// Takes in that a worker of `size` starts. A new size has no warm workers, so the function must
+    /// scale up again.
+    pub fn on_start(&mut self, now: Duration, size: u64) {
+        self.sizes.entry(size).or_insert(now);
     }
 
     /// Takes in that an invocation was refused, with others `running`.
     pub fn on_refusal(&mut self, now: Duration, running: u32) {
         // An early refusal may only mean that the function scales up a little late: by an
         // eighth of its workers at most.
-        if now > self.resized + self.scale_up_time(running + self.most / 8) {
+        let resized = *self.sizes.values().max().unwrap_or(&self.began);
+        if now > resized + self.scale_up_time(running + self.most / 8) {
             self.crowded = Some((now, running));
         }
         if running < self.limit {

@@ -142,8 +142,9 @@ impl Scheduler<'_> {
         (attempt.replace, attempt.demand) = (replace, demand);
         attempt.heard += self.speeds.lead_time(step);
         self.admission.on_start(self.now, step.opens.into(), demand);
-        if let Some(memory_bytes) = step.memory_bytes.filter(|_| step.kind.is_bulk()) {
-            self.concurrency.on_start(self.now, memory_bytes);
+        if step.kind.is_bulk() {
+            let size = self.concurrency.size_of(step);
+            self.concurrency.on_start(self.now, size);
         }
         self.schedule_check(ticket);
         Action::Invoke(Assignment {

@@ -200,13 +200,7 @@ fn level(
     inputs: &Inputs<'_>,
     tuning: &Tuning,
 ) -> Duration {
-    let Inputs {
-        board,
-        attempts,
-        concurrency,
-        speeds,
-        ..
-    } = inputs;
+    let Inputs { board, speeds, .. } = inputs;
     let mut work = speeds.time_for(step, unplanned_bytes);
     let mut reads = step.cell_reads * unplanned_bytes as f64 / step.cell_bytes.max(1) as f64;
     for (other, open) in board.backlog() {
@@ -215,15 +209,7 @@ fn level(
             reads += other.cell_reads * f64::from(open);
         }
     }
-    let mut free_at: Vec<_> = attempts
-        .values()
-        .map(|attempt| slot_free_at(now, attempt, inputs))
-        .collect();
-    let work_under_way: Duration = free_at.iter().map(|&free| free - now).sum();
-    let unused = attempts.len() as u32 + 2..=concurrency.usable();
-    free_at.push(now);
-    free_at.extend(unused.map(|count| concurrency.scaled_up_at(count).max(now)));
-    free_at.sort_unstable();
+    let (free_at, work_under_way) = slots(now, step, inputs);
     let least = speeds.cell_time(step) / 2;
     let opening = inputs.admission.time_for(step.opens.into());
     let level = water_fill(&free_at, work, opening, least);
@@ -238,6 +224,30 @@ fn level(
         work += (work + work_under_way).mul_f64(margin(is_paced, shortest, tuning));
     }
     water_fill(&free_at, work, opening, least).max(now + reading)
+}
+
+/// When each slot can take a span of `step`, in order, and the work that they have until then.
+fn slots(now: Duration, step: &Step, inputs: &Inputs<'_>) -> (Vec<Duration>, Duration) {
+    let concurrency = inputs.concurrency;
+    let size = concurrency.size_of(step);
+    // A slot is warm if the worker that leaves it has the right size.
+    let (mut warm, mut cold) = (Vec::new(), Vec::new());
+    for attempt in inputs.attempts.values() {
+        let is_warm = attempt.launch.memory_bytes == size;
+        let slots = if is_warm { &mut warm } else { &mut cold };
+        slots.push(slot_free_at(now, attempt, inputs));
+    }
+    let work = warm.iter().chain(&cold).map(|&free| free - now).sum();
+    let unused = (concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
+    cold.extend(std::iter::repeat_n(now, unused.max(1)));
+    cold.sort_unstable();
+    // The first is the slot that is being filled.
+    for (free, count) in cold.iter_mut().zip(warm.len() as u32 + 1..).skip(1) {
+        *free = concurrency.scaled_up_at(now, size, count).max(*free);
+    }
+    warm.append(&mut cold);
+    warm.sort_unstable();
+    (warm, work)
 }
 
 /// The share of a merge's remaining work that is allowed for on top. Spans that are cut too short
