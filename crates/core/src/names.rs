@@ -10,6 +10,7 @@
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
 //! _work/JOB/attempts/SESSION-00000000        what each worker says of itself
+//! _work/JOB/flags/SESSION-00000000           that one seems slow
 //! ```
 
 use std::fmt;
@@ -27,6 +28,8 @@ pub const PART: &str = "part-";
 pub const RECORDS: &str = "_job/";
 /// The folder of intermediates.
 pub const WORK: &str = "_work/";
+/// The folder of flags, within a job's.
+pub const FLAGS: &str = "flags/";
 /// What a second worker with the same task adds to the name of its record.
 pub const DUPLICATE_SUFFIX: &str = "-again";
 
@@ -43,6 +46,16 @@ impl JobId {
     /// The folder of the records that this job's workers keep of themselves.
     pub fn attempts_folder(self) -> String {
         format!("{}attempts/", self.work_folder())
+    }
+
+    /// The folder of the flags that its slow workers raise.
+    pub fn flags_folder(self) -> String {
+        format!("{}{FLAGS}", self.work_folder())
+    }
+
+    /// The name of the flag of the worker whose record is called `record`.
+    pub fn flag_of(self, record: &str) -> String {
+        self.flags_folder() + record.trim_start_matches(&self.attempts_folder())
     }
 
     /// The name of the [`FileProfile`](crate::table::FileProfile)s of the split `cell` of `runs`,

@@ -14,6 +14,7 @@ pub use crate::group::{Group, Target};
 use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
 use crate::records::{Checksum, Generator, Layout, Ties};
+use crate::report::Report;
 use crate::table::{Compression, Profile, Table};
 
 /// Long enough for a worker to be stopped many times, if it has only a share of a processor.
@@ -55,6 +56,27 @@ pub struct Lease {
     pub period: Duration,
     /// What the driver knew of the invocation, so that the record can be billed without it.
     pub launch: Option<Launch>,
+    /// What the worker must achieve, or else raise its flag.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trial: Option<Trial>,
+}
+
+/// How far any healthy worker comes, soon after it has opened its sources.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trial {
+    /// How soon.
+    pub length: Duration,
+    /// It takes in this much of records,
+    pub record_bytes: u64,
+    /// or it downloads this much.
+    pub read_bytes: u64,
+}
+
+impl Trial {
+    /// Whether the worker of `report` has come that far.
+    pub fn is_passed_by(&self, report: &Report) -> bool {
+        report.record_bytes >= self.record_bytes || report.read_bytes >= self.read_bytes
+    }
 }
 
 /// The part of a task that depends only on the job.

@@ -120,6 +120,14 @@ impl Scheduler<'_> {
             per_s,
             expected_per_s: per_s,
         };
+        // Cells that were slow for two workers are slow for any.
+        let is_tried = self.config.has_records
+            && self.config.workers >= self.tuning.least_flagging_workers
+            && self.platform.leniency <= 1.0
+            && step.kind.is_bulk()
+            && slow_tries < 2;
+        let trial = is_tried
+            .then(|| (self.flags).watch(self.now, ticket, (step, span.count()), &self.speeds));
         let rate = self.admission.reads_per_s();
         // The window lets two attempts open at once, however slow the store is.
         let reads_per_s = (step.opens >= self.tuning.least_paced
@@ -154,6 +162,7 @@ impl Scheduler<'_> {
             reason,
             replace,
             lease_period,
+            trial,
             reads_per_s,
         })
     }

@@ -22,7 +22,7 @@
 //! | Can the store take its reads? | `admission`, `congestion`, `refusals` |
 //! | How many cells should it get? | `sizing`, `speeds` |
 //! | How much memory? | `headroom` |
-//! | Should a running one be replaced? | `speculation` |
+//! | Should a running one be replaced? | `speculation`, `flags` |
 //! | Is it time to give up? | `patience` |
 //!
 //! Their numbers are all in [`Tuning`], and `invariants` says what must hold between them.
@@ -47,6 +47,7 @@ mod concurrency;
 mod congestion;
 mod dispatch;
 mod estimates;
+mod flags;
 mod headroom;
 mod idle;
 mod invariants;
@@ -72,6 +73,7 @@ use board::Board;
 pub use board::PassProgress;
 use checks::Checks;
 use concurrency::Concurrency;
+use flags::Flags;
 use headroom::Headroom;
 use patience::Patience;
 pub use protocol::{Action, Assignment, Reply};
@@ -120,6 +122,7 @@ pub struct Scheduler<'t> {
     patience: Patience,
     headroom: Headroom,
     checks: Checks,
+    flags: Flags,
     listings: BTreeMap<Ticket, Listing>,
     actions: VecDeque<Action>,
     now: Duration,
@@ -167,6 +170,7 @@ impl<'t> Scheduler<'t> {
             ),
             headroom: Headroom::default(),
             checks: Checks::default(),
+            flags: Flags::new(tuning),
             listings: BTreeMap::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,

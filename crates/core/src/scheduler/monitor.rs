@@ -95,8 +95,23 @@ impl Scheduler<'_> {
         self.schedule_check(ticket);
     }
 
+    /// Takes in the ascending tickets whose flags are `listed`.
+    pub fn handle_flags(&mut self, now: Duration, listed: Vec<Ticket>) {
+        self.advance(now);
+        for ticket in self.flags.end_listing(self.now, listed) {
+            let has_cells = (self.table.open.get(&ticket))
+                .is_some_and(|it| matches!(it.role, Role::Owner { .. } | Role::Backup));
+            if self.leads && has_cells && self.speculation.take_budget(self.now) {
+                info!(%ticket, "a worker has raised its flag");
+                self.replace_slow(ticket);
+            }
+        }
+    }
+
     /// Starts the checks that are due.
     pub(super) fn start_checks(&mut self) {
+        let listing = self.flags.begin_listing(self.now);
+        self.actions.extend(listing.map(Action::ListFlags));
         while let Some(ticket) = self.checks.begin(self.now, &self.tuning) {
             match self.table.open.get(&ticket) {
                 Some(attempt) if attempt.has_ended() => {
@@ -205,13 +220,20 @@ impl Scheduler<'_> {
             .is_slow(attempt, step, &self.speeds, self.fleet())
             && self.speculation.take_budget(self.now)
         {
-            info!(%ticket, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
-            self.has_faults = true;
-            if left <= self.tuning.raced_cells {
-                self.dismiss(ticket, Reason::Speculation, None);
-            } else {
-                self.revoke(ticket, Reason::Speculation);
-            }
+            self.replace_slow(ticket);
+        }
+    }
+
+    /// Hands out the cells of a slow worker again. If it has few left, it races its copy.
+    fn replace_slow(&mut self, ticket: Ticket) {
+        let attempt = &self.table.open[&ticket];
+        let left = attempt.span.count() - self.board.count_done(&attempt.span);
+        info!(%ticket, span = ?attempt.span, elapsed = ?attempt.report.elapsed, attempt.report.record_bytes, "replacing a slow worker");
+        self.has_faults = true;
+        if left <= self.tuning.raced_cells {
+            self.dismiss(ticket, Reason::Speculation, None);
+        } else {
+            self.revoke(ticket, Reason::Speculation);
         }
     }
 

@@ -6,7 +6,7 @@ use crate::attempts::Ticket;
 use crate::formats::session::{Launch, Reason};
 use crate::report::Report;
 use crate::step::{Span, StepId};
-use crate::task::Stop;
+use crate::task::{Stop, Trial};
 
 /// Something for the caller to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,6 +36,9 @@ pub enum Action {
         /// The cells.
         span: Span,
     },
+    /// List the flags from this ticket's on, and answer with
+    /// [`handle_flags`](super::Scheduler::handle_flags).
+    ListFlags(Ticket),
     /// All the cells of a step are stored, so what follows it can be planned.
     Complete(StepId),
     /// Delete the objects of a step. It does no harm if some stay.
@@ -61,6 +64,8 @@ pub struct Assignment {
     pub replace: bool,
     /// How often its worker should rewrite its record.
     pub lease_period: Duration,
+    /// What its worker must achieve, or else raise its flag.
+    pub trial: Option<Trial>,
     /// How fast it may start reads, if one worker alone could be too much for the store.
     pub reads_per_s: Option<f64>,
 }

@@ -17,6 +17,7 @@ struct Rig {
     now: Duration,
     records: BTreeMap<Ticket, Report>,
     invoked: Vec<Assignment>,
+    flagged: Vec<Ticket>,
     revoked: Vec<Ticket>,
     verdict: Option<Result<(), Stop>>,
 }
@@ -39,6 +40,7 @@ impl Rig {
             now: Duration::ZERO,
             records: BTreeMap::new(),
             invoked: Vec::new(),
+            flagged: Vec::new(),
             revoked: Vec::new(),
             verdict: None,
         }
@@ -53,6 +55,9 @@ impl Rig {
                 Some(Action::Check(ticket)) => {
                     let record = self.records.get(&ticket).cloned();
                     self.scheduler.handle_record(self.now, ticket, record);
+                }
+                Some(Action::ListFlags(_)) => {
+                    self.scheduler.handle_flags(self.now, self.flagged.clone())
                 }
                 Some(Action::Revoke(ticket)) => self.revoked.push(ticket),
                 Some(Action::Peek { ticket, .. } | Action::List { ticket, .. }) => {
@@ -132,6 +137,14 @@ fn a_final_record_counts_as_a_reply() {
     rig.records.insert(Ticket::from(0), ended(0..4, None));
     rig.run(5.0);
     assert_eq!((rig.verdict, rig.invoked.len()), (Some(Ok(())), 1));
+}
+
+#[test]
+fn a_worker_that_alone_raises_its_flag_is_stopped_once() {
+    let mut rig = Rig::new(640, 64);
+    rig.flagged.push(Ticket::from(5));
+    rig.run(1.5);
+    assert_eq!(rig.revoked, [Ticket::from(5)]);
 }
 
 #[test]

@@ -252,6 +252,21 @@ tuning! {
     /// A worker that has been copied races its copy if it has at most this many cells left.
     raced_cells: u32 = 2,
 
+    // Flags
+
+    /// With fewer workers than this, reading all their records is as quick as a listing of flags.
+    least_flagging_workers: u32 = 64,
+    /// The share of its span that a worker's trial lasts.
+    trial_share: Share = 1.0 / 16.0,
+    /// The least that it lasts, which is enough to make up for one late request.
+    shortest_trial: Duration = Duration::from_millis(250),
+    /// A worker fails its trial if it is this many times slower than expected.
+    trial_tolerance: f64 = 2.2,
+    /// How late a trial can begin, for a queue of invocations and a slow opening.
+    flag_delay: Duration = Duration::from_secs(3),
+    /// If more than this share of workers fail their trials, the estimate was at fault.
+    most_flagged: Share = 0.1,
+
     // Idle slots
 
     /// The longest span that is worth a backup.

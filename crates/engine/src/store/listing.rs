@@ -20,9 +20,10 @@ const READS_PER_PAGE: usize = 4;
 
 impl Store {
     /// The page of a listing that `token` leads to, or the first. Its names are in bytewise order.
-    /// It does not reach into scratch buckets.
+    /// It looks in one bucket only.
     pub async fn list_page(&self, query: &Query, token: Option<&str>) -> Result<Page> {
-        self.page(&self.stripes.home, query, token).await
+        let stripe = &self.stripes.under(&query.prefix)[0];
+        self.page(stripe, query, token).await
     }
 
     /// Every object whose name starts with `prefix`, in bytewise order.

@@ -7,6 +7,7 @@ use std::slice;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
+use skysort_core::names::FLAGS;
 
 use super::{Backend, Fault, Location, Stores};
 
@@ -74,10 +75,12 @@ impl Stripes {
     /// scratch buckets' leads only to the home folder, so that no listing or deletion reaches
     /// another job's objects.
     pub fn under(&self, prefix: &str) -> &[Stripe] {
-        if !self.scratch.is_empty() && prefix.starts_with(&self.scratch_prefix) {
-            &self.scratch
-        } else {
-            slice::from_ref(&self.home)
+        match prefix.strip_prefix(&self.scratch_prefix) {
+            _ if self.scratch.is_empty() => slice::from_ref(&self.home),
+            None => slice::from_ref(&self.home),
+            // Flags are few, and are listed often.
+            Some(rest) if rest.starts_with(FLAGS) => &self.scratch[..1],
+            Some(_) => &self.scratch,
         }
     }
 

@@ -1,6 +1,7 @@
 //! The life of one invocation: storing its cells, stopping early, and leaving nothing behind a
 //! job that has ended.
 
+mod flag;
 mod purse;
 mod rehearsal;
 #[cfg(test)]
@@ -55,6 +56,8 @@ pub struct Invocation {
     rehearsed: OnceLock<Vec<u32>>,
     /// Whether the job had an outcome when this invocation began.
     had_ended: OnceCell<bool>,
+    /// Cancelled once its sources are open.
+    opened: CancellationToken,
     halted: CancellationToken,
     /// Its allowance, once it runs, if it has one.
     purse: Option<Arc<Purse>>,
@@ -81,6 +84,7 @@ impl Invocation {
             written: Mutex::default(),
             rehearsed: OnceLock::new(),
             had_ended: OnceCell::new(),
+            opened: CancellationToken::new(),
             halted: CancellationToken::new(),
             purse: None,
         }
@@ -126,7 +130,11 @@ impl Invocation {
         };
         tokio::select! {
             biased;
-            _ = futures::future::join(work, self.keep_lease(holder.as_mut(), &finished)) => {}
+            _ = futures::future::join3(
+                work,
+                self.keep_lease(holder.as_mut(), &finished),
+                self.stand_trial(&finished),
+            ) => {}
             () = self.watch(time_left) => {}
         }
         if self.is_complete() {
@@ -284,6 +292,7 @@ impl Invocation {
     }
 
     fn note_opened(&self) {
+        self.opened.cancel();
         let mut report = self.report();
         report.opened_after = Some(self.started.elapsed());
         report.held_up_opening = self.stores.traffic().held_up;

@@ -61,6 +61,7 @@ struct Invocation {
 enum Answer {
     Reply(Ticket, Result<Reply, Stop>),
     Record(Ticket, Option<Box<Report>>),
+    Flags(Vec<Ticket>),
     /// The cells that were found, and of the first split that was not, how many spills.
     Peek(Ticket, Vec<u32>, Option<(StepId, u32, u32)>),
     Listing(Ticket, Result<Vec<u32>, StoreError>),
@@ -177,6 +178,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             match self.scheduler.poll(self.recorder.clock.now())? {
                 Action::Invoke(assignment) => self.invoke(assignment),
                 Action::Check(ticket) => self.check(ticket),
+                Action::ListFlags(first) => self.list_flags(first),
                 Action::Revoke(ticket) => self.delete(vec![ticket.record(self.context.job)]),
                 Action::Forget(ticket) => self.forget(ticket),
                 Action::Peek { ticket, span } => self.peek(ticket, span),
@@ -232,6 +234,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             launch,
             replace,
             lease_period,
+            trial,
             reads_per_s,
             ..
         } = assignment;
@@ -254,6 +257,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 name: ticket.record(self.context.job),
                 period: lease_period,
                 launch: Some(launch),
+                trial,
             }),
         };
         let task = serde_json::to_vec(&task).expect("a task serializes");
@@ -275,6 +279,12 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let (reads, name) = (self.reads.clone(), ticket.record(self.context.job));
         let read = async move { Answer::Record(ticket, reads.record(&name).await.map(Box::new)) };
         self.answers.spawn(read);
+    }
+
+    fn list_flags(&mut self, first: Ticket) {
+        let (reads, job) = (self.reads.clone(), self.context.job);
+        let list = async move { Answer::Flags(reads.flags(job, first).await) };
+        self.answers.spawn(list);
     }
 
     fn forget(&mut self, ticket: Ticket) {
@@ -366,6 +376,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 self.scheduler
                     .with_table(|table| self.recorder.save_if_behind(table));
             }
+            Ok(Answer::Flags(listed)) => self.scheduler.handle_flags(now, listed),
             Ok(Answer::Peek(ticket, stored, spills)) => {
                 if let Some((step, cell, count)) = spills {
                     self.scheduler.handle_spills(step, cell, count);

@@ -5,13 +5,18 @@ use std::ops::Range;
 use std::pin::pin;
 
 use futures::future::join_all;
+use skysort_core::names::JobId;
 use skysort_core::report::Report;
+use skysort_core::scheduler::Ticket;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::timeout;
 
 use crate::commit::{RECORD_PATIENCE, read_if_sound};
 use crate::driver::lease::Term;
-use crate::store::Store;
+use crate::store::{Object, Query, Store};
+
+/// If more workers than this raise their flags at once, the fault is not theirs.
+const MOST_FLAGS: u32 = 200;
 
 /// The store of one run.
 #[derive(Clone)]
@@ -25,6 +30,22 @@ impl Reads {
     pub async fn record(&self, name: &str) -> Option<Report> {
         let read = async { read_if_sound(&self.output, name).await.ok()? };
         self.briefly(read).await
+    }
+
+    /// The workers of `job` that have raised their flags, from the `first` on.
+    pub async fn flags(&self, job: JobId, first: Ticket) -> Vec<Ticket> {
+        let folder = job.flags_folder();
+        let before = (first.number.checked_sub(1)).map(|number| Ticket { number, ..first });
+        let query = Query {
+            prefix: format!("{folder}{:08x}", first.session),
+            after: before.map(|ticket| format!("{folder}{ticket}")),
+            limit: Some(MOST_FLAGS),
+            delimited: false,
+        };
+        let page = async { self.output.list_page(&query, None).await.ok() };
+        let flags = self.briefly(page).await.unwrap_or_default().objects;
+        let ticket = |flag: &Object| Ticket::parse(flag.path.strip_prefix(&folder)?);
+        flags.iter().filter_map(ticket).collect()
     }
 
     /// Those of `cells` that a worker has stored, each under one of its `names`. It stores them in

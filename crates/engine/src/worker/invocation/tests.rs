@@ -48,6 +48,7 @@ fn invocation(allowance: Allowance, store: Fate) -> Invocation {
             name: "record".to_owned(),
             period: 10 * SECOND,
             launch: None,
+            trial: None,
         }),
         reads_per_s: None,
         allowance: Some(allowance),

@@ -1,0 +1,138 @@
+//! Finding slow workers without reading every worker's record.
+//!
+//! A laptop takes ten seconds to read 2,000 records, which is as long as a short pass. So each task
+//! has a [`Trial`], and a worker that fails it stores an empty object, its *flag*. One listing finds
+//! them all. A trial rests on an estimate, so flags count only while few workers raise them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::speeds::Speeds;
+use super::{Ticket, Tuning};
+use crate::step::Step;
+use crate::task::Trial;
+
+#[derive(Debug)]
+pub(super) struct Flags {
+    tuning: Tuning,
+    /// The attempts whose flags may still be news.
+    watched: BTreeMap<Ticket, Watch>,
+    /// When the flags are next listed, unless a listing is under way.
+    next_listing: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Watch {
+    /// When its flag can be stored at the earliest, and when it is looked for no more.
+    from: Duration,
+    until: Duration,
+    /// How often it is worth looking for.
+    period: Duration,
+}
+
+impl Flags {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            watched: BTreeMap::new(),
+            next_listing: Some(Duration::ZERO),
+        }
+    }
+
+    /// Sets the trial of `ticket`, which starts `now` with so many `cells` of `step`.
+    pub fn watch(
+        &mut self,
+        now: Duration,
+        ticket: Ticket,
+        (step, cells): (&Step, u32),
+        speeds: &Speeds,
+    ) -> Trial {
+        let Tuning {
+            shortest_trial,
+            trial_share,
+            trial_tolerance,
+            flag_delay,
+            ..
+        } = self.tuning;
+        let length = (speeds.cell_time(step) * cells).mul_f64(trial_share);
+        let length = length.max(shortest_trial);
+        let usual_cells = length.div_duration_f64(speeds.cell_time(step));
+        // Cells vary in size, so no worker is asked for nearly all its records.
+        let least_cells = (usual_cells / trial_tolerance).min(f64::from(cells) / 2.0);
+        let record_bytes = (least_cells * step.cell_bytes as f64) as u64;
+        let watch = Watch {
+            from: now + length + speeds.lead_time(step) / 2,
+            until: now + 2 * length + flag_delay,
+            period: length / 2,
+        };
+        self.watched.insert(ticket, watch);
+        Trial {
+            length,
+            record_bytes,
+            read_bytes: record_bytes + step.overread_bytes,
+        }
+    }
+
+    /// Begins a listing if one is due, and gives the first ticket that it is to cover.
+    pub fn begin_listing(&mut self, now: Duration) -> Option<Ticket> {
+        self.next_listing.filter(|&due| due <= now)?;
+        self.watched.retain(|_, watch| now < watch.until);
+        let (&first, _) = self.watched.first_key_value()?;
+        self.next_listing = self.watched.values().map(|watch| watch.from).min();
+        self.next_listing
+            .take_if(|due| *due <= now)
+            .and(Some(first))
+    }
+
+    /// Takes in the ascending tickets that are `listed`, and gives those that stand out as slow.
+    pub fn end_listing(&mut self, now: Duration, mut listed: Vec<Ticket>) -> Vec<Ticket> {
+        let period = self.watched.values().map(|watch| watch.period).min();
+        self.next_listing = Some(now + period.unwrap_or_default());
+        listed.retain(|ticket| self.watched.contains_key(ticket));
+        // Those that were started later may not have had their trials yet.
+        let tried = (listed.last()).map_or(0, |last| self.watched.range(..=last).count());
+        let most = 1.0 + tried as f64 * self.tuning.most_flagged;
+        if listed.len() as f64 > most {
+            listed.clear();
+        }
+        listed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::testing::{TUNING, merge, platform};
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// For 100 workers that start together.
+    fn flags() -> Flags {
+        let (mut flags, speeds) = (Flags::new(TUNING), Speeds::new(&platform(), TUNING));
+        for ticket in 0..100 {
+            flags.watch(Duration::ZERO, ticket.into(), (&merge(400), 4), &speeds);
+        }
+        flags
+    }
+
+    #[test]
+    fn flags_are_listed_one_listing_at_a_time_and_only_while_they_may_be_news() {
+        let mut flags = flags();
+        assert_eq!(flags.begin_listing(Duration::ZERO), None);
+        assert_eq!(flags.begin_listing(SECOND), Some(0.into()));
+        assert_eq!(flags.begin_listing(2 * SECOND), None);
+        flags.end_listing(2 * SECOND, Vec::new());
+        assert_eq!(flags.begin_listing(20 * SECOND), None);
+    }
+
+    #[test]
+    fn flags_count_only_if_few_of_the_workers_before_them_have_one() {
+        let slow = |listed: &[u64]| {
+            let listed = listed.iter().copied().map(Ticket::from).collect();
+            flags().end_listing(SECOND, listed).len()
+        };
+        assert_eq!(slow(&[3, 40, 41, 90]), 4);
+        assert_eq!(slow(&[0, 2, 3, 5]), 0);
+        assert_eq!(slow(&[100]), 0, "it is not watched");
+    }
+}

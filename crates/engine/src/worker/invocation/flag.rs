@@ -1,0 +1,43 @@
+//! Telling the driver that this worker seems slow. The driver decides what follows.
+
+use std::time::Duration;
+
+use skysort_core::task::Trial;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::Invocation;
+use crate::store::{Condition, Payload};
+
+/// A flag that takes longer than this to store is no quicker than the worker's records.
+const FLAG_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Invocation {
+    /// Stores the worker's flag, if it fails its trial before its work has `finished`.
+    pub(super) async fn stand_trial(&self, finished: &CancellationToken) {
+        let lease = self.task.lease.as_ref();
+        let Some((lease, trial)) = lease.and_then(|lease| Some((lease, lease.trial?))) else {
+            return;
+        };
+        if finished.run_until_cancelled(self.fails(trial)).await != Some(true) {
+            return;
+        }
+        let name = self.task.context.job.flag_of(&lease.name);
+        self.written().push(name.clone());
+        let flag = Payload {
+            durable: false,
+            ..Vec::new().into()
+        };
+        let raise = self.output.put(&name, &flag, &Condition::Absent);
+        let _ = timeout(FLAG_PATIENCE, raise).await;
+    }
+
+    async fn fails(&self, trial: Trial) -> bool {
+        self.opened.cancelled().await;
+        let refusals = self.stores.usage().throttled;
+        sleep(trial.length).await;
+        let report = self.snapshot(false);
+        // Another worker would be refused just as much.
+        !trial.is_passed_by(&report) && report.usage.throttled == refusals
+    }
+}
