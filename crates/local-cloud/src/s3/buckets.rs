@@ -36,6 +36,9 @@ pub struct Settings {
     pub replicated: Vec<String>,
     /// The mode of Object Lock's default retention, which never runs out here.
     pub lock_mode: Option<String>,
+    /// A scratch bucket exists without a record, so it takes one to say that it does not.
+    #[serde(default)]
+    is_deleted: bool,
 }
 
 impl Settings {
@@ -72,6 +75,9 @@ impl Buckets {
 
     /// Creating a bucket again succeeds, as it does in S3's first region.
     pub async fn create(&self, bucket: &str) -> Result<()> {
+        if self.is_deleted_scratch(bucket).await? {
+            return self.save(bucket, &Settings::default()).await;
+        }
         match self
             .store
             .put_record(record(bucket), Condition::Absent, Vec::new())
@@ -91,6 +97,9 @@ impl Buckets {
                 format_args!("The bucket {bucket} holds objects."),
             ));
         }
+        if self.state.conditions.is_scratch_bucket(bucket) {
+            return self.configure(bucket, |it| it.is_deleted = true).await;
+        }
         self.store
             .change(vec![Change::delete(record(bucket))])
             .await
@@ -101,12 +110,16 @@ impl Buckets {
     pub async fn configure(&self, bucket: &str, edit: impl FnOnce(&mut Settings)) -> Result<()> {
         let mut settings = self.look_up(bucket).await?;
         edit(&mut settings);
+        self.save(bucket, &settings).await
+    }
+
+    async fn save(&self, bucket: &str, settings: &Settings) -> Result<()> {
         // An empty record lets fronts learn the defaults from the index, even while the record's
         // shard is down.
-        let body = if settings == Settings::default() {
+        let body = if *settings == Settings::default() {
             Vec::new()
         } else {
-            serde_json::to_vec(&settings).expect("settings are plain data")
+            serde_json::to_vec(settings).expect("settings are plain data")
         };
         self.store
             .put_record(record(bucket), Condition::Always, body)
@@ -120,7 +133,10 @@ impl Buckets {
             scratch.map(|name| (name, SystemTime::UNIX_EPOCH)).collect();
         for (name, summary) in records {
             let name = name[RECORDS.len()..].trim_end_matches('/');
-            created.insert(name.to_owned(), summary.modified);
+            match self.is_deleted_scratch(name).await? {
+                true => created.remove(name),
+                false => created.insert(name.to_owned(), summary.modified),
+            };
         }
         let buckets = created.into_iter().map(|(name, date)| Bucket {
             name: Some(name),
@@ -163,20 +179,30 @@ impl Buckets {
 
     async fn look_up(&self, bucket: &str) -> Result<Settings> {
         let name = record(bucket);
-        match self.first_under(name.clone()).await? {
+        let settings = match self.first_under(name.clone()).await? {
             Some(summary) if summary.bytes > 0 => {
-                Ok(self.store.get_record(&name).await?.unwrap_or_default())
+                Some(self.store.get_record(&name).await?.unwrap_or_default())
             }
-            Some(_) => Ok(Settings::default()),
+            Some(_) => Some(Settings::default()),
             // Scratch buckets need no record, since a fleet cannot store one while it starts.
-            None if self.state.conditions.is_scratch_bucket(bucket) => Ok(Settings::default()),
+            None if self.state.conditions.is_scratch_bucket(bucket) => Some(Settings::default()),
             // A bucket outlives the loss of the shard that held its record.
-            None if self.holds_objects(bucket).await? => Ok(Settings::default()),
-            None => Err(Refusal::new(
+            None => self.holds_objects(bucket).await?.then(Settings::default),
+        };
+        settings.filter(|it| !it.is_deleted).ok_or_else(|| {
+            Refusal::new(
                 S3ErrorCode::NoSuchBucket,
                 format_args!("The bucket {bucket} does not exist."),
-            )),
+            )
+        })
+    }
+
+    async fn is_deleted_scratch(&self, bucket: &str) -> Result<bool> {
+        if !self.state.conditions.is_scratch_bucket(bucket) {
+            return Ok(false);
         }
+        let settings = self.store.get_record::<Settings>(&record(bucket)).await?;
+        Ok(settings.is_some_and(|it| it.is_deleted))
     }
 
     async fn holds_objects(&self, bucket: &str) -> Result<bool> {

@@ -129,7 +129,7 @@ pub async fn get_policy(exchange: &Exchange, bucket: &str) -> Result<GetBucketPo
 
 /// With `None`, deletes the policy.
 pub async fn put_policy(exchange: &Exchange, bucket: &str, text: Option<String>) -> Result<()> {
-    let policy = text.map(Policy::parse).transpose()?;
+    let policy = text.map(|text| Policy::parse(text, bucket)).transpose()?;
     change(exchange, bucket, "put-bucket-policy", |settings| {
         settings.policy = policy
     })

@@ -104,7 +104,8 @@ impl Exchange {
     /// who would always pay.
     pub async fn bucket(&self, bucket: &str) -> Result<Arc<Settings>> {
         let settings = self.shared.buckets.require(bucket).await?;
-        if settings.requester_pays && !self.offers_to_pay {
+        let is_denied = settings.policy.as_ref().is_some_and(|it| it.denies_all);
+        if is_denied || settings.requester_pays && !self.offers_to_pay {
             return Err(Refusal::new(S3ErrorCode::AccessDenied, "Access Denied"));
         }
         Ok(settings)

@@ -1,5 +1,5 @@
 //! The part of a bucket policy that the stand-in enforces: statements that deny uploads by their
-//! encryption headers.
+//! encryption headers, or that deny everything.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,9 @@ const KMS_KEY_KEY: &str = "s3:x-amz-server-side-encryption-aws-kms-key-id";
 pub struct Policy {
     pub text: String,
     denials: Vec<Denial>,
+    /// Whether no object may be read, written, listed or deleted.
+    #[serde(default)]
+    pub denies_all: bool,
 }
 
 /// Denies an upload to one of its resources if all its tests hold.
@@ -63,21 +66,24 @@ struct Statement {
 impl Policy {
     /// Every client may already do everything, so only `Deny` matters. One that would go unenforced
     /// is refused.
-    pub fn parse(text: String) -> Result<Self> {
+    pub fn parse(text: String, bucket: &str) -> Result<Self> {
         let document: Document = serde_json::from_str(&text)
             .map_err(|error| Refusal::new(S3ErrorCode::MalformedPolicy, error))?;
-        let denials = document
-            .statement
-            .into_iter()
-            .filter(|statement| statement.effect == "Deny");
-        let denials = denials.map(Denial::parse).collect::<Option<_>>().ok_or_else(|| {
+        let (total, partial): (Vec<_>, Vec<_>) = (document.statement.into_iter())
+            .filter(|statement| statement.effect == "Deny")
+            .partition(|statement| statement.covers_all_of(bucket));
+        let denials = partial.into_iter().map(Denial::parse).collect::<Option<_>>().ok_or_else(|| {
             Refusal::new(
                 S3ErrorCode::NotImplemented,
-                "The stand-in can deny only s3:PutObject, by Null, StringEquals or StringNotEquals on the \
-                 encryption headers.",
+                "The stand-in can deny only s3:* on a bucket and all its objects, or s3:PutObject by Null, \
+                 StringEquals or StringNotEquals on the encryption headers.",
             )
         })?;
-        Ok(Self { text, denials })
+        Ok(Self {
+            text,
+            denials,
+            denies_all: !total.is_empty(),
+        })
     }
 
     /// Judges an upload to `name`, which is `BUCKET/KEY`, by the encryption that it asks for.
@@ -91,6 +97,17 @@ impl Policy {
             denial.resources.iter().any(covers)
                 && denial.tests.iter().all(|test| test.holds(encryption))
         })
+    }
+}
+
+impl Statement {
+    fn covers_all_of(&self, bucket: &str) -> bool {
+        let resources = strings(self.resource.clone());
+        let names = |suffix| resources.contains(&format!("arn:aws:s3:::{bucket}{suffix}"));
+        strings(self.action.clone()) == ["s3:*"]
+            && self.condition.is_empty()
+            && names("")
+            && names("/*")
     }
 }
 

@@ -242,6 +242,40 @@ async fn a_policy_can_demand_an_encryption_header() {
 }
 
 #[tokio::test]
+async fn a_scratch_bucket_can_be_denied_and_deleted_like_any_other() {
+    let Machine { cloud, .. } = &Machine::start("").await;
+    let name = "skysort-scratch-0";
+    let bucket = Bucket::new(&cloud.env(), name);
+    let s3 = &bucket.s3;
+    let answers = async || {
+        [
+            code(bucket.put("key", "data").send().await),
+            code(bucket.read("key").await),
+            code(s3.list_objects_v2().bucket(name).send().await),
+            code(bucket.delete(&["key".to_owned()]).send().await),
+        ]
+    };
+    let deny = |suffixes: &[&str]| {
+        let resources = suffixes.iter().map(|it| format!("arn:aws:s3:::{name}{it}"));
+        let policy = json!({"Statement": [
+            {"Effect": "Deny", "Action": "s3:*", "Resource": Vec::from_iter(resources)}
+        ]});
+        let request = s3.put_bucket_policy().bucket(name);
+        request.policy(policy.to_string()).send()
+    };
+    assert_eq!(code(deny(&["/some/*"]).await), "NotImplemented");
+    deny(&["", "/*"]).await.unwrap();
+    assert_eq!(answers().await, ["AccessDenied"; 4]);
+
+    s3.delete_bucket().bucket(name).send().await.unwrap();
+    assert_eq!(answers().await, ["NoSuchBucket"; 4]);
+    let listed = s3.list_buckets().send().await.unwrap();
+    assert!(listed.buckets().iter().all(|it| it.name() != Some(name)));
+    s3.create_bucket().bucket(name).send().await.unwrap();
+    assert_eq!(answers().await, ["ok"; 4]);
+}
+
+#[tokio::test]
 async fn objects_take_their_buckets_default_encryption() {
     let Machine { bucket, .. } = &Machine::start("").await;
     let Bucket { s3, name, .. } = bucket;
