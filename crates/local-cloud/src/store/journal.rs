@@ -4,7 +4,7 @@
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io::{self, Write},
+    io,
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::disk::replace_file;
 use crate::{
     entry::Entry,
     messages::{Stamp, Term},
@@ -109,13 +110,8 @@ impl Journal {
             version,
             changes: Vec::from_iter(entries),
         })?;
-        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
-        draft.write_all(&line)?;
-        draft.as_file().sync_data()?;
-        let file = draft.persist(dir.join(FILE_NAME))?;
-        File::open(dir)?.sync_all()?;
         Ok(Self {
-            file,
+            file: replace_file(dir, FILE_NAME, &line)?,
             bytes: line.len() as u64,
             place,
             term,

@@ -3,6 +3,8 @@
 //! The rules are Raft's, with a trial vote and a lease: the winner has the votes of a majority, and
 //! holds all that any of them holds. Only a current replica counts towards a majority. When too few
 //! are current, as after the whole fleet has restarted, it takes the votes of all.
+//!
+//! `model/election.pml` in this crate is a model of these rules. Change it with them.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -48,7 +50,7 @@ impl Electorate {
             run: own.run,
         };
 
-        // A voter that restarts forgets its vote, so a vote is worth something only for as long as
+        // A voter that loses its disk forgets its vote, so a vote is worth something only for as long as
         // such a voter keeps out of everything.
         let deadline = Instant::now() + USABLE_LEASE;
         let voters = self.claim(term, false, deadline).await?;

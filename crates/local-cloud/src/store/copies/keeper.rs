@@ -95,7 +95,10 @@ impl Keeper {
             GroupCall::Leads => json(self.leader().is_ok()),
             GroupCall::HasCompany => json(self.has_company()),
             GroupCall::Standing => json(self.replica.standing()?),
-            GroupCall::Vote { term, lease } => json(self.replica.vote(term, lease)?),
+            GroupCall::Vote { term, lease } => {
+                let replica = self.replica.clone();
+                json(on_disk(move || Ok(replica.vote(term, lease))).await??)
+            }
             GroupCall::Update(update) => {
                 let replica = self.replica.clone();
                 json(on_disk(move || Ok(replica.update(update))).await??)

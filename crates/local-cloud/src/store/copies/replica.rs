@@ -4,7 +4,13 @@
 //! loss of memory. The replica keeps out of everything until any lease that it may have granted has
 //! run out. After that it is *current* only once a leader has sent it everything.
 
-use std::{collections::HashMap, fs::File, path::PathBuf, sync::Mutex, time::Duration};
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    path::PathBuf,
+    sync::Mutex,
+    time::Duration,
+};
 
 use anyhow::Context;
 use tokio::time::Instant;
@@ -13,11 +19,15 @@ use crate::{
     entry::Entry,
     messages::{Stamp, Standing, Term, Update},
     refusal::{Refusal, Result},
-    store::journal::{Journal, Place, apply},
+    store::{
+        disk::replace_file,
+        journal::{Journal, Place, apply},
+    },
 };
 
 /// For this long after it has granted a lease, a replica votes for nobody else.
 pub const LEASE: Duration = Duration::from_secs(3);
+const PROMISE_FILE: &str = "promise.json";
 
 pub struct Replica {
     /// Tells this run of the store from all others.
@@ -28,6 +38,9 @@ pub struct Replica {
     state: Mutex<State>,
     /// Held throughout an update, while `state` stays free for votes. `None` after the release.
     journal: Mutex<Option<Journal>>,
+    /// The promise that is on disk. If a restart lost it, a later leader could take an earlier term,
+    /// and a disk from before then would seem the newest.
+    saved_promise: Mutex<Term>,
     lock: File,
 }
 
@@ -45,17 +58,23 @@ impl Replica {
         lock.try_lock().context("another local-cloud is using it")?;
         let (stamp, entries) = Journal::replay(&dir, place)?;
         let journal = Journal::create(&dir, place, true, stamp, &entries)?;
+        let promise = match dir.join(PROMISE_FILE) {
+            path if path.try_exists()? => serde_json::from_slice(&fs::read(&path)?)
+                .with_context(|| format!("{} is damaged", path.display()))?,
+            _ => Term::default(),
+        };
         let started = Instant::now();
         Ok(Self {
             run: rand::random(),
             state: Mutex::new(State {
                 entries,
                 stamp,
-                promised: stamp.term,
+                promised: stamp.term.max(promise),
                 bound_until: started,
                 is_current: false,
             }),
             journal: Mutex::new(Some(journal)),
+            saved_promise: Mutex::new(promise),
             dir,
             place,
             started,
@@ -80,7 +99,7 @@ impl Replica {
     }
 
     /// Promises to take no update of an earlier term, if it is free to. With `lease` it also binds
-    /// itself to this one.
+    /// itself to this one. A new promise waits for the disk.
     pub fn vote(&self, term: Term, lease: bool) -> Result<Standing> {
         self.check_age()?;
         let mut state = self.state.lock().unwrap();
@@ -90,7 +109,16 @@ impl Replica {
                 state.bound_until = Instant::now() + LEASE;
             }
         }
-        Ok(self.describe(&state))
+        let standing = self.describe(&state);
+        drop(state);
+
+        let mut saved = self.saved_promise.lock().unwrap();
+        if *saved < standing.promised {
+            let json = serde_json::to_vec(&standing.promised).expect("a term is plain data");
+            replace_file(&self.dir, PROMISE_FILE, &json)?;
+            *saved = standing.promised;
+        }
+        Ok(standing)
     }
 
     /// Takes a leader's update. It waits for the disk.
@@ -197,6 +225,18 @@ mod tests {
         assert_eq!(replica.vote(FIRST, true).unwrap().promised, SECOND);
         let late = update(replica.run, FIRST, Some(1), 2);
         assert!(replica.update(late).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_promise_outlasts_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let old = open(&dir).await;
+        old.vote(SECOND, false).unwrap();
+        old.release();
+        assert_eq!(
+            open(&dir).await.vote(FIRST, false).unwrap().promised,
+            SECOND
+        );
     }
 
     #[tokio::test(start_paused = true)]
