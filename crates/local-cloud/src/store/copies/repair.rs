@@ -98,23 +98,22 @@ impl<'a> Repair<'a> {
         (store, health)
     }
 
+    /// Makes a store the holder of exactly what it has, and has it discard what nobody needs.
     async fn audit(&self, store: usize) -> Result<()> {
-        // These are noted first, since a later entry's blob could be missing from the inventory.
-        let expected = self.leader.decide(|table| {
-            let entries = table.entries();
-            let named = entries.filter(|(_, entry)| entry.holders.contains(&store));
+        // Only these are judged, since a later entry's blob could be missing from the inventory.
+        let earlier = self.leader.decide(|table| {
             Vec::from_iter(
-                named.map(|(name, entry)| (name.clone(), entry.blob, entry.blob_bytes())),
+                table
+                    .entries()
+                    .map(|(name, entry)| (name.clone(), entry.blob, entry.blob_bytes())),
             )
         });
-        let expected = expected.await?;
+        let earlier = earlier.await?;
         let held: Vec<Held> = self.copies.ask(store, GroupCall::Inventory).await?;
         let sizes: HashMap<_, _> = held.iter().map(|held| (held.blob, held.bytes)).collect();
         let orphans = self.leader.decide(|table| {
-            for (name, blob, bytes) in expected {
-                if sizes.get(&blob) != Some(&bytes) {
-                    self.note_loss(table, name, blob, store);
-                }
+            for (name, blob, bytes) in earlier {
+                self.note(table, name, blob, store, sizes.get(&blob) == Some(&bytes));
             }
             let needed: HashSet<_> = table.entries().map(|(_, entry)| entry.blob).collect();
             let old = held.iter().filter(|held| held.age > ORPHAN_AGE);
@@ -127,17 +126,19 @@ impl<'a> Repair<'a> {
         self.copies.ask(store, discard).await
     }
 
-    /// A scratch object goes with its only copy. Any other keeps its last holder and answers 503:
-    /// it must never seem not to have been written.
-    fn note_loss(&self, table: &mut Table, name: String, blob: BlobId, store: usize) {
-        let Some(holders) = table.holders(&name, blob) else {
+    /// Records whether a store holds a blob. A scratch object goes with its only copy. Any other
+    /// stays and answers 503: it must never seem not to have been written, and a disk may return.
+    fn note(&self, table: &mut Table, name: String, blob: BlobId, store: usize, holds: bool) {
+        let Some(holders) = (table.holders(&name, blob)).filter(|it| it.contains(&store) != holds)
+        else {
             return;
         };
-        let others = Vec::from_iter(holders.iter().copied().filter(|&other| other != store));
-        if !others.is_empty() {
-            table.set_holders(&name, others);
-        } else if self.copies.placement.copies_of(&name) == 1 {
+        let others = holders.iter().copied().filter(|&other| other != store);
+        let holders = Vec::from_iter(others.chain(holds.then_some(store)));
+        if holders.is_empty() && self.copies.placement.copies_of(&name) == 1 {
             _ = table.apply(Change::delete(name));
+        } else {
+            table.set_holders(&name, holders);
         }
     }
 
@@ -194,11 +195,7 @@ impl<'a> Repair<'a> {
             }
             return false;
         }
-        let noting = self.leader.decide(|table| {
-            if let Some(holders) = table.holders(&job.name, blob) {
-                table.set_holders(&job.name, [holders, &[job.to]].concat());
-            }
-        });
+        let noting = (self.leader).decide(|table| self.note(table, job.name, blob, job.to, true));
         noting.await.is_ok()
     }
 }

@@ -4,7 +4,11 @@ mod clients;
 mod history;
 mod rig;
 
+use std::{collections::BTreeSet, time::Duration};
+
 use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::time::sleep;
 
 use self::{clients::Clients, rig::Rig};
 use crate::{
@@ -94,6 +98,45 @@ async fn a_history_is_linearizable_when_two_stores_of_five_are_cut_off_together(
     clients.check();
 }
 
+/// No fault waits for the last one to pass, so they strike elections and stores that are catching up.
+#[tokio::test]
+async fn a_history_is_linearizable_through_overlapping_faults() {
+    let seed = std::env::var("COPIES_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let mut dice = StdRng::seed_from_u64(seed);
+    let mut rig = Rig::start(5, "").await;
+    let clients = Clients::start(&rig);
+    clients.carry_on("the start").await;
+    // Only one store loses its disk, since two could take both copies of an object with them.
+    let unlucky = dice.random_range(0..rig.stores);
+    rig.back_up(unlucky);
+    for _ in 0..16 {
+        let store = dice.random_range(0..rig.stores);
+        let pause = sleep(Duration::from_millis(dice.random_range(0..4000)));
+        let mut frozen = None;
+        match dice.random_range(0..6) {
+            0 => frozen = Some(rig.freeze(store)),
+            1 => rig.cut_off(&[store, dice.random_range(0..rig.stores)]),
+            2 => {
+                rig.kill(store).await;
+                rig.boot(store).await;
+            }
+            3 => {
+                match dice.random() {
+                    true => rig.destroy(unlucky).await,
+                    false => rig.restore(unlucky).await,
+                }
+                rig.boot(unlucky).await;
+            }
+            _ => rig.cut_off(&[]),
+        }
+        pause.await;
+        drop(frozen);
+    }
+    rig.cut_off(&[]);
+    clients.carry_on("the last fault").await;
+    clients.check();
+}
+
 /// Asks again after a 503, but accepts no other refusal.
 async fn holds(bucket: &Bucket, keys: &[String]) {
     let read = |key| {
@@ -162,6 +205,30 @@ async fn a_store_that_returns_empty_is_whole_again_before_it_answers() {
         assert!(rig.blobs().iter().sum::<usize>() >= 2 * 301);
     }
     holds(&rig.front(), &keys).await;
+}
+
+#[tokio::test]
+async fn objects_that_lost_every_copy_hold_up_no_store_and_return_with_a_disk() {
+    let mut rig = Rig::start(5, "").await;
+    let bucket = rig.front();
+    let keys = bucket.fill(50).await;
+    rig.back_up(0);
+    for store in [0, 1] {
+        rig.destroy(store).await;
+    }
+    for store in [0, 1] {
+        rig.boot(store).await;
+    }
+    for store in [0, 1] {
+        rig.until_it_answers(store).await;
+    }
+    let reads = join_all(keys.iter().map(|key| bucket.read(key))).await;
+    let codes = BTreeSet::from_iter(reads.into_iter().map(code));
+    assert_eq!(Vec::from_iter(codes), ["ServiceUnavailable", "ok"]);
+
+    rig.restore(0).await;
+    rig.boot(0).await;
+    holds(&bucket, &keys).await;
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     fs,
     net::{SocketAddr, TcpListener, TcpStream},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::mpsc,
     thread,
 };
@@ -138,20 +138,14 @@ impl Rig {
         fs::remove_dir_all(self.dir(store)).unwrap();
     }
 
-    /// Copies a running store's disk, less the blobs that go meanwhile.
     pub fn back_up(&self, store: usize) {
-        let (dir, backup) = (self.dir(store), self.root.path().join("backup"));
-        fs::create_dir_all(backup.join("blobs")).unwrap();
-        fs::copy(dir.join("journal.jsonl"), backup.join("journal.jsonl")).unwrap();
-        for blob in fs::read_dir(dir.join("blobs")).unwrap().flatten() {
-            _ = fs::copy(blob.path(), backup.join("blobs").join(blob.file_name()));
-        }
+        copy_disk(&self.dir(store), &self.root.path().join("backup"));
     }
 
     /// Kills a store, and puts the backup in place of its disk.
     pub async fn restore(&mut self, store: usize) {
         self.destroy(store).await;
-        fs::rename(self.root.path().join("backup"), self.dir(store)).unwrap();
+        copy_disk(&self.root.path().join("backup"), &self.dir(store));
     }
 
     /// The member stands still until the result is dropped.
@@ -195,6 +189,17 @@ impl Rig {
     pub fn front(&self) -> Bucket {
         self.through(self.stores)
     }
+}
+
+/// Leaves out the files that a running store removes meanwhile.
+fn copy_disk(from: &Path, to: &Path) {
+    for folder in ["", "blobs"] {
+        fs::create_dir_all(to.join(folder)).unwrap();
+        for file in fs::read_dir(from.join(folder)).unwrap().flatten() {
+            _ = fs::copy(file.path(), to.join(folder).join(file.file_name()));
+        }
+    }
+    assert!(to.join("journal.jsonl").exists());
 }
 
 type Sides = watch::Receiver<Vec<usize>>;
