@@ -279,10 +279,10 @@ impl Fleet {
         let ping = move || {
             let fleet = fleet.upgrade();
             async move {
-                // A refusal is an answer too: the calls will get theirs as promptly.
-                if let Some(fleet) = fleet {
-                    _ = fleet.run(member, &Errand::Call, json(Call::Ping)).await;
-                }
+                // The pings end with the fleet.
+                let Some(fleet) = fleet else { return true };
+                let answer = fleet.run(member, &Errand::Call, json(Call::Ping));
+                answer.await.is_ok()
             }
         };
         Box::pin(lookout.guard(work, ping)).await

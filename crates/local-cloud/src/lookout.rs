@@ -13,6 +13,7 @@ use crate::refusal::{Refusal, Result};
 /// A member is pinged once a call to it has taken this long.
 const SUSPICION: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum State {
@@ -32,8 +33,8 @@ impl Lookout {
     }
 
     /// Runs `work`, however long it takes, unless the member leaves a ping unanswered. From then
-    /// until it answers one, all work is refused.
-    pub async fn guard<T, Ping: Future<Output = ()> + Send>(
+    /// until it answers one, all work is refused. `ping` tells whether it was answered.
+    pub async fn guard<T, Ping: Future<Output = bool> + Send>(
         &self,
         work: impl Future<Output = Result<T>>,
         ping: impl Fn() -> Ping + Clone + Send + 'static,
@@ -56,7 +57,7 @@ impl Lookout {
         }
     }
 
-    fn check<Ping: Future<Output = ()> + Send>(&self, ping: impl Fn() -> Ping + Send + 'static) {
+    fn check<Ping: Future<Output = bool> + Send>(&self, ping: impl Fn() -> Ping + Send + 'static) {
         let mut is_first = false;
         // The calls that wait need not hear of this.
         self.0.send_if_modified(|state| {
@@ -69,8 +70,10 @@ impl Lookout {
         if is_first {
             let state = self.0.clone();
             tokio::spawn(async move {
-                while timeout(PING_TIMEOUT, ping()).await.is_err() {
+                // A broken connection is no answer: that to a silent member breaks every few seconds.
+                while timeout(PING_TIMEOUT, ping()).await != Ok(true) {
                     state.send_replace(State::Silent);
+                    sleep(PING_PAUSE).await;
                 }
                 state.send_replace(State::Trusted);
             });
@@ -92,14 +95,20 @@ mod tests {
             sleep(minute).await;
             Ok(())
         };
-        lookout.guard(slow(), || async {}).await.unwrap();
+        lookout.guard(slow(), || async { true }).await.unwrap();
 
         let frozen = Instant::now();
-        let ping = move || sleep_until(frozen + minute);
+        let ping = move || async move {
+            // For half a minute pings hang, and for another half they fail.
+            sleep_until(frozen + minute / 2).await;
+            frozen.elapsed() > minute
+        };
         let cut_short = lookout.guard(slow(), ping).await.unwrap_err();
         let never_sent = lookout.guard(slow(), ping).await.unwrap_err();
         assert!(!cut_short.had_no_effect() && never_sent.had_no_effect());
         assert_eq!(frozen.elapsed(), SUSPICION + PING_TIMEOUT);
+        sleep(minute * 3 / 4).await;
+        assert!(lookout.is_silent());
         sleep(minute).await;
         lookout.guard(slow(), ping).await.unwrap();
     }
