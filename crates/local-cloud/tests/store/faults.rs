@@ -227,13 +227,7 @@ async fn a_worker_killed_during_an_upload_stores_all_or_nothing() {
         (UploadMoment::Midway, "NoSuchKey"),
         (UploadMoment::Stored, "ok"),
     ] {
-        let pass = machine
-            .cloud
-            .workers()
-            .unwrap()
-            .enrol("doomed", 1 << 30)
-            .await
-            .unwrap();
+        let pass = machine.enrol(1 << 30).await;
         pass.handle
             .on_upload(Box::new(move |reached| reached == moment));
         assert_eq!(

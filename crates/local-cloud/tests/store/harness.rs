@@ -11,7 +11,7 @@ use aws_sdk_s3::{
     types::{Delete, Object, ObjectIdentifier},
 };
 use serde_json::Value;
-use skysort_local_cloud::{Cloud, Options, from_arguments};
+use skysort_local_cloud::{Cloud, Options, WorkerPass, from_arguments};
 use tempfile::TempDir;
 
 use crate::support::Bucket;
@@ -52,6 +52,12 @@ impl Machine {
             cloud,
             dir,
         }
+    }
+
+    /// Enrols a worker called `w1`.
+    pub async fn enrol(&self, memory_bytes: u64) -> WorkerPass {
+        let workers = self.cloud.workers().unwrap();
+        workers.enrol("w1", memory_bytes).await.unwrap()
     }
 
     pub fn log(&self) -> Vec<Value> {

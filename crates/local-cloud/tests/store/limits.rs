@@ -21,13 +21,7 @@ async fn seconds(work: impl Future) -> f64 {
 #[tokio::test]
 async fn a_workers_streams_share_its_link() {
     let machine = Machine::start("--link 4MB").await;
-    let pass = machine
-        .cloud
-        .workers()
-        .unwrap()
-        .enrol("w1", 1 << 30)
-        .await
-        .unwrap();
+    let pass = machine.enrol(1 << 30).await;
     let bucket = Bucket::new(&pass.env, "data");
     let uploads = || {
         join_all(
@@ -53,13 +47,7 @@ async fn other_clients_have_the_laptops_link() {
 #[tokio::test]
 async fn workers_can_be_spared_tls() {
     let machine = Machine::start("--tls --plain-workers").await;
-    let pass = machine
-        .cloud
-        .workers()
-        .unwrap()
-        .enrol("w1", 1 << 30)
-        .await
-        .unwrap();
+    let pass = machine.enrol(1 << 30).await;
     assert!(pass.env["AWS_ENDPOINT_URL"].starts_with("http:"));
     Bucket::new(&pass.env, "data")
         .put("key", pattern(10))
@@ -93,13 +81,7 @@ async fn a_bulk_delete_exhausts_only_its_own_folders_writes() {
 #[tokio::test]
 async fn one_stream_is_held_to_its_own_rate() {
     let machine = Machine::start("--link unlimited --stream-rate 4MB").await;
-    let pass = machine
-        .cloud
-        .workers()
-        .unwrap()
-        .enrol("w1", 1 << 30)
-        .await
-        .unwrap();
+    let pass = machine.enrol(1 << 30).await;
     let bucket = Bucket::new(&pass.env, "data");
     assert!(seconds(bucket.put("key", pattern(1_000_000)).send()).await > 0.22);
     assert!(seconds(bucket.read("key")).await > 0.22);
@@ -115,13 +97,7 @@ async fn a_download_moves_one_window_each_round_trip() {
         .send()
         .await
         .unwrap();
-    let pass = machine
-        .cloud
-        .workers()
-        .unwrap()
-        .enrol("w1", 1 << 30)
-        .await
-        .unwrap();
+    let pass = machine.enrol(1 << 30).await;
 
     // The SDK cannot size its sockets, so its request is relayed through one with a window of at
     // most 32 kB.
@@ -170,8 +146,7 @@ async fn a_link_grows_with_its_workers_memory() {
     );
 
     let machine = Machine::start(options).await;
-    let workers = machine.cloud.workers().unwrap();
-    let pass = workers.enrol("small", 1 << 28).await.unwrap();
+    let pass = machine.enrol(1 << 28).await;
     let bucket = Bucket::new(&pass.env, "data");
     assert!(seconds(bucket.put("key", pattern(1_000_000)).send()).await > 0.47);
 }
