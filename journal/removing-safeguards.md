@@ -52,8 +52,8 @@ The three that had stayed green each needed something else:
 - **Only a replacer clears a damaged cell.** The cut repairs what this lets through. Its test is of the scheduler alone, with the
   safeguard and without.
 
-Block checksums have no switch, since the simulator models that part of a worker. Looking before writing the outcome has none either,
-being another way to drop its condition.
+The simulator models the reading of blocks, so their checksum's switch is tested in `core/tests/core/damage.rs`: without it, the product's decoder
+and merger turn a flipped bit into wrong records. Looking before writing the outcome has no switch, being another way to drop its condition.
 
 ## Against real processes
 

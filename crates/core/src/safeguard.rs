@@ -1,4 +1,4 @@
-//! Switches that let a test remove one safeguard, to show that the fault histories then fail.
+//! Switches that let a test remove one safeguard, to show that a check then fails.
 //!
 //! They exist only in builds with debug assertions. In a release, [`removed`] is a constant, and
 //! the compiler drops every branch that depends on it.
@@ -12,6 +12,8 @@ pub enum Safeguard {
     IfMatch,
     /// A small record is checked against its CRC.
     RecordChecksum,
+    /// A block of an intermediate is checked against its CRC.
+    BlockChecksum,
     /// What was read of the input is checked against the store's CRCs, before a stage is made.
     InputChecksum,
     /// A worker makes a run twice before it writes over one.

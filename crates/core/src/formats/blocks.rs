@@ -12,6 +12,7 @@ use super::index::Index;
 use super::packed_block::PackedBlock;
 use crate::input::Intake;
 use crate::records::{Layout, Packed};
+use crate::safeguard::Safeguard;
 
 /// After this many blocks in a row that do not compress, the rest of an object is not tried.
 const COMPRESSION_TRIES: u32 = 3;
@@ -266,8 +267,10 @@ impl BlockDecoder {
         buffer: &mut [u8],
         expander: &mut Expander,
     ) -> Result<Decoded, Damage> {
-        self.framer
-            .check(&header, &buffer[..header.payload_bytes])?;
+        if !Safeguard::BlockChecksum.is_removed() {
+            self.framer
+                .check(&header, &buffer[..header.payload_bytes])?;
+        }
         if header.kind == FrameKind::End {
             return Ok(Decoded::End);
         }

@@ -45,6 +45,28 @@ fn every_flipped_bit_and_every_truncation_is_noticed() {
     }
 }
 
+/// The simulator models the reading of blocks, so this safeguard's removal is tested here.
+#[cfg(debug_assertions)]
+#[test]
+fn without_its_checksum_a_block_of_any_codec_gives_wrong_records() {
+    use skysort_core::safeguard::Safeguard;
+
+    let mut cells = samples::stored();
+    cells.retain(|(name, _)| name.starts_with("cell-"));
+    assert!(!cells.is_empty());
+    for (name, bytes) in cells {
+        let (_, records) = parsers::cell(&bytes).unwrap();
+        let is_misread = |at: usize| {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1;
+            parsers::cell(&flipped).is_ok_and(|(_, read)| read != records)
+        };
+        let shows_harm = || (0..bytes.len()).any(is_misread);
+        assert!(!shows_harm(), "{name}");
+        assert!(Safeguard::BlockChecksum.removed_for(shows_harm), "{name}");
+    }
+}
+
 #[test]
 fn a_truncated_manifest_is_noticed() {
     let bytes = samples::manifest().encode();
