@@ -103,8 +103,9 @@ fn four_jobs_share_one_quota_without_waste() {
 
 #[test]
 fn the_forecast_is_near_the_simulation_when_the_link_is_known() {
-    for client in ["", "--client-link 20Mbit --client-round-trip 80ms"] {
-        let options = format!("--concurrency 100 --scratch-buckets 0 {client}");
+    let laptop = "--client-link 20Mbit --client-round-trip 80ms";
+    for (buckets, client) in [(0, ""), (0, laptop), (16, ""), (16, laptop)] {
+        let options = format!("--concurrency 100 --scratch-buckets {buckets} {client}");
         let figures = simulate(&Scenario::new(
             100_000_000_000,
             from_arguments(options.split_whitespace()).unwrap(),
