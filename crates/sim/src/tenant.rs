@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -28,8 +27,6 @@ pub struct Tenant {
     pub objects: Mutex<Objects>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
-    /// When each worker that was ever frozen wakes, and its memory.
-    pub thaws: Mutex<Vec<(Duration, u64)>>,
     pub timeline: Mutex<Timeline>,
     /// How each series of records was last stored. Real mergers learn it from cuts and frames.
     pub shapes: Mutex<BTreeMap<Series, SeriesShape>>,
@@ -90,7 +87,6 @@ impl Tenant {
             data: Data::new(&world.scenario, bytes),
             objects: Mutex::default(),
             bill: Mutex::default(),
-            thaws: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),
             commands: AtomicUsize::new(0),

@@ -169,8 +169,6 @@ fn usual_life(host: &Host, task: &Task) -> Duration {
 }
 
 async fn freeze(call: &Call, length: Duration) {
-    let thaw = call.tenant.world.elapsed() + length;
-    call.tenant.thaws.lock().push((thaw, call.memory_bytes));
     if within(PRESUMED_DEAD_AFTER, sleep(length)).await.is_none() {
         call.note(Event::Stopped);
         sleep(length - PRESUMED_DEAD_AFTER).await;

@@ -34,15 +34,8 @@ pub struct Play<'a> {
     pub tenant: Arc<Tenant>,
     input_version: AtomicU8,
     /// What the command that finished the job said it had used.
-    reported: OnceLock<Reported>,
+    reported: OnceLock<Usage>,
     broken: Mutex<BTreeSet<String>>,
-}
-
-/// A bill, as a command gave it.
-struct Reported {
-    usage: Usage,
-    /// What was still to come of workers' pauses. No driver can know when those will end.
-    unknowable_gb_seconds: f64,
 }
 
 impl<'a> Play<'a> {
@@ -175,39 +168,23 @@ impl<'a> Play<'a> {
             Err(error) if is_final(result) && !self.may_fail_for_good() => self.fail(format!(
                 "a job failed for good, after faults that it should survive: {error}"
             )),
-            Ok(sorted) => drop(self.reported.get_or_init(|| Reported {
-                usage: sorted.bill.usage,
-                unknowable_gb_seconds: self.pauses_to_come(),
-            })),
+            Ok(sorted) => drop(self.reported.get_or_init(|| sorted.bill.usage)),
             Err(_) => {}
         }
     }
 
-    /// What the workers that are frozen now will yet add to the bill, in GB-seconds.
-    fn pauses_to_come(&self) -> f64 {
-        let now = self.tenant.world.elapsed();
-        let mut usage = Usage::default();
-        for &(thaw, memory_bytes) in self.tenant.thaws.lock().iter() {
-            usage.add_time(memory_bytes, thaw.saturating_sub(now).as_secs_f64());
-        }
-        usage.gb_seconds
-    }
-
-    fn check_bill(&self, reported: &Reported) {
-        let check = |what, slack: f64, figure: fn(&Usage) -> f64| {
-            let said = figure(&reported.usage);
-            let used = figure(&self.tenant.bill.lock());
-            if (said - used).abs() > BILL_TOLERANCE * used + slack {
+    fn check_bill(&self, reported: &Usage) {
+        let check = |what, figure: fn(&Usage) -> f64| {
+            let (said, used) = (figure(reported), figure(&self.tenant.bill.lock()));
+            if (said - used).abs() > BILL_TOLERANCE * used {
                 self.fail(format!(
                     "{said:.0} {what} were reported, but {used:.0} were used"
                 ));
             }
         };
-        check("GB-seconds", reported.unknowable_gb_seconds, |usage| {
-            usage.gb_seconds
-        });
-        check("reads", 0.0, |usage| usage.requests.get as f64);
-        check("writes and listings", 0.0, |usage| {
+        check("GB-seconds", |usage| usage.gb_seconds);
+        check("reads", |usage| usage.requests.get as f64);
+        check("writes and listings", |usage| {
             (usage.requests.put + usage.requests.list) as f64
         });
     }
