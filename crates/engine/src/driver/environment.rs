@@ -128,7 +128,8 @@ impl Environment for Host {
     }
 
     fn uptime(&self) -> Duration {
-        // On macOS, the monotonic clock is the one that counts sleep.
+        // By each system's manual for `clock_gettime`, CLOCK_MONOTONIC counts sleep on macOS, and
+        // on Linux only CLOCK_BOOTTIME does.
         #[cfg(not(target_os = "linux"))]
         let clock = ClockId::Monotonic;
         #[cfg(target_os = "linux")]
