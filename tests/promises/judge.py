@@ -378,7 +378,7 @@ def nothing_is_left_behind(record: Record, history: History) -> Iterator[str]:
             orphans.add(late.key)
     for snapshot in record.snapshots:
         if snapshot.moment in ("settled", "cleaned"):
-            excused = orphans if snapshot.moment == "settled" else set()
+            excused = orphans.union(record.undeletable) if snapshot.moment == "settled" else set()
             if left := [key for key in leftovers(record, snapshot) if key not in excused]:
                 yield f"{len(left)} objects remain once {snapshot.moment}, such as {left[0]}"
 

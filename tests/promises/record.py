@@ -88,6 +88,8 @@ class Record:
     scratch: list[str] = field(default_factory=list)
     #: The process ids of the workers that the checker froze.
     frozen: list[int] = field(default_factory=list)
+    #: The keys that the store was set to refuse to delete, until the job had settled.
+    undeletable: list[str] = field(default_factory=list)
     #: Given if the bill is to be checked.
     tariff: Tariff | None = None
     #: Expectations of the scenario itself that did not hold.

@@ -101,16 +101,22 @@ def _refusing(names: list[str]) -> Rewrite:
 
 @scenario(repeats=6)
 def worker_record_is_unreadable(trial: Trial) -> None:
-    """The job lasts several times its patience. The record fails only for the driver, for everyone, or is garbled."""
+    """The job lasts several times its patience. The record fails only for the driver, is dead, or is garbled.
+
+    A dead name cannot be deleted either. It alone may stay until `clean`, and the user must be told.
+    """
     trial.start_cloud("--link 1MiB")
     job = trial.job(trial.dataset(45, STANDARD), "--workers 4 --passes 2 --worker-link 1MiB --patience 5s")
     refused: list[str] = []
     run = job.start("sort", rewrite=_refusing(refused))
     name = _first_record(job, run)
-    if fault := (None, "--internal-error", "--flip-byte")[trial.seed % 3]:
+    if fault := (None, "--dead-names", "--flip-byte")[trial.seed % 3]:
         trial.cloud.set_faults(f"{fault} 100% --fault-keys {name}")
     else:
         refused.append(name)
+    if fault == "--dead-names":
+        job.record.undeletable.append(job.output + name)
+        job.expect("/attempts/ stay" in run.wait().stderr, "the sort should say that a record stays")
     job.finish(run)
 
 
