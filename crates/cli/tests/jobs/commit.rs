@@ -71,8 +71,10 @@ fn a_part_that_is_harmed_after_its_driver_died_is_made_again_by_the_next() {
 
 #[test]
 fn a_commit_that_lacks_a_part_is_neither_published_nor_cleaned_without_workers() {
-    let (world, expected) = cloud_with_input();
-    drop(world.asleep_before(&sort(), "_manifest.json"));
+    let (mut world, expected) = cloud_with_input();
+    drop(world.start_until_upload(&sort(), "_manifest.json"));
+    // A spare worker that started late would add its record to the names.
+    world.restart_cloud();
     let part = &world.names("out/part-")[0];
     world.delete(part);
     let before = world.names("out/");
