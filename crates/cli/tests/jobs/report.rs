@@ -1,5 +1,7 @@
 //! The report's figures, against the stand-in's logs of what really happened.
 
+use std::collections::BTreeSet;
+
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -18,6 +20,28 @@ impl Page {
     fn of(world: &World) -> Self {
         let page = String::from_utf8(world.run("report @out").ok().out).unwrap();
         Self(page.split_once("<body>").unwrap().1.to_owned())
+    }
+
+    /// The page of a real job on [`CLOUD`] whose records were kept, so no busy machine can change it.
+    fn recorded(job: &str) -> Self {
+        let world = World::cloud("");
+        world.put_fixture(&format!("0.3.0/{job}"), "out");
+        Self::of(&world)
+    }
+
+    /// The page of a simulated job on [`CLOUD`].
+    fn simulated(records: usize, options: &str) -> Self {
+        let world = World::local();
+        let job = SORT.replace("sort @in @out", &format!("--size {}", records * 100));
+        let line = format!("simulate {job} {CLOUD} --scratch-buckets 0 {options}");
+        world.run(&format!("{line} --report page.html")).ok();
+        Self(std::fs::read_to_string(world.path("page.html")).unwrap())
+    }
+
+    /// How long the job took.
+    fn seconds(&self) -> f64 {
+        let before = self.0.split_once(" s</b>").unwrap().0;
+        parse_seconds(before.rsplit('>').next().unwrap())
     }
 
     /// The first number on the page that `unit` follows.
@@ -41,14 +65,19 @@ impl Page {
 
     /// The floor and the time of each pass.
     fn passes(&self) -> Vec<(f64, f64)> {
-        let seconds = |text: &str| text.trim_end_matches(" s").parse().unwrap();
         let passes = self.0.match_indices(", floor ").map(|(at, separator)| {
             let time = self.0[..at].rsplit("</b> ").next().unwrap();
             let floor = self.0[at + separator.len()..].split(',').next().unwrap();
-            (seconds(floor), seconds(time))
+            (parse_seconds(floor), parse_seconds(time))
         });
         passes.collect()
     }
+}
+
+/// Reads a time such as `4.5 s` or `2 min 45 s`.
+fn parse_seconds(text: &str) -> f64 {
+    let numbers = text.trim_end_matches(" s").split(" min ");
+    numbers.fold(0.0, |sum, it| 60.0 * sum + it.parse::<f64>().unwrap())
 }
 
 /// The stand-in's invocations, once `count` of them have ended.
@@ -143,6 +172,19 @@ fn workers_kills_and_requests_are_those_in_the_logs() {
     }
 }
 
+/// These kills all come a whole pass before the end, so none is excused.
+#[test]
+fn the_count_of_kills_is_exact() {
+    let world = World::cloud(&format!("{CLOUD} --kill-after-put 30% --kill-keys /runs-"));
+    world.input(RECORDS / 2);
+    world.run(SORT).ok();
+    let page = Page::of(&world);
+    let log = invocations(&world, page.figure(" invocation"));
+    let killed = log.iter().filter(|it| it["fate"] == "killed").count();
+    assert!(killed > 0);
+    assert_eq!(page.figure(" kill"), killed as f64);
+}
+
 #[test]
 fn slowed_workers_are_stragglers_not_repairs() {
     let world = World::cloud(&format!("{CLOUD} --slow 20%"));
@@ -167,40 +209,44 @@ fn slowed_workers_are_stragglers_not_repairs() {
     );
 }
 
+/// Under `--slow 20%`, the stand-in's log had 27 slowed workers, of which 17 ran for over 3 s.
+#[test]
+fn so_they_are_with_no_allowance_for_a_busy_machine() {
+    let stragglers = Page::recorded("slowed").figure(" straggler");
+    assert!((17.0..=27.0).contains(&stragglers), "{stragglers}");
+    assert_eq!(Page::recorded("calm").figure(" straggler"), 0.0);
+}
+
 #[test]
 fn a_quota_is_named_and_the_workers_tile_shows_what_ran_not_what_was_planned() {
     let world = World::cloud(&format!("{CLOUD} --scale-up 3"));
     world.input(RECORDS / 4);
     world.run(SORT).ok();
-    let page = Page::of(&world);
-    assert!(page.0.contains("2 passes on 16 workers"));
-    assert!(page.figure(" worker") < 12.0);
-    assert_eq!(page.limits()[0], "the Lambda quota");
+    // The quota grows with time, so a slow machine lets more workers start.
+    let real = Page::of(&world);
+    let log = invocations(&world, real.figure(" invocation"));
+    let started: BTreeSet<_> = log.iter().map(|it| it["worker"].to_string()).collect();
+    let simulated = Page::simulated(RECORDS / 4, "--scale-up 3");
+    for (page, most) in [(real, started.len()), (simulated, 11)] {
+        assert!(page.0.contains("2 passes on 16 workers"));
+        assert!(page.figure(" worker") <= most as f64, "more than {most}");
+        assert_eq!(page.limits()[0], "the Lambda quota");
+    }
 }
 
+/// On a busy machine the stand-in is itself the limit, so the calm job is a recorded one.
 #[test]
 fn a_busy_store_is_told_from_busy_links() {
-    for (option, limit) in [
-        ("", "the workers' links"),
-        ("--reads-per-second 100", "the store"),
-    ] {
-        let world = World::cloud(&format!("{CLOUD} {option}"));
-        let job = "--size 12500kB --workers 16 --worker-link 512KiB --passes 2 --report page.html";
-        world
-            .run(&format!(
-                "simulate {job} {CLOUD} --scratch-buckets 0 {option}"
-            ))
-            .ok();
-        let simulated = Page(std::fs::read_to_string(world.path("page.html")).unwrap());
-        assert_eq!(simulated.limits()[1], limit);
+    for page in [Page::recorded("calm"), Page::simulated(RECORDS / 2, "")] {
+        assert_eq!(page.limits()[1], "the workers' links");
+    }
 
-        world.input(RECORDS / 2);
-        world.run(SORT).ok();
-        // A machine that keeps workers waiting is itself the limit, which the report rightly shows.
-        let lags_s = lags_s(&world.invocations(), &"merge".into());
-        if !option.is_empty() || lags_s.last() < Some(&1.0) {
-            assert_eq!(Page::of(&world).limits()[1], limit);
-        }
+    let throttle = "--reads-per-second 100";
+    let world = World::cloud(&format!("{CLOUD} {throttle}"));
+    world.input(RECORDS / 2);
+    world.run(SORT).ok();
+    for page in [Page::of(&world), Page::simulated(RECORDS / 2, throttle)] {
+        assert_eq!(page.limits()[1], "the store");
     }
 }
 
@@ -249,7 +295,7 @@ fn overlapping_drivers_are_not_added_end_to_end() {
     });
     let times: Vec<_> = of_job.map(|it| number(&it["at"])).collect();
     let logged_s = times[times.len() - 1] - times[0];
-    assert_near(Page::of(&world).figure(" s</b>"), logged_s, 0.25);
+    assert_near(Page::of(&world).seconds(), logged_s, 0.25);
 }
 
 #[test]

@@ -3,32 +3,19 @@
 //! and workers that outlived it.
 
 use std::fs;
-use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use crate::world::{DATA, World};
+use crate::world::{DATA, World, fixture};
 
 /// They wrote records of formats 1 and 2.
 const VERSIONS: [&str; 2] = ["0.1.0", "0.2.0"];
 
-fn fixture(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{name}"))
-}
-
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
 fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
     let world = World::cloud("");
-    for (from, to) in [("input", "in"), (&format!("{version}/{job}"), "out")] {
-        let folder = fixture(from);
-        for entry in walkdir::WalkDir::new(&folder) {
-            let path = entry.unwrap().into_path();
-            if path.is_file() {
-                let name = path.strip_prefix(&folder).unwrap().display();
-                world.put(&format!("{to}/{name}"), &fs::read(&path).unwrap());
-            }
-        }
-    }
+    world.put_fixture("input", "in");
+    world.put_fixture(&format!("{version}/{job}"), "out");
     let expected = DATA.sorted(&[world.get("in/a"), world.get("in/b")].concat());
     (world, expected)
 }

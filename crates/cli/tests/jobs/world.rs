@@ -223,6 +223,18 @@ impl World {
         }
     }
 
+    /// Stores the files of the [`fixture`] called `from` in the folder `to`.
+    pub fn put_fixture(&self, from: &str, to: &str) {
+        let folder = fixture(from);
+        for entry in walkdir::WalkDir::new(&folder) {
+            let path = entry.unwrap().into_path();
+            if path.is_file() {
+                let name = path.strip_prefix(&folder).unwrap().display();
+                self.put(&format!("{to}/{name}"), &fs::read(&path).unwrap());
+            }
+        }
+    }
+
     pub fn get(&self, name: &str) -> Vec<u8> {
         let Some(Cloud { s3, runtime, .. }) = &self.cloud else {
             return fs::read(self.path(name)).unwrap();
@@ -463,6 +475,11 @@ impl Cloud {
             )
             .unwrap();
     }
+}
+
+/// The path of `name` in `tests/fixtures`.
+pub fn fixture(name: &str) -> PathBuf {
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{name}"))
 }
 
 #[track_caller]
