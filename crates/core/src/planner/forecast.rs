@@ -124,7 +124,8 @@ struct Spans {
     count: f64,
     /// How many workers do each of them.
     copies: f64,
-    /// The work for each slot, and into how many spans the function's timeout divides that.
+    /// The work for each slot, and into how many spans the function's timeout and the pass's steps
+    /// divide that.
     share_s: f64,
     waves: f64,
     /// How long each waits for its slowest stream.
@@ -192,7 +193,10 @@ impl Model<'_> {
             false => (pass.cells / slots, MERGE_START_BYTES),
         };
         let share_s = cells_each * pass.cell_s;
-        let waves = (share_s / self.platform.longest_span_s()).ceil().max(1.0);
+        let steps_each = f64::from(pass.steps) / slots;
+        let waves = (share_s / self.platform.longest_span_s())
+            .max(steps_each)
+            .ceil();
         let span_reads = pass.opens + SPAN_READS;
         let opening_reads = match pass.sorts {
             true => 0.0,

@@ -23,6 +23,8 @@ pub(super) struct Pass {
     pub billed_bytes: u64,
     /// How many groups it merges, or for a sort, how many runs it makes.
     pub sources_made: u32,
+    /// How many batches it sorts, or groups it merges. A span stays within one.
+    pub steps: u32,
     /// How many objects it stores.
     pub objects: f64,
     pub cells: f64,
@@ -121,6 +123,7 @@ impl Terms<'_> {
             sorts: true,
             billed_bytes: platform.billed_bytes(plan.memory_bytes),
             sources_made: plan.runs,
+            steps: plan.sources_made(1),
             objects: runs,
             cells: splits,
             cell_s: run_s * runs / splits,
@@ -152,6 +155,7 @@ impl Terms<'_> {
             sorts: false,
             billed_bytes: platform.billed_bytes(flow.memory_bytes),
             sources_made: groups,
+            steps: groups,
             objects: cells,
             cells,
             cell_s: cell_bytes / speed.steady(),
