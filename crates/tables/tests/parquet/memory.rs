@@ -9,7 +9,7 @@ use arrow_array::types::Int64Type;
 use arrow_array::{ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, StringArray};
 use bytes::Bytes;
 use parquet::basic::Compression;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rand::prelude::*;
 use skysort_tables::{Decoder, Encoder, Error, File, Rows};
 
@@ -88,6 +88,21 @@ fn with_two_hundred_columns() {
     let rng = &mut StdRng::seed_from_u64(0);
     let columns = (0..200).map(|column| labels(rng, 12_000, 10 << (column % 20)));
     assert_fits(&stored(columns.collect(), 8 << 10, false));
+}
+
+#[test]
+fn with_a_footer_of_fifty_thousand_column_chunks() {
+    let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..1_000));
+    let columns = (0..50).map(|index| (format!("c{index}"), column.clone()));
+    let properties = WriterProperties::builder()
+        .set_max_row_group_row_count(Some(1))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true);
+    let input = RecordBatch::try_from_iter(columns).unwrap();
+    let (outcome, peak) = decoding_peak(&write_with(&input, properties.build()));
+    outcome.unwrap();
+    assert!(peak <= MEMORY_BYTES / 2, "{peak}");
 }
 
 #[test]

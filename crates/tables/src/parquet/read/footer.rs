@@ -6,10 +6,11 @@ use bytes::Bytes;
 use parquet::basic::CompressionCodec;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaDataOptions, ParquetMetaDataReader,
-    ParquetStatisticsPolicy, RowGroupMetaData,
+    ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataOptions,
+    ParquetMetaDataReader, ParquetStatisticsPolicy, RowGroupMetaData,
 };
 
+use super::thrift;
 use crate::File;
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::schema::MAGIC;
@@ -17,7 +18,8 @@ use crate::parquet::schema::MAGIC;
 /// How much of a file's end is read in the hope that it holds the footer.
 pub(in crate::parquet) const FIRST_TAIL_BYTES: u64 = 64 << 10;
 
-/// The library's form of a footer is up to this many times the stored one, which is held as well.
+/// A footer takes up to this many times its size. It is read twice and then held in parsed form,
+/// once for decoding and once for aligning the next split.
 const PARSED_FOOTER_RATIO: u64 = 6;
 
 pub(in crate::parquet) struct Footer {
@@ -79,25 +81,27 @@ impl Footer {
         let bytes = footer_bytes(tail)?;
         let start = tail.len().checked_sub(bytes as usize);
         let start = start.ok_or_else(|| Fault::damaged("its footer is larger than the file"))?;
+        let (rest, each_group) = thrift::divide(&tail[start..tail.len() - FOOTER_SIZE])
+            .ok_or_else(|| Fault::damaged("its footer is malformed"))?;
         let options = ParquetMetaDataOptions::new()
             .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll)
             .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll);
-        let thrift = &tail[start..tail.len() - FOOTER_SIZE];
-        let footer =
-            guarded(|| ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(&options)));
-        let footer = footer.map_err(|fault| fault.at("footer"))?;
+        let file = decode(&rest, &options)?.file_metadata().clone();
+        let options = options.with_schema(file.schema_descr_ptr());
 
         let mut free = MAGIC.len() as u64..file_bytes.saturating_sub(bytes);
         let (mut groups, mut rows) = (Vec::new(), 0u64);
-        for group in footer.row_groups().iter().filter(|g| g.num_rows() != 0) {
-            let group = RowGroup::new(group, rows, &free).ok_or_else(|| {
-                Fault::damaged("its row groups overlap, are out of order, or lie outside it")
-            })?;
-            (free.start, rows) = (group.range.end, rows.saturating_add(group.rows));
-            groups.push(group);
+        for thrift in each_group {
+            let footer = decode(&thrift, &options)?;
+            for group in footer.row_groups().iter().filter(|g| g.num_rows() != 0) {
+                let group = RowGroup::new(group, rows, &free).ok_or_else(|| {
+                    Fault::damaged("its row groups overlap, are out of order, or lie outside it")
+                })?;
+                (free.start, rows) = (group.range.end, rows.saturating_add(group.rows));
+                groups.push(group);
+            }
         }
-        let file = footer.file_metadata().clone();
         if u64::try_from(file.num_rows()) != Ok(rows) {
             return Err(Fault::damaged(
                 "its row groups do not add up to its count of rows",
@@ -105,6 +109,11 @@ impl Footer {
         }
         Ok(Self { file, groups })
     }
+}
+
+fn decode(thrift: &[u8], options: &ParquetMetaDataOptions) -> Result<ParquetMetaData> {
+    guarded(|| ParquetMetaDataReader::decode_metadata_with_options(thrift, Some(options)))
+        .map_err(|fault| fault.at("footer"))
 }
 
 impl RowGroup {

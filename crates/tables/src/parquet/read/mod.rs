@@ -7,6 +7,7 @@ mod group;
 mod infer;
 mod page;
 mod source;
+mod thrift;
 mod values;
 mod window;
 
