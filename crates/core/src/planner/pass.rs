@@ -114,8 +114,6 @@ impl Terms<'_> {
             None => budget.sort_pool_bytes(),
         } as f64;
         let stored_bytes = run_bytes * flow.to.held_ratio.unwrap_or(1.0) / flow.to.ratio;
-        let frees_pages = std::env::var_os("FREE_PAGES").is_some();
-        let stored_bytes = if frees_pages { f64::MIN } else { stored_bytes };
         let filling_s = |held_bytes: f64| (pool_bytes - held_bytes) / speed.making;
         let wait_s = (finishing_s - filling_s(run_bytes))
             .max(finishing_s + uploading_s - filling_s(stored_bytes));

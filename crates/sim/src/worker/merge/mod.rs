@@ -89,14 +89,6 @@ impl Worker<'_> {
         merge.open_all().await?;
         for number in cells.clone() {
             let mut memory = pool.hold();
-            // An experiment: the most that uploading a part while it is merged could gain.
-            if group.target.blocks.is_none() && std::env::var_os("STREAM_PARTS").is_some() {
-                let bytes = merge.boundary(number + 1) - merge.boundary(number);
-                let cell = self.cell(number, group.target, bytes, self.flaws(), pool.hold());
-                self.outbox.send(cell)?;
-                merge.make(number, &mut memory).await?;
-                continue;
-            }
             let bytes = merge.make(number, &mut memory).await?;
             let world = self.machine.world();
             let flaws = self.flaws() | Flaws::GARBLED.when(world.chance(world.faults().garble));

@@ -113,11 +113,7 @@ impl Worker<'_> {
         let mut stored_bytes = 0;
         while let Some(mut run) = runs.next().await {
             sleep_until(run.ready_at).await;
-            let mut held_bytes = self.costs.stored_bytes(target.blocks, run.bytes);
-            // An experiment: the most that freeing a run's pages as they upload could gain.
-            if std::env::var_os("FREE_PAGES").is_some() {
-                held_bytes = 0;
-            }
+            let held_bytes = self.costs.stored_bytes(target.blocks, run.bytes);
             run.memory.shrink_to(held_bytes);
             let cell = self.cell(run.cell, target, run.bytes, run.flaws, run.memory);
             if target.blocks.is_none() {
