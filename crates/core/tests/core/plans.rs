@@ -241,6 +241,20 @@ fn only_a_short_first_pass_on_a_function_with_workers_to_spare_is_backed_up() {
 }
 
 #[test]
+fn a_few_workers_sort_one_batch_each() {
+    let input = Input::new(&[InputFile::new("a".to_owned(), 10_000_000_000, "e")]);
+    for workers in [3, 4, 7] {
+        let problem = Problem {
+            workers: Some(workers),
+            passes: Some(3),
+            ..Problem::new(Layout::default(), &input)
+        };
+        let plan = planner::plan(&problem, &lambda()).unwrap();
+        assert_eq!(plan.sources_made(1), workers);
+    }
+}
+
+#[test]
 fn the_weight_of_small_files_is_not_taken_to_expand_with_their_rows() {
     let problem = Problem {
         workers: Some(6),
