@@ -5,6 +5,9 @@ use std::time::Duration;
 /// How many of a client's reads wait for their first byte at once. More would only queue, and take
 /// descriptors.
 pub const READS_AT_ONCE: usize = 64;
+/// How long before the end of a split a sorter asks for the next: twice the time in which S3
+/// answers nineteen reads of twenty.
+pub const READ_LEAD: Duration = Duration::from_millis(150);
 /// More than one, so that the wait for an acknowledgement does not leave the link idle.
 pub const UPLOADS_AT_ONCE: usize = 3;
 /// A worker is paid while it waits for the store, so it gives up before the driver does.

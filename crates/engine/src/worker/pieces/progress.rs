@@ -1,13 +1,10 @@
 //! How far a download has come, and when the next split should be asked for.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
+use skysort_core::tuning::READ_LEAD;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-
-/// Twice the time in which S3 answers nineteen reads of twenty.
-const FIRST_BYTE: Duration = Duration::from_millis(150);
 
 /// Counts the bytes that have arrived.
 pub(super) struct Progress {
@@ -37,7 +34,7 @@ impl Progress {
             let arrived = self.bytes.load(Relaxed);
             let left = bytes.saturating_sub(arrived);
             let elapsed = self.started.elapsed().as_secs_f64();
-            if left == 0 || left as f64 * elapsed < arrived as f64 * FIRST_BYTE.as_secs_f64() {
+            if left == 0 || left as f64 * elapsed < arrived as f64 * READ_LEAD.as_secs_f64() {
                 return;
             }
             self.moved.notified().await;
@@ -47,6 +44,8 @@ impl Progress {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
 
     use super::*;

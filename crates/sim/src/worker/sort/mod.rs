@@ -12,6 +12,7 @@ use skysort_core::group::Target;
 use skysort_core::input::{Evidence, Piece, Selection};
 use skysort_core::records::Checksum;
 use skysort_core::task::Stop;
+use skysort_core::tuning::READ_LEAD;
 use skysort_engine::store::Store;
 use skysort_engine::worker::{input_stop, packer, resolve};
 use tokio::time::{Instant, sleep_until};
@@ -158,12 +159,12 @@ impl Intake<'_> {
     /// Each split is aligned while the one before it is read.
     async fn read_all(mut self, input: &Store, splits: Vec<Vec<Piece>>) -> Result<(), Stop> {
         let mut schedule = Vec::new();
-        for pieces in &splits {
+        for (number, pieces) in splits.iter().enumerate() {
             let size = |piece| self.worker.data().record_bytes_in(piece);
             let batches = reads::batches(&Vec::from_iter(pieces.iter().map(size)), self.limits);
             batches
                 .iter()
-                .for_each(|batch| self.reads.push(batch, pieces));
+                .for_each(|batch| self.reads.push(number, batch, pieces));
             schedule.push(batches);
         }
         let worker = self.worker;
@@ -191,13 +192,16 @@ impl Intake<'_> {
         let worker = self.worker;
         let mut residues = vec![0; pieces.len()];
         let mut is_misread = false;
+        let mut left_bytes: u64 = batches.iter().map(|batch| batch.bytes).sum();
         let mut runs = batches.split_inclusive(|batch| batch.ends_run).peekable();
         while let Some(run) = runs.next() {
             let mut memory = self.pool.hold();
             let mut flaws = Flaws::NONE;
             for batch in run {
                 flaws = flaws | self.open(batch, pieces, &mut residues).await?;
-                self.take_in(batch.bytes, &mut memory).await;
+                left_bytes -= batch.bytes;
+                self.take_in(number, batch.bytes, left_bytes, &mut memory)
+                    .await;
             }
             is_misread |= flaws.has(Flaws::MISREAD);
             if is_misread && runs.peek().is_none() && number < self.sort.expected.len() {
@@ -211,7 +215,7 @@ impl Intake<'_> {
                 bytes,
                 flaws,
                 memory,
-                ready_at: self.book_finish(bytes),
+                ready_at: self.book_finish(bytes, runs.peek().is_none()),
                 evidence: runs
                     .peek()
                     .is_none()
@@ -252,10 +256,16 @@ impl Intake<'_> {
         Ok(flaws)
     }
 
-    /// Takes in a batch of `bytes`, and opens the next ones as memory comes free for them.
-    async fn take_in(&mut self, bytes: u64, memory: &mut Held) {
+    /// Takes in a batch of `bytes`, which `left_bytes` of its `split` follow. It opens the next
+    /// batches as memory comes free for them, and those of the next split once that is near.
+    async fn take_in(&mut self, split: usize, bytes: u64, left_bytes: u64, memory: &mut Held) {
         let cost = self.costs().0;
-        let tail_bytes = bytes.min(self.limits.ahead_bytes);
+        let mut tail_bytes = bytes.min(self.limits.ahead_bytes);
+        let near_bytes = self.near_bytes();
+        if left_bytes <= near_bytes {
+            tail_bytes = tail_bytes.min(near_bytes - left_bytes);
+            self.reads.near_end_of(split);
+        }
         (self.worker)
             .take_in(bytes - tail_bytes, LANES as usize, cost, memory)
             .await;
@@ -265,9 +275,15 @@ impl Intake<'_> {
             .await;
     }
 
+    /// How much of a split has yet to arrive when the next is asked for.
+    fn near_bytes(&self) -> u64 {
+        let megabyte = self.worker.usual_time(1_000_000, self.costs().0);
+        (1e6 * READ_LEAD.div_duration_f64(megabyte)) as u64
+    }
+
     /// Queues the finishing of a run of `bytes`, and returns when it will be done. One thread does
     /// it, with what the next run's download leaves of the processor, but at least half.
-    fn book_finish(&self, bytes: u64) -> Instant {
+    fn book_finish(&self, bytes: u64, ends_split: bool) -> Instant {
         let worker = self.worker;
         let (streaming, finishing) = self.costs();
         if worker.data().table.is_some() {
@@ -277,7 +293,12 @@ impl Intake<'_> {
             .div_duration_f64(worker.usual_time(bytes, streaming));
         let vcpus = (worker.vcpus * (1.0 - load).max(0.5)).min(1.0);
         // The streams that were opened ahead have shared the link with this run's last ones.
-        let shared = worker.machine.down.time_for(self.reads.bytes_ahead());
+        let most_bytes = if ends_split {
+            self.near_bytes()
+        } else {
+            u64::MAX
+        };
+        let shared = (worker.machine.down).time_for(self.reads.bytes_ahead().min(most_bytes));
         Instant::now()
             + shared
             + (worker.book_cpu(bytes, finishing)).max(finishing.cpu_time(bytes, vcpus))
