@@ -172,6 +172,12 @@ impl Board {
             .map(|(step, cells)| (step, cells.open))
     }
 
+    /// The wanted steps that wait for others.
+    pub fn blocked(&self) -> impl Iterator<Item = &Step> {
+        let steps = self.steps.iter().zip(&self.cells);
+        steps.filter_map(|(step, cells)| (cells.wanted && !cells.runnable).then_some(step))
+    }
+
     pub fn first_undone(&self, span: &Span) -> Option<u32> {
         span.cells
             .clone()

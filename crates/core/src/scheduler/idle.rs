@@ -104,6 +104,10 @@ impl Scheduler<'_> {
             .max()?;
         let victim = &self.table.open[&ticket];
         let step = step_of(victim);
+        // The slots are idle only until the pass's other groups are ready, and those will end later.
+        if self.sizing.awaited_bytes(&self.board, step.pass) > 0 {
+            return None;
+        }
         // The thief would need this long for no cells at all, and the two share the rest.
         let overhead = self.speeds.span_time(step, 0) + self.admission.round_trip();
         let shared = end.saturating_sub(self.now + overhead);

@@ -20,7 +20,7 @@
 //! | Which cells are stored, and which can run? | `board` |
 //! | May another worker run? | `concurrency` |
 //! | Can the store take its reads? | `admission`, `congestion`, `refusals` |
-//! | How many cells should it get? | `sizing`, `speeds` |
+//! | How many cells should it get? | `sizing`, `slots`, `speeds` |
 //! | How much memory? | `headroom` |
 //! | Should a running one be replaced? | `speculation`, `flags` |
 //! | Is it time to give up? | `patience` |
@@ -57,6 +57,7 @@ mod protocol;
 mod recovery;
 mod refusals;
 mod sizing;
+mod slots;
 mod speculation;
 mod speeds;
 #[cfg(test)]

@@ -17,9 +17,10 @@ use std::time::Duration;
 use super::admission::Admission;
 use super::board::Board;
 use super::concurrency::Concurrency;
+use super::slots::Slots;
 use super::speeds::Speeds;
 use super::{Ticket, Tuning};
-use crate::attempts::{Attempt, Role};
+use crate::attempts::Attempt;
 use crate::step::{Kind, PassOutlook, Step, StepId};
 
 /// What a horizon is worked out from.
@@ -122,6 +123,13 @@ impl Sizing {
         cells(length.max(shortest)).min(cells(longest).ceil())
     }
 
+    /// The work of `pass` that cannot start yet, since what it reads is not all stored.
+    pub fn awaited_bytes(&self, board: &Board, pass: u8) -> u64 {
+        let blocked = (board.blocked()).filter(|step| step.pass == pass && step.kind.is_bulk());
+        let bytes = |step: &Step| u64::from(step.cells) * step.cell_bytes;
+        blocked.map(bytes).sum::<u64>() + self.passes[usize::from(pass)].unplanned_bytes
+    }
+
     /// How many spans in a row a worker's even `share` of a pass takes.
     fn waves(&self, share: Duration) -> f64 {
         share.div_duration_f64(self.longest_span).max(1.0)
@@ -178,15 +186,18 @@ impl Sizing {
             .iter()
             .map(|pass| pass.unplanned_bytes)
             .sum();
-        let pass = &mut self.passes[number];
+        let pass = &self.passes[number];
         if now >= pass.fresh_until || pass.fresh_for == 0 {
-            pass.horizon = level(now, step, unplanned, inputs, &self.tuning);
+            let awaited = self.awaited_bytes(inputs.board, step.pass);
+            let pass = &mut self.passes[number];
+            pass.horizon = level(now, step, unplanned, awaited, inputs, &self.tuning);
             // While the horizon is further than any span reaches, its exact place does not matter.
             let beyond = pass.horizon.saturating_sub(now + 2 * self.longest_span) / 4;
             let free = (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
             pass.fresh_until = now + beyond.max(self.tuning.horizon_life);
             pass.fresh_for = 1 + free / 16 + beyond.as_secs() as usize;
         }
+        let pass = &mut self.passes[number];
         pass.fresh_for -= 1;
         pass.horizon
     }
@@ -197,6 +208,7 @@ fn level(
     now: Duration,
     step: &Step,
     unplanned_bytes: u64,
+    awaited_bytes: u64,
     inputs: &Inputs<'_>,
     tuning: &Tuning,
 ) -> Duration {
@@ -209,7 +221,11 @@ fn level(
             reads += other.cell_reads * f64::from(open);
         }
     }
-    let (free_at, work_under_way) = slots(now, step, inputs);
+    let awaited_share = speeds.time_for(step, awaited_bytes).div_duration_f64(work);
+    let Slots {
+        free_at,
+        work_under_way,
+    } = Slots::new(now, step, awaited_share.min(1.0), inputs);
     let least = speeds.cell_time(step) / 2;
     let opening = inputs.admission.time_for(step.opens.into());
     let level = water_fill(&free_at, work, opening, least);
@@ -226,30 +242,6 @@ fn level(
     water_fill(&free_at, work, opening, least).max(now + reading)
 }
 
-/// When each slot can take a span of `step`, in order, and the work that they have until then.
-fn slots(now: Duration, step: &Step, inputs: &Inputs<'_>) -> (Vec<Duration>, Duration) {
-    let concurrency = inputs.concurrency;
-    let size = concurrency.size_of(step);
-    // A slot is warm if the worker that leaves it has the right size.
-    let (mut warm, mut cold) = (Vec::new(), Vec::new());
-    for attempt in inputs.attempts.values() {
-        let is_warm = attempt.launch.memory_bytes == size;
-        let slots = if is_warm { &mut warm } else { &mut cold };
-        slots.push(slot_free_at(now, attempt, inputs));
-    }
-    let work = warm.iter().chain(&cold).map(|&free| free - now).sum();
-    let unused = (concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
-    cold.extend(std::iter::repeat_n(now, unused.max(1)));
-    cold.sort_unstable();
-    // The first is the slot that is being filled.
-    for (free, count) in cold.iter_mut().zip(warm.len() as u32 + 1..).skip(1) {
-        *free = concurrency.scaled_up_at(now, size, count).max(*free);
-    }
-    warm.append(&mut cold);
-    warm.sort_unstable();
-    (warm, work)
-}
-
 /// The share of a merge's remaining work that is allowed for on top. Spans that are cut too short
 /// leave scraps for the very end, and a fault in one of those holds up the whole pass.
 ///
@@ -264,15 +256,6 @@ fn margin(is_paced: bool, shortest: f64, tuning: &Tuning) -> f64 {
             .max(tuning.fault_margin),
         false => tuning.fault_margin,
     }
-}
-
-fn slot_free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {
-    let due = match attempt.role {
-        Role::Dismissed | Role::Stray => attempt.heard + attempt.renewal_pause(),
-        _ => attempt.estimated_end(&inputs.board.steps()[attempt.span.step], inputs.speeds),
-    };
-    // What has outlasted its time is likely to last as long again.
-    now + due.abs_diff(now)
 }
 
 /// When slots that are free at the ascending times `free_at` would have done `work` between them.
