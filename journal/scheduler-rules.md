@@ -109,5 +109,6 @@ cells, and the reads that admission has booked are those of the attempts.
 | table 920000244 | The store lost a split's columns, and the resumed job rightly read the split again. | The judge's: it was told only of damage to records. |
 
 The bill's check had excused the whole pause of each worker that was still frozen at the end. With no margin, 17 billed histories in
-1,000 fail, by up to 12% either way: a driver cannot know how long a pause will last unless it waits. The check now excuses only the part
-that is still to come. Three of those 1,000 then failed, each by reporting 6 to 9% too much.
+1,000 fail, by up to 12% either way: a driver cannot know how long a pause will last unless it waits. Excusing only the part
+that is still to come left three of those 1,000 failing, each by reporting 6 to 9% too much. Once the driver weighed more evidence of a freeze,
+the margin went altogether: 3 of 2,000 new histories fail (880744, 881326 and 881815), each 6% low.
