@@ -99,3 +99,18 @@ The kernels, the cuts and the plans passed 20,000 cases of each property at the 
 times in ten minutes, with a peak of 36 MB, and found nothing; that was before indexes carried the input's CRC residue. The
 three property tests of whole jobs passed 400 cases each. gensort's binary, ASCII and skewed samples gave valsort's checksums and
 the expected SHA-256 in one, two and three passes. 100,000 small files sorted right on local paths and on the stand-in.
+
+## What a busy machine found
+
+Tests that failed only under load were run up to 21 at once on one busy core. One cause was the product's.
+
+| test | cause | now |
+| --- | --- | --- |
+| the report's kills: 11 for 13 | a row closes 1 s after its worker's last record, and news of a death that came later was dropped | the row is corrected |
+| the workers' tile under `--scale-up` | the quota grows with time, so a slow job rightly passes a fixed bound | the bound is what the stand-in started, and the simulator keeps the fixed one |
+| overlapping drivers: 45 s for 166 | the test read `2 min 45 s` as 45 s | it reads minutes |
+| a commit that lacks a part | a spare worker stored its first record between two listings | the workers are ended first |
+| busy links | the stand-in really was the limit, and the check had been made to skip | it reads a recorded job |
+
+A bill beside 280 live workers is not held to 5%. In 4 of 8 trials it missed: 69% and 74% of the GB-seconds in the first seconds,
+and too many requests at the end of the first pass. After the driver's death it was within 5% in all.
