@@ -206,10 +206,15 @@ impl Table {
         debug_assert!(self.open.len() > 64 || self.is_consistent());
     }
 
-    /// Takes in a reply that has come after the row `ticket` was closed. Its worker was frozen.
-    pub(crate) fn correct_for_reply(&mut self, ticket: Ticket, report: &Report) {
-        if let Some(known) = self.closed.get(&ticket).cloned() {
-            self.close_replied(ticket, &known, report);
+    /// Takes in a reply that has come after the row `ticket` was closed. Its worker was frozen, or
+    /// died after its last record.
+    pub(crate) fn correct_for_reply(&mut self, ticket: Ticket, reply: &Reply) {
+        match (self.closed.get(&ticket).cloned(), reply) {
+            (Some(known), Reply::Reported(report)) => self.close_replied(ticket, &known, report),
+            (Some(known), Reply::Died(error)) if !known.estimated => {
+                self.close(ticket, lost(known, error))
+            }
+            _ => {}
         }
     }
 
@@ -344,11 +349,7 @@ impl Table {
         if entry.estimated && entry.kind == Kind::Merge && entry.opened_s == 0.0 {
             entry.requests.get = entry.requests.get.max((course.gets / 2.0) as u64);
         }
-        AttemptEntry {
-            fate: Fate::Lost,
-            error: Some(shorten(error)),
-            ..entry
-        }
+        lost(entry, error)
     }
 
     /// Whether this driver started the attempt, and has been awake since.
@@ -366,5 +367,14 @@ impl Table {
                 && attempt.started <= self.now
         };
         overdue.count() == self.overdue && self.open.iter().all(is_sound)
+    }
+}
+
+/// `entry`, with the news that its worker died of `error`.
+fn lost(entry: AttemptEntry, error: &str) -> AttemptEntry {
+    AttemptEntry {
+        fate: Fate::Lost,
+        error: Some(shorten(error)),
+        ..entry
     }
 }

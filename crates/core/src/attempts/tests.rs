@@ -236,7 +236,7 @@ fn a_reply_long_after_the_last_record_shows_that_silent_workers_may_be_frozen() 
     table.apply(0.into(), Event::Gone);
     stay_awake_until(&mut table, 34);
     table.apply(1.into(), Event::Missed(table.now()));
-    table.correct_for_reply(0.into(), &last);
+    table.correct_for_reply(0.into(), &Reply::Reported(last.into()));
     assert_eq!(gb_seconds(&table), 34.0 + (5.0 + 30.0));
 }
 
@@ -256,6 +256,18 @@ fn replayed(old: &mut Table, age: Duration, records: &[(u64, Phase, u64, Duratio
         table.end_replay(&BTreeSet::new());
     }
     table
+}
+
+#[test]
+fn a_death_that_is_told_long_after_the_last_record_counts() {
+    let mut old = at_work(1);
+    old.apply(0.into(), Event::Heard(&report(Phase::Ended, 4, 4, 100)));
+    old.apply(0.into(), Event::Gone);
+    let mut reader = replayed(&mut old, SECOND, &[]);
+    old.correct_for_reply(0.into(), &Reply::Died("killed".to_owned()));
+    reader.replay_entry(0, &old.take_unsaved()[0]);
+    reader.replay_record(0.into(), &report(Phase::Ended, 4, 4, 100), SECOND);
+    assert_eq!(reader.entries_of(0)[0].fate, Fate::Lost);
 }
 
 #[test]
@@ -383,7 +395,8 @@ fn a_vanished_workers_allowance_stays_spent_until_it_is_heard_of() {
     );
     table.apply(ticket, Event::Gone);
     assert!((table.spare_dollars().unwrap() - 0.75).abs() < 1e-9);
-    table.correct_for_reply(ticket, &report(Phase::Ended, 9, 4, 12));
+    let reply = Reply::Reported(report(Phase::Ended, 9, 4, 12).into());
+    table.correct_for_reply(ticket, &reply);
     assert!(table.spare_dollars() > Some(0.99));
 }
 

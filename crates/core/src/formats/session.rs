@@ -389,6 +389,8 @@ impl AttemptEntry {
     pub fn supersedes(&self, known: &Self) -> bool {
         match (known.estimated, self.estimated) {
             (true, true) => self.billed_s >= known.billed_s || known.fate == Fate::Outlived,
+            // A death after the last record changes no figure.
+            (false, false) if self.fate == Fate::Lost && known.fate != Fate::Lost => true,
             (false, false) => self.billed_s > known.billed_s,
             (is_guess, _) => is_guess,
         }

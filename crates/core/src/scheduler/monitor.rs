@@ -21,10 +21,7 @@ impl Scheduler<'_> {
     pub fn handle_reply(&mut self, now: Duration, ticket: Ticket, reply: Reply) {
         self.advance(now);
         if !self.table.is_open(ticket) {
-            if let Reply::Reported(report) = &reply {
-                self.table.correct_for_reply(ticket, report);
-            }
-            return;
+            return self.table.correct_for_reply(ticket, &reply);
         }
         match &reply {
             Reply::Reported(report) => {
