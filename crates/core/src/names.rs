@@ -9,6 +9,7 @@
 //! _job/000001.session-lease.json             which driver leads,
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
+//! _work/JOB/runs-0/00000001.home1            one whose first home did not answer
 //! _work/JOB/attempts/SESSION-00000000        what each worker says of itself
 //! _work/JOB/flags/SESSION-00000000           that one seems slow
 //! ```
@@ -32,6 +33,13 @@ pub const WORK: &str = "_work/";
 pub const FLAGS: &str = "flags/";
 /// What a second worker with the same task adds to the name of its record.
 pub const DUPLICATE_SUFFIX: &str = "-again";
+/// What comes between the name of an intermediate and the number of a home other than its first.
+pub const HOME_MARK: &str = ".home";
+
+/// The name of the intermediate that lies under `key`, in whichever of its homes.
+pub fn without_home(key: &str) -> &str {
+    key.rsplit_once(HOME_MARK).map_or(key, |(name, _)| name)
+}
 
 /// A random name that keeps one job's objects apart from every other's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use crate::commit::Finding;
 use crate::cost::Usage;
 use crate::facts::SplitFacts;
 use crate::formats::session::Launch;
+use crate::names::Series;
 use crate::records::Summary;
 use crate::task::Stop;
 
@@ -59,6 +60,9 @@ pub struct Report {
     pub commit: Option<Finding>,
     /// Why the worker left cells undone.
     pub stop: Option<Stop>,
+    /// The cells whose objects it needed and could not find, if it stopped for a repair.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost: BTreeSet<(Series, u32)>,
     /// Whether it yielded because its [`Allowance`](crate::allowance::Allowance) ran out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_spent: bool,

@@ -147,7 +147,7 @@ impl Error {
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         let kind = match error {
-            StoreError::Unavailable(_) => ErrorKind::Outage,
+            StoreError::Unavailable(_) | StoreError::Dead(..) => ErrorKind::Outage,
             StoreError::Refused(..) => ErrorKind::Setup,
             StoreError::Changed(_) => ErrorKind::Input,
             StoreError::Missing(_) | StoreError::Damaged(..) => ErrorKind::Damaged,

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::Reason;
 use crate::names::Series;
-use crate::step::{PassOutlook, Span, Step, StepId};
+use crate::step::{Kind, PassOutlook, Span, Step, StepId};
 
 /// How far one pass has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -40,6 +40,15 @@ enum Urgency {
     /// Brief steps hold up long ones.
     Brief,
     Usual,
+}
+
+/// Whatever took a merged cell may have taken its sources too. So a step's first repair goes alone,
+/// and finds that out for the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Scout {
+    Unsent,
+    Out,
+    Back,
 }
 
 /// Cells that have been handed out.
@@ -71,10 +80,11 @@ struct Cells {
     wanted: bool,
     /// Whether it was complete at the last refresh.
     was_complete: bool,
-    /// Whether it is wanted, and the steps that it needs are complete.
+    /// Whether it is wanted, and is supplied.
     runnable: bool,
     /// Whether the steps that it frees have been released.
     freed: bool,
+    scout: Scout,
 }
 
 #[derive(Debug)]
@@ -84,6 +94,7 @@ pub(super) struct Board {
     /// The runnable steps that have open cells. Among equally urgent ones the latest pass goes
     /// first, so that its streams are opened while others still have work to do.
     ready: BTreeSet<(Urgency, Reverse<u8>, StepId)>,
+    keeps_sources: bool,
     releases: Vec<StepId>,
     /// The steps that have become complete, and have yet to be announced.
     completed: VecDeque<StepId>,
@@ -102,17 +113,32 @@ impl Cells {
         self.done = self.done + u32::from(state == State::Done) - u32::from(was == State::Done);
     }
 
+    fn is_ready(&self) -> bool {
+        self.runnable && self.open > 0 && self.scout != Scout::Out
+    }
+
+    fn recall_scout(&mut self) {
+        if self.scout == Scout::Out {
+            self.scout = Scout::Back;
+        }
+    }
+
     fn is_complete(&self) -> bool {
         self.done as usize == self.states.len()
     }
 }
 
 impl Board {
-    pub fn new(steps: Vec<Step>, stored: impl IntoIterator<Item = (StepId, u32)>) -> Self {
+    pub fn new(
+        steps: Vec<Step>,
+        stored: impl IntoIterator<Item = (StepId, u32)>,
+        keeps_sources: bool,
+    ) -> Self {
         let mut board = Self {
             steps: Vec::new(),
             cells: Vec::new(),
             ready: BTreeSet::new(),
+            keeps_sources,
             releases: Vec::new(),
             completed: VecDeque::new(),
             repairs: BTreeMap::new(),
@@ -134,6 +160,7 @@ impl Board {
             was_complete: false,
             runnable: false,
             freed: false,
+            scout: Scout::Unsent,
         };
         self.cells.extend(steps.iter().map(open));
         self.steps.extend(steps);
@@ -224,7 +251,11 @@ impl Board {
             .min(sound)
             .clamp(1, self.steps[step].max_span);
         let replace = sound == 0;
-        let cells = &self.cells[step];
+        let is_merged = matches!(self.steps[step].series, Some(Series::Merged(_)));
+        let cells = &mut self.cells[step];
+        if replace && is_merged && cells.scout == Scout::Unsent {
+            cells.scout = Scout::Out;
+        }
         Claim {
             tries: cells.tries[start as usize].into(),
             slow_tries: cells.slow_tries[start as usize].into(),
@@ -277,6 +308,7 @@ impl Board {
     /// Puts back what is left of a span. With a `reason` that counts as a try.
     pub fn unclaim(&mut self, span: &Span, reason: Option<Reason>) {
         let cells = &mut self.cells[span.step];
+        cells.recall_scout();
         for cell in span.cells.clone() {
             let index = cell as usize;
             if cells.states[index] != State::Claimed {
@@ -300,11 +332,18 @@ impl Board {
             self.cells[step].set(cell, State::Done);
             if let Some(repaired) = self.repairs.get_mut(&(step, cell)) {
                 repaired.get_or_insert(now);
+                self.cells[step].recall_scout();
             }
         }
         self.requeue(step);
         let news = self.cells[step].done > before;
-        if news && self.cells[step].is_complete() {
+        let has_repairs = || {
+            self.repairs
+                .range((step, 0)..(step + 1, 0))
+                .next()
+                .is_some()
+        };
+        if news && (self.cells[step].is_complete() || has_repairs()) {
             self.refresh();
         }
         news
@@ -325,21 +364,6 @@ impl Board {
         self.requeue(step);
         self.refresh();
         true
-    }
-
-    /// Reopens the cells of `step` that were thought done but are not among the ascending `stored`.
-    pub fn recount(&mut self, step: StepId, stored: &[u32]) {
-        for cell in 0..self.steps[step].cells {
-            let repaired = self.repairs.contains_key(&(step, cell));
-            if !repaired
-                && self.cells[step].states[cell as usize] == State::Done
-                && stored.binary_search(&cell).is_err()
-            {
-                self.cells[step].set(cell, State::Open);
-            }
-        }
-        self.requeue(step);
-        self.refresh();
     }
 
     pub fn take_completed(&mut self) -> Option<StepId> {
@@ -405,14 +429,22 @@ impl Board {
                 (open, returned, done),
                 "step {id}"
             );
-            let is_supplied = step
-                .needs
-                .iter()
-                .all(|&need| self.cells[need].is_complete());
+            let is_supplied = self.is_supplied(step);
             assert_eq!(cells.runnable, cells.wanted && is_supplied, "step {id}");
-            assert_eq!(ready.contains(&id), cells.runnable && open > 0, "step {id}");
+            assert_eq!(ready.contains(&id), cells.is_ready(), "step {id}");
             assert!(!(cells.wanted && cells.is_complete()), "step {id}");
         }
+    }
+
+    /// Whether all that `step` reads is stored, but for merged cells that are being made again. Each
+    /// of those is read by only a few spans, and the others can go on.
+    fn is_supplied(&self, step: &Step) -> bool {
+        step.needs.iter().all(|&need| {
+            let (step, cells) = (&self.steps[need], &self.cells[need]);
+            let repairs = || self.repairs.range((need, 0)..(need + 1, 0));
+            let damaged = || repairs().filter(|(_, made)| made.is_none()).count() as u32;
+            cells.is_complete() || step.kind == Kind::Merge && cells.done + damaged() == step.cells
+        })
     }
 
     /// Puts `id` in its place among the ready steps, or takes it out, after its cells have changed.
@@ -426,7 +458,7 @@ impl Board {
         let place = |urgency| (urgency, Reverse(step.pass), id);
         self.ready.remove(&place(first_try));
         self.ready.remove(&place(Urgency::Returned));
-        if cells.runnable && cells.open > 0 {
+        if cells.is_ready() {
             self.ready.insert(place(if cells.returned > 0 {
                 Urgency::Returned
             } else {
@@ -444,10 +476,7 @@ impl Board {
         }
         let mut changed = Vec::new();
         for (id, step) in self.steps.iter().enumerate().rev() {
-            let supplied = step
-                .needs
-                .iter()
-                .all(|&need| self.cells[need].is_complete());
+            let supplied = self.is_supplied(step);
             let cells = &mut self.cells[id];
             cells.wanted = needed[id] && !cells.is_complete();
             if cells.is_complete() && !cells.was_complete {
@@ -459,7 +488,10 @@ impl Board {
             }
             if cells.wanted {
                 step.needs.iter().for_each(|&need| needed[need] = true);
-            } else if supplied && cells.is_complete() && !std::mem::replace(&mut cells.freed, true)
+            } else if !self.keeps_sources
+                && supplied
+                && cells.is_complete()
+                && !std::mem::replace(&mut cells.freed, true)
             {
                 for &spent in &step.frees {
                     self.releases
@@ -481,7 +513,7 @@ mod tests {
     #[test]
     fn a_span_stretches_a_little_to_leave_no_scrap() {
         let first_span = |cells| {
-            Board::new(vec![merge(cells)], [])
+            Board::new(vec![merge(cells)], [], true)
                 .claim(0, 100.0, 0.03)
                 .span
         };

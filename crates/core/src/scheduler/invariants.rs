@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::Scheduler;
-use super::recovery::Listing;
+use super::recovery::Leftover;
 
 impl Scheduler<'_> {
     pub(super) fn assert_invariants(&self) {
@@ -25,8 +25,9 @@ impl Scheduler<'_> {
         }
 
         let owned = attempts.filter(|it| it.owns()).map(|it| &it.span);
-        let returning = self.listings.values().filter_map(Listing::returning_span);
-        let tended: BTreeSet<_> = (owned.chain(returning))
+        let returning = self.leftovers.values().filter_map(Leftover::returning_span);
+        let waiting = self.waiting.iter().map(|it| &it.span);
+        let tended: BTreeSet<_> = (owned.chain(returning).chain(waiting))
             .flat_map(|span| span.cells.clone().map(|cell| (span.step, cell)))
             .collect();
         for cell in self.board.claimed() {

@@ -78,7 +78,7 @@ use flags::Flags;
 use headroom::Headroom;
 use patience::Patience;
 pub use protocol::{Action, Assignment, Reply};
-use recovery::Listing;
+use recovery::{Leftover, Waiting};
 use sizing::Sizing;
 use speculation::Speculation;
 use speeds::Speeds;
@@ -105,6 +105,9 @@ pub struct Config {
     pub has_records: bool,
     /// The memory of a worker whose step asks for no less.
     pub memory_bytes: u64,
+    /// Whether what has been merged is kept, so that a lost cell takes only its own merge to make
+    /// again. A local folder loses nothing, and has little room.
+    pub keeps_sources: bool,
 }
 
 /// The scheduler of one job.
@@ -124,7 +127,9 @@ pub struct Scheduler<'t> {
     headroom: Headroom,
     checks: Checks,
     flags: Flags,
-    listings: BTreeMap<Ticket, Listing>,
+    /// By the ticket of the look at the store that each waits for.
+    leftovers: BTreeMap<Ticket, Leftover>,
+    waiting: Vec<Waiting>,
     actions: VecDeque<Action>,
     now: Duration,
     next_search: Duration,
@@ -158,7 +163,7 @@ impl<'t> Scheduler<'t> {
             leads: true,
             config,
             tuning,
-            board: Board::new(steps, stored),
+            board: Board::new(steps, stored, config.keeps_sources),
             concurrency,
             admission: Admission::new(platform, tuning),
             sizing,
@@ -172,7 +177,8 @@ impl<'t> Scheduler<'t> {
             headroom: Headroom::default(),
             checks: Checks::default(),
             flags: Flags::new(tuning),
-            listings: BTreeMap::new(),
+            leftovers: BTreeMap::new(),
+            waiting: Vec::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,
             has_faults: false,
@@ -296,5 +302,5 @@ pub fn progress(
     stored: impl IntoIterator<Item = (StepId, u32)>,
     outlook: &[PassOutlook],
 ) -> Vec<PassProgress> {
-    Board::new(steps, stored).progress(outlook)
+    Board::new(steps, stored, true).progress(outlook)
 }

@@ -28,14 +28,6 @@ pub enum Action {
         /// The cells.
         span: Span,
     },
-    /// List which cells of `span` are stored, and answer with
-    /// [`handle_listing`](super::Scheduler::handle_listing). A step that stores nothing has none.
-    List {
-        /// What to answer with.
-        ticket: Ticket,
-        /// The cells.
-        span: Span,
-    },
     /// List the flags from this ticket's on, and answer with
     /// [`handle_flags`](super::Scheduler::handle_flags).
     ListFlags(Ticket),

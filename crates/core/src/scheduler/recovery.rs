@@ -1,8 +1,9 @@
 //! What an attempt leaves undone goes back on the board, and what it found damaged is made again.
 //!
 //! A record can be a few cells out of date, so the store is first asked for the next few by name.
-//! Only a lost object calls for a listing, of its whole step.
+//! A span whose sources are lost waits until they are made again, and holds no slot meanwhile.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tracing::{info, warn};
@@ -10,17 +11,10 @@ use tracing::{info, warn};
 use super::{Action, Reason, Scheduler, Ticket};
 use crate::attempts::Role;
 use crate::formats::session::Launch;
+use crate::names::Series;
 use crate::safeguard::Safeguard;
 use crate::step::{Span, StepId};
 use crate::task::Stop;
-
-/// Why a listing was asked for.
-#[derive(Debug)]
-pub(super) enum Listing {
-    Leftover(Leftover),
-    /// To see what else is missing, in a step where something was.
-    Recount(StepId),
-}
 
 /// The span of an attempt that will not finish it.
 #[derive(Debug)]
@@ -33,32 +27,34 @@ pub(super) struct Leftover {
     reason: Option<Reason>,
     /// Why its worker stopped, if it has.
     stop: Option<Stop>,
+    /// The sources that its worker could not find.
+    lost: BTreeSet<(Series, u32)>,
 }
 
-impl Listing {
-    /// The cells that go back on the board once it is answered.
+/// Cells that stay claimed until some of their sources have been made again.
+#[derive(Debug)]
+pub(super) struct Waiting {
+    pub span: Span,
+    sources: Vec<(StepId, u32)>,
+}
+
+impl Leftover {
+    /// The cells that go back on the board once the store has been asked for them.
     pub fn returning_span(&self) -> Option<&Span> {
-        match self {
-            Self::Leftover(leftover) => leftover.reason.and(Some(&leftover.span)),
-            Self::Recount(_) => None,
-        }
+        self.reason.and(Some(&self.span))
     }
 }
 
 impl Scheduler<'_> {
-    /// Takes in the answer to a listing: the cells that are `stored`.
+    /// Takes in the answer to a peek: the cells that are `stored`.
     pub fn handle_listing(&mut self, now: Duration, ticket: Ticket, stored: &[u32]) {
         self.advance(now);
-        match self.listings.remove(&ticket) {
-            Some(Listing::Leftover(leftover)) => {
-                self.mark_done(leftover.span.step, stored, false);
-                let missing = leftover.span.count() - self.board.count_done(&leftover.span);
-                (self.table).correct_for_missing(leftover.ticket, &leftover.launch, missing);
-                let verdict = self.recover(leftover);
-                self.stop_on(verdict);
-            }
-            Some(Listing::Recount(step)) => self.board.recount(step, stored),
-            None => {}
+        if let Some(leftover) = self.leftovers.remove(&ticket) {
+            self.mark_done(leftover.span.step, stored, false);
+            let missing = leftover.span.count() - self.board.count_done(&leftover.span);
+            (self.table).correct_for_missing(leftover.ticket, &leftover.launch, missing);
+            let verdict = self.recover(leftover);
+            self.stop_on(verdict);
         }
     }
 
@@ -85,6 +81,21 @@ impl Scheduler<'_> {
         if self.board.mark_done(self.now, step, &sound) {
             self.patience.on_progress();
         }
+        if has_replaced {
+            self.end_waits();
+        }
+    }
+
+    /// Puts back the spans whose sources have all been made again.
+    fn end_waits(&mut self) {
+        let is_over = |waiting: &mut Waiting| {
+            let mut sources = waiting.sources.iter();
+            !sources.any(|&(step, cell)| self.board.is_damaged(step, cell))
+        };
+        for waiting in Vec::from_iter(self.waiting.extract_if(.., is_over)) {
+            self.board.unclaim(&waiting.span, Some(Reason::Retry));
+            self.sizing.invalidate();
+        }
     }
 
     /// Ends the claim of attempt `ticket` to its cells. Its worker has ended if there is a `stop`.
@@ -100,6 +111,7 @@ impl Scheduler<'_> {
         self.admission.on_end(std::mem::take(&mut attempt.demand));
         let span = attempt.span.clone();
         let (started, launch) = (attempt.started, attempt.launch);
+        let lost = attempt.report.lost.clone();
         let Some(first_undone) = self.board.first_undone(&span) else {
             return;
         };
@@ -116,8 +128,15 @@ impl Scheduler<'_> {
                 started,
                 reason,
                 stop,
+                lost,
             };
-            let ticket = self.note_listing(Listing::Leftover(leftover));
+            // A worker that asks for a repair has said exactly what it stored.
+            if matches!(leftover.stop, Some(Stop::Repair { .. })) {
+                let verdict = self.recover(leftover);
+                return self.stop_on(verdict);
+            }
+            let ticket = self.table.new_ticket();
+            self.leftovers.insert(ticket, leftover);
             let cells = first_undone..span.cells.end;
             let span = Span { cells, ..span };
             self.actions.push_back(Action::Peek { ticket, span });
@@ -139,29 +158,36 @@ impl Scheduler<'_> {
             started,
             reason,
             stop,
+            mut lost,
             ..
         } = leftover;
-        if reason.is_some() {
-            self.board.unclaim(&span, reason);
-            self.sizing.invalidate();
-        }
         let undone = self
             .board
             .first_undone(&span)
             .filter(|_| self.board.is_wanted(span.step));
+        let mut sources = Vec::new();
+        if let Some(Stop::Repair {
+            series,
+            cell,
+            error,
+        }) = undone.and(stop.as_ref())
+        {
+            lost.insert((*series, *cell));
+            sources = self.repair(lost, started, error)?;
+        }
+        if reason.is_some() && sources.is_empty() {
+            self.board.unclaim(&span, reason);
+            self.sizing.invalidate();
+        } else if reason.is_some() {
+            let span = span.clone();
+            self.waiting.push(Waiting { span, sources });
+        }
         let Some((cell, stop)) = undone.zip(stop) else {
             return Ok(());
         };
         info!(?span, cell, %stop, "a worker stopped early");
         match stop {
-            Stop::Repair {
-                series,
-                cell,
-                error,
-            } => match self.board.maker(series, cell) {
-                Some(step) => self.repair(step, cell, started, &error),
-                None => Err(Stop::Halt(error)),
-            },
+            Stop::Repair { .. } => Ok(()),
             Stop::Wait(error) => {
                 self.patience.on_outage(Some(error));
                 Ok(())
@@ -175,35 +201,24 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Reopens a cell that a worker which started at `reader_started` found damaged.
+    /// Reopens the cells that a worker which started at `reader_started` found `lost` or damaged.
+    /// Returns those of them that have yet to be made again.
     fn repair(
         &mut self,
-        step: StepId,
-        cell: u32,
+        lost: BTreeSet<(Series, u32)>,
         reader_started: Duration,
         error: &str,
-    ) -> Result<(), Stop> {
-        if !self.board.handle_damage(step, cell, reader_started) {
-            return Ok(());
+    ) -> Result<Vec<(StepId, u32)>, Stop> {
+        let mut unmade = Vec::new();
+        for (series, cell) in lost {
+            let maker = self.board.maker(series, cell);
+            let step = maker.ok_or_else(|| Stop::Halt(error.to_owned()))?;
+            if self.board.handle_damage(step, cell, reader_started) {
+                warn!(step, cell, error, "making a damaged intermediate again");
+                self.patience.on_damage(step, cell, error)?;
+            }
+            unmade.extend(self.board.is_damaged(step, cell).then_some((step, cell)));
         }
-        warn!(step, cell, error, "making a damaged intermediate again");
-        self.patience.on_damage(step, cell, error)?;
-        let is_recount =
-            |listing: &Listing| matches!(listing, Listing::Recount(other) if *other == step);
-        if !self.listings.values().any(is_recount) {
-            let cells = 0..self.board.steps()[step].cells;
-            let (ticket, span) = (
-                self.note_listing(Listing::Recount(step)),
-                Span { step, cells },
-            );
-            self.actions.push_back(Action::List { ticket, span });
-        }
-        Ok(())
-    }
-
-    fn note_listing(&mut self, listing: Listing) -> Ticket {
-        let ticket = self.table.new_ticket();
-        self.listings.insert(ticket, listing);
-        ticket
+        Ok(unmade)
     }
 }

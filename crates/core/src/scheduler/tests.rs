@@ -30,6 +30,7 @@ impl Rig {
     fn with_table(table: Table, cells: u32, workers: u32) -> Self {
         let table = Box::leak(Box::new(table));
         let config = Config {
+            keeps_sources: false,
             workers,
             patience: PATIENCE,
             has_records: true,
@@ -60,7 +61,7 @@ impl Rig {
                     self.scheduler.handle_flags(self.now, self.flagged.clone())
                 }
                 Some(Action::Revoke(ticket)) => self.revoked.push(ticket),
-                Some(Action::Peek { ticket, .. } | Action::List { ticket, .. }) => {
+                Some(Action::Peek { ticket, .. }) => {
                     self.scheduler.handle_listing(self.now, ticket, &[])
                 }
                 Some(Action::Overspent) => self.verdict = Some(Err(Stop::Yield)),

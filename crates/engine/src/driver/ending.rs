@@ -22,17 +22,38 @@ use crate::commit::{Parts, RECORD_PATIENCE, check_manifest};
 use crate::error::{Error, ErrorKind, Result};
 use crate::store::{END, StoreError, optional};
 
+/// What a clean-up has done.
+#[derive(Default)]
+#[must_use]
+pub(super) struct Swept {
+    deleted: u64,
+    /// Why some intermediates stay, if they lie in a part of the store that is dead.
+    left: Option<Error>,
+}
+
+impl Swept {
+    /// How many objects it deleted, if that was all of them.
+    pub fn all(self) -> Result<u64> {
+        self.left.map_or(Ok(self.deleted), Err)
+    }
+}
+
 impl Output {
-    /// Finishes what `outcome` says, without workers, and returns how many objects it deleted.
+    /// Finishes what `outcome` says, without workers.
     /// The bill of the job's workers is kept in a record with `writer` in its name.
-    pub async fn finish(&self, stored: &StoredJob, outcome: &Outcome, writer: u32) -> Result<u64> {
+    pub async fn finish(
+        &self,
+        stored: &StoredJob,
+        outcome: &Outcome,
+        writer: u32,
+    ) -> Result<Swept> {
         if let Outcome::Committed { manifest_crc32 } = outcome
             && self.store.head(MANIFEST).await?.is_none()
         {
             self.publish(stored, *manifest_crc32).await?;
         }
         let Some(job) = stored.id() else {
-            return Ok(0);
+            return Ok(Swept::default());
         };
         Sessions::new(&self.store, stored.generation, job)
             .archive(writer)
@@ -40,22 +61,30 @@ impl Output {
         self.clean(job, outcome).await
     }
 
-    /// Deletes what an ended job no longer needs, and returns how many objects that was. It
-    /// deletes only names with the job's id in them.
+    /// Deletes what an ended job no longer needs. It deletes only names with the job's id in them.
     ///
     /// The workers' records go first, which stops the workers. They are small, so one that the store
     /// will not serve keeps nothing else from being deleted, and fails no command.
-    pub async fn clean(&self, job: JobId, outcome: &Outcome) -> Result<u64> {
+    pub async fn clean(&self, job: JobId, outcome: &Outcome) -> Result<Swept> {
         let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
         let attempts = job.attempts_folder();
         let mut records = pin!(maybe_done(self.store.delete_all(&attempts)));
         let _ = timeout(RECORD_PATIENCE, &mut records).await;
         let have_gone = matches!(records.as_mut().output_mut(), Some(Ok(_)));
         let is_due = |name: &str| have_gone || !name.starts_with(&attempts);
-        let rest = self.store.delete_where(&work, is_due);
-        let ((), mut deleted) = tokio::try_join!(records.as_mut().map(Ok), rest)?;
+        let rest = self
+            .store
+            .delete_where(&work, is_due)
+            .map(|rest| match rest {
+                Err(error @ StoreError::Dead(..)) => Ok((0, Some(error.into()))),
+                rest => rest.map(|deleted| (deleted, None)),
+            });
+        let ((), (mut deleted, left)) = tokio::try_join!(records.as_mut().map(Ok), rest)?;
         match records.take_output().expect("it was awaited") {
-            Err(error @ StoreError::Unavailable(_)) => self.store.note_leftovers(&attempts, &error),
+            Err(StoreError::Dead(..)) if left.is_some() => {}
+            Err(error @ (StoreError::Unavailable(_) | StoreError::Dead(..))) => {
+                self.store.note_leftovers(&attempts, &error)
+            }
             records => deleted += records?,
         }
         let mut emptied = vec![work];
@@ -67,7 +96,16 @@ impl Output {
         }
         deleted += self.store.delete_hidden(&emptied).await?;
         tracing::info!(%job, deleted, "cleaned up");
-        Ok(deleted)
+        Ok(Swept { deleted, left })
+    }
+
+    /// [`finish`](Self::finish), for a command that has done its work even if intermediates stay.
+    pub async fn abandon(&self, stored: &StoredJob, outcome: &Outcome, writer: u32) -> Result<()> {
+        let swept = self.finish(stored, outcome, writer).await?;
+        if let Some((error, job)) = swept.left.zip(stored.id()) {
+            self.store.note_leftovers(&job.work_folder(), &error);
+        }
+        Ok(())
     }
 
     /// The bytes that the job's intermediates and parts take in the store.

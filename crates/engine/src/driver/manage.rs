@@ -145,7 +145,7 @@ impl JobHandle<'_> {
         self.with_latest(async |output, stored| {
             let outcome = output.end(stored, Outcome::Cancelled).await?;
             output
-                .finish(stored, &outcome, self.client.new_session_id())
+                .abandon(stored, &outcome, self.client.new_session_id())
                 .await?;
             Ok(outcome)
         })
@@ -156,7 +156,7 @@ impl JobHandle<'_> {
     pub async fn clean(&self) -> Result<Cleaned> {
         self.with_latest(async |output, latest| {
             let writer = self.client.new_session_id();
-            let mut deleted = 0;
+            let mut deleted = Vec::new();
             for generation in (1..=latest.generation.0).map(Generation) {
                 let stored = match generation == latest.generation {
                     true => latest.clone(),
@@ -175,10 +175,11 @@ impl JobHandle<'_> {
                             .with_remedy(Remedy::FinishOrCancel(url)));
                     }
                 };
-                deleted += output.of(&stored).finish(&stored, outcome, writer).await?;
+                let swept = output.of(&stored).finish(&stored, outcome, writer).await?;
+                deleted.push(swept.all());
             }
             Ok(Cleaned {
-                deleted,
+                deleted: deleted.into_iter().sum::<Result<_>>()?,
                 versions_stay: output.store.leaves_versions(),
             })
         })

@@ -197,7 +197,7 @@ impl Client {
             return Ok(Some(previous));
         }
         output
-            .finish(&previous, &outcome, self.new_session_id())
+            .abandon(&previous, &outcome, self.new_session_id())
             .await?;
         Ok(None)
     }

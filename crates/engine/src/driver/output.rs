@@ -117,7 +117,7 @@ impl Output {
 
     /// Offers `job` as `generation`, and returns the job that has it.
     pub async fn claim(&self, generation: Generation, job: Job) -> Result<StoredJob> {
-        if !self.store.is_local() && job.scratch.count == 0 && job.plan.passes() > 1 {
+        if !self.store.is_local() && job.scratch.count < 2 && job.plan.passes() > 1 {
             self.check_fit_for_intermediates().await?;
         }
         if self
@@ -231,7 +231,12 @@ impl Output {
                 .iter()
                 .find(|it| it.kind == Kind::Digest && it.needs.contains(&id));
             match digest.and_then(|digest| digest.series) {
-                Some(series) => Ok(self.store.head(&series.name(job.id, 0)).await?.is_some()),
+                Some(series) => Ok(self
+                    .store
+                    .at_a_glance()
+                    .head(&series.name(job.id, 0))
+                    .await?
+                    .is_some()),
                 None => Ok::<_, Error>(false),
             }
         };

@@ -221,9 +221,11 @@ impl Client {
             if !ledger.recorder.has_job() {
                 return output
                     .finish(&open.stored, &outcome, self.new_session_id())
-                    .await;
+                    .await?
+                    .all();
             }
-            ledger.clean_up(output.clean(job.id, &outcome)).await
+            let delete = async { output.clean(job.id, &outcome).await?.all() };
+            ledger.clean_up(delete).await
         };
         let (manifest, cleaned) =
             tokio::join!(self.interruptible(manifest), self.interruptible(clean));

@@ -5,32 +5,36 @@
 //! job has made, and never a committed result.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::ptr;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use skysort_core::names::WORK;
 use skysort_units as units;
 
-use super::policy::{Backoff, Op};
+use super::policy::{Backoff, Doubt, Op, Proof};
 use super::stripes::Stripe;
-use super::{Fault, PAGE_KEYS, Result, Store, StoreError, Version};
+use super::{Fault, Object, PAGE_KEYS, Query, Result, Store, StoreError, Version};
 
 /// How many bulk deletes go to one bucket side by side. Each key counts against its 3,500 writes a
 /// second.
 const BATCHES_AT_ONCE: usize = 4;
 
 impl Store {
-    /// Deletes objects. One that is not there counts as deleted.
+    /// Deletes objects, from the homes that this client knows them to have had. One that is not
+    /// there counts as deleted. Those in a dead home stay, but keep no other from being deleted.
     pub async fn delete(&self, names: &[String]) -> Result<()> {
-        let mut deletions = Vec::new();
-        for stripe in self.stripes.scratch.iter().chain([&self.stripes.home]) {
-            let held = |name: &&String| ptr::eq(self.stripes.of(name), stripe);
-            let names = names.iter().filter(held).cloned().collect();
-            deletions.push(self.delete_from(stripe, names));
-        }
-        try_join_all(deletions).await.map(drop)
+        let homes: Vec<_> = names.iter().flat_map(|it| self.used_homes(it)).collect();
+        let delete = async |stripe: &Stripe| {
+            let held = homes.iter().filter(|home| ptr::eq(home.stripe, stripe));
+            self.delete_from(stripe, held.map(|home| home.name.to_string()).collect())
+                .await
+        };
+        let stripes = self.stripes.scratch.iter().chain([&self.stripes.own]);
+        let deletions = join_all(Vec::from_iter(stripes.map(delete))).await;
+        deletions.into_iter().collect()
     }
 
     /// Deletes every object whose name starts with `prefix`, and returns how many there were.
@@ -44,25 +48,33 @@ impl Store {
         prefix: &str,
         is_chosen: impl Fn(&str) -> bool,
     ) -> Result<u64> {
-        let mut objects = self.objects(prefix).await?;
-        objects.retain(|object| is_chosen(&object.path));
-        let names: Vec<_> = objects.into_iter().map(|object| object.path).collect();
-        self.delete(&names).await?;
+        let query = Query {
+            prefix: prefix.to_owned(),
+            ..Query::default()
+        };
+        let delete = async |(stripe, listing): (_, Result<Vec<Object>>)| {
+            let mut names: Vec<_> = listing?.into_iter().map(|object| object.path).collect();
+            names.retain(|name| is_chosen(name));
+            let count = names.len() as u64;
+            self.delete_from(stripe, names).await.map(|()| count)
+        };
+        let listings = self.list_stripes(&query, |_| false).await?;
+        let deleted = join_all(Vec::from_iter(listings.into_iter().map(delete))).await;
         self.tidy(prefix).await?;
-        Ok(names.len() as u64)
+        deleted.into_iter().sum()
     }
 
     /// Deletes the versions that remain under `prefixes` once their objects are gone, and returns
     /// of how many objects. The user is told of any that must stay.
     pub async fn delete_hidden(&self, prefixes: &[String]) -> Result<u64> {
-        let home = &self.stripes.home;
+        let own = &self.stripes.own;
         let mut versions = Vec::new();
         for prefix in prefixes {
             versions.extend(self.versions_under(prefix).await?.into_iter().flatten());
         }
         let names: BTreeSet<_> = versions.iter().map(|version| &version.name).collect();
-        let deleted = unless_refused(home, self.delete_listed(home, &versions).await)?;
-        if let Some(cause) = home.versions_stay.get() {
+        let deleted = unless_refused(own, self.delete_listed(own, &versions).await)?;
+        if let Some(cause) = own.versions_stay.get() {
             let size = match deleted {
                 Some(()) => "any".to_owned(),
                 None => format!("{} of", units::bytes(total_bytes(&versions))),
@@ -77,20 +89,23 @@ impl Store {
     }
 
     /// Tells the user that some objects under `prefix` could not be deleted, because of `error`.
-    pub fn note_leftovers(&self, prefix: &str, error: &StoreError) {
-        let url = self.url(prefix);
+    pub fn note_leftovers(&self, prefix: &str, error: &dyn Display) {
+        let url = match self.stripes.under(prefix) {
+            [only] => only.url(prefix),
+            _ => format!("{prefix} in the scratch buckets"),
+        };
         self.policy()
             .notify(format!("some objects under {url} stay: {error}"));
     }
 
     /// Whether the bucket has been seen to keep old versions.
     pub fn keeps_versions(&self) -> bool {
-        self.stripes.home.backend.keeps_versions()
+        self.stripes.own.backend.keeps_versions()
     }
 
     /// Whether the bucket has refused to list or to delete old versions.
     pub fn leaves_versions(&self) -> bool {
-        self.stripes.home.versions_stay.get().is_some()
+        self.stripes.own.versions_stay.get().is_some()
     }
 
     /// The size of all that is stored under `prefix`, with any old versions that can be seen.
@@ -103,8 +118,8 @@ impl Store {
 
     /// Every version under `prefix`, if that is in the folder's own bucket, which keeps and shows them.
     async fn versions_under(&self, prefix: &str) -> Result<Option<Vec<Version>>> {
-        let stripe = self.stripes.of(prefix);
-        if !ptr::eq(stripe, &self.stripes.home) || !stripe.backend.keeps_versions() {
+        let stripe = self.stripes.home(prefix, 0).stripe;
+        if !ptr::eq(stripe, &self.stripes.own) || !stripe.backend.keeps_versions() {
             return Ok(None);
         }
         let everything = Selection {
@@ -117,7 +132,7 @@ impl Store {
     /// Deletes all but the newest version of each record whose name starts with `prefix`, if the
     /// bucket keeps any.
     pub async fn delete_old_versions(&self, prefix: &str) -> Result<()> {
-        let stripe = &self.stripes.home;
+        let stripe = &self.stripes.own;
         if !stripe.backend.keeps_versions() {
             return Ok(());
         }
@@ -141,7 +156,7 @@ impl Store {
             .map(|batch| self.delete_batch(stripe, batch))
             .collect();
         let batches = stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE);
-        batches.try_collect().await
+        batches.collect::<Vec<_>>().await.into_iter().collect()
     }
 
     /// Deletes up to 1,000 `names`, which are in order.
@@ -156,20 +171,34 @@ impl Store {
                 return Ok(());
             }
         }
+        let first = &names[0];
         let mut names = names.to_vec();
-        let mut backoff = Backoff::new(self.policy());
+        let mut backoff = self.deletion_backoff(first);
         while !names.is_empty() {
             let op = Op::Delete {
                 keys: names.len() as u64,
             };
             let url = || stripe.url(&names[0]);
-            names = self
-                .policy()
-                .run(op, url, || stripe.backend.delete(&names))
-                .await?;
+            let delete = || stripe.unless_deleted(stripe.backend.delete(&names));
+            let deletion = (self.policy()).run_with(self.deletion_backoff(first), op, url, delete);
+            let left = deletion.await?;
+            if left.len() < names.len() {
+                backoff = backoff.doubting(self.deletion_doubt(first));
+            }
+            names = left;
             wait_if_left(&mut backoff, stripe, names.first()).await?;
         }
         Ok(())
+    }
+
+    fn deletion_backoff<'a>(&'a self, first: &'a str) -> Backoff<'a> {
+        Backoff::new(self.policy()).doubting(self.deletion_doubt(first))
+    }
+
+    /// What gives up a deletion that starts with the name `first`, if it is of intermediates.
+    fn deletion_doubt<'a>(&'a self, first: &'a str) -> Option<Doubt<'a>> {
+        let doubt = || Doubt::of_many(&self.stripes, first, Proof::Lasting);
+        self.stripes.has_homes(first).then(doubt)
     }
 
     /// Deletes every version of the objects in `selection`.
@@ -202,7 +231,7 @@ impl Store {
         for batch in versions.chunks(PAGE_KEYS) {
             let url = || stripe.url(&batch[0].name);
             let mut left = batch.to_vec();
-            let mut backoff = Backoff::new(self.policy());
+            let mut backoff = self.deletion_backoff(&batch[0].name);
             while !left.is_empty() {
                 let op = Op::Delete {
                     keys: left.len() as u64,

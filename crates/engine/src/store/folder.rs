@@ -1,16 +1,17 @@
 //! Reading and writing the objects of one folder.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use skysort_core::formats::Damage;
 use skysort_core::names::{JobId, Scratch};
 use skysort_core::safeguard::{self, Safeguard};
 
-use super::policy::{Op, Policy, Upload};
+use super::homes::Reach;
+use super::policy::{Op, Policy, Proof, Upload};
 use super::stripes::{Stripe, Stripes};
 use super::{
-    Condition, Download, Fault, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Result,
+    Condition, Download, Head, Location, Part, Payload, READS_OF_DAMAGE, Reader, Result,
     StoreError, Stores, Written, optional,
 };
 
@@ -19,18 +20,21 @@ use super::{
 pub struct Store {
     pub(super) stores: Stores,
     pub(super) stripes: Arc<Stripes>,
+    pub(super) reach: Reach,
 }
 
 impl Store {
     pub(super) fn new(stores: &Stores, folder: &Location) -> Self {
         let stripes = Stripes {
-            home: Stripe::open(stores, folder),
+            own: Stripe::open(stores, folder),
             scratch: Vec::new(),
-            scratch_prefix: String::new(),
+            work: None,
+            moved: Mutex::default(),
         };
         Self {
             stores: stores.clone(),
             stripes: Arc::new(stripes),
+            reach: Reach::All,
         }
     }
 
@@ -44,26 +48,29 @@ impl Store {
     #[must_use]
     pub fn with_scratch(&self, job: JobId, scratch: &Scratch) -> Self {
         let open = |bucket: String| Stripe::scratch(&self.stores, &bucket);
+        let own = self.stripes.own.clone();
+        let spare = (scratch.count == 1).then(|| own.clone());
         let stripes = Stripes {
-            home: self.stripes.home.clone(),
-            scratch: scratch.buckets().map(open).collect(),
-            scratch_prefix: job.work_folder(),
+            own,
+            scratch: scratch.buckets().map(open).chain(spare).collect(),
+            work: (!self.is_local()).then(|| job.work_folder()),
+            moved: Mutex::default(),
         };
         Self {
-            stores: self.stores.clone(),
             stripes: Arc::new(stripes),
+            ..self.clone()
         }
     }
 
     /// The full name of an object, or with no name, of the folder.
     pub fn url(&self, name: &str) -> String {
-        self.stripes.of(name).url(name)
+        self.stripes.home(name, 0).url()
     }
 
     /// Whether bytes that are damaged on their way from the store are noticed even without a
     /// checksum: they come over TLS, or do not leave this machine.
     pub fn is_protected(&self) -> bool {
-        self.stripes.home.backend.is_protected()
+        self.stripes.own.backend.is_protected()
     }
 
     /// Starts to read `range`, which may reach past the end, of an object that must have `etag`
@@ -102,14 +109,13 @@ impl Store {
 
     /// Describes an object, if it exists.
     pub async fn head(&self, name: &str) -> Result<Option<Head>> {
-        let stripe = self.stripes.of(name);
-        let head = || stripe.backend.head(name);
-        optional(self.policy().run(Op::Get, || stripe.url(name), head).await)
+        let head = self.look_up(name, true, |home| home.stripe.backend.head(&home.name));
+        optional(head.await)
     }
 
     /// Each part's size and CRC, of an object that must have `etag`. Empty if the store keeps none.
     pub async fn parts(&self, name: &str, etag: &str) -> Result<Vec<Part>> {
-        let stripe = self.stripes.of(name);
+        let stripe = self.stripes.home(name, 0).stripe;
         let mut parts = Vec::new();
         loop {
             let request = || stripe.backend.parts(name, etag, parts.len());
@@ -131,7 +137,27 @@ impl Store {
         payload: &Payload,
         condition: &Condition,
     ) -> Result<Written> {
-        let stripe = self.stripes.of(name);
+        let write = |home: Self| async move { home.write_here(name, payload, condition).await };
+        self.at_first_home(name, write).await
+    }
+
+    /// Writes an object in place of any that a reader would find first, unless that changes meanwhile.
+    pub async fn replace(&self, name: &str, payload: &Payload) -> Result<Written> {
+        let replace = |home: Self| async move {
+            let etag = home.head(name).await?.map(|head| head.etag);
+            let condition = etag.map_or(Condition::Absent, Condition::Matches);
+            home.write_here(name, payload, &condition).await
+        };
+        self.at_first_home(name, replace).await
+    }
+
+    async fn write_here(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<Written> {
+        let (home, doubt) = self.home(name, Proof::Brief);
         let condition = match (condition, safeguard::removed()) {
             (Condition::Absent, Some(Safeguard::CreateIfAbsent(text))) if name.contains(text) => {
                 &Condition::Any
@@ -139,12 +165,12 @@ impl Store {
             _ => condition,
         };
         let upload = Upload {
-            backend: &*stripe.backend,
-            name,
+            backend: &*home.stripe.backend,
+            name: &home.name,
             payload,
             condition,
         };
-        match self.policy().upload(&upload, || stripe.url(name)).await {
+        match self.policy().upload(&upload, doubt, || home.url()).await {
             Ok(etag) => Ok(Written::Stored { etag }),
             Err(StoreError::Changed(_)) => Ok(Written::Conflict),
             Err(StoreError::Missing(_)) if matches!(condition, Condition::Matches(_)) => {
@@ -163,17 +189,17 @@ impl Store {
 
     /// Makes all that is in the folder durable, even if its writer died before it could.
     pub async fn flush(&self) -> Result<()> {
-        let home = &self.stripes.home;
+        let own = &self.stripes.own;
         self.policy()
-            .run(Op::Chore, || home.url(""), || home.backend.flush())
+            .run(Op::Chore, || own.url(""), || own.backend.flush())
             .await
     }
 
     /// Removes what was needed only while objects that start with `prefix` were being written.
     pub async fn tidy(&self, prefix: &str) -> Result<()> {
-        let home = &self.stripes.home;
+        let own = &self.stripes.own;
         self.policy()
-            .run(Op::Chore, || home.url(prefix), || home.backend.tidy(prefix))
+            .run(Op::Chore, || own.url(prefix), || own.backend.tidy(prefix))
             .await
     }
 
@@ -183,14 +209,11 @@ impl Store {
         range: Range<u64>,
         etag: Option<&str>,
     ) -> Result<Download> {
-        let stripe = self.stripes.of(name);
         let etag = etag.filter(|_| !Safeguard::IfMatch.is_removed());
-        let get = || {
-            stripe.read(stripe.backend.get(name, range.clone(), etag), || {
-                Err(Fault::Missing)
-            })
-        };
-        self.policy().run(Op::Get, || stripe.url(name), get).await
+        let found = self.look_up(name, false, |home| {
+            home.stripe.backend.get(&home.name, range.clone(), etag)
+        });
+        found.await
     }
 
     pub(super) fn policy(&self) -> &Policy {

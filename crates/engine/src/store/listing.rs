@@ -5,11 +5,11 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::InputFile;
-use skysort_core::names::{JobId, Series};
+use skysort_core::names::{JobId, Series, without_home};
 
-use super::policy::Op;
+use super::policy::{Backoff, Doubt, Op, Proof};
 use super::stripes::Stripe;
-use super::{Object, PAGE_KEYS, Page, Query, Result, Store};
+use super::{Object, PAGE_KEYS, Page, Query, Result, Store, StoreError};
 
 /// How many pages of one listing are fetched side by side. They share a link, and must each end
 /// within a time limit.
@@ -23,7 +23,7 @@ impl Store {
     /// It looks in one bucket only.
     pub async fn list_page(&self, query: &Query, token: Option<&str>) -> Result<Page> {
         let stripe = &self.stripes.under(&query.prefix)[0];
-        self.page(stripe, query, token).await
+        self.page(stripe, query, token, false).await
     }
 
     /// Every object whose name starts with `prefix`, in bytewise order.
@@ -130,22 +130,51 @@ impl Store {
         Ok(numbered.filter(|(cell, _)| cells.contains(cell)).collect())
     }
 
-    /// Lists each stripe until it has given an object that is `enough`.
+    /// Lists each stripe until it has given an object that is `enough`. What lies in a dead bucket
+    /// is left out, and of an object's copies the newest is given.
     async fn list_until(
         &self,
         query: &Query,
         enough: impl Fn(&Object) -> bool,
     ) -> Result<Vec<Object>> {
-        let listings: Vec<_> = (self.stripes.under(&query.prefix).iter())
-            .map(|stripe| self.list_stripe(stripe, query, &enough))
-            .collect();
-        let mut objects: Vec<_> = try_join_all(listings)
-            .await?
-            .into_iter()
-            .flatten()
-            .collect();
-        objects.sort_by(|a, b| a.path.cmp(&b.path));
+        let listings = self.list_stripes(query, enough).await?;
+        let found = listings.into_iter().flat_map(|(_, listing)| listing);
+        let mut objects: Vec<_> = found.flatten().collect();
+        if self.stripes.has_homes(&query.prefix) {
+            for Object { path, .. } in &mut objects {
+                path.truncate(without_home(path).len());
+            }
+        }
+        objects.sort_by(|a, b| (&a.path, a.age).cmp(&(&b.path, b.age)));
+        objects.dedup_by(|later, first| later.path == first.path);
         Ok(objects)
+    }
+
+    /// What each stripe holds, under the names of its homes, or that the stripe is dead.
+    pub(super) async fn list_stripes(
+        &self,
+        query: &Query,
+        enough: impl Fn(&Object) -> bool,
+    ) -> Result<Vec<(&Stripe, Result<Vec<Object>>)>> {
+        let stripes = self.stripes.under(&query.prefix);
+        let list = async |stripe, may_give_up| match self
+            .list_stripe(stripe, query, &enough, may_give_up)
+            .await
+        {
+            listing @ (Ok(_) | Err(StoreError::Dead(..))) => Ok((stripe, listing)),
+            Err(error) => Err(error),
+        };
+        let list_all = |may_give_up| {
+            try_join_all(Vec::from_iter(
+                stripes.iter().map(|it| list(it, may_give_up)),
+            ))
+        };
+        let listings = list_all(stripes.len() > 1).await?;
+        // If no bucket can be listed, the fault lies in none of them.
+        match listings.iter().any(|(_, listing)| listing.is_ok()) {
+            true => Ok(listings),
+            false => list_all(false).await,
+        }
     }
 
     async fn list_stripe(
@@ -153,11 +182,14 @@ impl Store {
         stripe: &Stripe,
         query: &Query,
         enough: &impl Fn(&Object) -> bool,
+        may_give_up: bool,
     ) -> Result<Vec<Object>> {
         let mut objects = Vec::new();
         let mut token = None;
         loop {
-            let page = self.page(stripe, query, token.as_deref()).await?;
+            let page = self
+                .page(stripe, query, token.as_deref(), may_give_up)
+                .await?;
             token = page.next.filter(|_| !page.objects.iter().any(enough));
             objects.extend(page.objects);
             if token.is_none() {
@@ -166,10 +198,18 @@ impl Store {
         }
     }
 
-    async fn page(&self, stripe: &Stripe, query: &Query, token: Option<&str>) -> Result<Page> {
+    async fn page(
+        &self,
+        stripe: &Stripe,
+        query: &Query,
+        token: Option<&str>,
+        may_give_up: bool,
+    ) -> Result<Page> {
         let url = || stripe.url(&query.prefix);
-        let list = || stripe.read(stripe.backend.list(query, token), || Ok(Page::default()));
-        let mut page = self.policy().run(Op::List, url, list).await?;
+        let list = || stripe.unless_deleted(stripe.backend.list(query, token));
+        let doubt = may_give_up.then(|| Doubt::of_many(&self.stripes, &query.prefix, Proof::Firm));
+        let backoff = Backoff::new(self.policy()).doubting(doubt);
+        let mut page = self.policy().run_with(backoff, Op::List, url, list).await?;
         // The order of the input decides the order of equal keys, so it is not left to the store.
         page.objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
         page.folders.sort_unstable();

@@ -8,6 +8,7 @@ mod backend;
 mod deletion;
 mod files;
 mod folder;
+mod homes;
 mod listing;
 mod location;
 mod object;
@@ -54,6 +55,9 @@ pub enum StoreError {
     /// The store did not serve it within the patience.
     #[error("{0}")]
     Unavailable(String),
+    /// It was given up early, since the rest of the store answers.
+    #[error("{0} has been given up: {1}")]
+    Dead(String, String),
 }
 
 impl StoreError {

@@ -1,15 +1,21 @@
-//! Which bucket holds a name.
+//! Which bucket holds a name, in each of its [homes](super::homes).
 //!
 //! Each bucket has its own rate limits. So a job may spread its intermediates over scratch buckets,
 //! by a hash of the name. They have the same names there, `_work/JOB/...`, from the bucket's root.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::slice;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use futures::future::BoxFuture;
-use skysort_core::names::FLAGS;
+use skysort_core::names::{FLAGS, HOME_MARK};
 
 use super::{Backend, Fault, Location, Stores};
+
+/// How many homes an intermediate has. With an eighth of the store dead, one name in 17 million has
+/// none left.
+pub(super) const HOMES: usize = 8;
 
 /// A folder in one bucket, or on this machine.
 #[derive(Clone)]
@@ -39,19 +45,14 @@ impl Stripe {
         }
     }
 
-    /// The answer to a read, or `if_gone` from a scratch bucket that has been deleted. Such a
-    /// bucket reads as empty, so that the jobs which used it can still be cancelled.
-    pub fn read<'a, T: Send + 'a>(
+    /// The answer to a listing or a deletion. A scratch bucket that has been deleted holds nothing.
+    pub fn unless_deleted<'a, T: Default + Send + 'a>(
         &'a self,
-        read: BoxFuture<'a, Result<T, Fault>>,
-        if_gone: fn() -> Result<T, Fault>,
+        request: BoxFuture<'a, Result<T, Fault>>,
     ) -> BoxFuture<'a, Result<T, Fault>> {
-        if !self.is_scratch {
-            return read;
-        }
         Box::pin(async move {
-            match read.await {
-                Err(Fault::NoBucket) => if_gone(),
+            match request.await {
+                Err(Fault::NoBucket) if self.is_scratch => Ok(T::default()),
                 answer => answer,
             }
         })
@@ -64,36 +65,65 @@ impl Stripe {
 
 /// The folder itself, and the buckets that some of its names are spread over.
 pub(super) struct Stripes {
-    pub home: Stripe,
+    pub own: Stripe,
+    /// A lone scratch bucket is followed by the folder itself, which has all the later homes.
     pub scratch: Vec<Stripe>,
-    /// What the names that are spread start with.
-    pub scratch_prefix: String,
+    /// What the names of the job's intermediates start with, unless the folder has none or is local.
+    pub work: Option<String>,
+    /// The last home in which this client has written or found a name, if that is not its first.
+    pub moved: Mutex<BTreeMap<String, usize>>,
+}
+
+/// One place where an object may lie.
+pub(super) struct Home<'a> {
+    pub stripe: &'a Stripe,
+    pub name: Cow<'a, str>,
+}
+
+impl Home<'_> {
+    pub fn url(&self) -> String {
+        self.stripe.url(&self.name)
+    }
 }
 
 impl Stripes {
     /// Those that may hold names that start with `prefix`. A prefix that is shorter than the
-    /// scratch buckets' leads only to the home folder, so that no listing or deletion reaches
+    /// scratch buckets' leads only to the folder itself, so that no listing or deletion reaches
     /// another job's objects.
     pub fn under(&self, prefix: &str) -> &[Stripe] {
-        match prefix.strip_prefix(&self.scratch_prefix) {
-            _ if self.scratch.is_empty() => slice::from_ref(&self.home),
-            None => slice::from_ref(&self.home),
+        match (self.work.as_ref()).and_then(|work| prefix.strip_prefix(work)) {
+            _ if self.scratch.is_empty() => slice::from_ref(&self.own),
+            None => slice::from_ref(&self.own),
             // Flags are few, and are listed often.
             Some(rest) if rest.starts_with(FLAGS) => &self.scratch[..1],
             Some(_) => &self.scratch,
         }
     }
 
-    pub fn of(&self, name: &str) -> &Stripe {
-        match self.under(name) {
+    /// Whether `name` has more homes than one.
+    pub fn has_homes(&self, name: &str) -> bool {
+        self.work
+            .as_ref()
+            .is_some_and(|work| name.starts_with(work))
+    }
+
+    /// The home of `name` that has this `number`.
+    pub fn home<'a>(&'a self, name: &'a str, number: usize) -> Home<'a> {
+        let stripe = match self.under(name) {
             [only] => only,
-            stripes => &stripes[position(name, stripes.len())],
-        }
+            [lone, own] if !own.is_scratch => [lone, own][number.min(1)],
+            stripes => &stripes[position(name, number, stripes.len())],
+        };
+        let name = match number {
+            0 => name.into(),
+            _ => format!("{name}{HOME_MARK}{number}").into(),
+        };
+        Home { stripe, name }
     }
 }
 
 /// Part of the stored format: a job that is resumed must find its objects.
-fn position(name: &str, stripes: usize) -> usize {
+fn position(name: &str, home: usize, stripes: usize) -> usize {
     // The cells of a series take the buckets in turn. Every merger reads all of a batch's runs, so
     // the bucket that had the most of them would set the pace.
     let cell =
@@ -102,7 +132,14 @@ fn position(name: &str, stripes: usize) -> usize {
     // A CRC is linear, so names that count up would fall into patterns. Multiplying by 2^32 / φ
     // breaks them.
     let hash = crc32fast::hash(hashed.as_bytes()).wrapping_mul(0x9e37_79b1);
-    (((u64::from(hash) * stripes as u64) >> 32) as usize + turn) % stripes
+    let first = ((u64::from(hash) * stripes as u64) >> 32) as usize + turn;
+    // Later homes go round the other buckets. Each name starts at its own place among them, so that
+    // all share the load of one that is dead.
+    let skipped = match home {
+        0 => 0,
+        _ => 1 + (usize::from(hash as u16) + turn / stripes + home) % (stripes - 1),
+    };
+    (first + skipped) % stripes
 }
 
 #[cfg(test)]
@@ -114,7 +151,7 @@ mod tests {
         for stripes in [2, 3, 8, 40] {
             let mut counts = vec![0; stripes];
             for cell in 0..200 * stripes {
-                counts[position(&format!("_work/0123456789ab/runs-0/{cell:08}"), stripes)] += 1;
+                counts[position(&format!("_work/0123456789ab/runs-0/{cell:08}"), 0, stripes)] += 1;
             }
             assert_eq!(counts, vec![200; stripes]);
         }

@@ -23,9 +23,12 @@ use crate::store::{END, READS_AT_ONCE, StoreError};
 
 /// A stored intermediate, and the cell that must be made again if it is damaged.
 #[derive(Clone, Debug)]
-pub(super) struct Intermediate {
+pub struct Intermediate {
+    /// Its name.
     pub name: String,
+    /// The series of that cell.
     pub series: Series,
+    /// Its number.
     pub cell: u32,
 }
 
@@ -111,6 +114,7 @@ pub(super) async fn indexes(
     let read = |(number, object): (usize, Intermediate)| async move {
         Ok((number, object.first_frame(invocation, hint, parse).await?))
     };
+    invocation.will_read(objects.clone());
     // Unordered, so that one slow read does not hold up those behind it.
     let mut indexes: Vec<_> = stream::iter(objects.into_iter().enumerate())
         .map(read)

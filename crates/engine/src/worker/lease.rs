@@ -4,6 +4,7 @@
 //! its reply is lost. Each rewrite is conditional on the last, so the record is also a lease:
 //! whoever deletes it stops the worker, which nothing else can do.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skysort_core::formats::sealed::{seal, unseal};
@@ -20,12 +21,19 @@ const LONGEST_USUAL_WRITE: Duration = Duration::from_millis(500);
 pub(super) struct LeaseHolder {
     store: Store,
     name: String,
-    /// Of the record as this worker last wrote it.
+    /// By the number of the home. Each rewrite goes to the first that answers, where readers look.
+    holds: BTreeMap<usize, Hold>,
+    /// How long its last write took.
+    write_time: Duration,
+}
+
+/// What a worker knows of its record in one of its homes.
+#[derive(Default)]
+struct Hold {
+    /// As this worker last wrote it.
     etag: Option<String>,
     /// The records that it has sent since, any of which may have taken effect without a reply.
     unconfirmed: Vec<Vec<u8>>,
-    /// How long its last write took.
-    write_time: Duration,
 }
 
 /// Whether the worker may go on.
@@ -40,8 +48,7 @@ impl LeaseHolder {
         Self {
             store,
             name,
-            etag: None,
-            unconfirmed: Vec::new(),
+            holds: BTreeMap::new(),
             write_time: Duration::ZERO,
         }
     }
@@ -54,39 +61,53 @@ impl LeaseHolder {
     /// Stores `report`, unless the record has been deleted since the last one.
     pub async fn renew(&mut self, report: &Report) -> Result<Renewal, StoreError> {
         let record = seal(report);
+        let store = self.store.clone();
+        for (number, home) in store.homes(&self.name) {
+            match self.renew_at(&home, number, &record).await {
+                Err(StoreError::Dead(..)) => {}
+                renewal => return renewal,
+            }
+        }
+        unreachable!("the last home is never given up")
+    }
+
+    async fn renew_at(
+        &mut self,
+        home: &Store,
+        number: usize,
+        record: &[u8],
+    ) -> Result<Renewal, StoreError> {
         let payload = Payload {
             durable: false,
-            ..record.clone().into()
+            ..record.to_vec().into()
         };
-        self.unconfirmed.push(record);
+        let hold = self.holds.entry(number).or_default();
+        hold.unconfirmed.push(record.to_vec());
         let sent = Instant::now();
         loop {
-            let condition = self
-                .etag
-                .clone()
-                .map_or(Condition::Absent, Condition::Matches);
-            match self.store.write(&self.name, &payload, &condition).await? {
+            let condition = (hold.etag.clone()).map_or(Condition::Absent, Condition::Matches);
+            match home.write(&self.name, &payload, &condition).await? {
                 Written::Stored { etag } => {
-                    self.etag = Some(etag);
-                    self.unconfirmed.clear();
+                    hold.etag = Some(etag);
+                    hold.unconfirmed.clear();
                     self.write_time = sent.elapsed().min(LONGEST_USUAL_WRITE);
                     return Ok(Renewal::Held);
                 }
-                Written::Missing => return Ok(self.revoked()),
+                Written::Missing => return Ok(hold.revoked()),
                 Written::Conflict => {}
             }
-            let Some(head) = self.store.head(&self.name).await? else {
-                return Ok(self.revoked());
+            let Some(head) = home.head(&self.name).await? else {
+                return Ok(hold.revoked());
             };
             // Usually an earlier try took effect, and its reply was lost. But a record that this
             // worker did not send is another's, because the task was delivered twice.
-            match optional(self.holds_own().await)? {
-                Some(true) => self.etag = Some(head.etag),
+            match optional(hold.is_own(home, &self.name).await)? {
+                Some(true) => hold.etag = Some(head.etag),
                 Some(false) => {
                     self.name.push_str(DUPLICATE_SUFFIX);
-                    self.etag = None;
+                    hold.etag = None;
                 }
-                None => return Ok(self.revoked()),
+                None => return Ok(hold.revoked()),
             }
         }
     }
@@ -103,19 +124,21 @@ impl LeaseHolder {
         }
         Ok(())
     }
+}
 
+impl Hold {
     /// Takes in that the record is gone, so that the last one is created with a single write.
     fn revoked(&mut self) -> Renewal {
         self.etag = None;
         Renewal::Revoked
     }
 
-    async fn holds_own(&self) -> Result<bool, StoreError> {
+    async fn is_own(&self, home: &Store, name: &str) -> Result<bool, StoreError> {
         let is_own = |stored: &[u8]| {
             // A record that was damaged on the way is read again.
             unseal::<Report>(stored)?;
             Ok(self.unconfirmed.iter().any(|sent| sent == stored))
         };
-        self.store.fetch(&self.name, 0..END, is_own).await
+        home.fetch(name, 0..END, is_own).await
     }
 }

@@ -28,7 +28,7 @@ mod stop;
 mod sweep;
 mod table;
 
-pub use fetch::packer;
+pub use fetch::{Intermediate, packer};
 pub use indexes::unless_lost;
 pub use invocation::Invocation;
 pub use outbox::{Cell, Outbox};

@@ -27,7 +27,7 @@ impl StoredSpills {
     /// It must be made on the I/O thread, which then serves its requests.
     pub fn new(output: Store, halted: CancellationToken) -> Self {
         Self {
-            output,
+            output: output.at_a_glance(),
             runtime: Handle::current(),
             halted,
             lacking: None,

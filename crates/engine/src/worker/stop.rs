@@ -8,7 +8,7 @@ use crate::store::StoreError;
 /// What to do about a failure to read or write something whose loss this worker cannot make good.
 pub fn store_stop(error: StoreError) -> Stop {
     match error {
-        StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
+        StoreError::Unavailable(_) | StoreError::Dead(..) => Stop::Wait(error.to_string()),
         StoreError::Refused(..) => Stop::Halt(error.to_string()),
         StoreError::Missing(_) | StoreError::Changed(_) | StoreError::Damaged(..) => {
             Stop::Retry(error.to_string())
@@ -22,7 +22,7 @@ pub fn input_stop(error: StoreError) -> Stop {
         // It may be put back, and will then be used if it is the same.
         StoreError::Missing(_) => Stop::Halt(error.to_string()),
         StoreError::Changed(_) | StoreError::Damaged(..) => Stop::Abort(error.to_string()),
-        StoreError::Unavailable(_) | StoreError::Refused(..) => store_stop(error),
+        _ => store_stop(error),
     }
 }
 

@@ -7,49 +7,38 @@ use skysort_core::group::Group;
 use skysort_core::names::{GroupId, Series};
 use skysort_core::task::Stop;
 use skysort_engine::store::{READS_OF_DAMAGE, Reader};
-use skysort_engine::worker::intermediate_stop;
+use skysort_engine::worker::{Intermediate, intermediate_stop};
 
 use super::Worker;
 use crate::records::{Flaws, Marker, PROBE};
 
-/// An intermediate, and the cell that must be made again if it is lost.
-#[derive(Clone)]
-pub struct ObjectId {
-    name: String,
-    series: Series,
-    cell: u32,
-}
-
 /// A read that the store has begun to serve. The faults that strike its body show when it is
 /// [finished](Worker::finish_read).
 pub struct Opened {
-    object: ObjectId,
+    object: Intermediate,
     reader: Reader,
 }
 
 impl Worker<'_> {
-    pub fn object(&self, series: Series, cell: u32) -> ObjectId {
-        let name = self.invocation.name(series, cell);
-        ObjectId { name, series, cell }
+    pub fn object(&self, series: Series, cell: u32) -> Intermediate {
+        Intermediate::of_cell(self.invocation, series, cell)
     }
 
     /// The index of a `span` of `group`.
-    pub fn span_index(&self, group: GroupId, span: &Range<u32>) -> ObjectId {
-        ObjectId {
+    pub fn span_index(&self, group: GroupId, span: &Range<u32>) -> Intermediate {
+        Intermediate {
             name: self.invocation.task.context.job.span_index(group, span),
             ..self.object(Series::Merged(group), span.start)
         }
     }
 
     /// Object number `object` of source number `source` of `group`.
-    pub fn source(&self, group: &Group, source: u32, object: u32) -> ObjectId {
-        let name = group.source_name(self.invocation.task.context.job, source, object);
-        let (series, cell) = group.source_object(source, object);
-        ObjectId { name, series, cell }
+    pub fn source(&self, group: &Group, source: u32, object: u32) -> Intermediate {
+        Intermediate::of_source(self.invocation.task.context.job, group, source, object)
     }
 
     /// Waits for the first byte of `object`.
-    pub async fn open(&self, object: ObjectId) -> Result<Opened, Stop> {
+    pub async fn open(&self, object: Intermediate) -> Result<Opened, Stop> {
         let reader = self.invocation.output.open(&object.name, PROBE, None).await;
         let reader = reader.map_err(intermediate_stop(object.series, object.cell))?;
         Ok(Opened { object, reader })
@@ -57,7 +46,7 @@ impl Worker<'_> {
 
     /// Reads the body. One that fails its checksum is read again before it is reported.
     pub async fn finish_read(&self, mut opened: Opened) -> Result<Flaws, Stop> {
-        let ObjectId { series, cell, .. } = opened.object;
+        let Intermediate { series, cell, .. } = opened.object;
         for reads in 1.. {
             let body = opened.reader.read_to_end().await;
             match Marker::decode(&body.map_err(intermediate_stop(series, cell))?) {
@@ -77,8 +66,8 @@ impl Worker<'_> {
     }
 
     /// Reads some of each of `objects`, side by side, and returns the cell and the flaws of each.
-    pub async fn read_all(&self, objects: Vec<ObjectId>) -> Result<Vec<(u32, Flaws)>, Stop> {
-        let read = async |object: ObjectId| {
+    pub async fn read_all(&self, objects: Vec<Intermediate>) -> Result<Vec<(u32, Flaws)>, Stop> {
+        let read = async |object: Intermediate| {
             let cell = object.cell;
             Ok((cell, self.finish_read(self.open(object).await?).await?))
         };

@@ -23,7 +23,6 @@ use crate::driver::workflow::{Change, Workflow};
 use crate::driver::{Check, Client, Event, Fleet, Progress};
 use crate::error::Result;
 use crate::invoker::ran_out_of_memory;
-use crate::store::StoreError;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
 /// A worker learns that it is stopped at its next record, and may then wait for the store.
@@ -64,7 +63,6 @@ enum Answer {
     Flags(Vec<Ticket>),
     /// The cells that were found, and of the first split that was not, how many spills.
     Peek(Ticket, Vec<u32>, Option<(StepId, u32, u32)>),
-    Listing(Ticket, Result<Vec<u32>, StoreError>),
 }
 
 impl<'a, 'l> EventLoop<'a, 'l> {
@@ -95,6 +93,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             patience,
             has_records: ledger.recorder.has_job() && !precedes_job,
             memory_bytes: run.memory_bytes,
+            keeps_sources: !run.output.is_local(),
         };
         let (steps, tuning) = (run.steps.to_vec(), client.environment.tuning());
         let table = ledger.recorder.advance(&mut ledger.table);
@@ -113,7 +112,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             client,
             fleet,
             reads: Reads {
-                output: run.output.clone(),
+                output: run.output.at_a_glance(),
                 term: ledger.recorder.term.clone(),
             },
             workflow: run.workflow,
@@ -182,7 +181,6 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 Action::Revoke(ticket) => self.delete(vec![ticket.record(self.context.job)]),
                 Action::Forget(ticket) => self.forget(ticket),
                 Action::Peek { ticket, span } => self.peek(ticket, span),
-                Action::List { ticket, span } => self.list(ticket, span),
                 Action::Complete(step) => self.workflow.handle_complete(step),
                 Action::Release(step) => self.delete(self.workflow.objects(step)),
                 end @ (Action::Overspent | Action::Finish(_)) => return Some(end),
@@ -327,19 +325,6 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         });
     }
 
-    fn list(&mut self, ticket: Ticket, span: Span) {
-        let series = self.scheduler.steps()[span.step].series;
-        let output = self.reads.output.clone();
-        let job = self.context.job;
-        self.answers.spawn(async move {
-            let stored = match series {
-                Some(series) => output.stored(job, series, span.cells).await,
-                None => Ok(Vec::new()),
-            };
-            Answer::Listing(ticket, stored)
-        });
-    }
-
     fn delete(&mut self, names: Vec<String>) {
         let output = self.reads.output.clone();
         self.chores
@@ -382,10 +367,6 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                     self.scheduler.handle_spills(step, cell, count);
                 }
                 self.scheduler.handle_listing(now, ticket, &stored);
-            }
-            Ok(Answer::Listing(ticket, stored)) => {
-                self.scheduler
-                    .handle_listing(now, ticket, &stored.map_err(stop)?);
             }
             Err(error) if error.is_cancelled() => {}
             Err(panic) => return Err(Stop::Halt(panic.to_string())),
@@ -431,12 +412,4 @@ fn interval(period: Duration) -> Interval {
     let mut interval = tokio::time::interval(period);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     interval
-}
-
-/// What it means for the job that a request of the driver's own has failed.
-fn stop(error: StoreError) -> Stop {
-    match error {
-        StoreError::Unavailable(_) => Stop::Wait(error.to_string()),
-        _ => Stop::Halt(error.to_string()),
-    }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::Policy;
 use super::meter::Holdup;
+use super::{Doubt, Policy};
 use crate::store::{Fault, Result, StoreError};
 
 /// The first and the longest pause between tries. Long waits make stragglers.
@@ -33,6 +33,8 @@ pub(in crate::store) struct Backoff<'a> {
     doubts: u32,
     waited: Duration,
     holdup: Option<Holdup<'a>>,
+    /// What may end the request before its patience does.
+    pub(super) doubt: Option<Doubt<'a>>,
 }
 
 impl<'a> Backoff<'a> {
@@ -44,7 +46,13 @@ impl<'a> Backoff<'a> {
             doubts: 0,
             waited: Duration::ZERO,
             holdup: None,
+            doubt: None,
         }
+    }
+
+    /// The same, for a request that ends with [`StoreError::Dead`] once `doubt` is proven.
+    pub fn doubting(self, doubt: Option<Doubt<'a>>) -> Self {
+        Self { doubt, ..self }
     }
 
     /// The `limit` of the next try, cut short where the patience ends. The first try has all of it,
@@ -75,6 +83,15 @@ impl<'a> Backoff<'a> {
         took: Duration,
         url: impl Fn() -> String,
     ) -> Result<()> {
+        if let Some(doubt) = &mut self.doubt
+            && Box::pin(doubt.is_proven(self.policy, &fault, &mut self.waited)).await
+        {
+            return Err(match self.cause_if_passing(fault, &url) {
+                Ok(cause) => StoreError::Dead(url(), cause.into_owned()),
+                Err(StoreError::Refused(url, cause)) => StoreError::Dead(url, cause),
+                Err(error) => error,
+            });
+        }
         let is_denied = matches!(fault, Fault::Denied(_));
         let cause = self.cause_if_passing(fault, &url)?;
         let pause = (FIRST_PAUSE * (1 << self.failures.min(8))).min(LONGEST_PAUSE);

@@ -2,9 +2,10 @@
 //!
 //! A try is timed and counted here. [`backoff`] repeats those that fail, [`hedging`] allows a
 //! second beside a slow one, [`window`] slows reads while the store refuses them, and [`upload`]
-//! watches a write by its progress.
+//! watches a write by its progress. [`doubt`] ends a request early if only its own home is failing.
 
 mod backoff;
+mod doubt;
 mod hedging;
 mod meter;
 mod pacer;
@@ -21,6 +22,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 pub(super) use backoff::Backoff;
+pub(super) use doubt::{Doubt, Proof};
 use futures::future::BoxFuture;
 use hedging::Hedging;
 use meter::Meter;
@@ -139,7 +141,17 @@ impl Policy {
         url: impl Fn() -> String,
         attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
     ) -> Result<T> {
-        let mut backoff = Backoff::new(self);
+        self.run_with(Backoff::new(self), op, url, attempt).await
+    }
+
+    /// Likewise, with a `backoff` that may give up sooner.
+    pub async fn run_with<'a, T>(
+        &self,
+        mut backoff: Backoff<'_>,
+        op: Op,
+        url: impl Fn() -> String,
+        attempt: impl Fn() -> BoxFuture<'a, Result<T, Fault>>,
+    ) -> Result<T> {
         let mut turn = self.window.turn(backoff.request);
         loop {
             let limit = backoff.within_patience(self.limit(op, backoff.failures));

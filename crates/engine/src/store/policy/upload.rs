@@ -7,7 +7,7 @@ use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::{Instant, sleep};
 
 use super::silence::{TICKS, within};
-use super::{Backoff, Op, Policy};
+use super::{Backoff, Doubt, Op, Policy};
 use crate::store::{Backend, Condition, Fault, Payload, Progress, Result};
 
 /// About what the buffers between here and the store hold of an upload.
@@ -34,9 +34,10 @@ impl Policy {
     pub(in crate::store) async fn upload(
         &self,
         upload: &Upload<'_>,
+        doubt: Option<Doubt<'_>>,
         url: impl Fn() -> String,
     ) -> Result<String> {
-        let mut backoff = Backoff::new(self);
+        let mut backoff = Backoff::new(self).doubting(doubt);
         let mut unanswered = false;
         loop {
             let is_taken = unanswered && self.is_taken(upload, &mut backoff).await;
@@ -62,6 +63,8 @@ impl Policy {
                 }
                 Err(fault) => {
                     unanswered = matches!(fault, Fault::Transient(_) | Fault::Unanswered(_));
+                    // An upload that was abandoned says nothing of its home.
+                    (backoff.doubt).take_if(|_| upload.payload.abandon.is_cancelled());
                     // A try that took longer was sending bytes, or asleep with the laptop.
                     let took = started.elapsed().min(limit);
                     backoff.after(fault, took, &url).await?;

@@ -72,6 +72,8 @@ impl Refusal {
             (404, ..) => Fault::Missing,
             (412, ..) => Fault::Condition,
             (416, ..) => Fault::Range,
+            // Only `SlowDown` asks for fewer requests. This says that part of the store is broken.
+            (503, "ServiceUnavailable", _) => Fault::Transient(text),
             (429 | 503, ..) => Fault::Throttled,
             // A 200 can have an error in its body, or a body that is cut short.
             (200, ..) => Fault::Unanswered(text),

@@ -94,6 +94,7 @@ impl Invocation {
         }
         match self
             .output
+            .at_a_glance()
             .head(&self.name(series, next))
             .await
             .map_err(store_stop)?
@@ -107,20 +108,16 @@ impl Invocation {
     async fn write(&self, name: String, cell: u32, mut payload: Payload) -> Result<Written, Stop> {
         self.check_rehearsed(&payload)?;
         payload.abandon = self.halted.clone();
-        let damaged = match self.task.work.series() {
-            // Another driver may have repaired and committed this part meanwhile.
-            Some(Series::Parts) => self.task.damaged.get(&cell).cloned(),
-            _ if self.task.replace => self
-                .output
-                .head(&name)
-                .await
-                .map_err(store_stop)?
-                .map(|head| head.etag),
-            _ => None,
-        };
-        let condition = damaged.map_or(Condition::Absent, Condition::Matches);
         self.written().push(name.clone());
-        let written = self.output.write(&name, &payload, &condition).await;
+        let is_part = self.task.work.series() == Some(Series::Parts);
+        let written = if self.task.replace && !is_part {
+            self.output.replace(&name, &payload).await
+        } else {
+            // Another driver may have repaired and committed a damaged part meanwhile.
+            let damaged = self.task.damaged.get(&cell).filter(|_| is_part).cloned();
+            let condition = damaged.map_or(Condition::Absent, Condition::Matches);
+            self.output.write(&name, &payload, &condition).await
+        };
         written.map_err(store_stop)
     }
 }
