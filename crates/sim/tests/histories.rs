@@ -62,6 +62,11 @@ fn they_hold_with_sixteen_scratch_buckets() {
 }
 
 #[test]
+fn they_hold_when_part_of_the_store_dies() {
+    assert_all_pass(Family::Dead);
+}
+
+#[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }

@@ -183,6 +183,32 @@ impl Script {
         script
     }
 
+    /// The script of [`draw`](Self::draw), with some of the intermediates' names or buckets dead,
+    /// for a while or until the faults end. Stalled uploads then land in homes that were given up.
+    pub fn draw_dead(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(!seed));
+        let mut script = Self::draw(seed);
+        let length = rough_length(&script.scenario);
+        let (buckets, dead_buckets, dead_names) = dice.pick([
+            (0, 0, 0.02),
+            (0, 0, 0.2),
+            (2, 1, 0.0),
+            (8, 1, 0.0),
+            (8, 3, 0.05),
+            (16, 0, 0.1),
+        ]);
+        script.scenario.conditions.scratch_buckets = buckets;
+        let store = &mut script.faults.store;
+        (store.dead_buckets, store.dead_names) = (dead_buckets, dead_names);
+        store.fault_keys = WORK.to_owned();
+        store.dead_after = dice.up_to(length) * dice.pick([0, 1, 1]);
+        store.dead_for = dice
+            .pick([None, Some(1), Some(5), Some(30)])
+            .map(Duration::from_secs);
+        store.stall = dice.pick([store.stall, 0.1]);
+        script
+    }
+
     /// The script of [`draw`](Self::draw), with flipped bits in one read in ten of the job's records.
     pub fn draw_garbled(seed: u64) -> Self {
         let mut script = Self::draw(seed);

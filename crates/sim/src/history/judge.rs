@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{MANIFEST, PART, WORK};
+use skysort_core::names::{MANIFEST, PART, WORK, without_home};
 use skysort_core::report::{Phase, Report};
 
 use crate::records::Flaws;
@@ -128,14 +128,14 @@ impl<'a> Judge<'a> {
             Content::Bytes(_) if key.ends_with(".job.json") || key.contains(".stage-") => {
                 self.require(!replaces, "a job's record or stage was written over")
             }
-            Content::Bytes(bytes) => self.see_record(&key, bytes),
+            Content::Bytes(bytes) => self.see_record(without_home(&key), bytes),
             Content::Made(marker) => {
                 self.require(
                     !(replaces && key.contains(RUNS) && marker.flaws.has(Flaws::MISREAD)),
                     "a run was written over with a misread one",
                 );
                 let start = key.find(WORK).or(key.find(PART)).unwrap_or(0);
-                self.finished.insert(key[start..].to_owned());
+                self.finished.insert(without_home(&key[start..]).to_owned());
             }
             _ => {}
         }

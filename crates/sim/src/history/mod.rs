@@ -52,17 +52,20 @@ pub enum Family {
     Scattered,
     /// A plain history, with flipped bits in many reads of the job's own records.
     Garbled,
+    /// A plain history, in which some names or buckets of the intermediates die.
+    Dead,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 6] = [
+    pub const ALL: [(&str, Self); 7] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
         ("billed", Self::Billed),
         ("scattered", Self::Scattered),
         ("garbled", Self::Garbled),
+        ("dead", Self::Dead),
     ];
 
     /// The seeds that every run of the tests replays.
@@ -70,7 +73,7 @@ impl Family {
         0..match self {
             Self::Plain => 2000,
             Self::Table => 100,
-            Self::Misread | Self::Scattered | Self::Garbled => 400,
+            Self::Misread | Self::Scattered | Self::Garbled | Self::Dead => 400,
             Self::Billed => 40,
         }
     }
@@ -84,6 +87,7 @@ impl Family {
             Self::Billed => Script::draw_billed(seed),
             Self::Scattered => Script::draw_scattered(seed),
             Self::Garbled => Script::draw_garbled(seed),
+            Self::Dead => Script::draw_dead(seed),
         };
         play(seed, script)
     }

@@ -97,7 +97,9 @@ impl<'a> Play<'a> {
         if let Some(reported) = self.reported.get().filter(|_| self.script.judges_bill) {
             self.check_bill(reported);
         }
-        let unreliable = self.script.faults.store.flip_byte > 0.0;
+        let store = &self.script.faults.store;
+        // What was stored before its home died is lost.
+        let unreliable = store.flip_byte > 0.0 || !store.dead_after.is_zero();
         let mut broken = self.broken.into_inner();
         broken.extend(
             Judge::verdict(&self.tenant, unreliable)
