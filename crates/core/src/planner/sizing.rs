@@ -159,8 +159,7 @@ fn runs_each(problem: &Problem, platform: &Platform, choice: &Choice) -> Option<
     };
     let (largest_bytes, overlapping_bytes) = split_sizes(problem, choice);
     let overlapping = fewest(overlapping_bytes)?;
-    let forced = std::env::var("RUN_RUNG").map(|rung| rung.parse().expect("a number"));
-    let Some(rung) = forced.unwrap_or(choice.run_rung).checked_sub(1) else {
+    let Some(rung) = choice.run_rung.checked_sub(1) else {
         return fewest(largest_bytes);
     };
     let most = problem.weight / u64::from(choice.workers) / smallest_cell_bytes(platform);

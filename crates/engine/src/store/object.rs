@@ -118,8 +118,6 @@ pub struct Payload {
     pub abandon: CancellationToken,
     /// For the backend to add to as it sends the bytes. Each try is given a new one.
     pub progress: Progress,
-    /// If there is this, it has the bytes for one try, and `chunks` gives only their size.
-    pub once: Option<Arc<std::sync::Mutex<Vec<Bytes>>>>,
 }
 
 /// A count of the bytes that an upload has sent. Clones share it.
@@ -148,22 +146,7 @@ impl Payload {
             durable: true,
             abandon: CancellationToken::new(),
             progress: Progress::default(),
-            once: None,
         }
-    }
-
-    /// Lets go of each chunk as it is sent, so that there can be no second try.
-    pub fn send_once(&mut self) {
-        let zeros = Bytes::from(vec![
-            0;
-            self.chunks.iter().map(Bytes::len).max().unwrap_or(0)
-        ]);
-        let sizes = self
-            .chunks
-            .iter()
-            .map(|it| zeros.slice(..it.len()))
-            .collect();
-        self.once = Some(Arc::new(std::mem::replace(&mut self.chunks, sizes).into()));
     }
 
     /// Its size.

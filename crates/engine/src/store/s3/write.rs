@@ -24,9 +24,6 @@ impl S3 {
         payload: &Payload,
         condition: &Condition,
     ) -> Result<String, Fault> {
-        if (payload.once.as_ref()).is_some_and(|once| once.lock().unwrap().is_empty()) {
-            return Err(Fault::Refused("its pages have been freed".to_owned()));
-        }
         let encryption = &self.bucket.encryption;
         let named = encryption.headers().await;
         let (if_none_match, if_match) = match condition {
@@ -130,10 +127,8 @@ fn body(payload: &Payload) -> SdkBody {
         chunks,
         abandon,
         progress,
-        once,
         ..
     } = payload.clone();
-    let chunks = once.map_or(chunks, |once| std::mem::take(&mut *once.lock().unwrap()));
     let pieces = |chunk: Bytes| {
         let starts = (0..chunk.len()).step_by(FRAME_BYTES);
         starts.map(move |start| chunk.slice(start..chunk.len().min(start + FRAME_BYTES)))

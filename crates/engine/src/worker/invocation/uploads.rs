@@ -108,12 +108,6 @@ impl Invocation {
     async fn write(&self, name: String, cell: u32, mut payload: Payload) -> Result<Written, Stop> {
         self.check_rehearsed(&payload)?;
         payload.abandon = self.halted.clone();
-        // An experiment, for workers whose memory is an odd number of MiB.
-        if matches!(self.task.work.series(), Some(Series::Runs(_)))
-            && (self.task.context.memory_bytes >> 20) % 2 == 1
-        {
-            payload.send_once();
-        }
         self.written().push(name.clone());
         let is_part = self.task.work.series() == Some(Series::Parts);
         let written = if self.task.replace && !is_part {
@@ -124,9 +118,6 @@ impl Invocation {
             let condition = damaged.map_or(Condition::Absent, Condition::Matches);
             self.output.write(&name, &payload, &condition).await
         };
-        written.map_err(|error| match payload.once {
-            Some(_) => Stop::Retry(error.to_string()),
-            None => store_stop(error),
-        })
+        written.map_err(store_stop)
     }
 }
