@@ -42,4 +42,5 @@ Simulated, for 10 TB with 1% killed and 1% slow, on one seed. The planner now ch
   the second at only one boundary in twelve, since clicks have a quoted field now and then. The model has one.
 - A boundary is now sought while the worker's memory is full, where before it was empty. That takes a few megabytes at most for text, which
   the decoder's share has room for, since a file that is divided needs no window to be decompressed in. A very large footer is parsed beside the decoder's
-  own copy, which the budget does not count.
+  own copy, and for both ends of a task's first split at once. The library's form of one without statistics is about eight times the stored one, so a footer of 3.3 MB ran
+  every worker of 128 MiB out of memory. The library is now given one row group at a time (14a4c14), and that job peaks at 109 MiB.

@@ -43,9 +43,7 @@ writes are workers' records.
 
 | lever | gain | why not |
 | --- | --- | --- |
-| a cell uploads while it is merged | one cell's time a pass: about 2 s at either size | A PUT states its length, checksum and label first. The length needs exact cuts, and the label is what the commit falls back on when a report is lost. |
-| a run's pages are freed as they upload | smaller sorters for random data | An upload that fails could not be tried again, so its split would be sorted again. |
 | four functions, each with its own scale-up | 2 to 4 s | It multiplies what `deploy` makes. |
 | one invocation for the tally and the manifest | 1.5 s | A worker would create the outcome, which only drivers do now. |
 
-These gains are reasoned.
+These gains are reasoned. [Uploading a cell while it is merged, and freeing a run's pages as they upload](idle-links.md), were tried.
