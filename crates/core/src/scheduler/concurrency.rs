@@ -10,6 +10,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::Tuning;
+use crate::attempts::{Attempt, Table};
 use crate::platform::Platform;
 use crate::step::Step;
 
@@ -90,6 +91,15 @@ impl Concurrency {
     /// When the function will have scaled up to `count` workers of `size`, as seen from `now`.
     pub fn scaled_up_at(&self, now: Duration, size: u64, count: u32) -> Duration {
         *self.sizes.get(&size).unwrap_or(&now) + self.scale_up_time(count)
+    }
+
+    /// Whether the function can have another worker of the size for `step`, beside those in `table`.
+    /// Invocations that it refuses would hold up the others on the driver's link.
+    pub fn has_worker(&self, now: Duration, step: &Step, table: &Table) -> bool {
+        let size = self.size_of(step);
+        let has = |running: usize| now >= self.scaled_up_at(now, size, running as u32 + 1);
+        let alike = |attempt: &&Attempt| attempt.launch.memory_bytes == size;
+        has(table.open.len()) || has(table.open.values().filter(alike).count())
     }
 
     fn scale_up_time(&self, count: u32) -> Duration {

@@ -33,6 +33,7 @@ impl Scheduler<'_> {
             .board
             .ready()
             .take_while(|&(_, is_urgent)| is_urgent || !only_spares)
+            .filter(|&(step, _)| (self.concurrency).has_worker(self.now, &steps[step], self.table))
             .find(|&(step, is_urgent)| self.admission.admits(self.now, &steps[step], is_urgent))?;
         Some(self.start_owner(step))
     }
