@@ -25,6 +25,10 @@ pub struct Plan {
     /// What the last of them does about equal keys.
     #[serde(default, skip_serializing_if = "Ties::are_ignored")]
     pub ties: Ties,
+    /// How fast a worker of each pass is expected to take in its work, in percent of its link's
+    /// speed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub speeds: Vec<u32>,
 }
 
 /// One pass that merges groups of what the pass before it made.
@@ -72,6 +76,13 @@ impl Plan {
         merge
             .and_then(|merge| merge.memory_bytes)
             .unwrap_or(self.memory_bytes)
+    }
+
+    /// How many times as fast as its link a worker of `pass` is expected to take in its work. A pass
+    /// that was not foreseen is like the last.
+    pub fn speedup(&self, pass: usize) -> f64 {
+        let percent = self.speeds.get(pass).or(self.speeds.last());
+        percent.map_or(1.0, |&percent| f64::from(percent.max(1)) / 100.0)
     }
 
     /// How many runs or merged groups `pass` is expected to make. Passes count from 0.

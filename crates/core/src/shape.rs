@@ -323,6 +323,7 @@ impl Shape {
             // A split reads each file that starts in it, and the one that it starts in.
             cell_reads: self.input.files() as f64 / f64::from(splits) + 1.0,
             memory_bytes: Some(self.plan.memory_bytes),
+            speedup: self.plan.speedup(0),
             is_backed_up: self.plan.backs_up_first_pass(),
             ..Step::new(Kind::Sort, self.batches[batch].len() as u32, split_weight)
         };
@@ -370,6 +371,7 @@ impl Shape {
 
         let source_objects: u32 = sorted.iter().map(|&source| self.steps[source].cells).sum();
         let merge = Step {
+            speedup: self.plan.speedup(group.id.pass.into()),
             opens: fan_in,
             // A merged source is many objects, and each is opened as a stream runs into it.
             cell_reads: if is_first {

@@ -369,6 +369,7 @@ mod tests {
             run_bytes: Some(SPLIT_BYTES),
             merges: fan_ins.iter().map(merge).collect(),
             ties: Ties::default(),
+            speeds: Vec::new(),
         }
     }
 

@@ -62,6 +62,8 @@ pub struct Step {
     pub cells: u32,
     /// The work in one cell, in bytes.
     pub cell_bytes: u64,
+    /// How many times as fast as its link a worker is expected to get through that.
+    pub speedup: f64,
     /// How many reads an invocation makes before it gets going, however many cells it has.
     pub opens: u32,
     /// How many more reads it makes for each cell, on average.
@@ -90,6 +92,7 @@ impl Step {
             series: None,
             cells,
             cell_bytes,
+            speedup: 1.0,
             opens: 1,
             cell_reads: 0.0,
             overread_bytes: 0,

@@ -207,7 +207,9 @@ impl Problem {
 
 /// The best plan for `problem`.
 pub fn plan(problem: &Problem, platform: &Platform) -> Result<Plan, PlanError> {
-    search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))
+    let plan = search::best(problem, platform).ok_or_else(|| obstacle(problem, platform))?;
+    let speeds = pass::speeds(problem, platform, &plan);
+    Ok(Plan { speeds, ..plan })
 }
 
 /// Fails if a file of `file_bytes` cannot be divided, and would take a worker far too long.

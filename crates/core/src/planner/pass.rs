@@ -60,6 +60,21 @@ pub(super) fn passes(problem: &Problem, platform: &Platform, plan: &Plan) -> Vec
     passes
 }
 
+/// The [speeds](Plan::speeds) of the passes of `plan`.
+pub(super) fn speeds(problem: &Problem, platform: &Platform, plan: &Plan) -> Vec<u32> {
+    let terms = Terms {
+        problem,
+        platform,
+        plan,
+    };
+    let percent = |flow: Flow| {
+        // A sorter's work is counted in bytes of its files, and a merger's in bytes of records.
+        let ratio = if flow.sorts { flow.from.ratio } else { 1.0 };
+        (100.0 * flow.speed(platform).steady() / ratio / platform.link_bytes_per_s).round() as u32
+    };
+    Vec::from_iter((0..plan.passes()).map(|pass| percent(terms.flow(pass))))
+}
+
 /// From the driver's decision to make a request, or to invoke a worker, to its answer.
 pub(super) fn round_trip_s(platform: &Platform) -> f64 {
     platform.invoke_s + platform.latency_s

@@ -52,6 +52,7 @@ pub(super) fn one_pass(problem: &Problem, platform: &Platform, memory_bytes: u64
         run_bytes: None,
         merges: Vec::new(),
         ties: problem.ties,
+        speeds: Vec::new(),
     })
 }
 
@@ -78,6 +79,7 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
         run_bytes: Some(problem.layout.floor(largest_run)),
         merges: merges(problem, platform, choice, runs, &fan_ins)?,
         ties: problem.ties,
+        speeds: Vec::new(),
     };
     for pass in 1..plan.passes() {
         let cutting = Cutting::new(problem, platform, &plan, pass);

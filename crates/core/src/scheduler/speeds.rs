@@ -2,7 +2,8 @@
 //!
 //! The platform's link speed is only a first guess. After that it is the median of the worker's
 //! *peers*, the attempts with the same kind of work in the same pass. When everyone is slow the
-//! median moves, so nobody is late.
+//! median moves, so nobody is late. Speeds are kept without their step's
+//! [speedup](Step::speedup), so that one pass tells of the next.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -28,8 +29,7 @@ pub(super) struct Speeds {
     tuning: Tuning,
     platform: Platform,
     peers: BTreeMap<(u8, Kind), Peers>,
-    /// The lowest median of any workers that move records. Compression can make one pass several
-    /// times faster than the next.
+    /// The lowest median of any workers that move records.
     slowest: Option<f64>,
 }
 
@@ -94,7 +94,9 @@ impl Speeds {
 
     /// The same, by the platform's figure alone.
     pub fn guessed_cell_time(&self, step: &Step) -> Duration {
-        Duration::from_secs_f64(step.cell_bytes as f64 / self.platform.link_bytes_per_s)
+        Duration::from_secs_f64(
+            step.cell_bytes as f64 / step.speedup / self.platform.link_bytes_per_s,
+        )
     }
 
     /// The time from invoking a worker for `cells` cells of `step` to its reply.
@@ -112,7 +114,8 @@ impl Speeds {
     /// The time for a worker of `step` to move `bytes`.
     pub fn time_for(&self, step: &Step, bytes: u64) -> Duration {
         let speed = self.measured(step).or(self.slowest);
-        Duration::from_secs_f64(bytes as f64 / speed.unwrap_or(self.platform.link_bytes_per_s))
+        let speed = speed.unwrap_or(self.platform.link_bytes_per_s);
+        Duration::from_secs_f64(bytes as f64 / step.speedup / speed)
     }
 
     /// Takes in the `report` of the attempt `ticket`, which was given `span`.
@@ -122,7 +125,7 @@ impl Speeds {
         };
         // The first streams download while the last are opened, so that time counts too.
         let time = report.elapsed.saturating_sub(report.held_up_opening);
-        let bytes_per_s = bytes as f64 / time.as_secs_f64().max(1e-6);
+        let bytes_per_s = bytes as f64 / step.speedup / time.as_secs_f64().max(1e-6);
         let peers = self.peers.entry((step.pass, step.kind)).or_default();
         peers.add(
             Sample {
@@ -233,6 +236,18 @@ mod tests {
         let sort = Step::new(Kind::Sort, 10, CELL_BYTES);
         assert_eq!(speeds.basis(&sort), Basis::Others);
         assert_eq!(speeds.cell_time(&sort).as_secs(), 4);
+    }
+
+    #[test]
+    fn a_pass_that_is_planned_to_be_faster_is_expected_to_be_so() {
+        let mut speeds = Speeds::new(&platform(), TUNING);
+        (0..3).for_each(|ticket| hear(&mut speeds, ticket, 2.0, 16.0));
+        let packed = Step {
+            pass: 1,
+            speedup: 4.0,
+            ..merge(10)
+        };
+        assert_eq!(speeds.cell_time(&packed).as_secs(), 2);
     }
 
     #[test]

@@ -73,6 +73,7 @@ pub fn job() -> Job {
         model: None,
         plan: Plan {
             ties: Default::default(),
+            speeds: Vec::new(),
             run_bytes: None,
             workers: 2,
             memory_bytes: 1 << 27,
