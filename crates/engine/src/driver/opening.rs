@@ -21,6 +21,11 @@ use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
 const AMPLE_QUOTA: u32 = 2000;
+/// A job takes a scratch bucket for each so many of its requests, which a bucket serves at once. To
+/// list all of them would be half of a small job's bill.
+const REQUESTS_PER_BUCKET: u64 = 500;
+/// It takes at least this many, so that some can be dead.
+const FEWEST_BUCKETS: u64 = 4;
 
 /// The job that a command has found or designed, and the means to work on it.
 pub(super) struct OpenJob {
@@ -224,7 +229,7 @@ impl Client {
                 "Lambda's concurrency quota allows only {quota} workers at once; a higher quota would be faster"
             ));
         }
-        let job = Job {
+        let mut job = Job {
             id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
             started_at: self.unix_time(),
@@ -238,9 +243,10 @@ impl Client {
             model: input.model_for(&plan),
             plan,
         };
-        let dollars = Estimate::new(&job, &input.problem, platform, prices)
-            .bill
-            .dollars();
+        let Estimate { forecast, bill } = Estimate::new(&job, &input.problem, platform, prices);
+        let useful = forecast.usage.requests.total() / REQUESTS_PER_BUCKET;
+        job.scratch.count = useful.max(FEWEST_BUCKETS).min(job.scratch.count.into()) as u32;
+        let dollars = bill.dollars();
         match request.max_dollars {
             Some(limit) if dollars > limit => Err(ErrorKind::CostLimit
                 .error(format!(
