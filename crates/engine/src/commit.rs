@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use skysort_core::commit::{CommitTask, Finding, Label, Receipt};
 use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::{Expected, File, Manifest};
@@ -81,10 +81,14 @@ impl Parts {
     /// The same, by a listing that has just been made.
     async fn tally_listed(&mut self, listed: BTreeMap<u32, Object>) -> Result<Tally> {
         let parts = self.expected.parts;
-        let checks = stream::iter(0..parts).map(|cell| self.check(cell, listed.get(&cell)));
-        let checks: Vec<_> = checks.buffered(READS_OF_A_TALLY).try_collect().await?;
+        let check = |cell| (self.check(cell, listed.get(&cell))).map_ok(move |it| (it, cell));
+        // The few parts that take a request lie far apart, and must not wait for each other.
+        let checks = stream::iter(0..parts)
+            .map(check)
+            .buffer_unordered(READS_OF_A_TALLY);
+        let checks: Vec<_> = checks.try_collect().await?;
         let mut damaged = BTreeMap::new();
-        for (check, cell) in checks.into_iter().zip(0..) {
+        for (check, cell) in checks {
             match check {
                 Ok(receipt) => drop(self.receipts.insert(cell, receipt)),
                 Err(damage) => drop(damaged.insert(cell, damage)),
