@@ -11,6 +11,7 @@ use super::speeds::Speeds;
 use super::{Ticket, Tuning};
 use crate::step::Step;
 use crate::task::Trial;
+use crate::tuning::stream_lag_bytes;
 
 #[derive(Debug)]
 pub(super) struct Flags {
@@ -60,6 +61,10 @@ impl Flags {
         // Cells vary in size, so no worker is asked for nearly all its records.
         let least_cells = (usual_cells / trial_tolerance).min(f64::from(cells) / 2.0);
         let record_bytes = (least_cells * step.cell_bytes as f64) as u64;
+        // A merge shows no progress while it waits for its slowest stream, which is often longer
+        // than usual.
+        let lag_bytes = stream_lag_bytes(step.opens.into(), u64::from(cells) * step.cell_bytes);
+        let length = length + 2 * speeds.time_for(step, lag_bytes);
         let watch = Watch {
             from: now + length + speeds.lead_time(step) / 2,
             until: now + 2 * length + flag_delay,
