@@ -99,10 +99,13 @@ impl Admission {
     }
 
     /// Whether the store has reads to spare, for work that may turn out to be needless.
+    pub fn has_spare_reads(&self, now: Duration) -> bool {
+        self.can_open(now, self.tuning.burst / 2, 0) && self.steady_share() < 0.5
+    }
+
+    /// Whether it has, and refuses few requests of any kind.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.can_open(now, self.tuning.burst / 2, 0)
-            && self.steady_share() < 0.5
-            && !self.is_refusing(now)
+        self.has_spare_reads(now) && !self.is_refusing(now)
     }
 
     /// Whether the store is refusing many requests just now, for whatever cause.

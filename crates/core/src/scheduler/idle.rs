@@ -15,7 +15,11 @@ use crate::step::Span;
 impl Scheduler<'_> {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
         if !self.admission.is_idle(self.now) {
-            return None;
+            // Between two passes the store refuses writes because of deletions, and has reads to spare.
+            let is_busy = |attempt: &Attempt| attempt.owns() && attempt.launch.kind.is_bulk();
+            let has_reads = self.admission.has_spare_reads(self.now);
+            return (has_reads && !self.table.open.values().any(is_busy))
+                .then(|| self.start_backup())?;
         }
         if let Some(backup) = self.start_backup() {
             return Some(backup);
@@ -39,8 +43,10 @@ impl Scheduler<'_> {
                 let step = &self.board.steps()[attempt.span.step];
                 self.speeds.span_time(step, 1)
             };
+            // A slow worker at a brief step cannot be told from the others until they have ended.
             attempt.role != Role::Stray
-                && self.now < attempt.started + usual().mul_f64(self.tuning.young_share)
+                && (!attempt.launch.kind.is_bulk()
+                    || self.now < attempt.started + usual().mul_f64(self.tuning.young_share))
         };
         let mut young = self.table.open.values_mut().rev().take_while(is_young);
         let owner = young.find(|attempt| {
