@@ -14,6 +14,7 @@ use super::scale_up::ScaleUp;
 use crate::cost::Usage;
 use crate::plan::Plan;
 use crate::platform::Platform;
+use crate::scheduler::Tuning;
 use crate::tuning::stream_lag_bytes;
 
 /// The share of invocations that plans expect to be slow or killed.
@@ -22,6 +23,10 @@ const FAULT_SHARE: f64 = 0.02;
 /// span of one cell.
 const NOTICE_S: f64 = 0.4;
 const REPAIR_SPANS: f64 = 0.5;
+/// The share of that which is left where slow workers raise their flags, and spans are long enough
+/// for others to take over in time.
+const FLAGGED_REPAIR_SHARE: f64 = 0.5;
+const FLAGGED_SPAN_S: f64 = 3.0;
 
 /// The share of a bucket's reads and of its writes that a pass gets out of it. Reads are paced to
 /// stay under the limit, and most writes come in the second half of a short pass.
@@ -60,8 +65,8 @@ const INPUT_FILE_S: f64 = 10e-6;
 /// What a file of the result adds to the driver's traffic, if it checks them itself.
 const PART_BYTES: f64 = 800.0;
 /// What it takes to have a worker check them: more round trips, and some time for each.
-const DELEGATION_ROUND_TRIPS: f64 = 5.5;
-const PART_S: f64 = 60e-6;
+const DELEGATION_ROUND_TRIPS: f64 = 4.5;
+const PART_S: f64 = 25e-6;
 
 /// What a plan is expected to take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -161,7 +166,10 @@ impl Model<'_> {
         let spread_s = self.spread_s(later).min(spans.share_s) / spans.waves;
         let one_cell_s = pass.overhead_s + pass.cell_s;
         let fault_chance = 1.0 - (-spans.at_once * FAULT_SHARE.powf(spans.copies)).exp();
-        let repair_s = fault_chance * (NOTICE_S + REPAIR_SPANS * one_cell_s);
+        let has_flags = self.plan.workers >= Tuning::DEFAULT.least_flagging_workers
+            && spans.share_s >= FLAGGED_SPAN_S.max(2.0 * pass.cell_s);
+        let repair_share = if has_flags { FLAGGED_REPAIR_SHARE } else { 1.0 };
+        let repair_s = fault_chance * repair_share * (NOTICE_S + REPAIR_SPANS * one_cell_s);
         let late_s = LAST_END_SHARE * spread_s + LATE_START_FACTOR * delay_s.min(pass.cell_s);
         let last_s =
             (mean_s + late_s).max(before.last_s + pass.preparing_s + one_cell_s) + repair_s;
