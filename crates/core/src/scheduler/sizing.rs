@@ -221,13 +221,17 @@ fn level(
             reads += other.cell_reads * f64::from(open);
         }
     }
-    let awaited_share = speeds.time_for(step, awaited_bytes).div_duration_f64(work);
+    let opening = inputs.admission.time_for(step.opens.into());
+    // Where the store spreads the starts over half of the pass, groups are ready by their turn.
+    let slots = f64::from(inputs.concurrency.usable());
+    let paced_share = opening.mul_f64(slots).div_duration_f64(work.div_f64(slots));
+    let awaited_share = speeds.time_for(step, awaited_bytes).div_duration_f64(work)
+        * (1.0 - 2.0 * paced_share).max(0.0);
     let Slots {
         free_at,
         work_under_way,
     } = Slots::new(now, step, awaited_share.min(1.0), inputs);
     let least = speeds.cell_time(step) / 2;
-    let opening = inputs.admission.time_for(step.opens.into());
     let level = water_fill(&free_at, work, opening, least);
     // The reads that the cells themselves need leave less of the store for openings.
     let reading = inputs.admission.time_for(reads);
