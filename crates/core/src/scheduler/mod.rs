@@ -240,7 +240,11 @@ impl<'t> Scheduler<'t> {
             return Some(Action::Finish(Err(stop)));
         }
         self.start_checks();
-        self.dispatch().or_else(|| self.actions.pop_front())
+        let action = self.dispatch().or_else(|| self.actions.pop_front());
+        if action.is_none() && self.table.is_all_silent() {
+            return (self.patience.on_silence().err()).map(|stop| Action::Finish(Err(stop)));
+        }
+        action
     }
 
     /// What is holding the job back now, if it is not its own workers.

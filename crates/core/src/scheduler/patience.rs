@@ -32,6 +32,13 @@ struct Outage {
     has_cost_an_attempt: bool,
 }
 
+impl Outage {
+    fn stop(&self, patience: Duration) -> Stop {
+        let silence = "workers are invoked, but they neither reply nor keep their records";
+        no_work(patience, self.error.as_deref().unwrap_or(silence))
+    }
+}
+
 impl Patience {
     pub fn new(patience: Duration, function_timeout: Duration, tuning: Tuning) -> Self {
         Self {
@@ -103,11 +110,17 @@ impl Patience {
         if fewest_tries().is_some_and(|tries| tries <= allowed_tries) {
             return None;
         }
-        let silence = "workers are invoked, but they neither reply nor keep their records";
-        Some(no_work(
-            self.patience,
-            outage.error.as_deref().unwrap_or(silence),
-        ))
+        Some(outage.stop(self.patience))
+    }
+
+    /// Takes in that all workers are silent. They may hold every slot, or all the money, so that no
+    /// further attempt can be lost.
+    pub fn on_silence(&mut self) -> Result<(), Stop> {
+        let outage = self.outage.get_or_insert_default();
+        match outage.lasted < self.patience {
+            true => Ok(()),
+            false => Err(outage.stop(self.patience)),
+        }
     }
 
     /// Takes in that the quota is used up although this job has no worker.

@@ -184,6 +184,16 @@ fn a_vanished_worker_holds_no_slot_past_the_functions_timeout() {
 }
 
 #[test]
+fn the_patience_runs_while_silent_workers_hold_every_slot() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(10.0);
+    // It has been replaced, and what it has stored renews the patience. Then it vanishes.
+    rig.record(0, 2.5);
+    rig.run(PATIENCE.as_secs_f64() + 10.0);
+    assert!(matches!(rig.verdict, Some(Err(Stop::Wait(_)))));
+}
+
+#[test]
 fn without_records_a_cell_may_take_until_the_functions_timeout() {
     let mut rig = Rig::new(1, 1);
     rig.scheduler.config.has_records = false;
