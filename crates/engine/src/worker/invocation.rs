@@ -9,6 +9,7 @@ mod rehearsal;
 mod tests;
 mod uploads;
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use skysort_core::names::{Series, WORK};
 use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
 use skysort_core::task::{Stop, Task};
-use skysort_core::tuning::{TIME_USED, renewal_pause};
+use skysort_core::tuning::{TIME_USED, VANISHED, renewal_pause};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -36,6 +37,9 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long a worker whose work is over waits for a renewal that is under way.
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How often a worker looks whether its lease has lapsed.
+const LEASE_TICK: Duration = Duration::from_secs(2);
 
 /// One task, being done.
 pub struct Invocation {
@@ -63,6 +67,8 @@ pub struct Invocation {
     /// Cancelled once its sources are open.
     opened: CancellationToken,
     halted: CancellationToken,
+    /// How many [`LEASE_TICK`]s have passed since its record was last stored.
+    silent_ticks: AtomicU32,
     /// Its allowance, once it runs, if it has one.
     purse: Option<Arc<Purse>>,
 }
@@ -91,6 +97,7 @@ impl Invocation {
             had_ended: OnceCell::new(),
             opened: CancellationToken::new(),
             halted: CancellationToken::new(),
+            silent_ticks: AtomicU32::new(0),
             purse: None,
         }
     }
@@ -117,6 +124,7 @@ impl Invocation {
             () = self.work_and_close(time_left, produce) => {}
             // The store has kept it from closing in good order, so it ends as if it were killed.
             () = self.watch_allowance() => {}
+            () = self.watch_lease(), if self.task.lease.is_some() => {}
         }
         self.snapshot(true)
     }
@@ -274,6 +282,23 @@ impl Invocation {
         }
     }
 
+    /// Returns before the driver can take this worker to have vanished and give its slot away, and
+    /// halts the work a little before that. Counting ticks leaves out any time for which it is frozen,
+    /// so that it then still closes in good order.
+    async fn watch_lease(&self) {
+        loop {
+            sleep(LEASE_TICK).await;
+            let silence = LEASE_TICK * (self.silent_ticks.fetch_add(1, Relaxed) + 1);
+            if silence + LEASE_TICK >= VANISHED {
+                return;
+            }
+            if silence + LEASE_TICK + CLOSING_PATIENCE >= VANISHED && !self.is_complete() {
+                let unwritten = || "a worker could not store its record".to_owned();
+                self.halt(Stop::Wait(self.stores.trouble().unwrap_or_else(unwritten)));
+            }
+        }
+    }
+
     /// Stores a report when the sources are open, and after each period of the lease.
     async fn keep_lease(&self, mut holder: Option<&mut LeaseHolder>, finished: &CancellationToken) {
         let period = self
@@ -290,12 +315,16 @@ impl Invocation {
             }
             // A store that does not answer is failing the work too, which will say so.
             let Some(holder) = &mut holder else { continue };
-            let report = self.snapshot(false);
+            let mut report = self.snapshot(false);
+            // This write is billed too, and so are the uploads that are under way.
+            report.usage.requests.put = self.stores.committed().put + 1;
             let outlived = finished.cancelled().then(|()| sleep(LAST_RENEWAL_PATIENCE));
             tokio::select! {
                 biased;
-                renewal = holder.renew(&report) => if matches!(renewal, Ok(Renewal::Revoked)) {
-                    return self.halt(Stop::Yield);
+                renewal = holder.renew(&report) => match renewal {
+                    Ok(Renewal::Held) => self.silent_ticks.store(0, Relaxed),
+                    Ok(Renewal::Revoked) => return self.halt(Stop::Yield),
+                    Err(_) => {}
                 },
                 () = outlived => return,
             }
