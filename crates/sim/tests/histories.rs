@@ -77,6 +77,12 @@ fn a_late_tally_adds_little_to_the_bill() {
     assert_pass(Family::Billed, [7711742]);
 }
 
+/// Many of their workers are frozen after their last records, where no driver times the reply.
+#[test]
+fn freezes_that_no_reply_shows_are_billed_as_the_others_were() {
+    assert_pass(Family::Billed, [946000307, 921002148, 911001480]);
+}
+
 #[test]
 fn they_hold_when_many_reads_of_the_jobs_records_are_wrong() {
     assert_all_pass(Family::Garbled);

@@ -38,6 +38,7 @@ pub fn attempt(pass: u8, start_s: f32, end_s: f32) -> AttemptEntry {
         written_bytes: 5 * CELL_BYTES,
         opened_s: 0.0,
         cpu_s: 1.0,
+        frozen_s: None,
         dollars: None,
         error: None,
     }

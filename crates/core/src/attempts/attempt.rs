@@ -184,6 +184,11 @@ impl Attempt {
         self.owns() && self.report.trouble.is_none() && self.state != State::Doubtful
     }
 
+    /// Whether no reply can come, even if its worker is killed.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_replayed || self.lost.is_some()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.state == State::Exiting
     }

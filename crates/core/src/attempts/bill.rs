@@ -6,7 +6,7 @@
 //! Under a cost limit each worker is given an allowance, which it keeps to by itself. The closed
 //! rows and the allowances of the open ones never add up to more than the limit.
 
-use super::attempt::{Attempt, State};
+use super::attempt::{Attempt, State, Ticket};
 use super::table::Table;
 use crate::allowance::Allowance;
 use crate::cost::{Bill, InputReads, Prices, Usage};
@@ -17,6 +17,9 @@ use crate::report::Report;
 const MARGIN: f64 = 1.5;
 /// The share of what is left that is not given to workers, since the driver makes requests too.
 const DRIVER_SHARE: f64 = 0.1;
+
+/// The writes that a worker makes to stop: the one that finds its record gone, and its last record.
+const STOPPING_PUTS: f64 = 2.0;
 
 /// What one session has used.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +89,12 @@ impl Silences {
     }
 
     pub(super) fn on_gone(&mut self, attempt: &Attempt) {
-        self.gone += u32::from(attempt.is_silent());
+        // One that could not have replied says nothing of those that can.
+        let count = match attempt.is_unanswered() {
+            true => &mut self.died,
+            false => &mut self.gone,
+        };
+        *count += u32::from(attempt.is_silent());
     }
 
     fn plus(self, other: Self) -> Self {
@@ -157,7 +165,7 @@ impl Table {
     /// The part of the limit that is neither spent nor promised to a running worker.
     pub(crate) fn spare_dollars(&self) -> Option<f64> {
         let limit = self.limit?;
-        let promised = |(ticket, attempt): (&super::Ticket, &Attempt)| {
+        let promised = |(ticket, attempt): (&Ticket, &Attempt)| {
             let spent = || self.price(ticket.session, &attempt.entry).dollars();
             match attempt.launch.dollars {
                 _ if attempt.has_ended() => spent(),
@@ -241,12 +249,38 @@ impl Table {
             true => (so_far, self.chance_frozen(attempt)),
             false => (course.extend(&so_far, seconds.min(course.seconds)), 1.0),
         };
+        if attempt.launch.keeps_record {
+            // Until it learns that it is stopped, it also starts to upload any next cell.
+            let known = &attempt.entry;
+            let puts = STOPPING_PUTS + f64::from(known.done + 1 < known.cells);
+            let least = known.requests.put + (puts * chance).round() as u64;
+            entry.requests.put = entry.requests.put.max(least);
+        }
         // Nothing stops a worker before its sources are open.
         if entry.opened_s == 0.0 {
             let gets = course.gets.max(attempt.launch.opens.into());
             entry.requests.get += ((gets - entry.requests.get as f64) * chance) as u64;
         }
         entry
+    }
+
+    /// The rows of finished workers whose replies nobody timed, each with the mean time for which the
+    /// others were frozen after their last reports. Those that move records are a class of their own.
+    pub(super) fn with_unseen_freezes(&self) -> Vec<(Ticket, AttemptEntry)> {
+        let mut rows = Vec::new();
+        for is_bulk in [false, true] {
+            let alike = (self.closed.iter()).filter(|(_, it)| it.kind.is_bulk() == is_bulk);
+            let seen = Vec::from_iter(alike.clone().filter_map(|(_, it)| it.frozen_s));
+            let mean_s = seen.iter().sum::<f32>() / seen.len().max(1) as f32;
+            for (&ticket, entry) in alike.filter(|_| mean_s > 0.0) {
+                if entry.frozen_s.is_none() && !entry.estimated && entry.fate != Fate::Lost {
+                    let mut entry = entry.clone();
+                    (entry.billed_s, entry.frozen_s) = (entry.billed_s + mean_s, Some(mean_s));
+                    rows.push((ticket, entry));
+                }
+            }
+        }
+        rows
     }
 
     /// The silences of all the job's sessions, since a new driver has seen none end.
@@ -262,10 +296,11 @@ impl Table {
         if frozen == 0 || silences.is_outlasted_by(attempt) {
             return 0.0;
         }
-        let dead = self.open.values().filter(|it| silences.is_outlasted_by(it));
         // With no reply to come, a worker that was killed is as silent as one that has vanished.
-        let is_unanswered = attempt.is_replayed || attempt.lost.is_some();
+        let is_unanswered = attempt.is_unanswered();
         let died = if is_unanswered { silences.died } else { 0 };
+        let dead = (self.open.values())
+            .filter(|it| silences.is_outlasted_by(it) && (is_unanswered || !it.is_unanswered()));
         let others = f64::from(gone) + f64::from(died) + dead.count() as f64;
         f64::from(frozen) / (f64::from(frozen) + others)
     }

@@ -131,6 +131,12 @@ impl Table {
         (self.open.len() - self.overdue) as u32
     }
 
+    /// Whether there are workers that keep records, and all of those have fallen silent.
+    pub(crate) fn is_all_silent(&self) -> bool {
+        let mut recorded = (self.open.values().filter(|it| it.launch.keeps_record)).peekable();
+        recorded.peek().is_some() && recorded.all(Attempt::is_silent)
+    }
+
     /// Whether the worker of `ticket` may be running.
     pub fn is_open(&self, ticket: Ticket) -> bool {
         self.open.contains_key(&ticket)
@@ -241,6 +247,9 @@ impl Table {
     /// Closes every row, since the job has ended and the workers' records are about to be deleted.
     pub fn end_job(&mut self) {
         self.close_where(|_, _| true);
+        for (ticket, entry) in self.with_unseen_freezes() {
+            self.close(ticket, entry);
+        }
     }
 
     /// The attempts that are `wanted`, open or closed.
@@ -327,11 +336,12 @@ impl Table {
             entry.end_s = self.seconds() as f32;
             // A worker cannot count the time for which it is frozen after its last report.
             let observed_s = entry.end_s - entry.start_s;
-            if observed_s > entry.billed_s + LONGEST_TRANSIT_S {
-                let silences = &mut self.account(self.session).silences;
-                silences.on_thawed((observed_s - entry.billed_s).into());
+            let frozen_s = Some(observed_s - entry.billed_s).filter(|&it| it > LONGEST_TRANSIT_S);
+            if let Some(frozen_s) = frozen_s {
+                (self.account(self.session).silences).on_thawed(frozen_s.into());
                 entry.billed_s = observed_s;
             }
+            entry.frozen_s = frozen_s.or(Some(0.0));
         }
         self.close(ticket, entry);
     }

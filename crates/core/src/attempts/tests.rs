@@ -240,6 +240,23 @@ fn a_reply_long_after_the_last_record_shows_that_silent_workers_may_be_frozen() 
     assert_eq!(gb_seconds(&table), 34.0 + (5.0 + 30.0));
 }
 
+#[test]
+fn a_worker_whose_reply_is_lost_is_billed_for_the_mean_freeze_of_the_others() {
+    let mut table = at_work(3);
+    let last = report(Phase::Ended, 4, 4, 9);
+    let reply = Reply::Reported(last.clone().into());
+    table.apply(0.into(), Event::Replied(&reply));
+    table.apply(1.into(), Event::Heard(&last));
+    table.apply(1.into(), Event::Gone);
+    stay_awake_until(&mut table, 34);
+    table.apply(2.into(), Event::Replied(&reply));
+    // The second time changes nothing.
+    for _ in 0..2 {
+        table.end_job();
+        assert_eq!(gb_seconds(&table), 4.0 + (4.0 + 15.0) + 34.0);
+    }
+}
+
 /// A new driver's table, once it has read what `old` saved `age` ago, and these `records`.
 fn replayed(old: &mut Table, age: Duration, records: &[(u64, Phase, u64, Duration)]) -> Table {
     let mut session = Session::default();

@@ -86,9 +86,9 @@ pub struct Unlisted {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Silences {
-    /// How many were given up.
+    /// How many were given up, though a reply could have come.
     pub gone: u32,
-    /// How many a reply showed to have died.
+    /// How many a reply showed to have died, or were given up with no reply to come.
     pub died: u32,
     /// How many spoke again.
     pub frozen: u32,
@@ -255,6 +255,10 @@ pub struct AttemptEntry {
     /// How long the worker ran, which leaves out the way there and back.
     #[serde(default)]
     pub billed_s: f32,
+    /// The part of that for which it was frozen after its last report. Only a reply that its driver
+    /// has timed shows this, so for the others it is estimated when the job ends.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub frozen_s: Option<f32>,
     /// How many cells it reported as stored.
     pub done: u32,
     /// How it ended.
@@ -351,6 +355,7 @@ impl From<Launch> for AttemptEntry {
             start_s: launch.start_s,
             end_s: launch.start_s,
             billed_s: 0.0,
+            frozen_s: None,
             done: 0,
             fate: Fate::Outlived,
             estimated: true,
