@@ -95,8 +95,13 @@ impl Forecast {
         let files = problem.files as f64;
         let parts = passes[passes.len() - 1].objects;
         model.usage.requests.list += 1 + (files + 3.0 * parts) as u64 / 1000;
+        let seconds = model.ending.last_s + driver_s(platform, files, parts);
+        // The clean-up lists every scratch bucket twice, and the driver writes its lease and its
+        // session in turn, one a second.
+        model.usage.requests.list += 2 * u64::from(platform.scratch_buckets);
+        model.usage.requests.put += u64::from(seconds as u32);
         Self {
-            seconds: model.ending.last_s + driver_s(platform, files, parts),
+            seconds,
             usage: model.usage,
         }
     }
