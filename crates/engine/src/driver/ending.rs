@@ -5,8 +5,8 @@
 
 use std::pin::pin;
 
-use futures::FutureExt;
 use futures::future::maybe_done;
+use futures::{FutureExt, TryFutureExt};
 use skysort_core::commit::Finding;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
@@ -55,20 +55,20 @@ impl Output {
         let Some(job) = stored.id() else {
             return Ok(Swept::default());
         };
-        Sessions::new(&self.store, stored.generation, job)
-            .archive(writer)
-            .await?;
-        self.clean(job, outcome).await
+        let mut sessions = Sessions::new(&self.store, stored.generation, job);
+        sessions.archive(writer).await?;
+        self.clean(job, outcome, &sessions.records).await
     }
 
     /// Deletes what an ended job no longer needs. It deletes only names with the job's id in them.
     ///
-    /// The workers' records go first, which stops the workers. They are small, so one that the store
+    /// The workers' `records` go first, which stops the workers. They are small, so one that the store
     /// will not serve keeps nothing else from being deleted, and fails no command.
-    pub async fn clean(&self, job: JobId, outcome: &Outcome) -> Result<Swept> {
+    pub async fn clean(&self, job: JobId, outcome: &Outcome, records: &[String]) -> Result<Swept> {
         let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
         let attempts = job.attempts_folder();
-        let mut records = pin!(maybe_done(self.store.delete_all(&attempts)));
+        let delete = self.store.delete(records).map_ok(|()| records.len() as u64);
+        let mut records = pin!(maybe_done(delete));
         let _ = timeout(RECORD_PATIENCE, &mut records).await;
         let have_gone = matches!(records.as_mut().output_mut(), Some(Ok(_)));
         let is_due = |name: &str| have_gone || !name.starts_with(&attempts);

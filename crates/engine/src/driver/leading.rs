@@ -73,7 +73,7 @@ impl Client {
         let mut lease = Lease::new(store, generation, session, etag, &ledger.recorder.clock);
         if !open.is_new {
             // The leader's word was enough to follow it, but not to take over its workers.
-            ledger.recorder.save_before_look(&mut ledger.table);
+            ledger.recorder.save(&mut ledger.table);
             let (is_taken, look) = tokio::join!(lease.renew(), ledger.look(Purpose::Look));
             look?;
             if !is_taken? {

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use skysort_core::attempts::Table;
-use skysort_core::cost::{Bill, Prices, Usage};
+use skysort_core::cost::{Bill, Prices, Requests, Usage};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
 use skysort_core::names::Generation;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::PassProgress;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,7 +20,7 @@ use super::clock::Clock;
 use super::lease::{PERIOD, Term};
 use super::output::files_of;
 use super::sessions::{
-    ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Known, News, Purpose, Sessions, Writer,
+    ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Known, News, Purpose, Sessions, Writer,
 };
 use super::{Access, Check, Client, Progress, take_finished};
 use crate::error::{Error, ErrorKind, Remedy, Result};
@@ -28,14 +29,14 @@ use crate::store::{Store, Stores};
 /// How far a forecast may be under the true cost, with some to spare.
 pub(super) const FORECAST_MARGIN: f64 = 1.5;
 /// The writes and listings that a driver makes to end a job, and for each scratch bucket.
-const CLOSING_WRITES: (u32, u32) = (16, 3);
+const CLOSING_WRITES: (u32, u32) = (16, 2);
 /// A look at the store waits this many times as long as the last one took, so that it takes a
 /// twentieth of the driver's link at most.
 const LOOK_PAUSE_FACTOR: u32 = 20;
 /// And until the job has cost this many times as much as a look, which lists every scratch bucket.
 const LOOK_COST_FACTOR: f64 = 100.0;
-/// A killed driver's own requests since its last save are in no record. It saves early once they
-/// are this share of the job's, which leaves room for the other estimates within 5%.
+/// A driver saves early once its unsaved reads are this share of the job's requests, or its unsaved
+/// listings of those that cost as much. That leaves room for the other estimates within 5%.
 const UNSAVED_SHARE: f64 = 0.02;
 /// Fewer requests than this are not worth the one that saves them.
 const FEWEST_UNSAVED: u32 = 4;
@@ -64,8 +65,6 @@ pub(super) struct Recorder {
 /// The saves and the looks at the store that are under way, and when the next are due.
 struct Joined {
     writer: Writer,
-    /// How many requests the driver itself may have made before it saves again.
-    next_save_requests: u64,
     sessions: Sessions,
     looking: Option<AbortOnDropHandle<Option<(Sessions, News, Duration)>>>,
     next_look: Instant,
@@ -179,8 +178,7 @@ impl Ledger {
         recorder.session.files = Some(files_of(job));
         recorder.session.request = Some(request);
         recorder.job = Some(Joined {
-            writer: Writer::new(output, generation, self.table.session()),
-            next_save_requests: u64::MAX,
+            writer: Writer::new(&recorder.stores, output, generation, self.table.session()),
             sessions,
             looking: None,
             next_look: Instant::now() + PERIOD,
@@ -206,8 +204,12 @@ impl Ledger {
     }
 
     /// Closes every row by its worker's record and saves them, and then has `delete` remove the
-    /// job's intermediates with those records. A driver that this one followed may have done so.
-    pub async fn clean_up(&mut self, delete: impl Future<Output = Result<u64>>) -> Result<u64> {
+    /// job's intermediates with the records that it is given. A driver that this one followed may have
+    /// done so.
+    pub async fn clean_up(
+        &mut self,
+        delete: impl AsyncFnOnce(&[String]) -> Result<u64>,
+    ) -> Result<u64> {
         if self.recorder.sessions().have_cleaned() && self.recorder.term.is_none() {
             self.table.end_job();
             return Ok(0);
@@ -215,7 +217,7 @@ impl Ledger {
         self.look(Purpose::Archive).await?;
         self.table.end_job();
         self.save_and_wait().await;
-        let deleted = delete.await?;
+        let deleted = delete(&self.recorder.sessions().records).await?;
         self.recorder.session.has_cleaned = true;
         Ok(deleted)
     }
@@ -239,10 +241,18 @@ impl Ledger {
     }
 
     async fn save_and_wait(&mut self) {
-        let session = self.recorder.snapshot(&mut self.table, usize::MAX);
-        let writer = &mut self.recorder.joined().writer;
-        writer.extend(self.table.take_unsaved());
-        writer.save(session).await;
+        let drafts = self.recorder.joined().writer.drafts.clone();
+        let save = async {
+            let (pending, saved) = oneshot::channel();
+            if let Ok(room) = drafts.reserve().await {
+                room.send(Draft {
+                    pending: Some(pending),
+                    ..self.recorder.draft(&mut self.table, usize::MAX)
+                });
+                let _ = saved.await;
+            }
+        };
+        let _ = timeout(CLOSING_PATIENCE, save).await;
     }
 }
 
@@ -297,7 +307,6 @@ impl Recorder {
                 end_s,
             }),
         }
-        self.save_if_behind(table);
         Progress {
             passes,
             running: table.running(),
@@ -308,51 +317,20 @@ impl Recorder {
         }
     }
 
-    /// Saves early if the driver has made many requests since it last did.
-    pub fn save_if_behind(&mut self, table: &mut Table) {
-        let requests = self.stores.usage().requests.total();
-        if (self.job.as_ref()).is_some_and(|job| requests >= job.next_save_requests) {
-            self.save(table);
+    /// Starts to save the session, unless a save is still waiting for the one before it.
+    pub fn save(&self, table: &mut Table) {
+        if let Some(room) = (self.job.as_ref()).and_then(|job| job.writer.drafts.try_reserve().ok())
+        {
+            room.send(self.draft(table, ATTEMPTS_PER_PAGE));
         }
-    }
-
-    /// Starts to save the session, unless that is under way.
-    pub fn save(&mut self, table: &mut Table) {
-        self.save_with_listings(table, 0);
-    }
-
-    /// The same, with the listings of a look counted beforehand. There is one for each bucket, which
-    /// is much of a small job's bill to lose if the driver is killed.
-    pub fn save_before_look(&mut self, table: &mut Table) {
-        self.save_with_listings(table, self.listings_of_a_look());
-    }
-
-    fn listings_of_a_look(&self) -> u32 {
-        let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
-        1 + buckets.max(1)
-    }
-
-    fn save_with_listings(&mut self, table: &mut Table, listings: u32) {
-        if !self.job.as_mut().is_some_and(|job| job.writer.is_idle()) {
-            return;
-        }
-        let mut session = self.snapshot(table, ATTEMPTS_PER_PAGE);
-        session.driver_usage.requests.list += u64::from(listings);
-        // A save grows with the running workers, so many of them make early ones rarer.
-        let fewest = FEWEST_UNSAVED.max(table.running() / 2);
-        let share = table.bill().usage.requests.total() as f64 * UNSAVED_SHARE;
-        let requests = self.stores.usage().requests.total();
-        let job = self.joined();
-        job.next_save_requests = requests + (share as u64).max(fewest.into());
-        job.writer.extend(table.take_unsaved());
-        job.writer.start(session);
     }
 
     /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that
     /// were run twice. Without one, it is enough to find them when the job ends.
     pub fn look_around(&mut self, table: &mut Table) {
         let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
-        let look_dollars = writes_dollars(table.prices(), self.listings_of_a_look());
+        let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
+        let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
         let Some(job) = &mut self.job else {
             return;
         };
@@ -388,11 +366,24 @@ impl Recorder {
             .with_remedy(Remedy::CostLimit(enough))
     }
 
-    /// The session without its closed rows. It lists the open ones if they are `most` or fewer.
-    fn snapshot(&self, table: &mut Table, most: usize) -> Session {
+    /// The session as it stands. It lists the open rows if they are `most` or fewer.
+    fn draft(&self, table: &mut Table, most: usize) -> Draft {
         let mut session = self.session.clone();
         self.advance(table).save(&mut session, most);
-        session
+        // A save grows with the running workers, so many of them make early ones rarer.
+        let fewest = FEWEST_UNSAVED.max(table.running() / 2).into();
+        let slack = |all: u64| ((all as f64 * UNSAVED_SHARE) as u64).max(fewest);
+        let Requests { get, put, list, .. } = table.bill().usage.requests;
+        Draft {
+            session,
+            closed: table.take_unsaved(),
+            slack: Requests {
+                get: slack(get + put + list),
+                list: slack(put + list),
+                ..Requests::default()
+            },
+            pending: None,
+        }
     }
 
     fn joined(&mut self) -> &mut Joined {

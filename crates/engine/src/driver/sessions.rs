@@ -17,7 +17,7 @@ use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, Session};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::report::Report;
-pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Writer};
+pub(super) use writer::{ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Writer};
 
 use super::lease::LAPSE;
 use crate::commit::{read_briefly, read_if_sound};
@@ -38,6 +38,8 @@ pub(super) struct Sessions {
     etags: BTreeMap<String, String>,
     /// The other drivers' sessions, each with the time since it was saved.
     stored: BTreeMap<u32, (Session, Duration)>,
+    /// The names of the workers' records, as they were last listed.
+    pub records: Vec<String>,
     /// The lease as it was listed.
     pub lease: Option<Object>,
     /// What it says, if another driver holds it and it can be read.
@@ -51,7 +53,7 @@ pub(super) enum Purpose {
     Run,
     /// To show the leader's progress. Its word is taken, which saves listing every scratch bucket.
     Follow,
-    /// To know the job as it stands. The leader's word is taken for workers that are many.
+    /// To know the job as it stands.
     Look,
     /// To keep what they say, since they are about to be deleted.
     Archive,
@@ -88,12 +90,12 @@ impl Known {
         }
     }
 
-    fn wants(&self, ticket: Ticket, trusted: Option<u32>) -> bool {
+    fn wants(&self, ticket: Ticket) -> bool {
         let is_followed = self.purpose == Purpose::Run
             && ticket.session == self.session
             && !self.estimated.contains(&ticket);
         // Nobody knows of a worker that was run twice, but by its record.
-        let is_told = ticket.copy == 0 && (is_followed || trusted == Some(ticket.session));
+        let is_told = ticket.copy == 0 && is_followed;
         !is_told && !self.settled.contains(&ticket)
     }
 }
@@ -106,6 +108,7 @@ impl Sessions {
             job,
             etags: BTreeMap::new(),
             stored: BTreeMap::new(),
+            records: Vec::new(),
             lease: None,
             leader: None,
         }
@@ -210,17 +213,17 @@ impl Sessions {
             }
         };
         let (listed, records) = tokio::try_join!(self.store.objects(&prefix), records)?;
+        self.records = records.iter().map(|it| it.path.clone()).collect();
         let entries = self.read_sessions(&listed, &known).await?;
         let settled = entries.iter().filter(|(_, entry)| !entry.estimated);
         known
             .settled
             .extend(settled.map(|(writer, entry)| Ticket::of(*writer, entry)));
 
-        let trusted = self.trusted(known.purpose);
         let wanted = records.into_iter().filter_map(|object| {
             let ticket = Ticket::parse(object.path.strip_prefix(&folder)?)?;
             let is_new = known.purpose == Purpose::Archive || self.has_changed(&object);
-            (is_new && known.wants(ticket, trusted)).then_some((ticket, object))
+            (is_new && known.wants(ticket)).then_some((ticket, object))
         });
         let read = |(ticket, object): (Ticket, Object)| {
             let store = self.store.clone();
@@ -246,7 +249,8 @@ impl Sessions {
         if news.purpose == Purpose::Run {
             followed.extend(table.open_tickets());
         }
-        let trusted = self.trusted(news.purpose);
+        let leader = self.leader.map(|it| it.session);
+        let trusted = leader.filter(|_| news.purpose == Purpose::Follow && !self.have_cleaned());
         for (&id, (session, age)) in &self.stored {
             table.replay_session(id, session, *age, trusted == Some(id));
             if news.purpose != Purpose::Run {
@@ -359,15 +363,6 @@ impl Sessions {
 
     fn has_changed(&self, object: &Object) -> bool {
         self.etags.get(&object.path) != Some(&object.etag)
-    }
-
-    /// The leader, if it has more workers than it lists. Reading all their records would take much
-    /// of a laptop's link.
-    fn trusted(&self, purpose: Purpose) -> Option<u32> {
-        let is_held = self.lease.as_ref()?.age.unwrap_or_default() < self.lapse();
-        let has_many = self.leader()?.unlisted.usage.invocations > 0;
-        let takes_its_word = matches!(purpose, Purpose::Follow | Purpose::Look);
-        (takes_its_word && is_held && has_many).then_some(self.leader?.session)
     }
 }
 

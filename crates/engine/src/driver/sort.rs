@@ -217,15 +217,18 @@ impl Client {
                 (manifest, _) => Ok(manifest),
             }
         };
+        let delete =
+            async |records: &[String]| output.clean(job.id, &outcome, records).await?.all();
         let clean = async {
-            if !ledger.recorder.has_job() {
-                return output
-                    .finish(&open.stored, &outcome, self.new_session_id())
-                    .await?
-                    .all();
+            if ledger.recorder.has_job() {
+                ledger.clean_up(delete).await
+            } else if job.engine == ENGINE_VERSION && job.scratch.count > 0 {
+                // The job has been cleaned up, and late writes expire from scratch buckets.
+                Ok(0)
+            } else {
+                let swept = output.finish(&open.stored, &outcome, self.new_session_id());
+                swept.await?.all()
             }
-            let delete = async { output.clean(job.id, &outcome).await?.all() };
-            ledger.clean_up(delete).await
         };
         let (manifest, cleaned) =
             tokio::join!(self.interruptible(manifest), self.interruptible(clean));
@@ -271,18 +274,20 @@ impl Client {
         let platform = &open.fleet.platform;
         let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
         if !open.is_new {
-            let purpose = match stored.outcome {
-                Some(_) => Purpose::Look,
-                None => Purpose::Follow,
-            };
-            ledger.replay(&mut sessions, purpose).await?;
+            ledger.replay(&mut sessions, Purpose::Follow).await?;
         }
         let resumable = check_resumable(job, platform);
         let may_work = resumable.is_ok() && !sessions.have_committed();
-        if let Some(ending) = open.ending(may_work).await? {
-            return Ok(ending);
-        }
-        resumable?;
+        let ending = match (open.ending(may_work).await?, resumable) {
+            (Some(ending), _) if sessions.have_cleaned() => return Ok(ending),
+            // The job's own version could not read this one's session.
+            (Some(ending), _) if job.engine != ENGINE_VERSION => {
+                ledger.replay(&mut sessions, Purpose::Look).await?;
+                return Ok(ending);
+            }
+            (None, Err(error)) => return Err(error),
+            (ending, _) => ending,
+        };
         let Estimate { forecast, bill } =
             Estimate::new(job, &open.input.problem, platform, ledger.prices());
         if stored.outcome.is_none() {
@@ -306,7 +311,10 @@ impl Client {
             sessions,
             bill.dollars(),
         );
-        self.take_part(open, request.waivers, ledger).await
+        match ending {
+            Some(ending) => Ok(ending),
+            None => self.take_part(open, request.waivers, ledger).await,
+        }
     }
 
     fn record_of(&self, request: &SortRequest) -> Request {

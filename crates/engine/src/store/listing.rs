@@ -54,12 +54,6 @@ impl Store {
         Ok(objects.into_iter().map(|(cell, _)| cell).collect())
     }
 
-    /// How many spills of the split `cell` are stored.
-    pub async fn spills(&self, job: JobId, series: Series, cell: u32) -> Result<u32> {
-        let prefix = format!("{}-", series.name(job, cell));
-        Ok(self.objects(&prefix).await?.len() as u32)
-    }
-
     /// Those of `cells` that are stored, in order, with their objects. A part that has no records
     /// is stored as a blank.
     pub async fn cells(

@@ -94,6 +94,11 @@ impl Stores {
         self.policy.meter.committed()
     }
 
+    /// Waits until those requests are enough.
+    pub async fn until_committed(&self, is_enough: impl Fn(Requests) -> bool) {
+        self.policy.meter.until_committed(is_enough).await;
+    }
+
     /// The folder of this name.
     pub fn open(&self, folder: &Location) -> Store {
         Store::new(self, folder)

@@ -1,5 +1,7 @@
 //! One job, with drivers that are killed, interrupted, put to sleep and run side by side.
 
+mod bill;
+
 use std::collections::BTreeSet;
 use std::pin::pin;
 

@@ -307,10 +307,8 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             let homes = series.into_iter().chain(blanks);
             homes.map(|it| context.name(it, cell)).collect()
         };
-        // Spills take a listing of every bucket, and count only towards the job's patience. So they
-        // are not worth money at the cost limit, or a wait for a store that does not answer.
-        let may_list = has_rows && self.stopping_until.is_none();
-        let spilling = series.filter(|it| may_list && matches!(it, Series::Runs(_)));
+        let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
+        // Spills count only towards the job's patience, so they are not worth a long wait.
         let deadline = Instant::now() + RECORD_PATIENCE;
         self.answers.spawn(async move {
             let stored = reads.stored(span.cells.clone(), names).await;
@@ -318,8 +316,11 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             if let Some((series, cell)) =
                 spilling.zip(span.cells.clone().find(|it| !stored.contains(it)))
             {
-                let count = timeout_at(deadline, reads.output.spills(job, series, cell)).await;
-                spills = (count.ok().and_then(Result::ok)).map(|count| (span.step, cell, count));
+                let names = |spill| vec![series.spill_name(job, cell, spill)];
+                let found = timeout_at(deadline, reads.stored(0..u32::MAX, names)).await;
+                spills = found
+                    .ok()
+                    .map(|found| (span.step, cell, found.len() as u32));
             }
             Answer::Peek(ticket, stored, spills)
         });
@@ -358,8 +359,6 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 }
                 self.scheduler
                     .handle_record(now, ticket, record.map(|it| *it));
-                self.scheduler
-                    .with_table(|table| self.recorder.save_if_behind(table));
             }
             Ok(Answer::Flags(listed)) => self.scheduler.handle_flags(now, listed),
             Ok(Answer::Peek(ticket, stored, spills)) => {

@@ -5,6 +5,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use skysort_core::cost::{Requests, Usage};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::{Op, lock};
@@ -31,6 +32,8 @@ type Affords = dyn Fn(Requests, u64) -> bool + Send + Sync;
 pub(in crate::store) struct Meter {
     counts: Mutex<Counts>,
     affords: OnceLock<Box<Affords>>,
+    /// Told of each try as it starts.
+    started: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -92,6 +95,16 @@ impl Meter {
         lock(&self.counts).committed
     }
 
+    pub async fn until_committed(&self, is_enough: impl Fn(Requests) -> bool) {
+        loop {
+            let started = self.started.notified();
+            if is_enough(self.committed()) {
+                return;
+            }
+            started.await;
+        }
+    }
+
     pub fn limit(&self, affords: Box<Affords>) {
         assert!(self.affords.set(affords).is_ok(), "a client has one limit");
     }
@@ -105,6 +118,7 @@ impl Meter {
             return Err(Fault::Unaffordable);
         }
         counts.committed = committed;
+        self.started.notify_waiters();
         Ok(Try {
             meter: self,
             op,

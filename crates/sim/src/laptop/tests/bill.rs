@@ -1,0 +1,184 @@
+//! The bill and the limits, where a job is so small that a few requests matter, or so large that its
+//! driver does not list its workers.
+
+use skysort_core::cost::Usage;
+use skysort_local_cloud::from_arguments;
+
+use super::*;
+use crate::world::Faults;
+
+const TOLERANCE: f64 = 0.05;
+
+fn job_of(bytes: u64, workers: u32, options: &str) -> Arc<Tenant> {
+    let conditions: Conditions = from_arguments(options.split_whitespace()).unwrap();
+    let scenario = Scenario {
+        workers: Some(workers),
+        worker_link: Some(conditions.link),
+        passes: Some(2),
+        whole_cores: true,
+        ..Scenario::new(bytes, conditions)
+    };
+    Tenant::new(&World::new(scenario), 0, true)
+}
+
+/// A job of about 10 s, in which a listing of every scratch bucket is a twentieth of the bill.
+fn small_job(options: &str) -> Arc<Tenant> {
+    let options = format!("--link 2MiB --memory 128MiB {options}");
+    job_of(60_000_000, WORKERS, &options)
+}
+
+fn used(job: &Tenant) -> Usage {
+    *job.bill.lock()
+}
+
+async fn reported(job: &Arc<Tenant>) -> Usage {
+    Command::new(job).status().await.unwrap().1.bill.usage
+}
+
+fn writes(usage: &Usage) -> f64 {
+    (usage.requests.put + usage.requests.list) as f64
+}
+
+#[test]
+fn a_driver_that_is_killed_has_saved_all_but_its_very_last_listings() {
+    for killed_ms in (5000..12_000).step_by(100) {
+        run(async {
+            let job = small_job("--scratch-buckets 16 --client-round-trip 300ms");
+            within(4 * SECOND, Command::new(&job).sort(false)).await;
+            let second = Command::new(&job);
+            let mut sort = Box::pin(second.sort(false));
+            within(Duration::from_millis(killed_ms), &mut sort).await;
+            let made = used(&job).requests.list;
+            within(SECOND / 5, sort).await;
+            let saved = reported(&job).await.requests.list;
+            assert!(saved + 8 > made, "{saved} of {made}, at {killed_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn workers_that_outlive_their_job_are_billed_for_stopping() {
+    let puts = |cancelled_s: u32| {
+        run(async {
+            let job = small_job("--scratch-buckets 0 --slow 50%");
+            let (sorter, canceller) = (Command::new(&job), Command::new(&job));
+            let mut sort = Box::pin(sorter.sort(false));
+            within(cancelled_s * SECOND, &mut sort).await;
+            canceller.cancel().await.unwrap();
+            job.world.settle().await;
+            // The command that cancels makes two writes of its own.
+            let made = used(&job).requests.put - 2;
+            reported(&job).await.requests.put as f64 / made as f64
+        })
+    };
+    // Every worker is cut short, so all of each bill is an estimate. It must have no bias.
+    let shares = Vec::from_iter((2..10).map(puts));
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!((mean - 1.0).abs() < TOLERANCE, "{shares:?}");
+    assert!(shares.iter().all(|it| (it - 1.0).abs() < 0.2), "{shares:?}");
+}
+
+#[test]
+fn sorting_a_finished_job_again_lists_no_scratch_bucket() {
+    run(async {
+        let job = small_job("--scratch-buckets 16");
+        Command::new(&job).sort(false).await.unwrap();
+        let before = used(&job).requests;
+        assert!(Command::new(&job).sort(false).await.unwrap().already);
+        let after = used(&job).requests;
+        assert!(after.list < before.list + 8, "{before:?}, then {after:?}");
+    });
+}
+
+#[test]
+fn a_clean_up_that_a_later_sort_completes_is_on_the_bill() {
+    run(async {
+        let job = small_job("--scratch-buckets 16");
+        let first = Command::new(&job);
+        let mut sort = Box::pin(first.sort(false));
+        let manifest = job.output() + skysort_core::names::MANIFEST;
+        while job.read(&manifest).is_none() {
+            within(SECOND / 100, &mut sort).await;
+        }
+        let deleted = used(&job).requests.delete;
+        while used(&job).requests.delete == deleted {
+            within(SECOND / 100, &mut sort).await;
+        }
+        drop(sort);
+        Command::new(&job).sort(false).await.unwrap();
+        let made = writes(&used(&job));
+        let said = writes(&reported(&job).await);
+        assert!(said > (1.0 - TOLERANCE) * made, "{said} of {made}");
+    });
+}
+
+#[test]
+fn a_calm_job_keeps_to_a_limit_of_half_as_much_again_as_its_forecast() {
+    for buckets in [0, 3, 16] {
+        run(async {
+            let options = format!("--scratch-buckets {buckets}");
+            let control = Command::new(&small_job(&options));
+            control.sort(false).await.unwrap();
+            let (_, forecast) = control.plan().unwrap();
+            let mut limited = Command::new(&small_job(&options));
+            let prices = Prices::lambda(Architecture::X86_64);
+            limited.max_dollars = Some(1.5 * prices.dollars(&forecast.usage));
+            if let Err(error) = limited.sort(false).await {
+                panic!("with {buckets} buckets: {error}");
+            }
+        });
+    }
+}
+
+#[test]
+fn workers_that_cannot_write_their_records_end_before_their_slots_are_given_away() {
+    for keys in ["_work/", "/attempts/"] {
+        let workers = run(async {
+            let job = job(1e6);
+            let stall = async {
+                sleep(3 * SECOND).await;
+                let calm = Faults::from(job.world.conditions());
+                let mut stalled = calm.clone();
+                stalled.store.stall = 1.0;
+                stalled.store.stall_time = 300 * SECOND;
+                stalled.store.fault_keys = keys.to_owned();
+                job.world.set_faults(stalled);
+                sleep(90 * SECOND).await;
+                job.world.set_faults(calm);
+            };
+            join(Command::new(&job).sort(false), stall).await.0.unwrap();
+            most_workers(&job)
+        });
+        assert!(workers <= WORKERS, "{workers} workers ran at once");
+    }
+}
+
+#[test]
+fn a_live_status_is_true_of_more_workers_than_a_session_lists() {
+    let figures: [fn(&Usage) -> f64; 2] = [|it| it.requests.get as f64, writes];
+    for asked_s in (3..30).step_by(3) {
+        run(async {
+            let job = job_of(28_000_000_000, 280, "--link 8MiB --memory 256MiB");
+            let command = Command::new(&job);
+            let ask = async {
+                // Nothing in the store shows a worker before its first record.
+                sleep((asked_s - 1) * SECOND).await;
+                let before = used(&job);
+                sleep(SECOND).await;
+                let (said, after) = (reported(&job).await, used(&job));
+                for [before, said, after] in figures.map(|of| [&before, &said, &after].map(of)) {
+                    let truth = (1.0 - TOLERANCE) * before..=(1.0 + TOLERANCE) * after;
+                    assert!(
+                        truth.contains(&said),
+                        "{said} at {asked_s} s, not {truth:?}"
+                    );
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = command.sort(false) => panic!("the job has ended"),
+                () = ask => {}
+            }
+        });
+    }
+}
