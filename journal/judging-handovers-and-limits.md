@@ -46,19 +46,40 @@ Measured on the first driver with a lease, 9c4e384, and the commits just after i
 - A driver that died while it probed the bucket left the probe under `_job/` for good.
 - A profile of columns that was lost and made again had other contents.
 
+## What failed next
+
+At 6fda452, about 1,450 trials from new seeds gave no wrong result, but these broke promises 6 and 7 (measured).
+
+| trial and seed | finding | cause | remedy |
+| --- | --- | --- | --- |
+| `bill-under-everything` 7511, 16 buckets | the bill was 94.9% of the truth | Early saves were made only from the event loop. A resume lists every bucket twice before that starts, and the driver was killed there. | The session's writer watches the driver's requests, and saves as they are sent. Listings have their own threshold, since they cost 12 times as much as reads. This replaced three special calls. |
+| `bill-under-cut-replies@packed` 7407 | 94.9% | Four spare workers outlived the commit, and each made three writes that no record showed. | A record counts its own write and the uploads under way, and a stopped worker is billed for two more. |
+| `cost-limit-under-cut-replies@to-parquet` 7403 | `status` showed 90% | Sorting a finished job again repeated its clean-up, with 76 listings, and stored no session. | If a session has cleaned up, the command lists no scratch bucket. If none has, it joins the job, and so is billed. |
+| `every-worker-vanishes@jsonl` 7202 | a patience of 10 s took 71 s | A cell that a vanished worker had stored renewed the patience. Only a new failure started it again, and no slot was free for one. | It runs whenever all workers are silent. |
+| `cost-limit-while-the-store-stalls@jsonl` 7602 | 9 workers of 8 | A worker waited 75 s for the store, and the driver 60 s for the worker. Simulated, 16 ran at once. | A worker that has stored no record for 54 s halts, and at 58 s it ends. |
+| `cost-limit-counts-across-resumes@jsonl` 7602 | a calm job stopped at 78% of twice its forecast | Another 18% was kept back for the clean-up. The forecast had 1 listing, and the job would have made over 100. Of those, 32 looked for spills. | The forecast has the driver's requests. Spills are asked for by name. The clean-up deletes the records that it has just read, without listing them again. |
+| a live `status` of 280 workers | 84% of the requests, and in another run 147% | It took the leader's total, which was 2 s older than the records. Simulated, the writes were as low as 50%. | It reads the records, which costs a read for each running worker. |
+| billed histories 946000307, 921002148, 911001480 | GB-seconds 5 to 8% low | Workers were frozen after their last records, and no driver timed their replies. | Each is billed the mean of the freezes that other replies showed. |
+
+Options that lost:
+
+- **A session for every `sort` of a finished job** would bill its last 25 requests too. But such a command is to leave OUTPUT as it was, and each
+  run reads all sessions, so one that is repeated every hour would slow down for ever (reasoned).
+- **Excusing silence while the driver cannot read a record** covers no store that refuses only writes, and would hold a slot until the function's
+  timeout for one dead name (reasoned, not built).
+- **Expecting a running worker's renewals at an even pace** put a live bill at 116% (simulated). A record that has been read is the latest, so no
+  part of the next has been written.
+- **One mean freeze for all kinds of work.** In about 90 histories with 20% of workers paused, the worst error in GB-seconds was 4.8% with no
+  estimate, 4.8% with one mean, and 2.9% with one for the workers that move records and one for the rest (simulated).
+
 ## What still fails
 
-Measured at 6fda452, in about 1,450 trials from new seeds, across the forms of input. No result was wrong, and `--quick` passed twice.
+A job can end while several workers are silent. Each is dead or frozen, and only the next minute would tell. With no margin for pauses that are still
+to end, 36 of 8,000 billed histories from seed 8300000 miss (simulated). All have paused workers, and their GB-seconds range from 14% low to 7% high.
+In the worst, 11 workers were frozen at the end and none had yet woken, so all were billed as dead. Deaths of workers that could not have replied no
+longer count against those that can; what that gains by itself was not measured.
+Waiting for them would make the bill exact,
+but would keep the user for up to a minute after the manifest, to settle a twentieth of a cent (reasoned, not built).
 
-| trial and seed | finding | cause |
-| --- | --- | --- |
-| `bill-under-everything` 7511, 16 buckets | the bill is 94.9% of the truth | a killed driver had not saved its listings |
-| `bill-under-cut-replies@packed` 7407 | the bill is 94.9% | probably four spare workers that outlived the commit |
-| `cost-limit-under-cut-replies@to-parquet` 7403 | `status` shows 90% | sorting a finished job again makes 76 listings, and stores no session |
-| `every-worker-vanishes@jsonl` 7202 | a patience of 10 s took 71 s | vanished workers hold every slot for 60 s |
-| `cost-limit-while-the-store-stalls@jsonl` 7602 | 9 workers ran where 8 were allowed | probably a live worker lost its slot after 60 s of silence |
-| `cost-limit-counts-across-resumes@jsonl` 7602 | a job without faults stopped at 78% of a limit of twice its forecast | not diagnosed |
-| `worker-record-is-unreadable@csv-gzip` 7201, `@ties` 7405 | objects are left behind | the scenario's fault also blocks their deletion |
-
-No scenario has more than 256 workers, and the ledger's code for that case has no test. By hand, 280 workers with a killed driver gave
-the right result and final bill, but a live `status` showed 84% of the requests.
+A live `status` of 280 real workers still missed 5% in 4 of 8 trials on a busy machine (measured). In the first 3 s it showed 69% of the GB-seconds,
+since most workers had no record yet. At the end of a pass its requests were 6% or more too high.

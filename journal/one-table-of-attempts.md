@@ -72,7 +72,7 @@ with its true invocation showed why. The rows that are marked measured came from
 | GB-seconds were 8% too low | The last driver had seen no frozen worker wake, so it billed seven as dead. | A session stores how silences ended, and later ones count that in. |
 | the same, under one driver | The only workers that had woken were frozen after their last records, which did not count. | Their late replies count. With no such evidence, frozen workers are still billed as dead: billed history 911001480 is 8% low. Billing half of an unexplained silence would overstate every short job whose workers vanish (reasoned, not built). |
 | then, 6% too high | A new driver took killed workers of the last one for frozen. | Where no reply can come, the deaths that replies have shown count too. |
-| 6% too low | A dozen workers were frozen after their last records, and their replies were lost. | None: nothing shows that time. Billed history 921002148. |
+| 6% too low | A dozen workers were frozen after their last records, and their replies were lost. | Nothing shows that time, so it is [estimated from the other replies](judging-handovers-and-limits.md#what-failed-next). Billed history 921002148. |
 | 2,100 reads were missing | Two frozen workers of the tally woke after the clean-up, found no receipts, and inspected every part. | Such a worker stops. |
 | on a machine with five times as much work as cores, GB-seconds were 5.1% too low (measured) | A last record left out the time of its own write. | It adds twice the time of the write before. |
 | one flipped bit made format 3 read as format 2 | The checksum did not cover the format. | Now it does. |

@@ -18,8 +18,8 @@ Only the last was built. Each record repeats its launch (kind, cells, memory siz
 driver died before saving it. Before the clean-up deletes the records, what they add goes into pages under `_job/`. Each
 writer has its own page, so no driver rewrites another's session, and a driver that was only asleep loses nothing.
 
-A session lists its running attempts only up to 256. Beyond that, `status` takes a live driver's own total, and reads the
-records only once the driver has been silent for 7 s.
+A session lists its running attempts only up to 256. Beyond that, a following driver takes the leader's own total. `status` did too, until
+[that proved stale](judging-handovers-and-limits.md#what-failed-next).
 
 ## What has to be estimated
 
