@@ -5,9 +5,13 @@ import re
 from ..data import STANDARD
 from ..history import CELL, OCCASIONAL, PART
 from ..job import Job
-from ..record import Json
+from ..record import Json, Tariff
 from ..steps import reaches
 from ..trial import Trial, scenario
+
+#: A driver's session lists at most this many running workers.
+LISTED_WORKERS = 256
+MANY_WORKERS = 280
 
 
 def invocations(trial: Trial, job: Job) -> list[Json]:
@@ -80,6 +84,29 @@ def four_jobs_share_a_bucket_and_a_quota(trial: Trial) -> None:
 def quota_below_the_workers_asked_for(trial: Trial) -> None:
     trial.start_cloud("--concurrency 2 --scale-up 2 --keep-warm 3s")
     trial.job(trial.dataset(20), f"{trial.options()} --workers 16").finish()
+
+
+@scenario(repeats=2)
+def more_workers_than_a_session_lists(trial: Trial) -> None:
+    """The judge checks the bill that `status` gives after the driver's death, and after a cancel.
+
+    Beside a live driver it is an estimate, which is not judged. Only the first pass runs, since the rest would take
+    minutes of processor time.
+    """
+    trial.start_cloud(f"--concurrency {MANY_WORKERS} --memory 32MiB --link 16KiB")
+    job = trial.job(trial.dataset(30, STANDARD, "uniform"), f"--workers {MANY_WORKERS} --worker-link 16KiB")
+    job.record.tariff = Tariff("x86_64", "STANDARD")
+    run = job.start("sort")
+    reaches(job, run, "runs-")
+    job.succeeds(job.run("status"))
+    run.kill()
+    job.expect(trial.cloud.wait_for_workers(), "every worker should stop")
+    for verb, extra in (("status", "--json"), ("cancel", ""), ("status", "--json")):
+        job.succeeds(job.run(verb, extra))
+    job.settle()
+    lives = [(it["start"], it["end"]) for it in invocations(trial, job)]
+    most = max(sum(start <= moment < end for start, end in lives) for moment, _ in lives)
+    job.expect(most > LISTED_WORKERS, f"only {most} workers ran at once")
 
 
 @scenario(repeats=4)

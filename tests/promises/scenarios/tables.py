@@ -46,6 +46,7 @@ FIXED_WIDTH_ONLY = (
     "cat-writes-only-what-it-has-checked",
     "bill-of-cold-input",
     "many-files-and-cells",
+    "more-workers-than-a-session-lists",
     "workers-have-the-least-memory",
     "packed-*",
 )
