@@ -75,7 +75,7 @@ Options that lost:
 ## What still fails
 
 A job can end while several workers are silent. Each is dead or frozen, and only the next minute would tell. With no margin for pauses that are still
-to end, 36 of 8,000 billed histories from seed 8300000 miss (simulated). All have paused workers, and their GB-seconds range from 14% low to 7% high.
+to end, 36 of 8,000 billed histories from seed 8300000 miss (simulated). All have paused workers, and their GB-seconds range from 14% low to 7% high. One is also 5% low in writes.
 In the worst, 11 workers were frozen at the end and none had yet woken, so all were billed as dead. Deaths of workers that could not have replied no
 longer count against those that can; what that gains by itself was not measured.
 Waiting for them would make the bill exact,

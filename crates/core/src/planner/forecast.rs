@@ -96,9 +96,7 @@ impl Forecast {
         let parts = passes[passes.len() - 1].objects;
         model.usage.requests.list += 1 + (files + 3.0 * parts) as u64 / 1000;
         let seconds = model.ending.last_s + driver_s(platform, files, parts);
-        // The clean-up lists every scratch bucket twice, and the driver writes its lease and its
-        // session in turn, one a second.
-        model.usage.requests.list += 2 * u64::from(platform.scratch_buckets);
+        // The driver writes its lease and its session in turn, one a second.
         model.usage.requests.put += u64::from(seconds as u32);
         Self {
             seconds,

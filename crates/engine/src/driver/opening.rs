@@ -243,9 +243,10 @@ impl Client {
             model: input.model_for(&plan),
             plan,
         };
-        let Estimate { forecast, bill } = Estimate::new(&job, &input.problem, platform, prices);
+        let forecast = Forecast::new(&input.problem, platform, &job.plan);
         let useful = forecast.usage.requests.total() / REQUESTS_PER_BUCKET;
         job.scratch.count = useful.max(FEWEST_BUCKETS).min(job.scratch.count.into()) as u32;
+        let Estimate { bill, .. } = Estimate::new(&job, &input.problem, platform, prices);
         let dollars = bill.dollars();
         match request.max_dollars {
             Some(limit) if dollars > limit => Err(ErrorKind::CostLimit
@@ -324,7 +325,9 @@ impl OpenJob {
 
 impl Estimate {
     pub fn new(job: &Job, problem: &Problem, platform: &Platform, prices: Prices) -> Self {
-        let forecast = Forecast::new(problem, platform, &job.plan);
+        let mut forecast = Forecast::new(problem, platform, &job.plan);
+        // The clean-up lists each of the job's scratch buckets twice.
+        forecast.usage.requests.list += 2 * u64::from(job.scratch.count);
         let input = InputReads {
             bytes: job.bytes(),
             // Each file is opened, and again wherever a run ends inside it.
