@@ -17,6 +17,7 @@ OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "index": "/indexes-", "profile": "
 SESSION = re.compile(r"/_job/\d+\.session-(?!lease)")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 LEASE = re.compile(r"/_job/\d+\.session-lease\.json$")
+TICKET = re.compile(r"(^|/)_queue/[^/]+$")
 #: A worker that is frozen for this long no longer counts against `--workers`.
 SILENCE_SECONDS = 60.0
 
@@ -38,8 +39,9 @@ class Change:
 
 
 def foreign_folders(tasks: list[Json], output: str) -> tuple[str, ...]:
-    """The folders in the scratch buckets that belong to the jobs of any other OUTPUT."""
-    return tuple({f"_work/{task['job']}/" for task in tasks if task.get("output", output) != output})
+    """The folders and tickets in the scratch buckets that belong to the jobs of any other OUTPUT."""
+    jobs = {task["job"] for task in tasks if task.get("output", output) != output}
+    return tuple(name for job in jobs for name in (f"_work/{job}/", f"_queue/{job}.json"))
 
 
 def own_requests(record: Record, requests: list[Json], tasks: list[Json]) -> list[Json]:

@@ -8,7 +8,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import ATTEMPT, CELL, LEASE, OCCASIONAL, PART, SESSION, Change, History
+from .history import ATTEMPT, CELL, LEASE, OCCASIONAL, PART, SESSION, TICKET, Change, History
 from .job import ending, leftovers
 from .meter import metered, reported
 from .record import Json, Record
@@ -190,7 +190,7 @@ def input_is_pinned(record: Record, history: History) -> Iterator[str]:
 def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     """An object is created only where there is none, replaced only with If-Match, and always has the same bytes.
 
-    The lease is the one conditional record that is meant to change.
+    The lease and the ticket are the only conditional records that are meant to change.
     """
     writes: dict[str, list[Json]] = defaultdict(list)
     for change in history.stored(""):
@@ -201,7 +201,7 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
     for key, requests in writes.items():
         if any(request.get("if_none_match") != "*" and not request.get("if_match") for request in requests):
             yield f"{key} was written unconditionally"
-        if LEASE.search(key):
+        if LEASE.search(key) or TICKET.search(key):
             continue
         # Two attempts that were sent different input cannot agree. The result must be right all the same.
         may_differ = misread and "/_work/" in key

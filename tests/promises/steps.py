@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable
 
 from .gate import Exchange, Matcher, Trap
-from .history import LEASE, SESSION
+from .history import LEASE, SESSION, TICKET
 from .job import Job, Run
 from .processes import wait_until
 from .stores import Bucket
@@ -31,6 +31,7 @@ def changing(exchange: Exchange) -> bool:
         exchange.op in ("invoke", "put", "delete")
         and not SESSION.search(exchange.key)
         and not LEASE.search(exchange.key)
+        and not TICKET.search(exchange.key)
     )
 
 

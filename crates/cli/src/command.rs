@@ -5,7 +5,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
-    cat, demo, deploy, generate, job, local_cloud, report, simulate, sort, status, verify,
+    cat, demo, deploy, generate, job, jobs, local_cloud, report, simulate, sort, status, verify,
 };
 
 const EXAMPLES: &str = "\
@@ -43,6 +43,8 @@ enum Command {
     Cat(cat::Cat),
     /// Say how far a job has come, and what it has cost
     Status(status::Status),
+    /// List the waiting, running and abandoned jobs of a deployment
+    Jobs(jobs::Jobs),
     /// Draw a job as one HTML page: where its time went, its incidents and its bill
     Report(report::Report),
     /// End an unfinished job for good, and delete what it has written
@@ -94,6 +96,7 @@ impl Cli {
             Command::Verify(verify) => block_on(verify.run()),
             Command::Cat(cat) => block_on(cat.run()),
             Command::Status(status) => block_on(status.run(adviser)),
+            Command::Jobs(jobs) => block_on(jobs.run()),
             Command::Report(report) => block_on(report.run()),
             Command::Cancel(job) => block_on(job.cancel()),
             Command::Clean(job) => block_on(job.clean()),

@@ -106,6 +106,16 @@ pub struct WorkerFlags {
     writes_per_second: Option<u32>,
 }
 
+impl WorkerFlags {
+    /// The flags that name only a `function`.
+    pub fn of(function: Option<String>) -> Self {
+        Self {
+            function,
+            ..Self::default()
+        }
+    }
+}
+
 /// Whose account, and where.
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "AWS")]

@@ -14,6 +14,7 @@ mod holding;
 mod human;
 mod interrupt;
 mod job;
+mod jobs;
 mod local_cloud;
 mod log;
 mod progress;

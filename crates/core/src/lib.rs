@@ -9,6 +9,7 @@
 //! - [`planner`] chooses a [`plan::Plan`], and [`shape`] unfolds it into [`step::Step`]s made of
 //!   *cells*.
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
+//! - [`queue`] lets several jobs take turns at one quota.
 //! - [`attempts`] is the one table of all invocations, and so the bill.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
@@ -27,6 +28,7 @@ pub mod plan;
 pub mod planner;
 pub mod platform;
 pub mod processor;
+pub mod queue;
 pub mod records;
 pub mod report;
 pub mod safeguard;

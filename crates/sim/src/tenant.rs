@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use skysort_core::cost::Usage;
 use skysort_core::names::Series;
 use skysort_core::plan::Blocks;
+use skysort_core::queue::QUEUE;
 
 use crate::data::Data;
 use crate::figures::Timeline;
@@ -19,7 +20,8 @@ use crate::world::World;
 /// The bucket of every INPUT and OUTPUT.
 pub const BUCKET: &str = "bucket";
 
-/// Tenants share the rate limits and the quota. Their keys never meet, so each has its own objects.
+/// Tenants share the rate limits and the quota. Only their tickets meet, so each has its own
+/// objects.
 pub struct Tenant {
     pub world: Arc<World>,
     number: u32,
@@ -124,6 +126,17 @@ impl Tenant {
             };
             let key = format!("{}data-0123456789ab-{file:08}.dat", self.input());
             objects.insert(&key, object);
+        }
+    }
+
+    /// The objects among which `key` is.
+    pub fn objects_at(&self, key: &str) -> MutexGuard<'_, Objects> {
+        match key
+            .split_once('/')
+            .is_some_and(|(_, name)| name.starts_with(QUEUE))
+        {
+            true => self.world.tickets.lock(),
+            false => self.objects.lock(),
         }
     }
 

@@ -14,7 +14,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::functions::Launcher;
 use crate::scenario::Scenario;
-use crate::store::RateLimits;
+use crate::store::{Objects, RateLimits};
 use crate::time::sleep;
 
 /// Latency is log-normal, with the 95th percentile at 2.5 medians, and a rare tail far beyond that.
@@ -27,6 +27,8 @@ const TAIL_MEDIANS: Range<f64> = 33.3..333.3;
 pub struct World {
     /// What is sorted, and the limits of the cloud. They never change.
     pub scenario: Scenario,
+    /// The only objects that tenants share.
+    pub tickets: Mutex<Objects>,
     pub limits: RateLimits,
     pub launcher: Launcher,
     /// The writes that have been sent whole, and have yet to take effect.
@@ -72,6 +74,7 @@ impl World {
     pub fn new(scenario: Scenario) -> Arc<Self> {
         let conditions = &scenario.conditions;
         Arc::new(Self {
+            tickets: Mutex::default(),
             limits: RateLimits::new(conditions),
             launcher: Launcher::new(&conditions.functions),
             writes: TaskTracker::new(),

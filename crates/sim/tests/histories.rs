@@ -67,6 +67,11 @@ fn they_hold_when_part_of_the_store_dies() {
 }
 
 #[test]
+fn they_hold_for_jobs_in_a_queue_with_broken_tickets() {
+    assert_all_pass(Family::Queued);
+}
+
+#[test]
 fn the_reported_bill_is_the_true_one() {
     assert_all_pass(Family::Billed);
 }

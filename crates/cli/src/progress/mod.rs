@@ -215,11 +215,21 @@ impl Screen {
             ));
         }
         match progress.limit {
+            _ if !progress.waits_for.is_empty() => words.push(waiting(&progress.waits_for)),
             Some(Limit::Store) => words.push("the store is the limit".to_owned()),
             Some(Limit::Quota) => words.push("the Lambda quota is the limit".to_owned()),
             None => {}
         }
         words.join(", ")
+    }
+}
+
+/// Whom a job waits for: the first of the jobs `ahead`, and how many more.
+fn waiting(ahead: &[String]) -> String {
+    let first = human::printable(&ahead[0]);
+    match ahead.len() - 1 {
+        0 => format!("waiting for the job at {first}"),
+        more => format!("waiting for the job at {first} and {more} more"),
     }
 }
 

@@ -190,6 +190,11 @@ impl Board {
             .map(|&(urgency, _, step)| (step, urgency != Urgency::Usual))
     }
 
+    /// How many cells could be handed out now.
+    pub fn ready_cells(&self) -> u32 {
+        self.ready().map(|(step, _)| self.cells[step].open).sum()
+    }
+
     /// The wanted steps, and how many cells of each have yet to be handed out.
     pub fn backlog(&self) -> impl Iterator<Item = (&Step, u32)> {
         self.steps

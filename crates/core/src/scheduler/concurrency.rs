@@ -1,8 +1,8 @@
 //! Concurrency: how many workers may run.
 //!
-//! The account's quota may be shared with other jobs, so this job's part is found by probing: back
-//! off to what is running at a refusal, then try for more. A few slots are kept spare, so that what
-//! a failed worker leaves is taken up at once.
+//! The queue says how much of the account's quota other jobs leave. What it does not know of is found
+//! by probing: back off to what is running at a refusal, then try for more. A few slots are kept
+//! spare, so that what a failed worker leaves is taken up at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use tracing::debug;
 use super::Tuning;
 use crate::attempts::{Attempt, Table};
 use crate::platform::Platform;
+use crate::queue::Turn;
 use crate::step::Step;
 
 #[derive(Debug)]
@@ -20,6 +21,12 @@ pub(super) struct Concurrency {
     platform: Platform,
     /// The least of the quota and the user's limit.
     most: u32,
+    /// How many of those the queue leaves this job.
+    allowed: u32,
+    /// The OUTPUTs of the jobs before it there.
+    ahead: Vec<String>,
+    /// Until when other jobs of the queue are taken to have workers.
+    shared_until: Duration,
     limit: u32,
     probe: u32,
     next_probe: Duration,
@@ -38,6 +45,9 @@ impl Concurrency {
             tuning,
             platform: *platform,
             most,
+            allowed: most,
+            ahead: Vec::new(),
+            shared_until: Duration::ZERO,
             limit: most,
             probe: 1,
             next_probe: Duration::ZERO,
@@ -51,6 +61,33 @@ impl Concurrency {
     /// Takes in that the run begins `now`, and the function with it begins to scale up.
     pub fn begin(&mut self, now: Duration) {
         self.began = now;
+    }
+
+    /// Takes in the job's `turn` in the queue.
+    pub fn set_turn(&mut self, now: Duration, turn: &Turn) {
+        self.allowed = turn.slots.min(self.most);
+        self.ahead.clone_from(&turn.ahead);
+        if turn.taken > 0 {
+            self.shared_until = now + 2 * self.tuning.probe_period;
+        }
+    }
+
+    /// The most workers that the job would run if it were alone.
+    pub fn most(&self) -> u32 {
+        self.most
+    }
+
+    /// Whether the queue leaves the job no slot at all.
+    pub fn is_waiting(&self) -> bool {
+        self.allowed == 0
+    }
+
+    /// The jobs before this one, if they leave it no slot for new work beside those `running`.
+    pub fn held_by(&self, running: u32) -> &[String] {
+        match self.allowed < self.most && self.only_spares_left(running) {
+            true => &self.ahead,
+            false => &[],
+        }
     }
 
     /// How many slots are free beside those `running`.
@@ -115,12 +152,12 @@ impl Concurrency {
             self.next_probe = now + self.tuning.probe_period;
         }
         let scaled_up = self.began + self.scale_up_time(running + 1);
-        running < self.limit && now >= self.paused_until.max(scaled_up)
+        running < self.limit.min(self.allowed) && now >= self.paused_until.max(scaled_up)
     }
 
     /// Whether all slots beside those `running` are spare.
     pub fn only_spares_left(&self, running: u32) -> bool {
-        running >= Platform::busy_workers(self.most)
+        running >= Platform::busy_workers(self.allowed)
     }
 
     /// Takes in that a worker of `size` starts. A new size has no warm workers, so the function must
@@ -132,9 +169,10 @@ impl Concurrency {
     /// Takes in that an invocation was refused, with others `running`.
     pub fn on_refusal(&mut self, now: Duration, running: u32) {
         // An early refusal may only mean that the function scales up a little late: by an
-        // eighth of its workers at most.
+        // eighth of its workers at most. Jobs of the queue soon make way, and the workers that they
+        // leave warm may be of other sizes.
         let resized = *self.sizes.values().max().unwrap_or(&self.began);
-        if now > resized + self.scale_up_time(running + self.most / 8) {
+        if now > resized.max(self.shared_until) + self.scale_up_time(running + self.most / 8) {
             self.crowded = Some((now, running));
         }
         if running < self.limit {
@@ -201,6 +239,22 @@ mod tests {
         concurrency.on_start(later, 512 << 20);
         concurrency.on_refusal(later, 1500);
         assert!(concurrency.is_limiting(later));
+    }
+
+    #[test]
+    fn it_keeps_to_its_turn_and_takes_the_queues_workers_for_no_crowd() {
+        let mut concurrency = concurrency(100, 100);
+        let now = Duration::from_secs(60);
+        let turn = Turn {
+            slots: 30,
+            taken: 90,
+            ahead: vec!["first".to_owned()],
+        };
+        concurrency.set_turn(now, &turn);
+        assert_eq!(filled(&mut concurrency, now), 30);
+        assert_eq!(concurrency.held_by(30), ["first"]);
+        concurrency.on_refusal(now, 10);
+        assert_eq!(concurrency.usable(), Platform::busy_workers(100));
     }
 
     #[test]

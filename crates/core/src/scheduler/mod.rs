@@ -18,7 +18,7 @@
 //! | question | module |
 //! | --- | --- |
 //! | Which cells are stored, and which can run? | `board` |
-//! | May another worker run? | `concurrency` |
+//! | May another worker run? | `concurrency`, `turns` |
 //! | Can the store take its reads? | `admission`, `congestion`, `refusals` |
 //! | How many cells should it get? | `sizing`, `slots`, `speeds` |
 //! | How much memory? | `headroom` |
@@ -65,6 +65,7 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -130,6 +131,8 @@ pub struct Scheduler<'t> {
     /// By the ticket of the look at the store that each waits for.
     leftovers: BTreeMap<Ticket, Leftover>,
     waiting: Vec<Waiting>,
+    /// How many slots the job could use at each recent moment, oldest first.
+    recent_needs: VecDeque<(Duration, u32)>,
     actions: VecDeque<Action>,
     now: Duration,
     next_search: Duration,
@@ -179,6 +182,7 @@ impl<'t> Scheduler<'t> {
             flags: Flags::new(tuning),
             leftovers: BTreeMap::new(),
             waiting: Vec::new(),
+            recent_needs: VecDeque::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,
             has_faults: false,
@@ -252,8 +256,7 @@ impl<'t> Scheduler<'t> {
         if self.admission.is_limiting(self.now) {
             Some(Limit::Store)
         } else {
-            self.concurrency
-                .is_limiting(self.now)
+            (self.concurrency.is_limiting(self.now) || self.waits_its_turn())
                 .then_some(Limit::Quota)
         }
     }
@@ -284,7 +287,9 @@ impl<'t> Scheduler<'t> {
         let passed = now.saturating_sub(self.now);
         self.table.advance(now);
         if passed < LONGEST_GAP {
-            self.patience.on_tick(passed);
+            if !self.concurrency.is_waiting() {
+                self.patience.on_tick(passed);
+            }
             // If the driver cannot renew its lease, the workers may not get through either.
             if !self.leads {
                 self.table.excuse(passed);

@@ -296,8 +296,8 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Takes back the cells of an attempt that never began.
-    fn withdraw(&mut self, ticket: Ticket) {
+    /// Takes back the cells of an attempt that never began, or that makes way for another job.
+    pub(super) fn withdraw(&mut self, ticket: Ticket) {
         let attempt = self.table.open.get_mut(&ticket).expect("the row is open");
         self.admission.on_end(std::mem::take(&mut attempt.demand));
         let (owned, span) = (attempt.owns(), attempt.span.clone());

@@ -75,6 +75,10 @@ tuning! {
     probe_parts: u32 = 256,
     /// How long a job that met others takes to count the whole quota as its own again.
     reclaim: Duration = Duration::from_secs(300),
+    /// How long a job keeps its claim in the queue to slots that it leaves idle.
+    idle_claim: Duration = Duration::from_secs(10),
+    /// A worker that will end within this time is not stopped for another job.
+    least_preempted: Duration = Duration::from_secs(5),
 
     // Admission
 

@@ -10,12 +10,14 @@ use futures::{FutureExt, TryFutureExt};
 use skysort_core::commit::Finding;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::session::JobFiles;
 use skysort_core::input::InputFile;
 use skysort_core::names::{Generation, JobId, MANIFEST, Series};
 use tokio::time::timeout;
 
 use super::input::result_files;
 use super::output::{Output, StoredJob};
+use super::queue;
 use super::sessions::Sessions;
 use super::stages::Stages;
 use crate::commit::{Parts, RECORD_PATIENCE, check_manifest};
@@ -52,12 +54,17 @@ impl Output {
         {
             self.publish(stored, *manifest_crc32).await?;
         }
-        let Some(job) = stored.id() else {
+        let Some(JobFiles { job, scratch }) = stored.files.clone() else {
             return Ok(Swept::default());
         };
         let mut sessions = Sessions::new(&self.store, stored.generation, job);
         sessions.archive(writer).await?;
-        self.clean(job, outcome, &sessions.records).await
+        let leave = async {
+            if let Some(tickets) = self.store.first_of(&scratch) {
+                queue::delete(&tickets, job).await;
+            }
+        };
+        tokio::join!(self.clean(job, outcome, &sessions.records), leave).0
     }
 
     /// Deletes what an ended job no longer needs. It deletes only names with the job's id in them.

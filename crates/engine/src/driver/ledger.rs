@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::clock::Clock;
 use super::lease::{PERIOD, Term};
 use super::output::files_of;
+use super::queue::Queue;
 use super::sessions::{
     ATTEMPTS_PER_PAGE, CLOSING_PATIENCE, Draft, Known, News, Purpose, Sessions, Writer,
 };
@@ -46,6 +47,8 @@ pub(super) struct Ledger {
     pub recorder: Recorder,
     /// What `verify` is reading.
     pub check: Option<Check>,
+    /// The queue of a sort's deployment, if it has one.
+    pub queue: Option<Queue>,
 }
 
 /// Keeps a table in step with the clock and the store.
@@ -107,6 +110,7 @@ impl Ledger {
                 job: None,
             },
             check: None,
+            queue: None,
         }
     }
 
@@ -174,6 +178,11 @@ impl Ledger {
         let limit = request.max_dollars.map(|limit| limit - closing_dollars);
         self.table.set_limit(limit);
         let recorder = &mut self.recorder;
+        // Only the job's own buckets are cleaned when it ends.
+        self.queue.take_if(|_| job.scratch.count == 0);
+        if let Some(queue) = &mut self.queue {
+            queue.join(job.id, output.url(""));
+        }
         recorder.forecast_dollars = forecast_dollars;
         recorder.session.files = Some(files_of(job));
         recorder.session.request = Some(request);
@@ -313,6 +322,7 @@ impl Recorder {
             seconds: self.session.seconds,
             bill: table.bill(),
             limit,
+            waits_for: Vec::new(),
             phase: None,
         }
     }

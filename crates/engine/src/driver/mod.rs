@@ -5,9 +5,9 @@
 //! - [`committing`] sees that job to its end, through [`stages`] that [`run`] gives to workers.
 //! - [`output`] holds the records that decide what a job is and how it ended, and [`ending`] acts
 //!   on them.
-//! - [`leading`] lets one driver at a time do that, by a [`lease`].
+//! - [`leading`] lets one driver at a time do that, by a [`lease`], and [`queue`] lets jobs take turns.
 //! - [`ledger`] holds a command's table of attempts, and [`sessions`] replays other drivers' into it.
-//! - [`sort`], [`generate`], [`verify`], [`cat`] and [`manage`] are the commands.
+//! - [`sort`], [`generate`], [`verify`], [`cat`], [`jobs`] and [`manage`] are the commands.
 
 mod cat;
 mod clock;
@@ -16,6 +16,7 @@ mod ending;
 mod environment;
 mod generate;
 mod input;
+mod jobs;
 mod leading;
 mod lease;
 mod ledger;
@@ -23,6 +24,7 @@ mod manage;
 mod opening;
 mod output;
 mod probe;
+mod queue;
 mod run;
 mod sessions;
 mod sort;
@@ -39,6 +41,7 @@ use environment::Host;
 pub use environment::{Environment, Fleet};
 use futures::FutureExt;
 pub use generate::{Content, GenerateRequest, Generated};
+pub use jobs::{Listed, Standing};
 pub use manage::{Cleaned, JobHandle, State, Status};
 use output::Output;
 use skysort_core::cost::Bill;
@@ -157,6 +160,8 @@ pub struct Progress {
     pub bill: Bill,
     /// What keeps more workers from being started, if anything does.
     pub limit: Option<Limit>,
+    /// The OUTPUTs of the jobs that it waits for, in the order of the queue.
+    pub waits_for: Vec<String>,
     /// What is being read, if the command is `verify`.
     pub phase: Option<Check>,
 }

@@ -13,9 +13,11 @@ use skysort_core::records::RowEstimate;
 use skysort_core::table::Compression;
 use tokio::time::Instant;
 
+use super::clock::Clock;
 use super::input::{Listing, Pinning};
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
+use super::queue::Queue;
 use super::{Client, Fleet, SortRequest, check_disk};
 use crate::error::{ErrorKind, Remedy, Result};
 
@@ -97,15 +99,22 @@ impl Client {
         }
         let access = self.access(&request.output, &inputs.locations).await?;
         let output = access.output();
+        let fleet = async {
+            let fleet = self.fleet(&access).await?;
+            let tickets =
+                (output.store.first_of(&fleet.scratch)).filter(|_| intent == Intent::Sort);
+            Result::<_>::Ok((fleet, tickets.map(|it| Queue::watch(it, Clock::new(self)))))
+        };
         let (listing, latest, fleet) = tokio::join!(
             Listing::read(&access.stores, inputs, layout, request.waivers),
             occupant(&output),
-            self.fleet(&access)
+            fleet
         );
         let listing = listing?;
         let latest = latest?;
-        let mut fleet = fleet?;
+        let (mut fleet, queue) = fleet?;
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
+        ledger.queue = queue;
         let resumed = latest
             .as_ref()
             .filter(|latest| !request.restart || latest.is_committed());

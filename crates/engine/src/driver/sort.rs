@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use serde::Serialize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
@@ -221,7 +222,8 @@ impl Client {
             async |records: &[String]| output.clean(job.id, &outcome, records).await?.all();
         let clean = async {
             if ledger.recorder.has_job() {
-                ledger.clean_up(delete).await
+                let leave = OptionFuture::from(ledger.queue.take().map(|it| it.leave(job.id)));
+                tokio::join!(ledger.clean_up(delete), leave).0
             } else if job.engine == ENGINE_VERSION && job.scratch.count > 0 {
                 // The job has been cleaned up, and late writes expire from scratch buckets.
                 Ok(0)

@@ -62,6 +62,21 @@ impl Store {
         }
     }
 
+    /// The root of the first of the `scratch` buckets, by the same client.
+    pub fn first_of(&self, scratch: &Scratch) -> Option<Self> {
+        let bucket = Location::bucket(&scratch.buckets().next()?);
+        Some(self.stores.open(&bucket))
+    }
+
+    /// The same folder, for requests that no work depends on. They are in the client's bill, but
+    /// neither wait behind its other requests nor slow them, and the user hears nothing of them.
+    #[must_use]
+    pub fn aside(&self) -> Self {
+        let mut store = self.clone();
+        store.stores.policy = self.stores.side_policy.clone();
+        store
+    }
+
     /// The full name of an object, or with no name, of the folder.
     pub fn url(&self, name: &str) -> String {
         self.stripes.home(name, 0).url()

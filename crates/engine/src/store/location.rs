@@ -24,6 +24,11 @@ impl Location {
         matches!(self.0, Address::S3 { .. })
     }
 
+    /// Stands for S3 as a whole, in a command that names no folder. It cannot be read.
+    pub fn any_bucket() -> Self {
+        Self::bucket("")
+    }
+
     /// The root of a bucket.
     pub(super) fn bucket(name: &str) -> Self {
         Self(Address::S3 {

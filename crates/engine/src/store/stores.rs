@@ -20,6 +20,8 @@ type Backends = dyn Fn(&Location) -> Arc<dyn Backend> + Send + Sync;
 pub struct Stores {
     pub(super) backends: Arc<Backends>,
     pub(super) policy: Arc<Policy>,
+    /// For the requests of [`Store::aside`].
+    pub(super) side_policy: Arc<Policy>,
 }
 
 impl Stores {
@@ -60,6 +62,7 @@ impl Stores {
         Self {
             backends: Arc::new(backends),
             policy: Arc::new(Policy::new(patience, notify, seed)),
+            side_policy: Arc::new(Policy::new(patience, Box::new(drop), !seed)),
         }
     }
 
@@ -106,7 +109,9 @@ impl Stores {
 
     /// The requests made so far.
     pub fn usage(&self) -> Usage {
-        self.policy.meter.usage()
+        let mut usage = self.policy.meter.usage();
+        usage += self.side_policy.meter.usage();
+        usage
     }
 
     /// The bytes moved so far, and the time lost to the store.

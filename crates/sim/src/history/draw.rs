@@ -6,12 +6,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use skysort_core::names::{PART, WORK};
+use skysort_core::queue::QUEUE;
 use skysort_core::records::{Generator, Keys};
 use skysort_core::table::{Compression, Format};
 use skysort_local_cloud::Conditions;
 
 use crate::data::Clicks;
-use crate::scenario::Scenario;
+use crate::scenario::{Arrival, Scenario};
 use crate::world::Faults;
 
 /// All that is done in one history. Each job of the scenario meets the same commands.
@@ -214,6 +215,34 @@ impl Script {
         let mut script = Self::draw(seed);
         script.faults.store.fault_keys = "/_job/".to_owned();
         script.faults.store.flip_byte = 0.1;
+        script
+    }
+
+    /// The script of [`draw`](Self::draw), with jobs of other sizes that join its queue later. In
+    /// half of them, the store's faults strike only the tickets, and hard.
+    pub fn draw_queued(seed: u64) -> Self {
+        let dice = &mut Dice(SmallRng::seed_from_u64(!seed));
+        let mut script = Self::draw(seed);
+        let length = rough_length(&script.scenario);
+        let arrival = |_| Arrival {
+            bytes: dice.pick([100, 5_000_000, 200_000_000]),
+            at: dice.up_to(length),
+        };
+        script.scenario.also = (0..=seed % 2).map(arrival).collect();
+        script.scenario.conditions.scratch_buckets = 3;
+        if dice.pick([false, true]) {
+            let store = &mut script.faults.store;
+            (store.fault_keys, store.damage_keys) = (QUEUE.to_owned(), QUEUE.to_owned());
+            for share in [
+                &mut store.internal_error,
+                &mut store.lost_reply,
+                &mut store.stall,
+                &mut store.lose_object,
+                &mut store.corrupt_object,
+            ] {
+                *share = dice.pick([0.0, 0.0, 0.3, 1.0]);
+            }
+        }
         script
     }
 

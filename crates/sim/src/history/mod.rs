@@ -5,7 +5,7 @@ mod draw;
 mod judge;
 mod play;
 
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use futures::future::{join, join_all};
 
@@ -54,11 +54,13 @@ pub enum Family {
     Garbled,
     /// A plain history, in which some names or buckets of the intermediates die.
     Dead,
+    /// A plain history of several jobs in one queue, whose tickets may be lost or unreadable.
+    Queued,
 }
 
 impl Family {
     /// Each, with its name.
-    pub const ALL: [(&str, Self); 7] = [
+    pub const ALL: [(&str, Self); 8] = [
         ("plain", Self::Plain),
         ("table", Self::Table),
         ("misread", Self::Misread),
@@ -66,13 +68,14 @@ impl Family {
         ("scattered", Self::Scattered),
         ("garbled", Self::Garbled),
         ("dead", Self::Dead),
+        ("queued", Self::Queued),
     ];
 
     /// The seeds that every run of the tests replays.
     pub fn standing_seeds(self) -> Range<u64> {
         0..match self {
             Self::Plain => 2000,
-            Self::Table => 100,
+            Self::Table | Self::Queued => 100,
             Self::Misread | Self::Scattered | Self::Garbled | Self::Dead => 400,
             Self::Billed => 40,
         }
@@ -88,6 +91,7 @@ impl Family {
             Self::Scattered => Script::draw_scattered(seed),
             Self::Garbled => Script::draw_garbled(seed),
             Self::Dead => Script::draw_dead(seed),
+            Self::Queued => Script::draw_queued(seed),
         };
         play(seed, script)
     }
@@ -104,14 +108,15 @@ fn play(seed: u64, script: Script) -> Result<Ending, Failure> {
     tracing::debug!(?script);
     time::run(async {
         let world = World::new(script.scenario.clone());
-        let plays: Vec<_> = (0..script.scenario.jobs)
+        let arrivals = script.scenario.arrivals();
+        let plays: Vec<_> = (0..arrivals.len() as u32)
             .map(|number| Play::new(&script, Tenant::new(&world, number, true)))
             .collect();
-        join(
-            faults(&script, &world),
-            join_all(plays.iter().map(Play::run)),
-        )
-        .await;
+        let runs = plays.iter().zip(arrivals).map(async |(play, job)| {
+            sleep(job.at).await;
+            play.run().await;
+        });
+        join(faults(&script, &world), join_all(runs)).await;
         join_all(plays.iter().map(Play::conclude)).await;
 
         let mut ending = Ending {
@@ -119,6 +124,9 @@ fn play(seed: u64, script: Script) -> Result<Ending, Failure> {
             ..Ending::default()
         };
         let mut broken = Vec::new();
+        if let Some((key, _)) = world.tickets.lock().starting_at(Bound::Unbounded).next() {
+            broken.push(format!("the clean-up left a ticket behind: {key}"));
+        }
         for play in plays {
             ending.invocations += play.tenant.bill.lock().invocations;
             ending.commands += play.tenant.commands();

@@ -58,8 +58,7 @@ impl Folder {
         let object = self
             .machine
             .tenant
-            .objects
-            .lock()
+            .objects_at(&request.key)
             .get(&request.key)
             .cloned();
         request.reply(0).await;
@@ -90,8 +89,8 @@ impl Folder {
     /// At most `most` entries of the listing that `query` asks for. A token is the last name that
     /// has been passed.
     fn page(&self, query: &Query, token: Option<&str>, most: usize) -> Page {
-        let objects = self.machine.tenant.objects.lock();
         let prefix = self.key(&query.prefix);
+        let objects = self.machine.tenant.objects_at(&prefix);
         let after = |name: &str| {
             let start = match self.key(name) {
                 key if !name.is_empty() && key >= prefix => Bound::Excluded(key),
@@ -306,7 +305,7 @@ async fn write(
     sleep(latency + request.stall()).await;
     let key = &request.key;
     let tenant = &request.machine.tenant;
-    let mut objects = tenant.objects.lock();
+    let mut objects = tenant.objects_at(key);
     match (condition, objects.get(key)) {
         (Condition::Absent, _) if request.faults.defect == Some(Defect::IgnoresIfNoneMatch) => {}
         (Condition::Absent, Some(_)) => return Err(Fault::Condition),
@@ -341,7 +340,7 @@ async fn write(
 async fn remove(request: Arc<Request>, keys: Vec<String>) {
     sleep(request.delay()).await;
     let tenant = &request.machine.tenant;
-    let mut objects = tenant.objects.lock();
+    let mut objects = tenant.objects_at(&request.key);
     for key in keys {
         if objects.remove(&key) {
             tenant.note(|| Event::Deleted { key });

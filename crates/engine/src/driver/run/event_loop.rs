@@ -19,6 +19,7 @@ use super::{Run, RunResults};
 use crate::commit::RECORD_PATIENCE;
 use crate::driver::lease::PERIOD;
 use crate::driver::ledger::{Ledger, Recorder};
+use crate::driver::queue::Queue;
 use crate::driver::workflow::{Change, Workflow};
 use crate::driver::{Check, Client, Event, Fleet, Progress};
 use crate::error::Result;
@@ -34,6 +35,8 @@ pub(super) struct EventLoop<'a, 'l> {
     reads: Reads,
     workflow: &'a mut dyn Workflow,
     recorder: &'l mut Recorder,
+    /// The queue in which this run takes its turn.
+    queue: Option<&'l mut Queue>,
     check: Option<Check>,
     context: Context,
     scheduler: Scheduler<'l>,
@@ -108,6 +111,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 scheduler.redo(step, cell, "it is not as it was written".to_owned());
             }
         }
+        let moves_records = run.steps.iter().any(|step| step.kind.is_bulk());
         Self {
             client,
             fleet,
@@ -117,6 +121,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             },
             workflow: run.workflow,
             recorder: &mut ledger.recorder,
+            queue: ledger.queue.as_mut().filter(|_| moves_records),
             check: ledger.check,
             context,
             scheduler,
@@ -127,12 +132,13 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             results: RunResults::default(),
             notices: BTreeSet::new(),
             stopping_until: None,
-            moves_records: run.steps.iter().any(|step| step.kind.is_bulk()),
+            moves_records,
         }
     }
 
     pub async fn run(mut self) -> Result<Result<RunResults, Stop>> {
         self.add_steps(Vec::new());
+        self.take_turn();
         let mut tick = interval(TICK);
         let mut progress_tick = interval(PROGRESS_PERIOD);
         let mut session_tick = interval(PERIOD);
@@ -152,6 +158,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 biased;
                 _ = session_tick.tick() => self.checkpoint(),
                 _ = progress_tick.tick() => {
+                    self.take_turn();
                     self.show_progress();
                     if self.scheduler.table().is_at_limit() {
                         self.stop_workers();
@@ -160,7 +167,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 change = self.workflow.next_change() => handled = change.map(|change| self.apply(change)),
                 Some(answer) = self.answers.join_next() => handled = self.handle_answer(answer),
                 Some(_) = self.chores.join_next() => {}
-                _ = tick.tick() => {}
+                _ = tick.tick() => self.take_turn(),
             }
             if handled.is_err() {
                 break handled;
@@ -191,6 +198,16 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     fn note_lead(&mut self) {
         let leads = self.recorder.leads() && self.stopping_until.is_none();
         self.scheduler.set_leads(leads);
+    }
+
+    fn take_turn(&mut self) {
+        self.note_lead();
+        let quota = self.fleet.platform.concurrency;
+        if let Some(queue) = &mut self.queue
+            && let Some(turn) = queue.turn(self.scheduler.need(), quota)
+        {
+            self.scheduler.take_turn(&turn);
+        }
     }
 
     /// Stops every worker at the cost limit, by deleting its record. The run goes on until they have
@@ -395,10 +412,12 @@ impl<'a, 'l> EventLoop<'a, 'l> {
 
     fn show_progress(&mut self) {
         let (passes, limit) = (self.scheduler.progress(), self.scheduler.limit());
+        let waits_for = self.scheduler.waits_for().to_vec();
         self.scheduler.with_table(|table| {
             self.recorder.advance(table);
             if self.moves_records {
                 (self.client.observer)(Event::Progress(Progress {
+                    waits_for,
                     phase: self.check,
                     ..self.recorder.progress(table, passes, limit)
                 }));

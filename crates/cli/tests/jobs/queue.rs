@@ -1,0 +1,129 @@
+//! Jobs take turns at the quota, and `jobs` lists them. The queue is advice, and blocks nobody.
+
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::world::{Running, SMALL_CELLS, World, until};
+
+const CLOUD: &str = "--scratch-buckets 2";
+const BUCKET: &str = "skysort-scratch-0";
+
+fn sort(output: &str) -> String {
+    format!("sort @in/ @{output}/ {SMALL_CELLS} --workers 8 --passes 2")
+}
+
+fn jobs(world: &World) -> Vec<Value> {
+    let list = world.run("jobs --json").ok().json();
+    list["jobs"].as_array().unwrap().clone()
+}
+
+/// Each listed job, as the name of its OUTPUT and its state.
+fn listed(world: &World) -> Vec<String> {
+    let words = |job: &Value| {
+        let name = job["output"].as_str().unwrap().rsplit('/').nth(1).unwrap();
+        format!("{name} {}", job["state"].as_str().unwrap())
+    };
+    jobs(world).iter().map(words).collect()
+}
+
+/// Starts a job whose workers fill the quota, and stay until the store takes their parts.
+fn start_first(world: &World) -> Running {
+    let first = world.start_until_upload(&sort("first"), "first/part-");
+    until(|| jobs(world).first().is_some_and(|job| job["workers"] == 8));
+    first
+}
+
+/// Starts a job of the same size, which has to wait for that one.
+fn start_second(world: &World, options: &str) -> Running {
+    let second = world.start(&format!("{} {options}", sort("second")));
+    until(|| listed(world) == ["first running", "second waiting"]);
+    second
+}
+
+#[test]
+fn a_job_waits_its_turn_beyond_its_patience_and_says_for_whom() {
+    let world = World::cloud(CLOUD);
+    let expected = world.input(200_000);
+    let first = start_first(&world);
+    let second = start_second(&world, "--patience 2s");
+    // The first line of progress comes after 5 s.
+    let started = Instant::now();
+    while started.elapsed() < Duration::from_secs(6) {
+        assert_eq!(jobs(&world)[1]["held_bytes"], 0);
+    }
+    world.set_faults("");
+    first.wait().ok();
+    (second.wait()).fails(0, &["waiting for the job at s3://bucket/first/"]);
+    world.assert_result("first", &expected);
+    world.assert_result("second", &expected);
+    assert!(jobs(&world).is_empty());
+}
+
+#[test]
+fn a_large_job_stops_workers_for_a_small_one() {
+    let world = World::cloud(CLOUD);
+    let expected = world.input(400_000);
+    world.put("little/a", &expected[..100_000]);
+    let first = start_first(&world);
+    world.run("sort @little/ @small/").ok();
+    world.assert_result("small", &expected[..100_000]);
+    assert_eq!(listed(&world), ["first running"]);
+    world.set_faults("");
+    first.wait().ok();
+    world.assert_result("first", &expected);
+}
+
+#[test]
+fn a_job_whose_driver_sleeps_is_passed_and_listed_until_it_is_cancelled() {
+    let world = World::cloud(CLOUD);
+    let expected = world.input(200_000);
+    let first = start_first(&world);
+    let second = start_second(&world, "");
+    first.signal(Signal::STOP);
+    world.set_faults("");
+    second.wait().ok();
+    world.assert_result("second", &expected);
+    assert_eq!(listed(&world), ["first abandoned"]);
+    assert!(jobs(&world)[0]["held_bytes"].as_u64().unwrap() >= expected.len() as u64);
+
+    world.run("cancel @first/").ok();
+    first.wake().fails(1, &["cancelled"]);
+    let (s3, runtime) = world.s3();
+    let tickets = s3.list_objects_v2().bucket(BUCKET).prefix("_queue/");
+    assert!(
+        runtime
+            .block_on(tickets.send())
+            .unwrap()
+            .contents()
+            .is_empty()
+    );
+}
+
+#[test]
+fn a_queue_that_cannot_be_read_holds_up_nobody() {
+    let world = World::cloud(CLOUD);
+    let expected = world.input(10_000);
+    let (s3, runtime) = world.s3();
+    let damaged = s3
+        .put_object()
+        .bucket(BUCKET)
+        .key("_queue/0123456789ab.json");
+    runtime.block_on(damaged.send()).unwrap();
+    world.run("jobs").fails(0, &["is damaged"]);
+    world.run(&sort("first")).ok();
+    world.assert_result("first", &expected);
+
+    world.set_faults("--internal-error 100% --fault-keys _queue/");
+    let second = world.run(&sort("second")).ok();
+    assert!(!second.err.contains("not answering"), "{}", second.err);
+    world.assert_result("second", &expected);
+}
+
+#[test]
+fn a_deployment_without_scratch_buckets_has_no_list() {
+    World::cloud("")
+        .run("jobs")
+        .fails(1, &["--scratch-buckets"]);
+}

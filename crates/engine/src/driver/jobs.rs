@@ -1,0 +1,116 @@
+//! `jobs`: the unfinished jobs of a deployment, found by their tickets.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::names::Scratch;
+use skysort_core::queue::{QUEUE, Ticket};
+
+use super::{Client, State, Status, queue};
+use crate::error::{ErrorKind, Result};
+use crate::store::{Location, Object, Store, StoreError};
+
+/// How many jobs are looked at side by side.
+const JOBS_AT_ONCE: usize = 8;
+
+/// A job that has a ticket.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    /// What its driver last said.
+    pub ticket: Ticket,
+    /// Where it stands.
+    pub standing: Standing,
+    /// What its OUTPUT says of it, unless that has been emptied or cannot be read.
+    pub status: Option<Status>,
+    /// What it takes in the store, if that was counted. Without a status, it is what the scratch
+    /// buckets hold.
+    pub held_bytes: Option<u64>,
+}
+
+/// Where a job stands in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has a driver, and workers or slots for them.
+    Running,
+    /// It has a driver, but the jobs before it want the whole quota.
+    Waiting,
+    /// It has no driver.
+    Abandoned,
+}
+
+impl Client {
+    /// The deployment's unfinished jobs: those with a driver in the order of the queue, and then the
+    /// others.
+    pub async fn jobs(&self) -> Result<Vec<Listed>> {
+        self.interruptible(self.list_jobs()).await
+    }
+
+    async fn list_jobs(&self) -> Result<Vec<Listed>> {
+        let access = self.access(&Location::any_bucket(), &[]).await?;
+        let fleet = self.fleet(&access).await?;
+        let store = (access.output().store.first_of(&fleet.scratch)).ok_or_else(|| {
+            ErrorKind::Setup.error(
+                "the list of jobs is kept in a scratch bucket, and this deployment has none; \
+                 `skysort deploy --scratch-buckets 16` makes them",
+            )
+        })?;
+        let looks = stream::iter(store.objects(QUEUE).await?)
+            .map(|object| self.look_at(&store, &fleet.scratch, object));
+        let jobs: Vec<_> = looks.buffered(JOBS_AT_ONCE).try_collect().await?;
+        let mut jobs = Vec::from_iter(jobs.into_iter().flatten());
+
+        let is_abandoned = |job: &Listed| job.standing == Standing::Abandoned;
+        jobs.sort_by(|a, b| {
+            (is_abandoned(a).cmp(&is_abandoned(b))).then(a.ticket.order(&b.ticket))
+        });
+        let driven = jobs.partition_point(|job| !is_abandoned(job));
+        let tickets = Vec::from_iter(jobs[..driven].iter().map(|job| job.ticket.clone()));
+        for job in &mut jobs[..driven] {
+            if job.ticket.turn(&tickets, fleet.platform.concurrency).slots == 0 {
+                job.standing = Standing::Waiting;
+            }
+        }
+        Ok(jobs)
+    }
+
+    /// The job whose ticket is `object`, unless it has ended.
+    async fn look_at(
+        &self,
+        store: &Store,
+        scratch: &Scratch,
+        object: Object,
+    ) -> Result<Option<Listed>> {
+        let ticket = match queue::read(store, &object.path).await {
+            Err(StoreError::Missing(_)) => return Ok(None),
+            Err(error @ StoreError::Damaged(..)) => {
+                self.notice(format!("a job is left out, because {error}"));
+                return Ok(None);
+            }
+            ticket => ticket?,
+        };
+        let status = match ticket.output.parse::<Location>() {
+            Ok(output) if output.is_s3() => self.job(&output).status().await.ok(),
+            _ => None,
+        };
+        let status = status.filter(|status| status.job.id == ticket.job);
+        let has_driver = match status.as_ref().map(|status| status.state) {
+            Some(State::Committed | State::Cancelled | State::Failed) => return Ok(None),
+            Some(state) => state == State::Running,
+            None => object.age.is_some_and(|age| age < queue::LAPSE),
+        };
+        let held_bytes = match &status {
+            Some(status) => status.held_bytes,
+            None => {
+                let work = store.with_scratch(ticket.job, scratch);
+                Some(work.stored_bytes(&ticket.job.work_folder()).await?)
+            }
+        };
+        Ok(Some(Listed {
+            standing: match has_driver {
+                true => Standing::Running,
+                false => Standing::Abandoned,
+            },
+            ticket,
+            status,
+            held_bytes,
+        }))
+    }
+}

@@ -1,0 +1,202 @@
+//! A driver's place in the [queue](skysort_core::queue) of its deployment.
+//!
+//! Tickets lie in the first scratch bucket, so a deployment without one has no queue. In each
+//! *round* a driver rewrites its ticket and reads the others'. Nothing waits for a round, and one
+//! that fails changes nothing: what was read before lapses, and the job goes on as if it were alone.
+//!
+//! A ticket stays until its job has ended, which is how `jobs` finds the abandoned ones.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join_all};
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::names::JobId;
+use skysort_core::queue::{Need, QUEUE, Ticket, Turn};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::clock::Clock;
+use super::take_finished;
+use crate::store::{Condition, END, Object, Store, StoreError, Written};
+
+/// The time between the rounds of a job that is alone.
+const QUIET_PERIOD: Duration = Duration::from_secs(2);
+/// The same beside other jobs, where freed slots idle until the next job hears of them.
+const BUSY_PERIOD: Duration = Duration::from_millis(500);
+/// Each other job adds this much, so that many jobs do not use up the bucket's requests.
+const PERIOD_PER_JOB: Duration = Duration::from_millis(50);
+/// A request that takes longer is given up, and left to the next round.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A ticket of this age counts no more. That allows for one request that is given up.
+pub(super) const LAPSE: Duration = Duration::from_secs(8);
+
+/// Jobs that start together have not seen each other, and a long job's workers take up to 10 s to stop. So
+/// until its first round is over, such a job starts only one part in this many of the quota. That is
+/// about what a laptop can invoke in the time of a round.
+const FIRST_ROUND_PARTS: u32 = 16;
+/// It waits no longer than this for that round.
+const FIRST_ROUND_S: f64 = 1.0;
+/// A job is long if its work would take the whole quota more than this.
+const LONG_JOB_S: f64 = 30.0;
+
+pub(super) struct Queue {
+    store: Store,
+    clock: Clock,
+    /// This job's ticket as it was last written, once the job has joined.
+    own: Option<Ticket>,
+    view: View,
+    round: Option<AbortOnDropHandle<View>>,
+    next_round: Duration,
+}
+
+/// What the rounds have found.
+#[derive(Clone, Default)]
+struct View {
+    /// The ETag of this job's ticket. Writes are conditional, so that one which arrives late cannot
+    /// bring back a ticket that has been deleted.
+    etag: Option<String>,
+    /// Whether a round has tried to write it.
+    has_written: bool,
+    /// The other jobs' tickets, by name.
+    others: BTreeMap<String, Seen>,
+}
+
+#[derive(Clone)]
+struct Seen {
+    ticket: Ticket,
+    etag: String,
+    lapses_at: Duration,
+}
+
+impl Queue {
+    /// Starts to read the queue in `store`, so that a job knows its turn by the time it can start.
+    pub fn watch(store: Store, clock: Clock) -> Self {
+        let mut queue = Self {
+            store: store.aside(),
+            clock,
+            own: None,
+            view: View::default(),
+            round: None,
+            next_round: Duration::ZERO,
+        };
+        queue.start_round();
+        queue
+    }
+
+    /// Makes this the place of `job`.
+    pub fn join(&mut self, job: JobId, output: String) {
+        self.own = Some(Ticket {
+            job,
+            output,
+            since: self.clock.now().as_secs_f64(),
+            need: Need::default(),
+        });
+    }
+
+    /// The job's turn at `quota`, if it has joined. If a round is due, it tells the others the job's
+    /// `need`. So a ticket is renewed only while its driver is at work.
+    pub fn turn(&mut self, need: Need, quota: u32) -> Option<Turn> {
+        let now = self.clock.now();
+        if let Some(view) = take_finished(&mut self.round) {
+            self.view = view;
+        }
+        self.view.others.retain(|_, it| now < it.lapses_at);
+        let own = self.own.as_mut()?;
+        let is_due = self.round.is_none() && now >= self.next_round;
+        // Between rounds the job goes by the ticket that the others see, so that all agree.
+        if is_due || self.next_round.is_zero() {
+            own.need = need;
+        }
+        if is_due {
+            tracing::debug!(job = %own.job, ?need, others = self.view.others.len(), "renewing the ticket");
+            self.next_round = now
+                + match self.view.others.len() as u32 {
+                    0 => QUIET_PERIOD,
+                    jobs => BUSY_PERIOD + PERIOD_PER_JOB * jobs,
+                };
+            self.start_round();
+        }
+        let others = self.view.others.values().map(|it| &it.ticket);
+        let own = self.own.as_ref()?;
+        let mut turn = own.turn(others, quota);
+        let is_new = !self.view.has_written && now.as_secs_f64() < own.since + FIRST_ROUND_S;
+        if is_new && own.need.work_s > LONG_JOB_S {
+            turn.slots = turn.slots.min(quota.div_ceil(FIRST_ROUND_PARTS));
+        }
+        Some(turn)
+    }
+
+    /// Deletes the ticket of the `job`, which has ended, once no write of it is under way.
+    pub async fn leave(self, job: JobId) {
+        OptionFuture::from(self.round).await;
+        delete(&self.store, job).await;
+    }
+
+    fn start_round(&mut self) {
+        let (store, clock) = (self.store.clone(), self.clock.clone());
+        let round = round(store, clock, self.own.clone(), self.view.clone());
+        self.round = Some(AbortOnDropHandle::new(tokio::spawn(round)));
+    }
+}
+
+/// Writes the `own` ticket, and brings `view` up to date.
+async fn round(store: Store, clock: Clock, own: Option<Ticket>, mut view: View) -> View {
+    let name = own.as_ref().map(|own| Ticket::name(own.job));
+    let condition = (view.etag.clone()).map_or(Condition::Absent, Condition::Matches);
+    let write = async {
+        let payload = seal(own.as_ref()?).into();
+        match briefly(store.write(name.as_ref()?, &payload, &condition)).await? {
+            Written::Stored { etag } => Some(etag),
+            Written::Conflict | Written::Missing => None,
+        }
+    };
+    let look = async {
+        let now = clock.now();
+        let listed = briefly(store.objects(QUEUE)).await?;
+        let (own, others): (Vec<_>, Vec<_>) =
+            (listed.into_iter()).partition(|it| Some(&it.path) == name.as_ref());
+        let see = async |object: Object| {
+            let left = LAPSE.checked_sub(object.age?)?;
+            let ticket = match view.others.get(&object.path) {
+                Some(known) if known.etag == object.etag => known.ticket.clone(),
+                known => match briefly(read(&store, &object.path)).await {
+                    Some(ticket) => ticket,
+                    None => return Some((object.path, known?.clone())),
+                },
+            };
+            let seen = Seen {
+                ticket,
+                etag: object.etag,
+                lapses_at: now + left,
+            };
+            Some((object.path, seen))
+        };
+        let others = join_all(Vec::from_iter(others.into_iter().map(see))).await;
+        let etag = own.into_iter().next().map(|it| it.etag);
+        Some((etag, others.into_iter().flatten().collect()))
+    };
+    // In this order, of two jobs that join at once, at least one sees the other.
+    let written = write.await;
+    let found = look.await;
+    if let Some(found) = found {
+        (view.etag, view.others) = found;
+    }
+    view.etag = written.or(view.etag);
+    view.has_written = own.is_some();
+    view
+}
+
+/// The ticket called `name`.
+pub(super) async fn read(store: &Store, name: &str) -> Result<Ticket, StoreError> {
+    store.fetch(name, 0..END, unseal).await
+}
+
+/// Deletes the ticket of a `job` that has ended. One that stays holds up nobody, and expires.
+pub(super) async fn delete(store: &Store, job: JobId) {
+    briefly(store.aside().delete(&[Ticket::name(job)])).await;
+}
+
+async fn briefly<T>(request: impl Future<Output = Result<T, StoreError>>) -> Option<T> {
+    timeout(PATIENCE, request).await.ok()?.ok()
+}
