@@ -117,8 +117,9 @@ impl Sizing {
         let pass_cells = pass.bytes / step.cell_bytes.max(1) as f64;
         let share = cell.mul_f64(pass_cells / self.workers);
         let length = self.staggered(horizon, id, pass, share, inputs.admission);
-        let shortest = self.shortest(share, inputs.concurrency.share(now));
-        let longest = self.longest(step, pass_cells, share, inputs.admission);
+        let quota_share = inputs.concurrency.share(now);
+        let shortest = self.shortest(share, quota_share);
+        let longest = self.longest(step, pass_cells, share, quota_share, inputs.admission);
         let cells = |time: Duration| time.as_secs_f64() / cell.as_secs_f64().max(1e-9);
         cells(length.max(shortest)).min(cells(longest).ceil())
     }
@@ -166,16 +167,18 @@ impl Sizing {
         step: &Step,
         pass_cells: f64,
         share: Duration,
+        quota_share: f64,
         admission: &Admission,
     ) -> Duration {
         let work_s = share.as_secs_f64() * self.workers;
         let opening_s = admission.time_for(step.opens.into()).as_secs_f64();
         let paced = Duration::from_secs_f64((2.0 * work_s * opening_s).sqrt());
         let reading = admission.time_for(step.cell_reads * pass_cells);
-        share
-            .max(paced)
-            .max(reading)
-            .mul_f64(self.tuning.most_shares)
+        let shares = match quota_share < 1.0 {
+            true => self.tuning.most_crowded_shares,
+            false => self.tuning.most_shares,
+        };
+        share.max(paced).max(reading).mul_f64(shares)
     }
 
     /// The horizon of `step`'s pass. Working it out sorts all the slots, so it is kept for a while:
@@ -318,7 +321,7 @@ mod tests {
         assert_eq!(sizing.shortest(SHARE, 1.0), Duration::ZERO);
         assert!(sizing.shortest(SHARE, 0.25) > SHARE / 4);
         let admission = Admission::new(&platform(), TUNING);
-        assert!(sizing.longest(&merge(1000), 1000.0, SHARE, &admission) < 2 * SHARE);
+        assert!(sizing.longest(&merge(1000), 1000.0, SHARE, 0.25, &admission) < SHARE * 5 / 4);
     }
 
     fn level(free_s: &[u64], work_s: u64, opening_ms: u64) -> f64 {

@@ -167,9 +167,11 @@ tuning! {
 
     /// How long a horizon is used before it is worked out again.
     horizon_life: Duration = Duration::from_millis(250),
-    /// No span is longer than this many even shares of its pass, so that a job with part of a
-    /// shared quota can grow into the rest.
+    /// No span is longer than this many even shares of its pass.
     most_shares: f64 = 1.6,
+    /// The same for a job that has met others outside the queue. They may leave at any time, and its
+    /// pass then lasts as long as the spans that it has begun.
+    most_crowded_shares: f64 = 1.15,
     /// The shortest span of a job that has little of the quota, in even shares. Slots that it
     /// leaves free go to other jobs, so short spans would only cost openings.
     crowded_shares: f64 = 0.4,
