@@ -127,10 +127,17 @@ impl Queue {
         Some(turn)
     }
 
-    /// Deletes the ticket of the `job`, which has ended, once no write of it is under way.
+    /// Deletes the ticket of the `job`, which has ended, once no write of it is under way. A queue
+    /// that has never answered is not waited for again.
     pub async fn leave(self, job: JobId) {
-        OptionFuture::from(self.round).await;
-        delete(&self.store, job).await;
+        if self.view.has_written && self.view.etag.is_none() {
+            return;
+        }
+        let leave = async {
+            OptionFuture::from(self.round).await;
+            delete(&self.store, job).await;
+        };
+        let _ = timeout(PATIENCE, leave).await;
     }
 
     fn start_round(&mut self) {
