@@ -23,6 +23,9 @@ on top of c78adc7. The commit "Experiment: the queue's first version" undoes the
    quarter, and a worker learns only after up to 10 s that it is stopped. To wait for the round with no workers would slow every job that is alone.
    As it is, 10 TB alone went from 174.8 s and $4.81 to 175.2 s and $4.80. A ticket costs one write and one listing every 2 s.
 
+That was too much for a tiny job. In one of the checker's, with one or two workers on a busy machine, it was a fifth of the writes and listings, and the job stopped at a
+cost limit of twice its forecast. So a job that is alone and leaves half the quota free has a round only every 30 s, until it is refused a worker.
+
 ## The order
 
 These were reasoned, not built.
@@ -58,6 +61,7 @@ So such jobs still share by refusals, and the long spans above were their troubl
 | 1.6 shares, at fb35f82, whose page said 930 s | 971 s | 981 s | |
 | 1.6 shares, at c78adc7 | 936 s | 992 s | 955 s |
 | 1.15 shares, there (`--tune most_shares=1.15`) | 894 s | 908 s | 943 s |
+| 1.15 shares only after a refusal, as built | 905 s | 931 s | 909 s |
 
 It costs 1 to 2% more, for the openings. My first guess was a regression since fb35f82, but that version is no faster when it is run again.
 

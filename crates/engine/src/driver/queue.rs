@@ -22,6 +22,9 @@ use crate::store::{Condition, END, Object, Store, StoreError, Written};
 
 /// The time between the rounds of a job that is alone.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
+/// The same while it leaves half the quota free and is refused no worker. Its ticket then lapses, but
+/// it is in nobody's way, and rounds would be a large part of a tiny job's bill.
+const RARE_PERIOD: Duration = Duration::from_secs(30);
 /// The same beside other jobs, where freed slots idle until the next job hears of them.
 const BUSY_PERIOD: Duration = Duration::from_millis(500);
 /// Each other job adds this much, so that many jobs do not use up the bucket's requests.
@@ -47,7 +50,8 @@ pub(super) struct Queue {
     own: Option<Ticket>,
     view: View,
     round: Option<AbortOnDropHandle<View>>,
-    next_round: Duration,
+    /// When the job last began a round with its ticket.
+    last_round: Option<Duration>,
 }
 
 /// What the rounds have found.
@@ -78,7 +82,7 @@ impl Queue {
             own: None,
             view: View::default(),
             round: None,
-            next_round: Duration::ZERO,
+            last_round: None,
         };
         queue.start_round();
         queue
@@ -96,25 +100,26 @@ impl Queue {
 
     /// The job's turn at `quota`, if it has joined. If a round is due, it tells the others the job's
     /// `need`. So a ticket is renewed only while its driver is at work.
-    pub fn turn(&mut self, need: Need, quota: u32) -> Option<Turn> {
+    pub fn turn(&mut self, need: Need, quota: u32, is_refused: bool) -> Option<Turn> {
         let now = self.clock.now();
         if let Some(view) = take_finished(&mut self.round) {
             self.view = view;
         }
         self.view.others.retain(|_, it| now < it.lapses_at);
         let own = self.own.as_mut()?;
-        let is_due = self.round.is_none() && now >= self.next_round;
+        let period = match self.view.others.len() as u32 {
+            0 if need.wanted <= quota / 2 && !is_refused => RARE_PERIOD,
+            0 => QUIET_PERIOD,
+            jobs => BUSY_PERIOD + PERIOD_PER_JOB * jobs,
+        };
+        let is_due = self.round.is_none() && self.last_round.is_none_or(|at| now >= at + period);
         // Between rounds the job goes by the ticket that the others see, so that all agree.
-        if is_due || self.next_round.is_zero() {
+        if is_due || self.last_round.is_none() {
             own.need = need;
         }
         if is_due {
             tracing::debug!(job = %own.job, ?need, others = self.view.others.len(), "renewing the ticket");
-            self.next_round = now
-                + match self.view.others.len() as u32 {
-                    0 => QUIET_PERIOD,
-                    jobs => BUSY_PERIOD + PERIOD_PER_JOB * jobs,
-                };
+            self.last_round = Some(now);
             self.start_round();
         }
         let others = self.view.others.values().map(|it| &it.ticket);

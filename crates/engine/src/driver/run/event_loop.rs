@@ -7,7 +7,7 @@ use std::time::Duration;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::names::Series;
 use skysort_core::report::{MAX_NOTICES, Report};
-use skysort_core::scheduler::{Action, Assignment, Config, Reply, Scheduler, TICK, Ticket};
+use skysort_core::scheduler::{Action, Assignment, Config, Limit, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task};
 use skysort_core::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
@@ -203,8 +203,9 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     fn take_turn(&mut self) {
         self.note_lead();
         let quota = self.fleet.platform.concurrency;
+        let is_refused = self.scheduler.limit() == Some(Limit::Quota);
         if let Some(queue) = &mut self.queue
-            && let Some(turn) = queue.turn(self.scheduler.need(), quota)
+            && let Some(turn) = queue.turn(self.scheduler.need(), quota, is_refused)
         {
             self.scheduler.take_turn(&turn);
         }
