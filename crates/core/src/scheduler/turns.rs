@@ -17,13 +17,18 @@ impl Scheduler<'_> {
     pub fn need(&mut self) -> Need {
         let running = self.table.running();
         let most = self.concurrency.most();
-        let spare = (most - Platform::busy_workers(most)).max(1);
         let startable = match self.admission.is_limiting(self.now) {
             true => 0,
             false => self.board.ready_cells(),
         };
         let is_handed_out = self.outlook.is_empty()
             && (self.board.backlog()).all(|(step, open)| open == 0 || !step.kind.is_bulk());
+        let spares = if is_handed_out {
+            self.tuning.ending_spares
+        } else {
+            1
+        };
+        let spare = (spares * (most - Platform::busy_workers(most))).max(1);
         let is_current = |at| !is_handed_out && self.now < at + self.tuning.idle_claim;
         self.recent_needs.retain(|&(at, _)| is_current(at));
         (self.recent_needs).push_back((self.now, running + spare + startable));

@@ -35,9 +35,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 pub(super) const LAPSE: Duration = Duration::from_secs(8);
 
 /// Jobs that start together have not seen each other, and a long job's workers take up to 10 s to stop. So
-/// until its first round is over, such a job starts only one part in this many of the quota. That is
-/// about what a laptop can invoke in the time of a round.
-const FIRST_ROUND_PARTS: u32 = 16;
+/// until its first round is over, such a job starts only one part in this many of the quota.
+const FIRST_ROUND_PARTS: u32 = 64;
 /// It waits no longer than this for that round.
 const FIRST_ROUND_S: f64 = 1.0;
 /// A job is long if its work would take the whole quota more than this.
