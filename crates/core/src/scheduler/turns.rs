@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use tracing::debug;
 
-use super::{PassProgress, Reason, Scheduler};
+use super::{Action, PassProgress, Scheduler};
 use crate::attempts::Role;
 use crate::platform::Platform;
 use crate::queue::{Need, Turn};
@@ -79,7 +79,15 @@ impl Scheduler<'_> {
         ends.truncate(ends.len().saturating_sub(turn.slots as usize));
         for (_, ticket) in ends {
             debug!(%ticket, "stopping a worker for another job");
-            self.revoke(ticket, Reason::Continuation);
+            // Nothing went wrong, so this is no try of its cells. Its last report will say which of
+            // them it has stored, and asking the store as well would take the driver many seconds.
+            self.withdraw(ticket);
+            self.table
+                .open
+                .get_mut(&ticket)
+                .expect("the row is open")
+                .role = Role::Dismissed;
+            self.actions.push_back(Action::Revoke(ticket));
         }
     }
 }

@@ -38,7 +38,7 @@ pub(super) const LAPSE: Duration = Duration::from_secs(8);
 /// until its first round is over, such a job starts only one part in this many of the quota.
 const FIRST_ROUND_PARTS: u32 = 64;
 /// It waits no longer than this for that round.
-const FIRST_ROUND_S: f64 = 0.0;
+const FIRST_ROUND_S: f64 = 1.0;
 /// A job is long if its work would take the whole quota more than this.
 const LONG_JOB_S: f64 = 30.0;
 
@@ -76,7 +76,7 @@ impl Queue {
     /// Starts to read the queue in `store`, so that a job knows its turn by the time it can start.
     pub fn watch(store: Store, clock: Clock) -> Self {
         let mut queue = Self {
-            store,
+            store: store.aside(),
             clock,
             own: None,
             view: View::default(),
