@@ -200,12 +200,18 @@ impl Bill {
     }
 }
 
+impl AddAssign for Requests {
+    fn add_assign(&mut self, other: Self) {
+        self.get += other.get;
+        self.put += other.put;
+        self.list += other.list;
+        self.delete += other.delete;
+    }
+}
+
 impl AddAssign for Usage {
     fn add_assign(&mut self, other: Self) {
-        self.requests.get += other.requests.get;
-        self.requests.put += other.requests.put;
-        self.requests.list += other.requests.list;
-        self.requests.delete += other.requests.delete;
+        self.requests += other.requests;
         self.throttled += other.throttled;
         self.invocations += other.invocations;
         self.gb_seconds += other.gb_seconds;

@@ -94,11 +94,17 @@ impl Stores {
 
     /// The requests made so far, and those under way.
     pub fn committed(&self) -> Requests {
-        self.policy.meter.committed()
+        self.with_side(self.policy.meter.committed())
+    }
+
+    fn with_side(&self, mut requests: Requests) -> Requests {
+        requests += self.side_policy.meter.committed();
+        requests
     }
 
     /// Waits until those requests are enough.
     pub async fn until_committed(&self, is_enough: impl Fn(Requests) -> bool) {
+        let is_enough = |requests| is_enough(self.with_side(requests));
         self.policy.meter.until_committed(is_enough).await;
     }
 
