@@ -10,9 +10,12 @@ spans of a large one, which last a minute. Figures are simulated, with `--kill 1
 | no queue | mean 704 s, as it was reported for an earlier version | 68 s, from 30 s on |
 | tickets; workers stopped as slow ones are | 195, 456, 718 s | 19 s from 30 s on, but 38 s in a job a quarter the size |
 | with the three changes below | 183, 431, 680 s | 14 to 18 s, from 3, 100 and 115 s on |
+| the same on a later scheduler | 187, 436, 686 s | |
+| a 64th in place of the sixteenth in change 3, on a later one again | 175, 425, 675 s | 19 and 18 s, from 21 and 125 s on |
+| and five times the spare slots kept for a job's last repairs (dropped) | 175, 425, 676 s | |
 
 One such job alone took 175 s, so four in strict turns would take 700 s and 438 s on average. The rest is overlap: the next job takes each
-slot as the last pass frees it. [The simulator's page](../docs/simulation.md) has the current figures. The second row was measured
+slot as the last pass frees it. The second row was measured
 on top of c78adc7. The commit "Experiment: the queue's first version" undoes the three changes, which were not measured apart.
 
 1. **A stopped worker's cells go back with no look at the store.** The scheduler's usual way asks for each span's next cells by name. For 300 workers that
@@ -21,10 +24,11 @@ on top of c78adc7. The commit "Experiment: the queue's first version" undoes the
    forgot the small one, filled the quota again, and stopped its workers again: three times in 30 s.
 3. **A long job starts a sixteenth of the quota until it has written its ticket and read the others.** Four jobs that began together had each taken a
    quarter, and a worker learns only after up to 10 s that it is stopped. To wait for the round with no workers would slow every job that is alone.
-   As it is, 10 TB alone went from 174.8 s and $4.81 to 175.2 s and $4.80. A ticket costs one write and one listing every 2 s.
+   With a sixteenth, 10 TB alone went from 174.8 s and $4.81 to 175.2 s and $4.80, and at the end it took 174.5 s. A ticket costs one write and one listing every 2 s.
 
-That was too much for a tiny job. In one of the checker's, with one or two workers on a busy machine, it was a fifth of the writes and listings, and the job stopped at a
-cost limit of twice its forecast. So a job that is alone and leaves half the quota free has a round only every 30 s, until it is refused a worker.
+That was too much for a tiny job. In one of the checker's, with one or two workers on a busy machine, it was a fifth of the writes and listings.
+So a job that is alone and leaves half the quota free has a round only every 30 s, until it is refused a worker.
+That took those requests from 133 to 13.
 
 ## The order
 
@@ -71,9 +75,9 @@ It costs 1 to 2% more, for the openings. My first guess was a regression since f
 
 | | no queue | queue |
 | --- | --- | --- |
-| three large jobs, a second apart | 53, 67, 78 s | 32, 58, 82 s |
-| a small job, 5 s after the first | 22.9 s | 4.4 s |
-| delay behind a driver that is killed | 9.6 s | 9.1 s |
-| delay behind one that is frozen | 14.3 s | 12.4 s |
+| three large jobs, a second apart | 53, 67, 78 s | 31, 55, 78 s |
+| a small job, 5 s after the first | 22.9 s | 4.8 s |
+| delay behind a driver that is killed | 9.6 s | 5.9 s |
+| delay behind one that is frozen | 14.3 s | 6.6 s |
 
-Tickets lapsed after 10 s in that run, and now do after 8 s. A dead driver's workers still hold their slots until their spans end.
+Tickets lapse after 8 s. At 10 s, the two delays were 9.1 and 12.4 s. A dead driver's workers still hold their slots until their spans end.

@@ -77,8 +77,6 @@ tuning! {
     reclaim: Duration = Duration::from_secs(300),
     /// How long a job keeps its claim in the queue to slots that it leaves idle.
     idle_claim: Duration = Duration::from_secs(10),
-    /// Once all its cells are handed out, it claims this many times its spare slots, for late repairs.
-    ending_spares: u32 = 5,
     /// A worker that will end within this time is not stopped for another job.
     least_preempted: Duration = Duration::from_secs(5),
 

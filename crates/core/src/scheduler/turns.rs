@@ -23,12 +23,7 @@ impl Scheduler<'_> {
         };
         let is_handed_out = self.outlook.is_empty()
             && (self.board.backlog()).all(|(step, open)| open == 0 || !step.kind.is_bulk());
-        let spares = if is_handed_out {
-            self.tuning.ending_spares
-        } else {
-            1
-        };
-        let spare = (spares * (most - Platform::busy_workers(most))).max(1);
+        let spare = (most - Platform::busy_workers(most)).max(1);
         let is_current = |at| !is_handed_out && self.now < at + self.tuning.idle_claim;
         self.recent_needs.retain(|&(at, _)| is_current(at));
         (self.recent_needs).push_back((self.now, running + spare + startable));
