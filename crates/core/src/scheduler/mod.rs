@@ -156,8 +156,7 @@ impl<'t> Scheduler<'t> {
         tuning: Tuning,
     ) -> Self {
         let concurrency = Concurrency::new(platform, config.workers, tuning);
-        let longest_span = Duration::from_secs_f64(platform.longest_span_s());
-        let mut sizing = Sizing::new(concurrency.usable(), longest_span, tuning);
+        let mut sizing = Sizing::new(concurrency.usable(), platform, tuning);
         sizing.replan(&steps, &[]);
         let mut scheduler = Self {
             now: table.now(),

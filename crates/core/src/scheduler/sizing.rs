@@ -21,6 +21,7 @@ use super::slots::Slots;
 use super::speeds::Speeds;
 use super::{Ticket, Tuning};
 use crate::attempts::Attempt;
+use crate::platform::Platform;
 use crate::step::{Kind, PassOutlook, Step, StepId};
 
 /// What a horizon is worked out from.
@@ -40,6 +41,9 @@ pub(super) struct Sizing {
     places: Vec<f64>,
     workers: f64,
     longest_span: Duration,
+    /// The time that one invocation takes of the driver's link, and when all so far will have left.
+    sending: Duration,
+    sent_by: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -57,13 +61,15 @@ struct Pass {
 }
 
 impl Sizing {
-    pub fn new(workers: u32, longest_span: Duration, tuning: Tuning) -> Self {
+    pub fn new(workers: u32, platform: &Platform, tuning: Tuning) -> Self {
         Self {
             tuning,
             passes: Vec::new(),
             places: Vec::new(),
             workers: workers.into(),
-            longest_span,
+            longest_span: Duration::from_secs_f64(platform.longest_span_s()),
+            sending: Duration::from_secs_f64(tuning.start_bytes / platform.driver_bytes_per_s),
+            sent_by: Duration::ZERO,
         }
     }
 
@@ -111,7 +117,9 @@ impl Sizing {
         if !step.kind.is_bulk() {
             return 1.0;
         }
-        let horizon = self.horizon(now, step, inputs).saturating_sub(now);
+        self.sent_by = self.sent_by.max(now);
+        let horizon = self.horizon(now, step, inputs).saturating_sub(self.sent_by);
+        self.sent_by += self.sending(step);
         let cell = inputs.speeds.cell_time(step);
         let pass = &self.passes[usize::from(step.pass)];
         let pass_cells = pass.bytes / step.cell_bytes.max(1) as f64;
@@ -122,6 +130,12 @@ impl Sizing {
         let longest = self.longest(step, pass_cells, share, quota_share, inputs.admission);
         let cells = |time: Duration| time.as_secs_f64() / cell.as_secs_f64().max(1e-9);
         cells(length.max(shortest)).min(cells(longest).ceil())
+    }
+
+    /// The time that an invocation for `step` takes of the driver's link. A merger's task is larger
+    /// than a sorter's, and its start is checked.
+    fn sending(&self, step: &Step) -> Duration {
+        self.sending * if step.kind == Kind::Merge { 2 } else { 1 }
     }
 
     /// The work of `pass` that cannot start yet, since what it reads is not all stored.
@@ -192,8 +206,9 @@ impl Sizing {
         let pass = &self.passes[number];
         if now >= pass.fresh_until || pass.fresh_for == 0 {
             let awaited = self.awaited_bytes(inputs.board, step.pass);
+            let link = (self.sent_by, self.sending(step));
             let pass = &mut self.passes[number];
-            pass.horizon = level(now, step, unplanned, awaited, inputs, &self.tuning);
+            pass.horizon = level(now, step, unplanned, awaited, link, inputs, &self.tuning);
             // While the horizon is further than any span reaches, its exact place does not matter.
             let beyond = pass.horizon.saturating_sub(now + 2 * self.longest_span) / 4;
             let free = (inputs.concurrency.usable() as usize).saturating_sub(inputs.attempts.len());
@@ -212,6 +227,7 @@ fn level(
     step: &Step,
     unplanned_bytes: u64,
     awaited_bytes: u64,
+    (sent_by, sending): (Duration, Duration),
     inputs: &Inputs<'_>,
     tuning: &Tuning,
 ) -> Duration {
@@ -231,9 +247,12 @@ fn level(
     let awaited_share = speeds.time_for(step, awaited_bytes).div_duration_f64(work)
         * (1.0 - 2.0 * paced_share).max(0.0);
     let Slots {
-        free_at,
+        mut free_at,
         work_under_way,
     } = Slots::new(now, step, awaited_share.min(1.0), inputs);
+    free_at
+        .iter_mut()
+        .for_each(|free| *free = sent_by.max(*free));
     let least = speeds.cell_time(step) / 2;
     let level = water_fill(&free_at, work, opening, least);
     // The reads that the cells themselves need leave less of the store for openings.
@@ -246,7 +265,7 @@ fn level(
         let shortest = speeds.span_time(step, 1).div_duration_f64(level - now);
         work += (work + work_under_way).mul_f64(margin(is_paced, shortest, tuning));
     }
-    water_fill(&free_at, work, opening, least).max(now + reading)
+    water_fill(&free_at, work, opening.max(sending), least).max(now + reading)
 }
 
 /// The share of a merge's remaining work that is allowed for on top. Spans that are cut too short
@@ -298,7 +317,7 @@ mod tests {
 
     /// For 100 workers, and three passes of which the first has `steps`.
     fn sizing(steps: &[Step]) -> Sizing {
-        let mut sizing = Sizing::new(100, Duration::from_secs(360), TUNING);
+        let mut sizing = Sizing::new(100, &platform(), TUNING);
         let later = PassOutlook {
             opens: 100,
             ..PassOutlook::default()

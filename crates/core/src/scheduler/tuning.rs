@@ -167,6 +167,8 @@ tuning! {
 
     /// How long a horizon is used before it is worked out again.
     horizon_life: Duration = Duration::from_millis(250),
+    /// What the driver sends to start a sorter.
+    start_bytes: f64 = 2600.0,
     /// No span is longer than this many even shares of its pass.
     most_shares: f64 = 1.6,
     /// The same for a job that has met others outside the queue. They may leave at any time, and its
