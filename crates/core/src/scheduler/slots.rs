@@ -7,6 +7,9 @@ use super::sizing::Inputs;
 use crate::attempts::{Attempt, Role};
 use crate::step::Step;
 
+/// A fault holds up a group if it strikes in so many of a span's last cells.
+const LATE_CELLS: f64 = 3.0;
+
 /// The slots, as a pass finds them.
 pub(super) struct Slots {
     /// When each can start, in order.
@@ -60,15 +63,20 @@ fn free_at(now: Duration, attempt: &Attempt, inputs: &Inputs<'_>) -> Duration {
 }
 
 /// About when the other groups of `step`'s pass will be ready: the mean time at which the workers
-/// that they wait for end, and their cuts are placed.
+/// that they wait for end, what failed is made good, and their cuts are placed.
 fn ready_at(now: Duration, step: &Step, inputs: &Inputs<'_>) -> Duration {
     let steps = inputs.board.steps();
-    let cuts = step.needs.iter().map(|&cut| &steps[cut]);
+    let needs = step.needs.iter().map(|&need| &steps[need]);
+    let cuts = needs.filter(|need| !need.kind.is_bulk());
     let cutting: Duration = cuts.map(|cut| inputs.speeds.span_time(cut, 1)).sum();
     let ready_after = |attempt: &Attempt| {
         let awaited = &steps[attempt.span.step];
         match awaited.pass.cmp(&step.pass) {
-            Ordering::Less => Some(free_at(now, attempt, inputs) + cutting),
+            Ordering::Less => {
+                let late_share = (LATE_CELLS / f64::from(attempt.span.count())).min(1.0);
+                let repair = inputs.speeds.span_time(awaited, 1).mul_f64(late_share);
+                Some(free_at(now, attempt, inputs) + repair + cutting)
+            }
             Ordering::Equal if !awaited.kind.is_bulk() => Some(free_at(now, attempt, inputs)),
             _ => None,
         }
