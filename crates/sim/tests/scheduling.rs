@@ -115,3 +115,16 @@ fn the_forecast_is_near_the_simulation_when_the_link_is_known() {
         assert!((0.85..1.15).contains(&ratio), "{options}: {ratio}");
     }
 }
+
+#[test]
+fn flags_find_slow_workers_sooner_than_records_do() {
+    let seconds = |least_flagging_workers| {
+        let options = "--slow 3% --client-link 20Mbit --client-round-trip 80ms";
+        let mut scenario =
+            Scenario::new(10_000_000_000, from_arguments(options.split(' ')).unwrap());
+        scenario.tuning.least_flagging_workers = least_flagging_workers;
+        simulate(&scenario).unwrap().seconds
+    };
+    let (with, without) = (seconds(64), seconds(u32::MAX));
+    assert!(with < 0.95 * without, "{with} s against {without} s");
+}
