@@ -39,5 +39,5 @@ bfdf003 takes the slack for overdue workers alone, and a record at 1.1 times the
 
 ## What is left
 
-A laptop reads about 190 records a second, so with 2,000 workers a slow one is found after 7 to 9 s. That is most of a pass at 1 TB. A worker
-that finds itself behind its task's estimate could leave a mark in one folder, which the driver would list twice a second. Reasoned, not built.
+A laptop reads about 190 records a second, so with 2,000 workers a slow one is found after 7 to 9 s. That is most of a pass at 1 TB. [Flags](small-jobs.md#finding-slow-workers) have
+since cured that.
