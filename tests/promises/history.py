@@ -13,7 +13,13 @@ READS = ("get", "head", "get-attributes", "list", "list-versions", "GET", "HEAD"
 PART = re.compile(r"/part-[^/]*\.(dat(\.zst)?|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
 CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 #: The intermediates that only some jobs have.
-OCCASIONAL = {"spill": r"/runs-\d+/\d+-\d+$", "index": "/indexes-", "profile": "/profiles/", "blank": "/blanks/"}
+OCCASIONAL = {
+    "spill": r"/runs-\d+/\d+-\d+$",
+    "index": "/indexes-",
+    "profile": "/profiles/",
+    "blank": "/blanks/",
+    "flag": "/flags/",
+}
 SESSION = re.compile(r"/_job/\d+\.session-(?!lease)")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 LEASE = re.compile(r"/_job/\d+\.session-lease\.json$")

@@ -167,7 +167,7 @@ class Job:
 
     def start(self, verb: str, extra: str = "", trap: Trap | None = None, rewrite: Rewrite | None = None) -> Run:
         """Starts a command on this job's OUTPUT. Options in `extra` replace the job's own."""
-        arguments = [verb, self.store.address(self.output)]
+        arguments = [verb] if verb == "jobs" else [verb, self.store.address(self.output)]
         if verb == "sort":
             arguments[1:1] = map(self.store.address, self.sources)
             options = self.data.options | dict(zip(self.options[::2], self.options[1::2], strict=True))

@@ -30,7 +30,7 @@ from . import (  # noqa: F401
 )
 from .store import MILD_MIX
 
-#: The scenarios that make or forge fixed-width bytes themselves.
+#: The scenarios that make or forge fixed-width bytes themselves, or that rely on the plan of such a job.
 FIXED_WIDTH_ONLY = (
     "tiny",
     "extreme-layouts",
@@ -49,6 +49,11 @@ FIXED_WIDTH_ONLY = (
     "more-workers-than-a-session-lists",
     "workers-have-the-least-memory",
     "packed-*",
+    "head-of-the-queue-*",
+    "job-that-has-waited-is-not-passed",
+    "small-job-passes-a-large-one",
+    "queue-that-fails",
+    "slow-workers-raise-flags",
 )
 QUICK = {
     "everything-at-once": FORMS,
