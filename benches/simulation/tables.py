@@ -1,5 +1,6 @@
 """The jobs that are simulated, and the columns that are shown of each."""
 
+import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -9,6 +10,8 @@ from simulation.runs import FAULTS, Runs, Simulator, dollars, seconds
 
 TEN_TB = f"--size 10TB {FAULTS}"
 CALM = f"{TEN_TB} {ONE_BUCKET}"
+DEAD_NAMES = "--dead-names 0.2% --fault-keys _work/"
+OUTAGE = "--dead-names 100% --dead-for 45s"
 
 
 @dataclass(frozen=True)
@@ -19,7 +22,7 @@ class Row:
     most_seeds: int | None = None
 
 
-# It gets the runs of its cell, and a function that gives those of the calm 10 TB job on one bucket.
+# It gets the runs of its cell, and a function that gives those of its table's first row, the calm job.
 Show = Callable[[Runs, Callable[[], Runs]], str]
 
 FIGURES: dict[str, Show] = {
@@ -27,6 +30,9 @@ FIGURES: dict[str, Show] = {
     "seconds": lambda runs, _: f"{runs.worst():,.{0 if runs.worst() >= 100 else 1}f}",
     "cost": lambda runs, _: f"${runs.worst(dollars):,.2f}",
     "time ÷ calm": lambda runs, calm: f"{runs.worst() / calm().worst():.2f}",
+    "later than calm": lambda runs, calm: f"{runs.worst() - calm().worst():.1f}",
+    "mean job": lambda runs, _: f"{runs.worst(lambda run: statistics.mean(run['job_seconds'])):.0f}",
+    "quickest job": lambda runs, _: f"{runs.worst(lambda run: min(run['job_seconds'])):.0f}",
     "cost ÷ calm": lambda runs, calm: f"{runs.worst(dollars) / calm().worst(dollars):.2f}",
     "reads": lambda runs, _: f"{runs.worst(lambda run: run['requests']['get']):,.0f}",
     "writes": lambda runs, _: f"{runs.worst(lambda run: run['requests']['put']):,.0f}",
@@ -71,7 +77,7 @@ class Table:
             done = runs(row, column)
             if done.failures():
                 return f"{done.failures()} of {len(done.futures)} failed"
-            return column.show(done, lambda: simulator.start(CALM))
+            return column.show(done, lambda: runs(self.rows[0], column))
 
         def finish() -> str:
             header = [self.heading, *(column.title for column in self.columns)]
@@ -98,8 +104,13 @@ def troubled(name: str, options: str, title: str | None = None) -> Row:
     return Row(name, title or f"`{options}`", f"{CALM} {options}")
 
 
+def clicks(name: str, options: str, title: str) -> Row:
+    """The 10 TB job of clickstream, with more options."""
+    return changed(name, f"--keys clickstream {options}", title)
+
+
 RANDOM = changed("10TB", "", "incompressible")
-CLICKS = changed("10TB-clicks", "--keys clickstream", "clickstream")
+CLICKS = clicks("10TB-clicks", "", "clickstream")
 PRICED = columns("passes", "seconds", "cost", "reads", "writes") + on_one_bucket("seconds", "cost")
 # These take a minute or more each to simulate, and vary little with the seed.
 LONG_SEEDS = 3
@@ -116,12 +127,21 @@ TABLES = {
             *map(sized, ["1 TB", "100 GB", "10 GB", "1 GB"]),
         ],
     ),
+    "queue": Table(
+        "clickstream",
+        columns("quickest job", "mean job", "seconds", "cost"),
+        [
+            clicks("four-queued", "--jobs 4", "four 10 TB jobs at once"),
+            clicks("small-behind", "--also 100GB@21s", "100 GB, 21 s into a 10 TB job"),
+            clicks("small-late", "--also 100GB@100s", "100 GB, 100 s into it"),
+        ],
+    ),
     "headline": Table(
         "10 TB",
         PRICED,
         [
             CLICKS,
-            changed("10TB-zstd", "--keys clickstream --compress zstd", "clickstream, with a zstd result"),
+            clicks("10TB-zstd", "--compress zstd", "clickstream, with a zstd result"),
             RANDOM,
             changed("10TB-cheap", "--prefer cost --arch arm64", "incompressible, `--prefer cost` on arm64"),
         ],
@@ -158,6 +178,22 @@ TABLES = {
             troubled("stall", "--stall 1%"),
             troubled("stream-rate", "--stream-rate 40MiB"),
             changed("shared-limits", "--shared-limits", "16 scratch buckets that share the bucket's limits"),
+        ],
+    ),
+    "failures": Table(
+        "10 TB of clickstream",
+        columns("seconds", "later than calm", "cost"),
+        [
+            clicks("calm-clicks", "", "calm"),
+            clicks("names", DEAD_NAMES, "0.2% of the names under `_work/` dead from the start"),
+            clicks("names-later", f"{DEAD_NAMES} --dead-after 100s", "the same from 100 s on"),
+            clicks("bucket", "--dead-buckets 1", "one scratch bucket dead from the start"),
+            clicks("bucket-later", "--dead-buckets 1 --dead-after 100s", "the same from 100 s on"),
+            clicks("mass-kill", "--mass-kill 50% --mass-kill-after 50s", "half the workers killed at 50 s"),
+            clicks("mass-kill-later", "--mass-kill 50% --mass-kill-after 150s", "the same at 150 s"),
+            clicks("outage-first", f"{OUTAGE} --dead-after 30s", "the whole store down for 45 s, in the first pass"),
+            clicks("outage-middle", f"{OUTAGE} --dead-after 80s", "the same in the middle pass"),
+            clicks("outage-last", f"{OUTAGE} --dead-after 120s", "the same in the last pass"),
         ],
     ),
     "forecast": Table(
