@@ -70,8 +70,8 @@ impl Store {
         Ok(found)
     }
 
-    /// Names are known in advance, so the pages are fetched side by side.
-    async fn cells_of(
+    /// Likewise, without blanks. Names are known in advance, so the pages are fetched side by side.
+    pub(crate) async fn cells_of(
         &self,
         job: JobId,
         series: Series,

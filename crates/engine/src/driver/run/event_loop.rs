@@ -315,27 +315,21 @@ impl<'a, 'l> EventLoop<'a, 'l> {
 
     fn peek(&mut self, ticket: Ticket, span: Span) {
         let series = self.scheduler.steps()[span.step].series;
-        // A part that has no records is stored as a blank.
-        let blanks = series
-            .filter(|&it| it == Series::Parts)
-            .map(|_| Series::Blanks);
-        let (reads, context) = (self.reads.clone(), self.context.clone());
-        let (job, has_rows) = (context.job, context.table.is_some());
-        let names = move |cell| {
-            let homes = series.into_iter().chain(blanks);
-            homes.map(|it| context.name(it, cell)).collect()
-        };
+        let reads = self.reads.clone();
+        let (job, has_rows) = (self.context.job, self.context.table.is_some());
         let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
         // Spills count only towards the job's patience, so they are not worth a long wait.
         let deadline = Instant::now() + RECORD_PATIENCE;
         self.answers.spawn(async move {
-            let stored = reads.stored(span.cells.clone(), names).await;
+            let stored = match series {
+                Some(series) => reads.stored(job, series, span.cells.clone()).await,
+                None => Vec::new(),
+            };
             let mut spills = None;
             if let Some((series, cell)) =
                 spilling.zip(span.cells.clone().find(|it| !stored.contains(it)))
             {
-                let names = |spill| vec![series.spill_name(job, cell, spill)];
-                let found = timeout_at(deadline, reads.stored(0..u32::MAX, names)).await;
+                let found = timeout_at(deadline, reads.spills(job, series, cell)).await;
                 spills = found
                     .ok()
                     .map(|found| (span.step, cell, found.len() as u32));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::pin::pin;
 
 use futures::future::join_all;
-use skysort_core::names::JobId;
+use skysort_core::names::{JobId, Series};
 use skysort_core::report::Report;
 use skysort_core::scheduler::Ticket;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
@@ -48,31 +48,35 @@ impl Reads {
         flags.iter().filter_map(ticket).collect()
     }
 
-    /// Those of `cells` that a worker has stored, each under one of its `names`. It stores them in
-    /// order but for the uploads that overlap, so the search ends at the first longer gap.
-    pub async fn stored(&self, cells: Range<u32>, names: impl Fn(u32) -> Vec<String>) -> Vec<u32> {
-        let exists = async |name: String| {
-            let head = async { self.output.head(&name).await.ok()? };
-            self.briefly(head).await.is_some()
-        };
-        let find = async |cell| {
-            let found = join_all(Vec::from_iter(names(cell).into_iter().map(&exists))).await;
-            found.contains(&true).then_some(cell)
-        };
-        let gap = UPLOADS_AT_ONCE as u32;
-        let (mut stored, mut next) = (Vec::new(), cells.start);
-        while next < cells.end && next < stored.last().map_or(cells.start, |last| last + 1) + gap {
-            // Each round reaches as far again as all before it.
-            let end = cells.end.min(next + (next - cells.start).max(2 * gap));
-            stored.extend(
-                join_all(Vec::from_iter((next..end).map(&find)))
-                    .await
-                    .into_iter()
-                    .flatten(),
-            );
-            next = end;
+    /// Those of `cells` of `series` that a worker has stored. When a thousand workers die together,
+    /// these requests fill the driver's link. So files, which lie in one bucket, are listed. Blanks
+    /// are left to be made again, which takes no time.
+    pub async fn stored(&self, job: JobId, series: Series, cells: Range<u32>) -> Vec<u32> {
+        if series.is_intermediate() {
+            return up_to_a_gap(cells, |cells| self.find(cells, |it| series.name(job, it))).await;
         }
-        stored
+        let list = |cells| async move {
+            let list = async { self.output.cells_of(job, series, cells).await.ok() };
+            let found = self.briefly(list).await.unwrap_or_default();
+            found.into_iter().map(|(cell, _)| cell).collect()
+        };
+        up_to_a_gap(cells, list).await
+    }
+
+    /// The spills of the split `cell` that are stored.
+    pub async fn spills(&self, job: JobId, series: Series, cell: u32) -> Vec<u32> {
+        let name = move |spill| series.spill_name(job, cell, spill);
+        up_to_a_gap(0..u32::MAX, |spills| self.find(spills, name)).await
+    }
+
+    /// Those of `numbers` whose `name` exists.
+    async fn find(&self, numbers: Range<u32>, name: impl Fn(u32) -> String) -> Vec<u32> {
+        let find = async |(number, name): (u32, String)| {
+            let head = async { self.output.head(&name).await.ok()? };
+            self.briefly(head).await.map(|_| number)
+        };
+        let finds = Vec::from_iter(numbers.map(|it| (it, name(it))).map(find));
+        join_all(finds).await.into_iter().flatten().collect()
     }
 
     /// Gives up on a `read` that is slow while the store answers otherwise, as it does if the lease
@@ -87,4 +91,21 @@ impl Reads {
             }
         }
     }
+}
+
+/// Those of `numbers` that `look` finds. A worker stores its objects in order but for the uploads
+/// that overlap, so the search ends at the first longer gap.
+async fn up_to_a_gap<F: Future<Output = Vec<u32>>>(
+    numbers: Range<u32>,
+    look: impl Fn(Range<u32>) -> F,
+) -> Vec<u32> {
+    let gap = UPLOADS_AT_ONCE as u32;
+    let (mut found, mut next) = (Vec::new(), numbers.start);
+    while next < numbers.end && next < found.last().map_or(numbers.start, |last| last + 1) + gap {
+        // Each round reaches as far again as all before it.
+        let end = numbers.end.min(next + (next - numbers.start).max(2 * gap));
+        found.extend(look(next..end).await);
+        next = end;
+    }
+    found
 }
