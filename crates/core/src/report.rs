@@ -60,7 +60,7 @@ pub struct Report {
     pub commit: Option<Finding>,
     /// Why the worker left cells undone.
     pub stop: Option<Stop>,
-    /// The cells whose objects it needed and could not find, if it stopped for a repair.
+    /// From an audit: the cells whose objects could not be read.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost: BTreeSet<(Series, u32)>,
     /// Whether it yielded because its [`Allowance`](crate::allowance::Allowance) ran out.

@@ -9,7 +9,7 @@
 //! Each row is a batch of the input, which depends on no other row. So one batch can be merged
 //! while another is sorted. What follows a dotted arrow is added with its [`Stage`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::facts::SplitFacts;
@@ -43,6 +43,8 @@ pub struct Shape {
     merged: BTreeMap<GroupId, MergedGroup>,
     /// The spans of each merged group that this driver has seen finished.
     spans: BTreeMap<GroupId, Spans>,
+    /// The series that this driver has seen complete.
+    complete: BTreeSet<Series>,
 }
 
 /// The steps that a later merge needs of a group.
@@ -75,6 +77,7 @@ impl Shape {
             merge_work: Vec::new(),
             merged: BTreeMap::new(),
             spans: BTreeMap::new(),
+            complete: BTreeSet::new(),
         };
         shape.steps = (0..shape.batches.len())
             .map(|batch| shape.sort_step(batch))
@@ -168,7 +171,7 @@ impl Shape {
     /// What a worker must be told to do `span`, of a job whose input is in `folder`.
     pub fn work(&self, folder: &str, span: &Span) -> Work {
         let Some(batch) = self.batches.get(span.step) else {
-            return self.with_spans(self.merge_work[span.step - self.batches.len()].clone());
+            return self.with_stored(self.merge_work[span.step - self.batches.len()].clone());
         };
         let splits = batch.start + span.cells.start..batch.start + span.cells.end;
         let settled = splits.clone().filter_map(|split| self.settled_facts(split));
@@ -180,15 +183,21 @@ impl Shape {
         }
     }
 
-    /// The same `work`, with the spans whose indexes it may read.
-    fn with_spans(&self, mut work: Work) -> Work {
+    /// The same `work`, with what this driver knows to be stored.
+    fn with_stored(&self, mut work: Work) -> Work {
         let spans_of = |id| self.spans.get(&id).cloned().unwrap_or_default();
         match &mut work {
             Work::Digest { group, spans } => *spans = spans_of(group.id),
             Work::Cut { group, spans } => *spans = group.source_groups().map(spans_of).collect(),
+            Work::Audit { series, .. } => series.retain(|it| self.complete.contains(it)),
             _ => {}
         }
         work
+    }
+
+    /// Takes in that all the cells of `step` have been stored.
+    pub fn note_complete(&mut self, step: StepId) {
+        self.complete.extend(self.steps[step].series);
     }
 
     /// Takes in that one worker did all these `cells` of `step`. If they are merged cells, those who
@@ -384,6 +393,22 @@ impl Shape {
             ..step(Kind::Merge, group.target.series, group.cells, group.bytes)
         };
         let merge = self.push(merge, Work::Merge(group.clone()));
+
+        let runs = is_first.then(|| group.source_object(0, 0).0);
+        let merged = [Series::Merged(group.id), Series::Digest(group.id)];
+        let own = (runs.into_iter().chain([Series::Cuts(group.id)]))
+            .chain(merged.into_iter().filter(|_| group.target.blocks.is_some()));
+        let audit = Step {
+            pass: group.id.pass,
+            memory_bytes: Some(stage.memory_bytes),
+            opens: fan_in + group.target.blocks.map_or(0, |_| group.cells),
+            ..Step::new(Kind::Audit, 1, 1)
+        };
+        let work = Work::Audit {
+            group: group.clone(),
+            series: own.collect(),
+        };
+        self.push(audit, work);
 
         if group.target.blocks.is_none() {
             return;

@@ -25,6 +25,8 @@ pub enum Kind {
     Merge,
     /// Gather the indexes of a merged group.
     Digest,
+    /// Find which of a group's objects are lost. It runs only once one has been.
+    Audit,
     /// Check that every file of the result is there.
     Tally,
     /// Make test data.
@@ -43,7 +45,7 @@ impl Kind {
     pub fn is_bulk(self) -> bool {
         !matches!(
             self,
-            Self::List | Self::Probe | Self::Cut | Self::Digest | Self::Tally
+            Self::List | Self::Probe | Self::Cut | Self::Digest | Self::Audit | Self::Tally
         )
     }
 }

@@ -161,6 +161,13 @@ pub enum Work {
         /// Those of its merge.
         spans: Spans,
     },
+    /// The one cell is to find which of a group's objects are lost.
+    Audit {
+        /// The group.
+        group: Group,
+        /// Those of its runs, cuts, cells and digest that have all been stored.
+        series: Vec<Series>,
+    },
     /// Check that the result's files are all stored, and perhaps store the manifest.
     Commit(CommitTask),
     /// Each cell is a file of test data.
@@ -204,7 +211,9 @@ impl Work {
             Self::Cut { group, .. } => Some(Series::Cuts(group.id)),
             Self::Digest { group, .. } => Some(Series::Digest(group.id)),
             Self::Generate { .. } => Some(Series::Generated),
-            Self::List(_) | Self::Probe | Self::Commit(_) | Self::Scan(_) => None,
+            Self::List(_) | Self::Probe | Self::Audit { .. } | Self::Commit(_) | Self::Scan(_) => {
+                None
+            }
         }
     }
 }

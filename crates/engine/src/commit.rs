@@ -295,6 +295,8 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     let gather = async {
         if task.publish.is_none() || !parts.load_receipts().await? {
             let folder = task.expected.job.attempts_folder();
+            // A worker that was killed early has left no record.
+            let store = &store.at_a_glance();
             let read = async |name| read_briefly::<Report>(store, &format!("{folder}{name}")).await;
             for report in join_all(task.records.iter().map(read)).await {
                 parts.receipts.extend(report.iter().flat_map(receipts));

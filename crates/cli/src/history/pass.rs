@@ -86,7 +86,10 @@ impl Pass {
     fn new(history: &History, number: u8, stored_bytes: f64) -> Option<Self> {
         let own = |it: &&Invocation| {
             it.attempt.pass == number
-                && !matches!(it.attempt.kind, Kind::List | Kind::Probe | Kind::Tally)
+                && !matches!(
+                    it.attempt.kind,
+                    Kind::List | Kind::Probe | Kind::Audit | Kind::Tally
+                )
         };
         let invocations: Vec<_> = history.invocations.iter().filter(own).collect();
         // A worker that was overtaken can run on for long after its pass is complete.

@@ -42,15 +42,6 @@ enum Urgency {
     Usual,
 }
 
-/// Whatever took a merged cell may have taken its sources too. So a step's first repair goes alone,
-/// and finds that out for the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Scout {
-    Unsent,
-    Out,
-    Back,
-}
-
 /// Cells that have been handed out.
 #[derive(Debug)]
 pub(super) struct Claim {
@@ -84,7 +75,8 @@ struct Cells {
     runnable: bool,
     /// Whether the steps that it frees have been released.
     freed: bool,
-    scout: Scout,
+    /// When it was last called for, if it is an audit.
+    called: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -111,16 +103,6 @@ impl Cells {
                 self.returned + u32::from(state == State::Open) - u32::from(was == State::Open);
         }
         self.done = self.done + u32::from(state == State::Done) - u32::from(was == State::Done);
-    }
-
-    fn is_ready(&self) -> bool {
-        self.runnable && self.open > 0 && self.scout != Scout::Out
-    }
-
-    fn recall_scout(&mut self) {
-        if self.scout == Scout::Out {
-            self.scout = Scout::Back;
-        }
     }
 
     fn is_complete(&self) -> bool {
@@ -160,11 +142,15 @@ impl Board {
             was_complete: false,
             runnable: false,
             freed: false,
-            scout: Scout::Unsent,
+            called: None,
         };
         self.cells.extend(steps.iter().map(open));
+        // An audit counts as done until there is cause for it.
+        let audits = (self.steps.len()..).zip(&steps);
+        let audits = audits.filter_map(|(id, step)| (step.kind == Kind::Audit).then_some((id, 0)));
+        let audits = Vec::from_iter(audits);
         self.steps.extend(steps);
-        for (step, cell) in stored {
+        for (step, cell) in stored.into_iter().chain(audits) {
             self.cells[step].set(cell, State::Done);
         }
         self.refresh();
@@ -256,11 +242,7 @@ impl Board {
             .min(sound)
             .clamp(1, self.steps[step].max_span);
         let replace = sound == 0;
-        let is_merged = matches!(self.steps[step].series, Some(Series::Merged(_)));
-        let cells = &mut self.cells[step];
-        if replace && is_merged && cells.scout == Scout::Unsent {
-            cells.scout = Scout::Out;
-        }
+        let cells = &self.cells[step];
         Claim {
             tries: cells.tries[start as usize].into(),
             slow_tries: cells.slow_tries[start as usize].into(),
@@ -313,7 +295,6 @@ impl Board {
     /// Puts back what is left of a span. With a `reason` that counts as a try.
     pub fn unclaim(&mut self, span: &Span, reason: Option<Reason>) {
         let cells = &mut self.cells[span.step];
-        cells.recall_scout();
         for cell in span.cells.clone() {
             let index = cell as usize;
             if cells.states[index] != State::Claimed {
@@ -337,18 +318,11 @@ impl Board {
             self.cells[step].set(cell, State::Done);
             if let Some(repaired) = self.repairs.get_mut(&(step, cell)) {
                 repaired.get_or_insert(now);
-                self.cells[step].recall_scout();
             }
         }
         self.requeue(step);
         let news = self.cells[step].done > before;
-        let has_repairs = || {
-            self.repairs
-                .range((step, 0)..(step + 1, 0))
-                .next()
-                .is_some()
-        };
-        if news && (self.cells[step].is_complete() || has_repairs()) {
+        if news && self.cells[step].is_complete() {
             self.refresh();
         }
         news
@@ -369,6 +343,18 @@ impl Board {
         self.requeue(step);
         self.refresh();
         true
+    }
+
+    /// Calls for every audit that is not under way, and was not called for within the last `pause`.
+    pub fn call_audits(&mut self, now: Duration, pause: Duration) {
+        for (step, cells) in self.steps.iter().zip(&mut self.cells) {
+            let is_due = cells.called.is_none_or(|called| now >= called + pause);
+            if step.kind == Kind::Audit && cells.is_complete() && is_due {
+                cells.called = Some(now);
+                cells.set(0, State::Open);
+            }
+        }
+        self.refresh();
     }
 
     pub fn take_completed(&mut self) -> Option<StepId> {
@@ -436,20 +422,14 @@ impl Board {
             );
             let is_supplied = self.is_supplied(step);
             assert_eq!(cells.runnable, cells.wanted && is_supplied, "step {id}");
-            assert_eq!(ready.contains(&id), cells.is_ready(), "step {id}");
+            assert_eq!(ready.contains(&id), cells.runnable && open > 0, "step {id}");
             assert!(!(cells.wanted && cells.is_complete()), "step {id}");
         }
     }
 
-    /// Whether all that `step` reads is stored, but for merged cells that are being made again. Each
-    /// of those is read by only a few spans, and the others can go on.
+    /// Whether all that `step` reads is stored.
     fn is_supplied(&self, step: &Step) -> bool {
-        step.needs.iter().all(|&need| {
-            let (step, cells) = (&self.steps[need], &self.cells[need]);
-            let repairs = || self.repairs.range((need, 0)..(need + 1, 0));
-            let damaged = || repairs().filter(|(_, made)| made.is_none()).count() as u32;
-            cells.is_complete() || step.kind == Kind::Merge && cells.done + damaged() == step.cells
-        })
+        (step.needs.iter()).all(|&need| self.cells[need].is_complete())
     }
 
     /// Puts `id` in its place among the ready steps, or takes it out, after its cells have changed.
@@ -463,7 +443,7 @@ impl Board {
         let place = |urgency| (urgency, Reverse(step.pass), id);
         self.ready.remove(&place(first_try));
         self.ready.remove(&place(Urgency::Returned));
-        if cells.is_ready() {
+        if cells.runnable && cells.open > 0 {
             self.ready.insert(place(if cells.returned > 0 {
                 Urgency::Returned
             } else {

@@ -26,8 +26,8 @@ impl Scheduler<'_> {
 
         let owned = attempts.filter(|it| it.owns()).map(|it| &it.span);
         let returning = self.leftovers.values().filter_map(Leftover::returning_span);
-        let waiting = self.waiting.iter().map(|it| &it.span);
-        let tended: BTreeSet<_> = (owned.chain(returning).chain(waiting))
+        let tended: BTreeSet<_> = owned
+            .chain(returning)
             .flat_map(|span| span.cells.clone().map(|cell| (span.step, cell)))
             .collect();
         for cell in self.board.claimed() {

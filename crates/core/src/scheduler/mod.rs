@@ -79,7 +79,7 @@ use flags::Flags;
 use headroom::Headroom;
 use patience::Patience;
 pub use protocol::{Action, Assignment, Reply};
-use recovery::{Leftover, Waiting};
+use recovery::Leftover;
 use sizing::Sizing;
 use speculation::Speculation;
 use speeds::Speeds;
@@ -130,7 +130,6 @@ pub struct Scheduler<'t> {
     flags: Flags,
     /// By the ticket of the look at the store that each waits for.
     leftovers: BTreeMap<Ticket, Leftover>,
-    waiting: Vec<Waiting>,
     /// How many slots the job could use at each recent moment, oldest first.
     recent_needs: VecDeque<(Duration, u32)>,
     actions: VecDeque<Action>,
@@ -180,7 +179,6 @@ impl<'t> Scheduler<'t> {
             checks: Checks::default(),
             flags: Flags::new(tuning),
             leftovers: BTreeMap::new(),
-            waiting: Vec::new(),
             recent_needs: VecDeque::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,

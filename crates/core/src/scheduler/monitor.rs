@@ -183,10 +183,14 @@ impl Scheduler<'_> {
             self.patience.on_trouble(error, report.held_up);
         }
         let span = attempt.span.clone();
-        let has_replaced = attempt.replace;
+        let (has_replaced, started) = (attempt.replace, attempt.started);
         self.table.apply(ticket, Event::Heard(report));
         self.speeds
             .on_report(ticket, &self.board.steps()[span.step], &span, report);
+        for &(series, cell) in &report.lost {
+            let verdict = self.repair(series, cell, started, "it cannot be read");
+            self.stop_on(verdict.map(drop));
+        }
         self.mark_done(span.step, &report.done, has_replaced);
         if report.phase == Phase::Ended {
             let stop = report.stop.clone().unwrap_or(Stop::Yield);

@@ -1,9 +1,8 @@
 //! What an attempt leaves undone goes back on the board, and what it found damaged is made again.
 //!
 //! A record can be a few cells out of date, so the store is first asked for the next few by name.
-//! A span whose sources are lost waits until they are made again, and holds no slot meanwhile.
+//! A lost object calls for audits, in which workers look for all the others.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tracing::{info, warn};
@@ -27,15 +26,6 @@ pub(super) struct Leftover {
     reason: Option<Reason>,
     /// Why its worker stopped, if it has.
     stop: Option<Stop>,
-    /// The sources that its worker could not find.
-    lost: BTreeSet<(Series, u32)>,
-}
-
-/// Cells that stay claimed until some of their sources have been made again.
-#[derive(Debug)]
-pub(super) struct Waiting {
-    pub span: Span,
-    sources: Vec<(StepId, u32)>,
 }
 
 impl Leftover {
@@ -81,21 +71,6 @@ impl Scheduler<'_> {
         if self.board.mark_done(self.now, step, &sound) {
             self.patience.on_progress();
         }
-        if has_replaced {
-            self.end_waits();
-        }
-    }
-
-    /// Puts back the spans whose sources have all been made again.
-    fn end_waits(&mut self) {
-        let is_over = |waiting: &mut Waiting| {
-            let mut sources = waiting.sources.iter();
-            !sources.any(|&(step, cell)| self.board.is_damaged(step, cell))
-        };
-        for waiting in Vec::from_iter(self.waiting.extract_if(.., is_over)) {
-            self.board.unclaim(&waiting.span, Some(Reason::Retry));
-            self.sizing.invalidate();
-        }
     }
 
     /// Ends the claim of attempt `ticket` to its cells. Its worker has ended if there is a `stop`.
@@ -111,7 +86,6 @@ impl Scheduler<'_> {
         self.admission.on_end(std::mem::take(&mut attempt.demand));
         let span = attempt.span.clone();
         let (started, launch) = (attempt.started, attempt.launch);
-        let lost = attempt.report.lost.clone();
         let Some(first_undone) = self.board.first_undone(&span) else {
             return;
         };
@@ -128,7 +102,6 @@ impl Scheduler<'_> {
                 started,
                 reason,
                 stop,
-                lost,
             };
             // A worker that asks for a repair has said exactly what it stored.
             if matches!(leftover.stop, Some(Stop::Repair { .. })) {
@@ -158,36 +131,31 @@ impl Scheduler<'_> {
             started,
             reason,
             stop,
-            mut lost,
             ..
         } = leftover;
+        if reason.is_some() {
+            self.board.unclaim(&span, reason);
+            self.sizing.invalidate();
+        }
         let undone = self
             .board
             .first_undone(&span)
             .filter(|_| self.board.is_wanted(span.step));
-        let mut sources = Vec::new();
-        if let Some(Stop::Repair {
-            series,
-            cell,
-            error,
-        }) = undone.and(stop.as_ref())
-        {
-            lost.insert((*series, *cell));
-            sources = self.repair(lost, started, error)?;
-        }
-        if reason.is_some() && sources.is_empty() {
-            self.board.unclaim(&span, reason);
-            self.sizing.invalidate();
-        } else if reason.is_some() {
-            let span = span.clone();
-            self.waiting.push(Waiting { span, sources });
-        }
         let Some((cell, stop)) = undone.zip(stop) else {
             return Ok(());
         };
         info!(?span, cell, %stop, "a worker stopped early");
         match stop {
-            Stop::Repair { .. } => Ok(()),
+            Stop::Repair {
+                series,
+                cell,
+                error,
+            } => {
+                if self.repair(series, cell, started, &error)? {
+                    self.board.call_audits(self.now, self.tuning.audit_pause);
+                }
+                Ok(())
+            }
             Stop::Wait(error) => {
                 self.patience.on_outage(Some(error));
                 Ok(())
@@ -201,24 +169,22 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Reopens the cells that a worker which started at `reader_started` found `lost` or damaged.
-    /// Returns those of them that have yet to be made again.
-    fn repair(
+    /// Reopens a `cell` of `series` that a worker which started at `reader_started` found lost or
+    /// damaged. Returns whether that is news.
+    pub(super) fn repair(
         &mut self,
-        lost: BTreeSet<(Series, u32)>,
+        series: Series,
+        cell: u32,
         reader_started: Duration,
         error: &str,
-    ) -> Result<Vec<(StepId, u32)>, Stop> {
-        let mut unmade = Vec::new();
-        for (series, cell) in lost {
-            let maker = self.board.maker(series, cell);
-            let step = maker.ok_or_else(|| Stop::Halt(error.to_owned()))?;
-            if self.board.handle_damage(step, cell, reader_started) {
-                warn!(step, cell, error, "making a damaged intermediate again");
-                self.patience.on_damage(step, cell, error)?;
-            }
-            unmade.extend(self.board.is_damaged(step, cell).then_some((step, cell)));
+    ) -> Result<bool, Stop> {
+        let maker = self.board.maker(series, cell);
+        let step = maker.ok_or_else(|| Stop::Halt(error.to_owned()))?;
+        let is_news = self.board.handle_damage(step, cell, reader_started);
+        if is_news {
+            warn!(step, cell, error, "making a damaged intermediate again");
+            self.patience.on_damage(step, cell, error)?;
         }
-        Ok(unmade)
+        Ok(is_news)
     }
 }

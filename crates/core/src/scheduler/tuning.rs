@@ -275,6 +275,11 @@ tuning! {
     /// If more than this share of workers fail their trials, the estimate was at fault.
     most_flagged: Share = 0.1,
 
+    // Recovery
+
+    /// The least time between two audits of one group. Damage that no audit finds calls for them too.
+    audit_pause: Duration = Duration::from_secs(10),
+
     // Idle slots
 
     /// The longest span that is worth a backup.

@@ -322,6 +322,7 @@ impl Workflow for Stages<'_> {
     }
 
     fn handle_complete(&mut self, step: StepId) {
+        self.shape.note_complete(step);
         if self.is_undecided(step) {
             self.sorted.insert(step);
             for split in self.shape.batch(step).into_iter().flatten() {

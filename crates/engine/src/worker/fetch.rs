@@ -114,7 +114,6 @@ pub(super) async fn indexes(
     let read = |(number, object): (usize, Intermediate)| async move {
         Ok((number, object.first_frame(invocation, hint, parse).await?))
     };
-    invocation.will_read(objects.clone());
     // Unordered, so that one slow read does not hold up those behind it.
     let mut indexes: Vec<_> = stream::iter(objects.into_iter().enumerate())
         .map(read)

@@ -2,7 +2,6 @@
 //! job that has ended.
 
 mod flag;
-mod losses;
 mod purse;
 mod rehearsal;
 #[cfg(test)]
@@ -27,7 +26,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::purse::{Purse, WATCH_PERIOD};
-use super::fetch::Intermediate;
 use super::lease::{LeaseHolder, Renewal};
 use super::outbox::{Meter, Outbox, Upload};
 use crate::store::{END, Location, Store, Stores, optional};
@@ -58,8 +56,6 @@ pub struct Invocation {
     meter: Arc<Meter>,
     /// Every object that this invocation may have written.
     written: Mutex<Vec<String>>,
-    /// The intermediates that it has set out to read.
-    sources: Mutex<Vec<Intermediate>>,
     /// The CRCs of the objects that its rehearsal made, if it had one.
     rehearsed: OnceLock<Vec<u32>>,
     /// Whether the job had an outcome when this invocation began.
@@ -92,7 +88,6 @@ impl Invocation {
             report: Mutex::default(),
             meter: Arc::default(),
             written: Mutex::default(),
-            sources: Mutex::default(),
             rehearsed: OnceLock::new(),
             had_ended: OnceCell::new(),
             opened: CancellationToken::new(),
@@ -217,12 +212,6 @@ impl Invocation {
         }
         if self.report().stop.is_none() {
             self.pipe(&produce, |queue| self.upload_all(queue)).await;
-        }
-        if matches!(self.report().stop, Some(Stop::Repair { .. })) {
-            (self
-                .halted
-                .run_until_cancelled(Box::pin(self.find_losses())))
-            .await;
         }
     }
 

@@ -5,6 +5,7 @@
 //! I/O thread uploads the cells. Each waits for the others only when the pool is empty, which is
 //! also what bounds the worker's memory.
 
+mod audit;
 mod cell;
 mod cut;
 mod digest;

@@ -35,9 +35,6 @@ impl Worker<'_> {
         };
         let sources: Vec<_> = (0..group.fan_in()).map(source).collect();
         for shard in self.invocation.task.cells.clone() {
-            if group.id.pass == 1 {
-                self.invocation.will_read(sources.clone());
-            }
             let flaws = self.read_all(sources.clone()).await?;
             let heads_bytes = u64::from(group.fan_in()) * group.source_index_bytes;
             self.download(heads_bytes, sources.len()).await;
@@ -140,7 +137,6 @@ impl Worker<'_> {
                 }
             }
             let heads = cells.map(|cell| self.object(Series::Merged(group), cell));
-            self.invocation.will_read(heads.clone());
             self.read_all(heads.collect()).await.map(drop)
         };
         super::side_by_side(holders.into_iter().map(read))

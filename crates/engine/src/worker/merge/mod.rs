@@ -16,7 +16,7 @@ use source::Sources;
 use tokio::task::JoinSet;
 
 use super::cell::{BlockWriter, write_plain};
-use super::fetch::{self, Intermediate};
+use super::fetch;
 use super::indexes::SpanIndex;
 use super::invocation::{Invocation, compute};
 use super::outbox::{Cell, Outbox};
@@ -28,7 +28,7 @@ pub(super) async fn run(
     group: &Group,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    let (job, layout) = (invocation.task.context.job, invocation.layout);
+    let layout = invocation.layout;
     let cells = invocation.task.cells.clone();
     // To keep a group together, the last cell may go on as far as the cut after its own.
     let last_cut = (cells.end + u32::from(group.ties.keep_together)).min(group.cells);
@@ -61,10 +61,6 @@ pub(super) async fn run(
     for source in 0..group.fan_in() {
         let start = cuts[0].straddles[source as usize].start;
         let end = cuts[cuts.len() - 1].straddles[source as usize].end;
-        if start < end {
-            let objects = start.object..end.object + u32::from(end.offset > 0);
-            invocation.will_read(objects.map(|it| Intermediate::of_source(job, group, source, it)));
-        }
         let (download, blocks) = sources.clone().download(source, start..end);
         downloads.spawn(download);
         streams.push(blocks);
@@ -77,6 +73,7 @@ pub(super) async fn run(
             limit: point(cut + 1),
         })
         .collect();
+    let job = invocation.task.context.job;
     let Group {
         target,
         longest_bytes,

@@ -150,11 +150,6 @@ impl<'a> Merge<'a> {
             .enumerate()
             .filter_map(first_object)
             .collect();
-        for &(number, first) in &openings {
-            let last = self.sources[number].object_at(to.within(number, fan_in));
-            let object = |object| worker.source(self.group, number as u32, object);
-            worker.invocation.will_read((first..=last).map(object));
-        }
         let streams = openings.len();
         // The first blocks arrive while later streams are still being opened.
         let first_bytes = self
