@@ -3,6 +3,7 @@
 //! Commit, cancel and failure race for one outcome record, and nothing is published or deleted
 //! until it is there. So `clean` cannot delete parts that a sleeping driver then commits.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures::future::maybe_done;
@@ -75,10 +76,11 @@ impl Output {
         let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
         let attempts = job.attempts_folder();
         let delete = self.store.delete(records).map_ok(|()| records.len() as u64);
+        let named = BTreeSet::from_iter(records.iter().map(String::as_str));
         let mut records = pin!(maybe_done(delete));
         let _ = timeout(RECORD_PATIENCE, &mut records).await;
         let have_gone = matches!(records.as_mut().output_mut(), Some(Ok(_)));
-        let is_due = |name: &str| have_gone || !name.starts_with(&attempts);
+        let is_due = |name: &str| have_gone || !named.contains(name);
         let rest = self
             .store
             .delete_where(&work, is_due)
