@@ -33,6 +33,9 @@ pub struct Report {
     pub held_up: Duration,
     /// The part of that which came before its sources were open.
     pub held_up_opening: Duration,
+    /// For how long it had requests that kept failing, if that has passed.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub troubled: Duration,
     /// The error of a request that keeps failing, and that it is still retrying.
     pub trouble: Option<String>,
     /// The size of the records that it has taken in. This moves between cells too.
@@ -73,6 +76,15 @@ pub struct Report {
 }
 
 impl Report {
+    /// The time that it has lost to a store that was down, which says nothing of its speed. A busy
+    /// store's refusals are different, since they are part of how fast the work goes.
+    pub fn outage(&self) -> Duration {
+        match self.usage.throttled {
+            0 => self.troubled,
+            _ => Duration::ZERO,
+        }
+    }
+
     /// The cells that it was given, if it has ended with all of them done.
     pub fn finished_span(&self) -> Option<Range<u32>> {
         let (first, last) = (self.done.iter().min()?, self.done.iter().max()?);

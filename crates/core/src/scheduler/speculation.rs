@@ -51,7 +51,7 @@ impl Speculation {
     /// its cells first.
     pub fn is_slow(&self, attempt: &Attempt, step: &Step, speeds: &Speeds, fleet: Fleet) -> bool {
         let report = &attempt.report;
-        // Only the store's refusals excuse a worker. Its streams also stall when its link is slow.
+        // Only the store's refusals and outages excuse a worker. Its streams also stall when its link is slow.
         let is_refused = fleet.is_refusing && report.usage.throttled > 0;
         if speeds.basis(step) == Basis::Guess || is_refused && report.trouble.is_some() {
             return false;
@@ -66,7 +66,7 @@ impl Speculation {
         let excused = match is_refused {
             true => report.held_up,
             false if report.usage.throttled > 0 => report.held_up_opening,
-            false => Duration::ZERO,
+            false => report.outage(),
         };
         let taken = report.elapsed.saturating_sub(excused);
         let allowed = usual.mul_f64(self.tolerance(speeds.basis(step)))

@@ -124,7 +124,8 @@ impl Speeds {
             return;
         };
         // The first streams download while the last are opened, so that time counts too.
-        let time = report.elapsed.saturating_sub(report.held_up_opening);
+        let excused = report.held_up_opening.max(report.outage());
+        let time = report.elapsed.saturating_sub(excused);
         let bytes_per_s = bytes as f64 / step.speedup / time.as_secs_f64().max(1e-6);
         let peers = self.peers.entry((step.pass, step.kind)).or_default();
         peers.add(

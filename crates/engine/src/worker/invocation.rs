@@ -199,6 +199,7 @@ impl Invocation {
             notices: self.meter.notices().clone(),
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,
+            troubled: traffic.troubled,
             read_bytes: report.read_bytes + traffic.read_bytes,
             written_bytes: traffic.written_bytes,
             usage: self.stores.usage(),

@@ -23,6 +23,8 @@ pub struct Traffic {
     /// The time during which the store held up at least one request: by refusing it, failing it or
     /// falling silent.
     pub held_up: Duration,
+    /// The part of that in which a request was in trouble, up to the end of the last such time.
+    pub troubled: Duration,
 }
 
 /// Whether a client can afford these requests and so many downloaded bytes, in all.
@@ -47,6 +49,7 @@ struct Counts {
     held_up_since: Option<Instant>,
     /// The last failure of each request that has been failing for a while, by its number.
     troubles: BTreeMap<u64, String>,
+    troubled_since: Option<Instant>,
 }
 
 /// A try that is under way. One that is dropped unanswered is billed, since the store most likely
@@ -177,9 +180,9 @@ fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
 
 impl Holdup<'_> {
     pub(super) fn report(&self, trouble: String) {
-        lock(&self.meter.counts)
-            .troubles
-            .insert(self.request, trouble);
+        let mut counts = lock(&self.meter.counts);
+        counts.troubles.insert(self.request, trouble);
+        counts.troubled_since.get_or_insert_with(Instant::now);
     }
 }
 
@@ -187,6 +190,11 @@ impl Drop for Holdup<'_> {
     fn drop(&mut self) {
         let mut counts = lock(&self.meter.counts);
         counts.troubles.remove(&self.request);
+        if counts.troubles.is_empty()
+            && let Some(since) = counts.troubled_since.take()
+        {
+            counts.traffic.troubled += since.elapsed();
+        }
         counts.holdups -= 1;
         if counts.holdups == 0
             && let Some(since) = counts.held_up_since.take()
