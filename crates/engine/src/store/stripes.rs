@@ -133,11 +133,11 @@ fn position(name: &str, home: usize, stripes: usize) -> usize {
     // breaks them.
     let hash = crc32fast::hash(hashed.as_bytes()).wrapping_mul(0x9e37_79b1);
     let first = ((u64::from(hash) * stripes as u64) >> 32) as usize + turn;
-    // Later homes go round the other buckets. Each name starts at its own place among them, so that
-    // all share the load of one that is dead.
-    let skipped = match home {
+    // Later homes go round the other buckets, and then round all again. Each name starts at its own
+    // place among them, so that all share the load of one that is dead.
+    let skipped = match home % stripes {
         0 => 0,
-        _ => 1 + (usize::from(hash as u16) + turn / stripes + home) % (stripes - 1),
+        home => 1 + (usize::from(hash as u16) + turn / stripes + home) % (stripes - 1),
     };
     (first + skipped) % stripes
 }
@@ -145,6 +145,18 @@ fn position(name: &str, home: usize, stripes: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_bucket_has_more_than_its_share_of_a_name_s_homes() {
+        for stripes in [2, 3, 8, 40] {
+            for cell in 0..100 {
+                let name = format!("_work/0123456789ab/runs-0/{cell:08}");
+                let mut counts = vec![0; stripes];
+                (0..HOMES).for_each(|home| counts[position(&name, home, stripes)] += 1);
+                assert_eq!(counts.into_iter().max(), Some(HOMES.div_ceil(stripes)));
+            }
+        }
+    }
 
     #[test]
     fn a_series_is_spread_evenly() {
