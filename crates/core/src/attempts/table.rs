@@ -113,11 +113,12 @@ impl Table {
         self.now += passed;
     }
 
-    /// Has so much `time` not count towards any worker's silence.
+    /// Has so much `time` not count towards any worker's silence or lateness.
     pub(crate) fn excuse(&mut self, time: Duration) {
         for attempt in self.open.values_mut() {
             attempt.heard += time;
             attempt.missed += time;
+            attempt.advanced += time;
         }
     }
 
