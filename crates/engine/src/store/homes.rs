@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::PoisonError;
 
 use futures::future::BoxFuture;
+use skysort_core::names::HOME_MARK;
 
 use super::policy::{Backoff, Doubt, Op, Proof};
 use super::stripes::{HOMES, Home};
@@ -110,21 +111,27 @@ impl Store {
         // A home that fails is passed over at once. It is waited for only when a later one lacks the
         // object, since a writer would have stopped there.
         let (mut unasked, mut failed) = (0..HOMES, VecDeque::new());
-        let mut was_missing = false;
+        let (mut was_missing, mut missing) = (false, None);
         loop {
             let is_waiting = unasked.is_empty() || was_missing && !failed.is_empty();
             let (number, proof) = match is_waiting {
                 true => (failed.pop_front(), last_proof),
                 false => (unasked.next(), Proof::None),
             };
-            let number = number.ok_or_else(|| StoreError::Missing(self.url(name)))?;
+            let Some(number) = number else {
+                return Err(StoreError::Missing(
+                    missing.unwrap_or_else(|| self.url(name)),
+                ));
+            };
             let doubt = Doubt::new(&self.stripes, name, number, proof);
             match ask(self.stripes.home(name, number), Some(doubt)).await {
                 Err(StoreError::Dead(..)) if !is_waiting => {
                     failed.push_back(number);
                     was_missing = false;
                 }
-                Err(error @ StoreError::Dead(..)) => tracing::debug!(%error, "giving a home up"),
+                Err(error @ StoreError::Dead(..)) => {
+                    missing = Some(format!("{error}; and another copy"));
+                }
                 Err(StoreError::Missing(_)) if self.reach == Reach::Near => unasked = 0..0,
                 Err(StoreError::Missing(_)) => was_missing = true,
                 answer => return answer.inspect(|_| self.note_use(name, number)),
@@ -138,6 +145,15 @@ impl Store {
         let moved = moved.unwrap_or_else(PoisonError::into_inner);
         let last = moved.get(name).copied().unwrap_or(0);
         (0..=last).map(move |number| self.stripes.home(name, number))
+    }
+
+    /// Takes in that a listing has shown `key`.
+    pub(super) fn note_listed(&self, key: &str) {
+        if let Some((name, number)) = key.rsplit_once(HOME_MARK)
+            && let Ok(number @ ..HOMES) = number.parse()
+        {
+            self.note_use(name, number);
+        }
     }
 
     fn note_use(&self, name: &str, number: usize) {

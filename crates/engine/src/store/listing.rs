@@ -136,6 +136,7 @@ impl Store {
         let mut objects: Vec<_> = found.flatten().collect();
         if self.stripes.has_homes(&query.prefix) {
             for Object { path, .. } in &mut objects {
+                self.note_listed(path);
                 path.truncate(without_home(path).len());
             }
         }

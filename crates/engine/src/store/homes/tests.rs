@@ -21,6 +21,8 @@ type Failure = Box<dyn FnMut(&str) -> Option<Fault> + Send>;
 struct Cloud {
     objects: BTreeMap<String, Vec<u8>>,
     failure: Option<Failure>,
+    /// A bucket that never answers.
+    silent: String,
     requests: usize,
 }
 
@@ -64,6 +66,9 @@ impl Folder {
         answer: impl FnOnce(&mut BTreeMap<String, Vec<u8>>, String) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
         sleep(Duration::from_millis(30)).await;
+        if self.cloud.lock().unwrap().silent == self.prefix {
+            std::future::pending::<()>().await;
+        }
         let (cloud, url) = (&mut *self.cloud.lock().unwrap(), self.prefix.clone() + name);
         cloud.requests += 1;
         match cloud.failure.as_mut().and_then(|failure| failure(&url)) {
@@ -92,6 +97,10 @@ impl Backend for Folder {
         self.serve(name, |objects, url| Ok(objects.insert(url, bytes)))
             .await?;
         Ok(String::new())
+    }
+
+    fn shows_progress(&self) -> bool {
+        true
     }
 
     async fn list(&self, query: &Query, _: Option<&str>) -> Result<Page, Fault> {
@@ -221,4 +230,19 @@ async fn failures_at_random_lose_nothing() {
     for _ in 0..2000 {
         assert_eq!(read(&store).await.unwrap(), b"run");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_bucket_is_given_up_long_before_patience_ends() {
+    let folder = Folder::default();
+    let store = folder.client(8);
+    folder.cloud.lock().unwrap().silent = store.url(NAME).replace(NAME, "");
+    let mut started = Instant::now();
+    let mut took = || std::mem::replace(&mut started, Instant::now()).elapsed();
+    write(&store, b"run").await;
+    assert!(took() < 13 * SECOND);
+    assert_eq!(read(&folder.client(8)).await.unwrap(), b"run");
+    assert!(took() < 5 * SECOND);
+    assert_eq!(store.objects(&JOB.work_folder()).await.unwrap().len(), 1);
+    assert!(took() < 15 * SECOND);
 }

@@ -65,6 +65,13 @@ impl<'a> Backoff<'a> {
         }
     }
 
+    /// The `limit` of the next try's silence, cut short if the home may be dead, but to no less than
+    /// `least`.
+    pub(super) fn within_doubt(&self, limit: Duration, least: Duration) -> Duration {
+        let silence = self.doubt.as_ref().and_then(|it| it.silence(self.failures));
+        silence.map_or(limit, |silence| limit.min(silence.max(least)))
+    }
+
     /// Counts `time` against the patience, which was lost on a request made for this one's sake.
     pub(super) fn lose(&mut self, time: Duration) {
         self.waited += time;

@@ -16,6 +16,8 @@ use crate::store::stripes::{HOMES, Stripes};
 /// How long a request whose answers have no body is refused, before that counts as a failure. Its
 /// 503 may be a busy store's or a broken one's.
 const TERSE_REFUSALS: Duration = Duration::from_secs(2);
+/// How long a home may be silent before a witness is asked, and how long that may take to answer.
+const SILENCE: Duration = Duration::from_secs(4);
 
 /// How strong the case against a home must be, which depends on what a mistake would cost. Each
 /// round adds a point, and so does each second, so that slow failures take fewer rounds.
@@ -68,6 +70,12 @@ impl<'a> Doubt<'a> {
         Self { is_terse, ..self }
     }
 
+    /// How long the next try may be silent, after so many `failures`. Once a witness has been as slow
+    /// there is no such limit, since the whole store may be.
+    pub(super) fn silence(&self, failures: u32) -> Option<Duration> {
+        (failures == 0 || self.case.is_some()).then_some(SILENCE)
+    }
+
     /// Whether the home is to be given up after this `fault`, of a request that has `waited` so long.
     /// The time that witnesses take is added to that.
     pub(super) async fn is_proven(
@@ -107,7 +115,9 @@ impl<'a> Doubt<'a> {
     async fn hear_witness(&mut self, policy: &Policy, waited: &mut Duration) -> bool {
         let home = self.stripes.home(self.name, self.witness);
         let head = policy.counted(Op::Get, home.stripe.backend.head(&home.name));
-        let limit = (policy.limit(Op::Get, 0)).min(policy.patience.saturating_sub(*waited));
+        let limit = (policy.limit(Op::Get, 0))
+            .min(policy.patience.saturating_sub(*waited))
+            .min(SILENCE);
         let (answer, took) = policy.timed(limit, head).await;
         *waited += took;
         let has_answered = matches!(answer, Ok(_) | Err(Fault::Missing));

@@ -50,6 +50,8 @@ const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
 const ANSWER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is given up when it has taken this many times as long as a hedge waits.
 const GIVE_UP_FACTOR: u32 = 10;
+/// A home is doubted only after this many times the silence that calls for a second try.
+const SILENCES: u32 = 4;
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
 const TIME_PER_DELETED_KEY: Duration = Duration::from_millis(2);
 
@@ -155,6 +157,11 @@ impl Policy {
         let mut turn = self.window.turn(backoff.request);
         loop {
             let limit = backoff.within_patience(self.limit(op, backoff.failures));
+            let limit = match op {
+                Op::Get => backoff.within_doubt(limit, Duration::ZERO),
+                Op::List => backoff.within_doubt(limit, self.bulk_silence.get() * SILENCES),
+                _ => limit,
+            };
             let (result, took) = match op {
                 Op::Get | Op::List => {
                     let queued = self.queue(&mut turn, &mut backoff).await;

@@ -7,7 +7,7 @@ use skysort_core::tuning::UPLOADS_AT_ONCE;
 use tokio::time::{Instant, sleep};
 
 use super::silence::{TICKS, within};
-use super::{Backoff, Doubt, Op, Policy};
+use super::{Backoff, Doubt, Op, Policy, SILENCES};
 use crate::store::{Backend, Condition, Fault, Payload, Progress, Result};
 
 /// About what the buffers between here and the store hold of an upload.
@@ -49,6 +49,8 @@ impl Policy {
                 Err(Fault::Condition)
             } else if upload.backend.shows_progress() {
                 let limit = limit.min(self.patience.max(SHORTEST_LIMIT));
+                let least = self.harmless_silence(upload.payload) * SILENCES;
+                let limit = backoff.within_doubt(limit, least);
                 self.send_watched(upload, limit, &url).await
             } else {
                 let for_bytes = Duration::from_secs(upload.payload.bytes() / SLOWEST_BYTES_PER_S);
@@ -81,6 +83,7 @@ impl Policy {
         }
         let head = self.counted(Op::Get, upload.backend.head(upload.name));
         let limit = backoff.within_patience(self.limit(Op::Get, 0));
+        let limit = backoff.within_doubt(limit, Duration::ZERO);
         let (head, took) = self.timed(limit, head).await;
         backoff.lose(took);
         head.is_ok()
