@@ -96,7 +96,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             patience,
             has_records: ledger.recorder.has_job() && !precedes_job,
             memory_bytes: run.memory_bytes,
-            keeps_sources: false,
+            keeps_sources: !run.output.is_local(),
         };
         let (steps, tuning) = (run.steps.to_vec(), client.environment.tuning());
         let table = ledger.recorder.advance(&mut ledger.table);
