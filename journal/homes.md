@@ -76,4 +76,4 @@ This cost 32 s at first, and the store was not at fault.
 No object moves, and no rate falls. The cost beyond the 45 s is the scheduler's, and is greatest in the short middle pass. Workers that
 had waited set the usual speed, so speeds now leave such time out. By itself that gained nothing: 57 s before and after. All workers
 also seemed overdue when the store came back, and their copies used up the budget for replacing the slow ones.
-Leaving the outage out of their lateness too brought it to 49 s.
+Leaving the outage out of their lateness too brought it to 52 s.
