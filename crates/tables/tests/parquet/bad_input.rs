@@ -145,6 +145,61 @@ fn damaged_bytes_are_refused_or_sorted_but_never_panic() {
     assert!(refused > 1_000, "{refused}");
 }
 
+/// `file` with the bytes of its footer put through `change`.
+fn with_footer(file: &[u8], change: impl FnOnce(&[u8]) -> Vec<u8>) -> Bytes {
+    let (rest, tail) = file.split_last_chunk::<8>().unwrap();
+    let bytes = u32::from_le_bytes(*tail.first_chunk().unwrap());
+    let (pages, footer) = rest.split_at(rest.len() - bytes as usize);
+    let footer = change(footer);
+    let bytes = (footer.len() as u32).to_le_bytes();
+    [pages, &footer, &bytes, b"PAR1"].concat().into()
+}
+
+/// The example, with a field of this Thrift `kind` and `value` first in its footer.
+fn with_unknown_field(kind: u8, value: &[u8]) -> Bytes {
+    // The version's field no longer comes first, so it has to give its number.
+    with_footer(&example(), |footer| {
+        [&[kind, 100], value, &[5, 2], &footer[1..]].concat()
+    })
+}
+
+fn nested_structs(depth: usize) -> Vec<u8> {
+    [vec![0x1c; depth - 1], vec![0; depth]].concat()
+}
+
+#[test]
+fn unknown_fields_of_a_footer_are_passed_over() {
+    let values: [(u8, &[u8]); 10] = [
+        (1, &[]),
+        (3, &[0xff]),
+        (7, &[0xff; 8]),
+        (8, &[2, 0xff, 0]),
+        (9, &[0]),
+        (10, &[0x21, 1, 2]),
+        (11, &[0]),
+        (11, &[2, 0x81, 1, b'a', 1, 0, 2]),
+        (12, &nested_structs(64)),
+        (13, &[0xff; 16]),
+    ];
+    for (kind, value) in values {
+        let file = with_unknown_field(kind, value);
+        assert_eq!(read(&file), read(&example()));
+        JOB.sort("id", &[file]).unwrap();
+    }
+}
+
+#[test]
+fn a_footer_that_is_cut_short_or_endless_is_refused() {
+    let assert_refused = |file| assert_has(&JOB.refusal("id", &[file]), &["file-0", "footer"]);
+    assert_refused(with_unknown_field(12, &nested_structs(100_000)));
+    assert_refused(with_unknown_field(9, &[0xf1, 0xff, 0xff, 0xff, 0xff, 0x7f]));
+    let file = example();
+    let empty = with_footer(&file, |_| Vec::new());
+    for kept in 0..file.len() - empty.len() {
+        assert_refused(with_footer(&file, |footer| footer[..kept].to_vec()));
+    }
+}
+
 struct Broken;
 
 impl Read for Broken {
