@@ -265,6 +265,15 @@ fn a_driver_whose_lease_has_run_out_invokes_nothing_and_blames_no_worker() {
 }
 
 #[test]
+fn a_driver_whose_lease_has_run_out_soon_leaves_the_quota_to_other_jobs() {
+    let mut rig = Rig::new(400, 4);
+    assert_eq!(rig.scheduler.need().wanted, 4);
+    rig.scheduler.set_leads(false);
+    rig.run(TUNING.idle_claim.as_secs_f64() + 1.0);
+    assert_eq!(rig.scheduler.need().wanted, 1, "only its spare slot");
+}
+
+#[test]
 fn a_driver_that_wakes_deletes_no_record_until_it_leads_again() {
     let mut rig = Rig::new(4, 1);
     rig.run(0.1);

@@ -14,10 +14,11 @@ impl Scheduler<'_> {
     ///
     /// Slots that it leaves idle between two passes are still wanted, since another job's workers
     /// would hold them for long. But that lasts only a while, so a job that is stuck holds up nobody.
+    /// A driver that has lost its lease can start no worker, and so wants no slot for one.
     pub fn need(&mut self) -> Need {
         let running = self.table.running();
         let most = self.concurrency.most();
-        let startable = match self.admission.is_limiting(self.now) {
+        let startable = match !self.leads || self.admission.is_limiting(self.now) {
             true => 0,
             false => self.board.ready_cells(),
         };
