@@ -148,7 +148,9 @@ impl Process {
             let kib = status.split_once(field)?.1.split_whitespace().next()?;
             Some(kib.parse::<u64>().ok()? * 1024)
         };
-        let uncharged = bytes("RssFile:")?.saturating_sub(CHARGED_PROGRAM_BYTES);
+        // The pages of a program that lies in tmpfs count as shared memory.
+        let program = bytes("RssFile:")? + bytes("RssShmem:")?;
+        let uncharged = program.saturating_sub(CHARGED_PROGRAM_BYTES);
         Some(Usage {
             peak_memory_bytes: bytes("VmHWM:")?.saturating_sub(uncharged),
             cpu_time: Duration::from_millis((user + system) * 10),
