@@ -13,6 +13,8 @@ use crate::{figures, human};
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  skysort jobs --json | jq '.jobs[].output'")]
+// One OUTPUT that does not answer must not hold up the list for minutes.
+#[command(mut_arg("patience", |it| it.default_value("5s")))]
 pub struct Jobs {
     /// Print one JSON object
     #[arg(long)]
@@ -70,10 +72,12 @@ impl<'a> Row<'a> {
         let passes = job.status.as_ref().map_or(&[][..], |it| &it.passes);
         let done: u64 = passes.iter().map(|it| it.done_bytes).sum();
         let total: u64 = passes.iter().map(|it| it.total_bytes).sum();
-        let holding = Holding::new(job.held_bytes, passes);
+        let holding = Holding::new(job.held_bytes, passes, true);
+        // The ticket of a job that is alone can be half a minute old.
+        let workers = (job.status.as_ref()).map_or(job.ticket.need.running, |it| it.workers);
         let (state, workers) = match job.standing {
-            Standing::Running => ("running", job.ticket.need.running),
-            Standing::Waiting => ("waiting", job.ticket.need.running),
+            Standing::Running => ("running", workers),
+            Standing::Waiting => ("waiting", workers),
             Standing::Abandoned => ("abandoned", 0),
         };
         Self {
@@ -97,7 +101,7 @@ impl<'a> Row<'a> {
             self.state,
             human::printable(self.output),
             human::count(self.workers, "worker"),
-            self.holding.words(true)
+            self.holding.words()
         );
     }
 }

@@ -57,8 +57,8 @@ impl Status {
 }
 
 /// What the job keeps in the store, if it has not ended.
-fn holding(status: &skysort_engine::Status) -> Option<Holding> {
-    let holding = || Holding::new(status.held_bytes, &status.passes);
+fn holding(output: &Location, status: &skysort_engine::Status) -> Option<Holding> {
+    let holding = || Holding::new(status.held_bytes, &status.passes, output.is_s3());
     status.outcome.is_none().then(holding)
 }
 
@@ -120,8 +120,8 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
             format!("{records} in {files}, with checksum {}", manifest.checksum),
         );
     }
-    if let Some(holding) = holding(status) {
-        row("Holds", holding.words(output.is_s3()));
+    if let Some(holding) = holding(output, status) {
+        row("Holds", holding.words());
     }
     if !history.invocations.is_empty() {
         let invocations = human::count(history.invocations.len(), "invocation");
@@ -184,7 +184,7 @@ fn print_json(output: &Location, status: &skysort_engine::Status, history: &Hist
             bill: Bill::new(&status.bill, output.is_s3()),
         },
         progress: status.passes.iter().map(figures::share_done).collect(),
-        held_bytes: holding(status).map(|it| it.bytes),
+        held_bytes: holding(output, status).map(|it| it.bytes),
         incidents: incidents.into(),
         plan: &job.plan,
     });

@@ -74,7 +74,7 @@ impl Display {
             Event::Leftovers(error) => screen.leftovers = Some(error),
             Event::Holds(counted) => note(&format!(
                 "until it is finished or cancelled, the job holds {}",
-                Holding::new(counted, &screen.passes).words(screen.on_s3)
+                Holding::new(counted, &screen.passes, screen.on_s3).words()
             )),
             Event::Planned {
                 table,

@@ -46,8 +46,11 @@ impl Pace {
         (bytes > 0).then(|| crate::human::rate(bytes, seconds))
     }
 
-    /// `None` if there is nothing to go by, or the work is overdue.
+    /// `None` if there is nothing to go by, the work is overdue, or other jobs leave it no worker.
     pub fn left_s(&self, progress: &Progress) -> Option<f64> {
+        if progress.running == 0 && !progress.waits_for.is_empty() {
+            return None;
+        }
         let total_bytes: u64 = progress.passes.iter().map(|pass| pass.total_bytes).sum();
         let [first, _] = self.all.0?;
         // Of the job, what this command has to do; and of that, what it has done.

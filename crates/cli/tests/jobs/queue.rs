@@ -55,7 +55,10 @@ fn a_job_waits_its_turn_beyond_its_patience_and_says_for_whom() {
     }
     world.set_faults("");
     first.wait().ok();
-    (second.wait()).fails(0, &["waiting for the job at s3://bucket/first/"]);
+    let second = (second.wait()).fails(0, &["waiting for the job at s3://bucket/first/"]);
+    let is_waiting = |line: &&str| line.contains(" 0 workers") && line.contains("waiting for");
+    let mut waiting = second.err.lines().filter(is_waiting);
+    assert!(waiting.all(|it| !it.contains("left")), "{}", second.err);
     world.assert_result("first", &expected);
     world.assert_result("second", &expected);
     assert!(jobs(&world).is_empty());
@@ -99,6 +102,20 @@ fn a_job_whose_driver_sleeps_is_passed_and_listed_until_it_is_cancelled() {
             .contents()
             .is_empty()
     );
+}
+
+#[test]
+fn a_job_that_seldom_renews_its_ticket_is_listed_as_it_is() {
+    let world = World::cloud(CLOUD);
+    world.input(200_000);
+    let line = format!("sort @in/ @first/ {SMALL_CELLS} --passes 2");
+    let _first = world.start_until_upload(&line, "first/part-");
+    // Its ticket was written before it had a worker, and by now has lapsed.
+    std::thread::sleep(Duration::from_secs(9));
+    assert_ne!(jobs(&world)[0]["workers"], 0);
+    // Only the ticket speaks for a job whose OUTPUT cannot be read.
+    world.set_faults("--internal-error 100% --fault-keys first/");
+    assert_eq!(listed(&world), ["first running"]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ const JOBS_AT_ONCE: usize = 8;
 /// A job that has a ticket.
 #[derive(Clone, Debug)]
 pub struct Listed {
-    /// What its driver last said.
+    /// What its driver last said. One that has lapsed wants no slots.
     pub ticket: Ticket,
     /// Where it stands.
     pub standing: Standing,
@@ -78,7 +78,7 @@ impl Client {
         scratch: &Scratch,
         object: Object,
     ) -> Result<Option<Listed>> {
-        let ticket = match queue::read(store, &object.path).await {
+        let mut ticket = match queue::read(store, &object.path).await {
             Err(StoreError::Missing(_)) => return Ok(None),
             Err(error @ StoreError::Damaged(..)) => {
                 self.notice(format!("a job is left out, because {error}"));
@@ -86,6 +86,10 @@ impl Client {
             }
             ticket => ticket?,
         };
+        let is_newer_than = |most| object.age.is_some_and(|age| age < most);
+        if !is_newer_than(queue::LAPSE) {
+            ticket.need.wanted = 0;
+        }
         let status = match ticket.output.parse::<Location>() {
             Ok(output) if output.is_s3() => self.job(&output).status().await.ok(),
             _ => None,
@@ -94,7 +98,7 @@ impl Client {
         let has_driver = match status.as_ref().map(|status| status.state) {
             Some(State::Committed | State::Cancelled | State::Failed) => return Ok(None),
             Some(state) => state == State::Running,
-            None => object.age.is_some_and(|age| age < queue::LAPSE),
+            None => is_newer_than(queue::ABANDONED),
         };
         let held_bytes = match &status {
             Some(status) => status.held_bytes,

@@ -63,6 +63,8 @@ pub struct Status {
     pub state: State,
     /// How long ago a driver that has not stopped was last heard from, by the store's clock.
     pub silence: Option<Duration>,
+    /// How many of its workers may be running.
+    pub workers: u32,
     /// How it ended, if it has.
     pub outcome: Option<Outcome>,
     /// Its result, if that is stored.
@@ -131,6 +133,7 @@ impl JobHandle<'_> {
                 first_files,
                 state,
                 silence,
+                workers: table.running(),
                 outcome: stored.outcome.clone(),
                 manifest,
                 sessions,

@@ -33,6 +33,8 @@ const PERIOD_PER_JOB: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A ticket of this age counts no more. That allows for one request that is given up.
 pub(super) const LAPSE: Duration = Duration::from_secs(8);
+/// A ticket of this age has no driver, even one whose rounds are rare.
+pub(super) const ABANDONED: Duration = RARE_PERIOD.saturating_add(LAPSE);
 
 /// Jobs that start together have not seen each other, and a long job's workers take up to 10 s to stop. So
 /// until its first round is over, such a job starts only one part in this many of the quota.
