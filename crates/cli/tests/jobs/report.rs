@@ -234,11 +234,18 @@ fn a_quota_is_named_and_the_workers_tile_shows_what_ran_not_what_was_planned() {
     }
 }
 
-/// On a busy machine the stand-in is itself the limit, so the calm job is a recorded one.
+/// On a busy machine the stand-in is itself the limit, so one calm job is a recorded one.
 #[test]
 fn a_busy_store_is_told_from_busy_links() {
     for page in [Page::recorded("calm"), Page::simulated(RECORDS / 2, "")] {
         assert_eq!(page.limits()[1], "the workers' links");
+    }
+    // Only a live one shows that workers still report what that verdict needs.
+    let calm = World::cloud(CLOUD);
+    calm.input(RECORDS / 2);
+    calm.run(SORT).ok();
+    if lags_s(&calm.invocations(), &"merge".into()).last() < Some(&1.0) {
+        assert_eq!(Page::of(&calm).limits()[1], "the workers' links");
     }
 
     let throttle = "--reads-per-second 100";
