@@ -67,10 +67,12 @@ impl Ticket {
     }
 
     /// The work is rounded up to a power of two. Otherwise jobs of about one size would keep passing
-    /// each other, since each knows the others' progress a little late.
+    /// each other, since each knows the others' progress a little late. The time is rounded to a
+    /// millisecond, since its last digit may be read back changed, and two jobs that tie would then
+    /// each wait for the other.
     fn rank(&self) -> f64 {
         let work_s = (self.need.work_s.ceil() as u32).checked_next_power_of_two();
-        self.since + AGEING * f64::from(work_s.unwrap_or(u32::MAX))
+        (self.since * 1e3).round() / 1e3 + AGEING * f64::from(work_s.unwrap_or(u32::MAX))
     }
 
     /// This job's turn at a `quota`, beside the `others` whose drivers are at work.
@@ -124,6 +126,14 @@ mod tests {
         ];
         assert_eq!(slots(&tickets), [0, 70, 100]);
         assert_eq!(tickets[0].turn(&tickets, QUOTA).ahead, ["2", "1"]);
+    }
+
+    #[test]
+    fn one_of_two_jobs_that_tie_goes_first_though_each_reads_the_other_from_json() {
+        let tickets = [0, 1].map(|number| ticket(number, 1_800_000_135.771_000_1, 1.0, QUOTA));
+        let stored = serde_json::to_vec(&tickets).unwrap();
+        let read: Vec<Ticket> = serde_json::from_slice(&stored).unwrap();
+        assert_eq!(tickets.map(|it| it.turn(&read, QUOTA).slots), [QUOTA, 0]);
     }
 
     #[test]
