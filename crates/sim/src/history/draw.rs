@@ -201,7 +201,9 @@ impl Script {
         script.scenario.conditions.scratch_buckets = buckets;
         let store = &mut script.faults.store;
         (store.dead_buckets, store.dead_names) = (dead_buckets, dead_names);
-        store.fault_keys = WORK.to_owned();
+        if dead_names > 0.0 {
+            store.fault_keys = WORK.to_owned();
+        }
         store.dead_after = dice.up_to(length) * dice.pick([0, 1, 1]);
         store.dead_for = dice
             .pick([None, Some(1), Some(5), Some(30)])
