@@ -26,10 +26,11 @@ Only the last was built. The others are reasoned.
 issue 898). One old disk breaks it: A and B hold a write, B returns without it, and B elects C. So the rule that matters would
 have had to be built around the library, beside adapters for its log, snapshots and network. The existing shards already send "the
 changes since this version, or else everything", which needs no log. The vote and the replica are about 270 lines on top of that. This
-is a judgement, not a measurement, and it leaves a consensus protocol in the project that no model checker has seen.
+is a judgement, not a measurement. [A review](#the-review) upheld it.
 
 ## The rules that make an old disk safe
 
+- A promise is synced before it is given, as in Raft.
 - Every start counts as a loss of memory. The replica is silent for one lease, by which time its old votes and leases are void.
 - It counts towards a majority only after a leader with a lease has sent it everything, addressed to this run of the process.
 - If too few count, an election needs every voter, and the newest disk wins. So three stores of which one is destroyed and
@@ -92,3 +93,31 @@ as many GETs 1,225 and 1,130. Runs differed threefold.
 | a restarted replica does not count | an election without the newest disk |
 | a majority, not any one replica | at first nothing, since an upload also needs a second store; now a delete in a partition |
 | a store answers only once its copies are made again | at first nothing, since that ended within the voter's silence; now a store with no vote |
+
+## The review
+
+The finished code was read afresh against its promises, and the election was modelled in Spin
+(`crates/local-cloud/model/check`). That found three faults, none of which any test had shown.
+
+| fault | how it was found | fix |
+| --- | --- | --- |
+| **A settled write could be lost.** Promises lived only in memory, on the reasoning that a restart voids them anyway. So after one voter restarted and another came back empty, an election by all could choose an earlier term than one that had already been won. A late update, or a disk from before, then outranked the new leader's. | Suspected in reading, with three events on one disk. Spin found a shorter way, with no old disk. It has not been seen on real processes. | A new promise is synced before it is given. |
+| **One object without any copy kept every restarted store of its group at 503, for good.** Its last holder stayed in its entry, so the leader always had a copy to make, and vouched for nobody. | Reading; a test with two emptied stores then failed. | An audit records exactly what a store holds. That also finds a disk that returns. |
+| **A frozen or lost store held requests up again every 13 s,** for 2 to 3 s each time. Its connection broke, and the failed ping counted as an answer. | Reading; then measured with a store frozen for 50 s: four stalls before, one after. | Only an answer ends the silence. |
+
+**The model** has three stores and three terms. Stores restart without limit, one at a time comes back with an empty or old disk, and
+one update may be arbitrarily late. With the fix, Spin finds no error in its 94.6 million states (ten minutes, 4 GB; states are
+stored as hashes, so a few may be missed). Without any one of six safeguards it finds one within 7.4 million. It does not cover a
+second write within a term, updates that carry only changes, the bytes and their repair, more stores, or progress. A first model that had the
+second write and granted leases one voter at a time had not finished at 16 million states, even with two terms.
+
+For what the model leaves out, a test strikes five real stores with 16 seeded faults that overlap, and checks the clients' history.
+Seeds 1 to 40 were linearizable (`COPIES_SEED=N cargo test --test store overlapping`). Seed 0 passed before the fixes too, so it is no
+substitute for the model.
+
+**A library still does not fit.** Of the 1,150 lines, a Raft library would replace the vote and the feed, about 350. Repair, placement and
+leases would stay, and adapters and a rule for lost disks would come. The first fault is the price of that choice: it is a rule of Raft's that
+had been argued away. Only one of the three faults lay in the part that a library would replace.
+
+**Left as it is.** A store whose disk fails while its process lives is not routed around. A download that is under way from a store that falls silent
+waits up to 13 s for its connection to break.
