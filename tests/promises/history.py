@@ -24,6 +24,8 @@ SESSION = re.compile(r"/_job/\d+\.session-(?!lease)")
 ATTEMPT = re.compile(r"/_work/[^/]+/attempts/")
 LEASE = re.compile(r"/_job/\d+\.session-lease\.json$")
 TICKET = re.compile(r"(^|/)_queue/[^/]+$")
+#: What follows an intermediate's name in each of its homes but the first.
+HOME = re.compile(r"\.home\d+$")
 #: A worker that is frozen for this long no longer counts against `--workers`.
 SILENCE_SECONDS = 60.0
 
@@ -51,17 +53,23 @@ def foreign_folders(tasks: list[Json], output: str) -> tuple[str, ...]:
 
 
 def own_requests(record: Record, requests: list[Json], tasks: list[Json]) -> list[Json]:
-    """The requests to a job's bucket, less those of its neighbours. Its scratch buckets count as part of its OUTPUT."""
+    """The requests to a job's bucket, less those of its neighbours. Its scratch buckets count as part of its OUTPUT.
+
+    An intermediate has the same `key` in all its homes, which `home` tells apart.
+    """
     foreign, neighbours = foreign_folders(tasks, record.address), tuple(record.neighbours)
     own = []
     for request in requests:
         key = request.get("key") or ""
         if request.get("bucket") == record.bucket and not key.startswith(neighbours):
-            own.append(request)
-        elif request.get("bucket") in record.scratch and not key.startswith(foreign):
-            own.append(request | {"key": record.output + key})
-            if "keys" in request:
-                own[-1]["keys"] = [record.output + key for key in request["keys"]]
+            folder = ""
+        elif request.get("bucket") in record.scratch and not key.startswith(foreign) and "bucket" not in request["op"]:
+            folder = record.output
+        else:
+            continue
+        own.append(request | {"key": folder + HOME.sub("", key), "home": (request["bucket"], key)})
+        if "keys" in request:
+            own[-1]["keys"] = [folder + HOME.sub("", key) for key in request["keys"]]
     return own
 
 
@@ -85,7 +93,7 @@ class History:
         ]
         self._attempt_writes = self.stored(ATTEMPT)
         read = (entry["key"] for sort in record.sorts for entry in sort.traffic if "last_record" in entry)
-        self._last_records = {key.removeprefix(record.output) for key in read}
+        self._last_records = {HOME.sub("", key.removeprefix(record.output)) for key in read}
         self._by_worker: dict[str, list[Json]] = defaultdict(list)
         self._asked_for: dict[str, float] = {}
         for invocation in sorted(invocations, key=lambda invocation: invocation["start"]):
@@ -95,7 +103,8 @@ class History:
     def _is_products(self, request: Json) -> bool:
         key = request.get("key") or ""
         return request["worker"] is not None or not any(
-            own["key"] == key and own["began"] - self.skew_seconds <= request["began"] <= own["at"] + self.skew_seconds
+            HOME.sub("", own["key"]) == key
+            and own["began"] - self.skew_seconds <= request["began"] <= own["at"] + self.skew_seconds
             for own in self.record.interventions
         )
 

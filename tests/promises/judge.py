@@ -208,7 +208,12 @@ def objects_are_written_once(record: Record, history: History) -> Iterator[str]:
         if len({request["etag"] for request in requests}) > 1 and not may_differ:
             yield f"{key} was written with different contents"
         removed = any(change.key == key or not change.landed for change in deletes)
-        if len(requests) > 1 and history.complete and not removed and not record.damaged:
+        if (
+            len(requests) > len({it["home"] for it in requests})
+            and history.complete
+            and not removed
+            and not record.damaged
+        ):
             yield f"{key} was written over"
 
 

@@ -99,13 +99,22 @@ class BucketWithScratch(Bucket):
 
     def versions(self, prefix: str) -> dict[str, str]:
         with ThreadPoolExecutor(8) as pool:
-            listings = pool.map(lambda bucket: self._list(bucket, ""), self.scratch)
+            listings = pool.map(self._list_scratch, self.scratch)
             found, foreign = super().versions(prefix), self.foreign()
         for bucket, listing in zip(self.scratch, listings, strict=True):
             own = {self.output + key: tag for key, tag in listing.items() if not key.startswith(foreign)}
             self._homes |= dict.fromkeys(own, bucket)
             found |= own
         return {key: tag for key, tag in found.items() if key.startswith(prefix)}
+
+    def _list_scratch(self, bucket: str) -> dict[str, str]:
+        """A bucket that a scenario has deleted or denied shows nothing until it is back."""
+        try:
+            return self._list(bucket, "")
+        except ClientError as error:
+            if error.response["Error"]["Code"] in ("NoSuchBucket", "AccessDenied"):
+                return {}
+            raise
 
     def _place(self, key: str) -> dict[str, str]:
         """Where a listing last showed it."""
