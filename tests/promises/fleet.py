@@ -13,7 +13,7 @@ from .job import Job, ending
 from .judge import verdict
 from .processes import wait_until
 from .record import Record, read_logs
-from .stores import Bucket
+from .stores import Bucket, BucketWithScratch
 
 
 def run(options: argparse.Namespace) -> int:
@@ -25,8 +25,11 @@ def run(options: argparse.Namespace) -> int:
     folder.mkdir(parents=True)
     dataset = data.draw(rng, options.megabytes * 1_000_000, data.STANDARD, options.keys)
     bucket = Bucket.create(env, f"checked-{options.seed}-{time.time_ns()}")
-    job = Job(options.binary.resolve(), folder, bucket, "job/", dataset, options.sort_options, env)
-    job.record.scratch = bucket.scratch_buckets()
+    scratch = bucket.scratch_buckets()
+    earlier = tuple(key for name in scratch for key in Bucket(bucket.client, name).versions(""))
+    store = BucketWithScratch(bucket, "job/out/", scratch, lambda: earlier)
+    job = Job(options.binary.resolve(), folder, store, "job/", dataset, options.sort_options, env)
+    job.record.scratch = scratch
     job.patience_seconds = options.hang_seconds
     print(f"input stored in {bucket.address(job.input)}: {dataset.description}", flush=True)
     try:
@@ -39,7 +42,9 @@ def run(options: argparse.Namespace) -> int:
                 break
             time.sleep(0 if killing else options.pause_seconds)
         time.sleep(options.pause_seconds)
-        job.snapshot()
+        if job.snapshot().manifest:
+            job.succeeds(job.run("clean"))
+            job.snapshot("cleaned")
     finally:
         job.record.save(folder / "record.json")
     return 0
@@ -47,7 +52,7 @@ def run(options: argparse.Namespace) -> int:
 
 def judge(options: argparse.Namespace) -> int:
     record = Record.load(options.folder / "record.json")
-    record.damaged = options.lost_machines
+    record.damaged = options.lost_machines or options.remade
     requests, invocations = read_logs(options.requests), read_logs(options.invocations)
     history = History(record, requests, invocations, not options.lost_machines, options.skew_seconds)
     findings = verdict(record, history)
@@ -84,6 +89,7 @@ def main() -> int:
     judger.add_argument("--requests", type=Path, nargs="*", default=[], metavar="LOG")
     judger.add_argument("--invocations", type=Path, nargs="*", default=[], metavar="LOG")
     judger.add_argument("--lost-machines", action="store_true", help="logs may be cut short, and objects lost")
+    judger.add_argument("--remade", action="store_true", help="objects were out of reach, and may be made again")
     judger.add_argument("--skew-seconds", type=float, default=0.1, help="how far the machines' clocks may differ")
     options = parser.parse_args()
     return int(options.action(options))

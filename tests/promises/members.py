@@ -13,31 +13,44 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ["store", "store", "store", "both", "launcher", "launcher"]
+ROLES = ("store", "store", "store", "both", "launcher", "launcher")
 INDEX, STORE, BOTH, LAUNCHER, FRONT = 0, 2, 3, 4, 5
-CLOUD = "--memory 64MiB --concurrency 18 --link 2MiB --kill 1% --slow 1% --scratch-buckets 0"
+CLOUD = "--memory 64MiB --concurrency 18 --link 2MiB --kill 1% --slow 1%"
 SORT = "--workers 18 --passes 3 --worker-link 2MiB --patience 30s"
 MEGABYTES = 300
 DOWN_SECONDS = 20
+#: What the request logs first show in each pass.
+SORTING, MERGING, FINISHING = b"/runs-", b"/merged-", b"/out/part-"
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """What strikes in which pass, and in what fleet."""
+
+    strikes: Mapping[bytes, Callable[["Fleet"], None]]
+    options: str = "--copies 2 --scratch-buckets 0"
+    roles: tuple[str, ...] = ROLES
+    must_commit: bool = True
 
 
 class Fleet:
     """Members on loopback, each with its own folder."""
 
-    def __init__(self, binary: Path, folder: Path, first_port: int, copies: int) -> None:
-        self.binary, self.folder, self.copies = binary, folder, copies
-        self.addresses = [f"127.0.0.1:{first_port + member}" for member in range(len(ROLES))]
-        (folder / "list").write_text("".join(f"{a} {role}\n" for a, role in zip(self.addresses, ROLES, strict=True)))
+    def __init__(self, binary: Path, folder: Path, first_port: int, scenario: Scenario) -> None:
+        self.binary, self.folder, self.options, roles = binary, folder, scenario.options, scenario.roles
+        self.addresses = [f"127.0.0.1:{first_port + member}" for member in range(len(roles))]
+        (folder / "list").write_text("".join(f"{a} {role}\n" for a, role in zip(self.addresses, roles, strict=True)))
         (folder / "secret").write_text(secrets.token_hex())
         self.members: dict[int, subprocess.Popen[bytes]] = {}
 
     def start(self, member: int, *options: str) -> dict[str, str]:
         command = [str(self.binary), "local-cloud", "--listen", self.addresses[member], *CLOUD.split(), *options]
         command += ["--dir", f"objects-{member}", "--fleet", "list", "--secret-file", "secret"]
-        command += ["--copies", str(self.copies)]
+        command += self.options.split()
         command += ["--request-log", f"requests-{member}", "--invocation-log", f"invocations-{member}"]
         process = self.members[member] = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE)
         assert process.stdout is not None
@@ -64,53 +77,69 @@ class Fleet:
         self.start(member, "--declare-lost")
 
 
-# What strikes during the second pass, and whether the job must still commit.
-SCENARIOS: dict[str, tuple[Callable[[Fleet], None], bool]] = {
-    "crash-store": (lambda fleet: fleet.crash(STORE), True),
-    "crash-index": (lambda fleet: fleet.crash(INDEX), True),
-    "crash-launcher": (lambda fleet: fleet.crash(LAUNCHER), True),
-    "crash-front": (lambda fleet: fleet.crash(FRONT), True),
-    "pause-both": (lambda fleet: fleet.pause(BOTH), True),
-    "pause-index": (lambda fleet: fleet.pause(INDEX), True),
-    "destroy-launcher": (lambda fleet: fleet.kill(LAUNCHER), True),
-    "crash-store-and-drivers": (lambda fleet: fleet.crash(STORE), True),
-    "destroy-store": (lambda fleet: fleet.kill(STORE), True),
-    "destroy-index": (lambda fleet: fleet.kill(INDEX), True),
-    "destroy-both": (lambda fleet: fleet.kill(BOTH), True),
-    "empty-store": (lambda fleet: fleet.replace(STORE), True),
-    "empty-index": (lambda fleet: fleet.replace(INDEX), True),
-    "one-copy-crash-store": (lambda fleet: fleet.crash(STORE), True),
-    "one-copy-crash-index": (lambda fleet: fleet.crash(INDEX), True),
-    "one-copy-pause-index": (lambda fleet: fleet.pause(INDEX), True),
+ONE_COPY = "--copies 1 --scratch-buckets 0"
+SCRATCH = "--copies 2 --scratch-buckets 8"
+SCENARIOS = {
+    "crash-store": Scenario({MERGING: lambda fleet: fleet.crash(STORE)}),
+    "crash-index": Scenario({MERGING: lambda fleet: fleet.crash(INDEX)}),
+    "crash-launcher": Scenario({MERGING: lambda fleet: fleet.crash(LAUNCHER)}),
+    "crash-front": Scenario({MERGING: lambda fleet: fleet.crash(FRONT)}),
+    "pause-both": Scenario({MERGING: lambda fleet: fleet.pause(BOTH)}),
+    "pause-index": Scenario({MERGING: lambda fleet: fleet.pause(INDEX)}),
+    "destroy-launcher": Scenario({MERGING: lambda fleet: fleet.kill(LAUNCHER)}),
+    "crash-store-and-drivers": Scenario({MERGING: lambda fleet: fleet.crash(STORE)}),
+    "destroy-store": Scenario({MERGING: lambda fleet: fleet.kill(STORE)}),
+    "destroy-index": Scenario({MERGING: lambda fleet: fleet.kill(INDEX)}),
+    "destroy-both": Scenario({MERGING: lambda fleet: fleet.kill(BOTH)}),
+    "empty-store": Scenario({MERGING: lambda fleet: fleet.replace(STORE)}),
+    "empty-index": Scenario({MERGING: lambda fleet: fleet.replace(INDEX)}),
+    # Scratch buckets keep one copy, so in these the job itself must make up for the store.
+    "scratch-destroy-both": Scenario({MERGING: lambda fleet: fleet.kill(BOTH)}, SCRATCH),
+    "scratch-pause-both": Scenario({MERGING: lambda fleet: fleet.pause(BOTH)}, SCRATCH),
+    "scratch-empty-store": Scenario({MERGING: lambda fleet: fleet.replace(STORE)}, SCRATCH),
+    "scratch-destroy-in-each-pass": Scenario(
+        {
+            SORTING: lambda fleet: fleet.kill(0),
+            MERGING: lambda fleet: fleet.kill(2),
+            FINISHING: lambda fleet: fleet.kill(4),
+        },
+        SCRATCH,
+        ("both",) * 8,
+    ),
+    "one-copy-crash-store": Scenario({MERGING: lambda fleet: fleet.crash(STORE)}, ONE_COPY),
+    "one-copy-crash-index": Scenario({MERGING: lambda fleet: fleet.crash(INDEX)}, ONE_COPY),
+    "one-copy-pause-index": Scenario({MERGING: lambda fleet: fleet.pause(INDEX)}, ONE_COPY),
     # It takes part of the input with it.
-    "one-copy-empty-store": (lambda fleet: fleet.replace(STORE), False),
+    "one-copy-empty-store": Scenario({MERGING: lambda fleet: fleet.replace(STORE)}, ONE_COPY, must_commit=False),
 }
 
 
 def trial(options: argparse.Namespace, folder: Path, name: str) -> bool:
     binary, seed = options.binary.resolve(), options.seed
-    strike, must_commit = SCENARIOS[name]
-    fleet = Fleet(binary, folder, options.first_port, 1 if name.startswith("one-copy") else 2)
+    scenario, struck = SCENARIOS[name], True
+    fleet = Fleet(binary, folder, options.first_port, scenario)
     checker = [sys.executable, "-m", "tests.promises.fleet"]
     try:
-        env = [fleet.start(member) for member in range(len(ROLES))][FRONT]
+        env = [fleet.start(member) for member in range(len(scenario.roles))][FRONT]
         run = [*checker, "run", str(folder / "job"), "--binary", str(binary), f"--sort-options={SORT}"]
         run += ["--megabytes", str(MEGABYTES), "--seed", str(seed), "--tries", "3"]
         run += ["--kills", "2", "--kill-within", "20"] if name.endswith("drivers") else []
         with subprocess.Popen(run, env={"PATH": os.environ["PATH"], **env}) as job:
-            while job.poll() is None and not any(b"/merged-" in log.read_bytes() for log in folder.glob("requests-*")):
-                time.sleep(0.2)
-            struck = job.poll() is None
-            strike(fleet)
+            for moment, strike in scenario.strikes.items():
+                while job.poll() is None and not any(moment in log.read_bytes() for log in folder.glob("requests-*")):
+                    time.sleep(0.2)
+                struck &= job.poll() is None
+                strike(fleet)
     finally:
         for member in list(fleet.members):
             fleet.kill(member)
     judge = [*checker, "judge", str(folder / "job"), *([] if "pause" in name else ["--lost-machines"])]
+    judge += ["--remade"] if scenario.options == SCRATCH else []
     for log in ("requests", "invocations"):
         judge += [f"--{log}", *map(str, folder.glob(f"{log}-*"))]
     verdict = subprocess.run(judge, stdout=subprocess.PIPE, text=True, check=False)
     print(f"{name}: {verdict.stdout}", end="", flush=True)
-    return struck and verdict.returncode == 0 and not (must_commit and "not committed" in verdict.stdout)
+    return struck and verdict.returncode == 0 and not (scenario.must_commit and "not committed" in verdict.stdout)
 
 
 def main() -> int:
