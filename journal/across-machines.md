@@ -87,3 +87,33 @@ took, but so were plain stores, so this run does not show whether the indexes ar
 
 What to try next: links of 2 to 3 MiB/s or two cores a machine, and a second copy of each object, so that a run of this length survives
 the loss of a machine.
+
+## Losing stores on sixteen machines
+
+[The manual](../docs/scale.md#members-that-fail) has the figures, of one run each with new data. The driver's machine had three cores. Members ran with
+`--memory 256MiB --concurrency 32 --link 640KiB --kill 1% --slow 1%`, and the job was `python3 -m tests.promises.fleet run --megabytes 1000 --tries 1` with
+`--workers 32 --passes 3 --worker-link 640KiB --file-size 10MB`. The links were slow so that a fault could be placed within a pass.
+
+**The stand-in did its part.** In the job that lost three neighbouring stores, at about 25, 93 and 232 s, the surviving members logged 13 failed requests outside
+the scratch buckets, in two bursts of at most 5 s. An object's two copies lie on neighbours, so the input survived only because it was copied again in between.
+
+**That job still took 2.3 times the calm one,** and half of it came after the last loss:
+
+| seconds | what happened |
+| --- | --- |
+| 232 to 255 | The last pass found merged cells gone, and their repairs found runs gone: those of all three stores, since nothing had missed them before. |
+| 255 to 315 | About 100 splits were sorted again. |
+| 330 to 390 | A few workers went through digests, cuts and merged cells in turn. Each step took 3 s to give a name up, and found only the next layer's losses. |
+| 390 to 460 | The rest of the last pass, on the 13 machines that were left. |
+
+The third row is why [a repair now looks for all losses at once](homes.md). That change has not run on these machines.
+
+The job with all the faults was meant to lose a store in each pass too. Its records compressed, so the merge was over early, and two of the three losses fell in the last pass.
+It is not comparable with the calm job.
+
+The earlier jobs with one copy, at 5b0ffe6, had links of 1 MiB/s that need 89 s:
+
+| faults, one after another | outcome |
+| --- | --- |
+| a disk held to 20 operations a second for 45 s; three machines cut off for 30 s; the one with the listing index cut off for 20 s | committed in 184 s |
+| the driver killed; four power cuts of 10 s that lose unsynced writes, one of them on the machine with the index | committed by the second command, in 145 s |
