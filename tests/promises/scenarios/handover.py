@@ -116,7 +116,8 @@ def worker_record_is_unreadable(trial: Trial) -> None:
         refused.append(name)
     if fault == "--dead-names":
         job.record.undeletable.append(job.output + name)
-        job.expect("/attempts/ stay" in run.wait().stderr, "the sort should say that a record stays")
+        note = "/attempts/ in the scratch buckets stay" if job.record.scratch else "/attempts/ stay"
+        job.expect(note in run.wait().stderr, "the sort should say that a record stays")
     job.finish(run)
 
 
