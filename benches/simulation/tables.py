@@ -30,7 +30,7 @@ FIGURES: dict[str, Show] = {
     "seconds": lambda runs, _: f"{runs.worst():,.{0 if runs.worst() >= 100 else 1}f}",
     "cost": lambda runs, _: f"${runs.worst(dollars):,.2f}",
     "time ÷ calm": lambda runs, calm: f"{runs.worst() / calm().worst():.2f}",
-    "later than calm": lambda runs, calm: f"{runs.worst() - calm().worst():.1f}",
+    "later than calm": lambda runs, calm: f"{runs.most_delay(calm()):.1f}",
     "mean job": lambda runs, _: f"{runs.worst(lambda run: statistics.mean(run['job_seconds'])):.0f}",
     "quickest job": lambda runs, _: f"{runs.worst(lambda run: min(run['job_seconds'])):.0f}",
     "cost ÷ calm": lambda runs, calm: f"{runs.worst(dollars) / calm().worst(dollars):.2f}",
