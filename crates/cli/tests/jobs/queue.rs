@@ -65,6 +65,17 @@ fn a_job_waits_its_turn_beyond_its_patience_and_says_for_whom() {
 }
 
 #[test]
+fn a_job_that_is_cancelled_while_it_waits_ends_before_its_turn() {
+    let world = World::cloud(CLOUD);
+    world.input(200_000);
+    let _first = start_first(&world);
+    let second = start_second(&world, "");
+    world.run("cancel @second/").ok();
+    second.wait().fails(1, &["cancelled"]);
+    assert_eq!(listed(&world), ["first running"]);
+}
+
+#[test]
 fn a_large_job_stops_workers_for_a_small_one() {
     let world = World::cloud(CLOUD);
     let expected = world.input(400_000);

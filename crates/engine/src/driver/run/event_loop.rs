@@ -64,6 +64,7 @@ enum Answer {
     Reply(Ticket, Result<Reply, Stop>),
     Record(Ticket, Option<Box<Report>>),
     Flags(Vec<Ticket>),
+    HasEnded(bool),
     /// The cells that were found, and of the first split that was not, how many spills.
     Peek(Ticket, Vec<u32>, Option<(StepId, u32, u32)>),
 }
@@ -226,6 +227,14 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             self.recorder.save(table);
             self.recorder.look_around(table);
         });
+        // A job that waits its turn has no worker to tell it that it has been cancelled.
+        let is_waiting =
+            self.scheduler.table().running() == 0 && !self.scheduler.waits_for().is_empty();
+        if is_waiting && let Some(generation) = self.context.undecided_generation() {
+            let reads = self.reads.clone();
+            let read = async move { Answer::HasEnded(reads.has_ended(generation).await) };
+            self.answers.spawn(read);
+        }
     }
 
     fn apply(&mut self, change: Change) {
@@ -372,6 +381,8 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 self.scheduler
                     .handle_record(now, ticket, record.map(|it| *it));
             }
+            Ok(Answer::HasEnded(true)) => return Err(Stop::Ended),
+            Ok(Answer::HasEnded(false)) => {}
             Ok(Answer::Flags(listed)) => self.scheduler.handle_flags(now, listed),
             Ok(Answer::Peek(ticket, stored, spills)) => {
                 if let Some((step, cell, count)) = spills {

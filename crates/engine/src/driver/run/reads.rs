@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::pin::pin;
 
 use futures::future::join_all;
-use skysort_core::names::{JobId, Series};
+use skysort_core::formats::job::Outcome;
+use skysort_core::names::{Generation, JobId, Series};
 use skysort_core::report::Report;
 use skysort_core::scheduler::Ticket;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
@@ -30,6 +31,13 @@ impl Reads {
     pub async fn record(&self, name: &str) -> Option<Report> {
         let read = async { read_if_sound(&self.output, name).await.ok()? };
         self.briefly(read).await
+    }
+
+    /// Whether the job of `generation` has an outcome.
+    pub async fn has_ended(&self, generation: Generation) -> bool {
+        let name = generation.outcome();
+        let read = async { read_if_sound::<Outcome>(&self.output, &name).await.ok()? };
+        self.briefly(read).await.is_some()
     }
 
     /// The workers of `job` that have raised their flags, from the `first` on.
