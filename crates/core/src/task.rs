@@ -64,6 +64,8 @@ pub struct Lease {
 /// How far any healthy worker comes, soon after it has opened its sources.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trial {
+    /// It has opened them by this time, or else the trial begins without them.
+    pub opening: Duration,
     /// How soon.
     pub length: Duration,
     /// It takes in this much of records,

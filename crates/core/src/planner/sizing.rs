@@ -127,6 +127,7 @@ fn even_cell_bytes(
     let best = best.max(5 * smallest_cell_bytes(platform) / 2);
     let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
     let most_cells = share / least_bytes.max(platform.least_cell_bytes);
+ let most_cells = most_cells.min(crate::knob("G", 99.0) as u64);
     share.div_ceil(cells.min(most_cells).max(1))
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::speeds::{Basis, Speeds, read_bytes, work_bytes};
+use super::speeds::{Basis, Speeds, is_reading, read_bytes, work_bytes};
 use crate::attempts::Attempt;
 use crate::report::Phase;
 use crate::step::Step;
@@ -40,6 +40,7 @@ impl Attempt {
             .saturating_sub(self.report.done.len() as u32);
         // The upload that is under way may be nearly done.
         let left = unread.max(u64::from(unstored.saturating_sub(1)) * step.cell_bytes);
+        let left = if crate::knob("L", 0.0) > 0.0 && step.kind.is_bulk() && !is_reading(step, self.span.count(), &self.report) { left.min(u64::from(unstored.max(1)) * step.cell_bytes) } else { left };
         self.advanced + speeds.time_for(step, left)
     }
 }

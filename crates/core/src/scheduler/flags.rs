@@ -64,14 +64,17 @@ impl Flags {
         // A merge shows no progress while it waits for its slowest stream, which is often longer
         // than usual.
         let lag_bytes = stream_lag_bytes(step.opens.into(), u64::from(cells) * step.cell_bytes);
-        let length = length + 2 * speeds.time_for(step, lag_bytes);
+        let length = length + speeds.time_for(step, lag_bytes).mul_f64(crate::knob("T", 2.0));
+        let opening = speeds.lead_time(step) + speeds.time_for(step, step.overread_bytes);
+        let opening = opening.mul_f64(crate::knob("O", 1000.0));
         let watch = Watch {
             from: now + length + speeds.lead_time(step) / 2,
-            until: now + 2 * length + flag_delay,
+            until: now + 2 * length + flag_delay + if opening.as_secs() < 100 { opening } else { Duration::ZERO },
             period: length / 2,
         };
         self.watched.insert(ticket, watch);
         Trial {
+            opening,
             length,
             record_bytes,
             read_bytes: record_bytes + step.overread_bytes,

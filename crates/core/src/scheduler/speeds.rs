@@ -12,7 +12,7 @@ use super::{Ticket, Tuning};
 use crate::platform::Platform;
 use crate::report::{Phase, Report};
 use crate::step::{Kind, Span, Step};
-use crate::tuning::UPLOADS_AT_ONCE;
+use crate::tuning::{UPLOADS_AT_ONCE, stream_lag_bytes};
 
 /// What an estimate rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,8 +155,17 @@ impl Speeds {
 /// The bytes whose transfers come one after another in a span. The first cell's download and the
 /// last one's upload overlap nothing, so they count as one cell more.
 pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
-    let cells = u64::from(cells) + u64::from(step.kind.is_bulk() && step.series.is_some());
-    step.overread_bytes + cells * step.cell_bytes.max(1)
+    bytes_until_stored(step, cells, cells)
+}
+
+/// How much of the [`work_bytes`] of so many `cells` lies behind a worker that has `stored` some.
+fn bytes_until_stored(step: &Step, cells: u32, stored: u32) -> u64 {
+    let lag_bytes = match step.kind {
+        Kind::Merge if crate::knob("L", 0.0) > 0.0 => stream_lag_bytes(step.opens.into(), u64::from(cells) * step.cell_bytes),
+        _ => 0,
+    };
+    let transfers = u64::from(stored) + u64::from(step.kind.is_bulk() && step.series.is_some());
+    step.overread_bytes + lag_bytes + transfers * step.cell_bytes.max(1)
 }
 
 /// How much of its [`work_bytes`] a worker has behind it, if that shows its speed.
@@ -166,7 +175,7 @@ fn settled_bytes(step: &Step, cells: u32, report: &Report, tuning: &Tuning) -> O
         read >= step.overread_bytes + (tuning.least_progress * step.cell_bytes as f64) as u64;
     // Usually one cell is on its way up and one on its way down. But if uploads are the limit,
     // reads run ahead until memory is full, and the next upload is on average half done.
-    let stored = work_bytes(step, report.done.len() as u32 + 1);
+    let stored = bytes_until_stored(step, cells, report.done.len() as u32 + 1);
     let settled = if read > stored {
         stored - step.cell_bytes / 2
     } else {
@@ -188,7 +197,7 @@ pub(super) fn most_bytes_done(step: &Step, cells: u32, report: &Report) -> u64 {
     };
     let sent_cells = (report.done.len() + UPLOADS_AT_ONCE) as u32;
     if step.series.is_some() && sent_cells < cells {
-        read.min(work_bytes(step, sent_cells))
+        read.min(bytes_until_stored(step, cells, sent_cells))
     } else {
         read
     }
@@ -201,7 +210,7 @@ pub(super) fn read_bytes(step: &Step, report: &Report) -> u64 {
 }
 
 /// Whether a worker with `cells` has more to read. Cells vary a little in size.
-fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
+pub(super) fn is_reading(step: &Step, cells: u32, report: &Report) -> bool {
     let all = step.overread_bytes + u64::from(cells) * step.cell_bytes;
     step.kind.is_bulk() && read_bytes(step, report) + step.cell_bytes / 8 < all
 }

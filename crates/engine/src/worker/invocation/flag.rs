@@ -33,8 +33,8 @@ impl Invocation {
     }
 
     async fn fails(&self, trial: Trial) -> bool {
-        self.opened.cancelled().await;
-        let refusals = self.stores.usage().throttled;
+        let has_opened = timeout(trial.opening, self.opened.cancelled()).await.is_ok();
+        let refusals = if has_opened { self.stores.usage().throttled } else { 0 };
         sleep(trial.length).await;
         let report = self.snapshot(false);
         // Another worker would be refused just as much.
