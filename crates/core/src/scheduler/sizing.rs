@@ -125,6 +125,7 @@ impl Sizing {
         let pass_cells = pass.bytes / step.cell_bytes.max(1) as f64;
         let share = cell.mul_f64(pass_cells / self.workers);
         let length = self.staggered(horizon, id, pass, share, inputs.admission);
+        let length = inputs.speeds.without_lag(step, length);
         let quota_share = inputs.concurrency.share(now);
         let shortest = self.shortest(share, quota_share);
         let longest = self.longest(step, pass_cells, share, quota_share, inputs.admission);
@@ -264,6 +265,7 @@ fn level(
         let is_paced = opening * free_slots > level - now;
         let shortest = speeds.span_time(step, 1).div_duration_f64(level - now);
         work += (work + work_under_way).mul_f64(margin(is_paced, shortest, tuning));
+        work += speeds.lag_time(step, work / free_slots.max(1)) * free_slots;
     }
     water_fill(&free_at, work, opening.max(sending), least).max(now + reading)
 }

@@ -111,6 +111,18 @@ impl Speeds {
         Duration::from_secs_f64(self.platform.invoke_s + self.platform.latency_s * round_trips)
     }
 
+    /// How long a span of `step` whose cells take `time` waits for its slowest stream.
+    pub fn lag_time(&self, step: &Step, time: Duration) -> Duration {
+        let cells = time.div_duration_f64(self.cell_time(step));
+        self.time_for(step, lag_bytes(step, cells))
+    }
+
+    /// How much of `time` a span of `step` has left for its cells, after that wait.
+    pub fn without_lag(&self, step: &Step, time: Duration) -> Duration {
+        // The wait is under half of the cells' time, so each round halves the error.
+        (0..4).fold(time, |left, _| time.saturating_sub(self.lag_time(step, left)))
+    }
+
     /// The time for a worker of `step` to move `bytes`.
     pub fn time_for(&self, step: &Step, bytes: u64) -> Duration {
         let speed = self.measured(step).or(self.slowest);
@@ -160,12 +172,16 @@ pub(super) fn work_bytes(step: &Step, cells: u32) -> u64 {
 
 /// How much of the [`work_bytes`] of so many `cells` lies behind a worker that has `stored` some.
 fn bytes_until_stored(step: &Step, cells: u32, stored: u32) -> u64 {
-    let lag_bytes = match step.kind {
-        Kind::Merge if crate::knob("L", 0.0) > 0.0 => stream_lag_bytes(step.opens.into(), u64::from(cells) * step.cell_bytes),
-        _ => 0,
-    };
     let transfers = u64::from(stored) + u64::from(step.kind.is_bulk() && step.series.is_some());
-    step.overread_bytes + lag_bytes + transfers * step.cell_bytes.max(1)
+    step.overread_bytes + lag_bytes(step, cells.into()) + transfers * step.cell_bytes.max(1)
+}
+
+/// What a span of so many `cells` downloads ahead of need, before its first upload.
+fn lag_bytes(step: &Step, cells: f64) -> u64 {
+    match step.kind {
+        Kind::Merge if crate::knob("L", 0.0) > 0.0 => stream_lag_bytes(step.opens.into(), (cells * step.cell_bytes as f64) as u64),
+        _ => 0,
+    }
 }
 
 /// How much of its [`work_bytes`] a worker has behind it, if that shows its speed.
