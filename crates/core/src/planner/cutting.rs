@@ -65,9 +65,10 @@ impl<'a> Cutting<'a> {
             + self.shard_s() * (shards - 1.0) / COPIES
     }
 
-    /// The reads of all the pass's shards.
-    pub fn reads(&self) -> f64 {
-        f64::from(self.groups) * f64::from(self.merge.shards) * self.shard_reads()
+    /// How many workers place the pass's cuts, and the reads of each.
+    pub fn invocations(&self) -> (f64, f64) {
+        let shards = f64::from(self.groups) * f64::from(self.merge.shards);
+        (COPIES * shards, self.shard_reads())
     }
 
     /// A merged source is read twice: for its digest, and for some of its indexes.

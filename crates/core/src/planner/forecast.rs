@@ -39,6 +39,8 @@ const SCRATCH_READ_USE: f64 = 0.6;
 const SPAN_READS: f64 = 8.0;
 /// The records that its worker writes of itself.
 const SPAN_WRITES: f64 = 5.0;
+/// The writes of a worker that places cuts: their table, and its records.
+const CUTTER_WRITES: f64 = 3.0;
 /// The share of a merge's other reads that are made while its spans are still being started.
 const EARLY_READS_SHARE: f64 = 0.4;
 /// What the driver sends for each span. A merge's start is also checked, and that takes as long as
@@ -247,9 +249,10 @@ impl Model<'_> {
     fn bill(&mut self, pass: &Pass, spans: &Spans, is_last: bool) {
         let intermediates = if is_last { 0.0 } else { pass.objects };
         let usage = &mut self.usage;
-        usage.invocations += spans.count as u64;
-        usage.requests.get += (spans.reads + pass.preparing_reads) as u64;
-        usage.requests.put += spans.writes as u64;
+        let (cutters, cutter_reads) = pass.cutters;
+        usage.invocations += (spans.count + cutters) as u64;
+        usage.requests.get += (spans.reads + cutters * cutter_reads) as u64;
+        usage.requests.put += (spans.writes + cutters * CUTTER_WRITES) as u64;
         usage.requests.delete += intermediates as u64;
         let busy_s =
             pass.cells * pass.cell_s * spans.copies + spans.count * (pass.overhead_s + spans.lag_s);

@@ -42,8 +42,8 @@ pub(super) struct Pass {
     pub writes_per_s: f64,
     /// From the end of a group's sources to the start of its merge.
     pub preparing_s: f64,
-    /// The reads of the cuts that are placed meanwhile.
-    pub preparing_reads: f64,
+    /// The workers that place its cuts meanwhile, and the reads of each.
+    pub cutters: (f64, f64),
 }
 
 /// The passes of `plan`, in order.
@@ -148,7 +148,7 @@ impl Terms<'_> {
             reads_per_s: platform.reads_per_s,
             writes_per_s: self.writes_per_s(0),
             preparing_s: 0.0,
-            preparing_reads: 0.0,
+            cutters: (0.0, 0.0),
         }
     }
 
@@ -181,7 +181,7 @@ impl Terms<'_> {
             reads_per_s: platform.intermediate_reads_per_s(),
             writes_per_s: self.writes_per_s(number),
             preparing_s: self.gathering_s(before) + cutting.seconds(),
-            preparing_reads: cutting.reads(),
+            cutters: cutting.invocations(),
         }
     }
 

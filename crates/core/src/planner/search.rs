@@ -21,6 +21,7 @@ const TIME_WEIGHT: f64 = 0.2;
 const SLOW_LINK_FACTOR: f64 = 4.0;
 const SLOW_LINK_WEIGHT: f64 = 0.1;
 const RUN_RUNGS: usize = 14;
+const MOST_SHARD_THRIFT: u32 = 4;
 const MOST_NARROWING: u8 = 10;
 /// Files are enlarged for the commit's sake up to this many times the smallest useful cell. More
 /// gains little, and costs much on a slow link.
@@ -40,6 +41,8 @@ pub(super) struct Choice {
     pub has_backups: bool,
     /// Files that are larger than the merge would like make the commit quicker.
     pub least_part_bytes: u64,
+    /// How many times fewer workers place the cuts than would be quickest, to save their requests.
+    pub shard_thrift: u32,
     pub sort_memory: u64,
     pub middle_memory: u64,
     pub last_memory: u64,
@@ -112,6 +115,7 @@ impl Search<'_> {
             narrowing: 0,
             has_backups: false,
             least_part_bytes: 0,
+            shard_thrift: 1,
             sort_memory: largest,
             middle_memory: largest,
             last_memory: largest,
@@ -125,6 +129,7 @@ impl Search<'_> {
                 Self::vary_merge_memory,
                 Self::vary_sort_memory,
                 Self::vary_parts,
+                Self::vary_shards,
             ] {
                 for choice in moves(self, best) {
                     let rank = self.rank_choice(&choice);
@@ -215,6 +220,11 @@ impl Search<'_> {
                 ..choice
             })
             .collect()
+    }
+
+    fn vary_shards(&self, choice: Choice) -> Vec<Choice> {
+        let with_thrift = |shard_thrift| Choice { shard_thrift, ..choice };
+        (1..=MOST_SHARD_THRIFT).map(with_thrift).collect()
     }
 
     fn rank_choice(&self, choice: &Choice) -> f64 {

@@ -83,7 +83,7 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
     };
     for pass in 1..plan.passes() {
         let cutting = Cutting::new(problem, platform, &plan, pass);
-        plan.merges[pass - 1].shards = cutting.best_shards(choice.workers);
+        plan.merges[pass - 1].shards = cutting.best_shards(choice.workers).div_ceil(choice.shard_thrift);
     }
     // Backups must not take workers that a slower link than expected would have a use for.
     let may_back_up = plan.backs_up_first_pass()
