@@ -43,6 +43,3 @@ pub mod tuning;
 /// The version that a job pins. A cell's bytes are a pure function of its task and this version, so
 /// a release that changes any cell's bytes must change it.
 pub const ENGINE_VERSION: &str = env!("CARGO_PKG_VERSION");
-
-/// The value of a switch for an experiment, or else `d`.
-pub fn knob(name: &str, d: f64) -> f64 { static K: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::fs::read_to_string("/tmp/skysort-switches").unwrap_or_default().split_whitespace().filter_map(|it| it.split_once('=')).filter_map(|(k, v)| Some((k.to_owned(), v.parse().ok()?))).collect()); K.iter().find(|k| k.0 == name).map_or(d, |k| k.1) }

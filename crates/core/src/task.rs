@@ -64,7 +64,7 @@ pub struct Lease {
 /// How far any healthy worker comes, soon after it has opened its sources.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trial {
-    /// It has opened them by this time, or else the trial begins without them.
+    /// The longest that the trial waits for them to be open.
     pub opening: Duration,
     /// How soon.
     pub length: Duration,

@@ -24,7 +24,7 @@ pub const VANISHED: Duration = Duration::from_secs(60);
 /// How long a worker waits to rewrite its record, once it has run for `elapsed`. The `period` of
 /// its lease rests on a guess, so one that takes much longer writes less often.
 pub fn renewal_pause(period: Duration, elapsed: Duration) -> Duration {
-    period.max(elapsed / 8).max(elapsed.min(period.saturating_mul(crate::knob("R", 1.0) as u32))).min(LEASE_PERIOD.1)
+    period.max(elapsed / 8).min(LEASE_PERIOD.1)
 }
 
 /// How much a merge of `span_bytes` downloads ahead of need, and so before its first upload. Its

@@ -80,7 +80,7 @@ impl<'a> Cutting<'a> {
     fn shard_s(&self) -> f64 {
         let reading_s = self.shard_reads() / self.platform.intermediate_reads_per_s();
         let starting_s = SHARD_DRIVER_BYTES / self.platform.driver_bytes_per_s;
-        COPIES * f64::from(self.groups) * (reading_s + starting_s) * crate::knob("F", 1.0)
+        COPIES * f64::from(self.groups) * (reading_s + starting_s)
     }
 
     /// What every shard reads, however many there are. A run has one index, which is read whole.

@@ -223,7 +223,10 @@ impl Search<'_> {
     }
 
     fn vary_shards(&self, choice: Choice) -> Vec<Choice> {
-        let with_thrift = |shard_thrift| Choice { shard_thrift, ..choice };
+        let with_thrift = |shard_thrift| Choice {
+            shard_thrift,
+            ..choice
+        };
         (1..=MOST_SHARD_THRIFT).map(with_thrift).collect()
     }
 

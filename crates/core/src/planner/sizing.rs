@@ -83,7 +83,9 @@ pub(super) fn plan(problem: &Problem, platform: &Platform, choice: &Choice) -> O
     };
     for pass in 1..plan.passes() {
         let cutting = Cutting::new(problem, platform, &plan, pass);
-        plan.merges[pass - 1].shards = cutting.best_shards(choice.workers).div_ceil(choice.shard_thrift);
+        plan.merges[pass - 1].shards = cutting
+            .best_shards(choice.workers)
+            .div_ceil(choice.shard_thrift);
     }
     // Backups must not take workers that a slower link than expected would have a use for.
     let may_back_up = plan.backs_up_first_pass()
@@ -127,7 +129,6 @@ fn even_cell_bytes(
     let best = best.max(5 * smallest_cell_bytes(platform) / 2);
     let cells = (share / best).clamp(FEWEST_CELLS_PER_SHARE, MOST_CELLS_PER_SHARE);
     let most_cells = share / least_bytes.max(platform.least_cell_bytes);
- let most_cells = most_cells.min(crate::knob("G", 99.0) as u64);
     share.div_ceil(cells.min(most_cells).max(1))
 }
 

@@ -40,7 +40,12 @@ impl Attempt {
             .saturating_sub(self.report.done.len() as u32);
         // The upload that is under way may be nearly done.
         let left = unread.max(u64::from(unstored.saturating_sub(1)) * step.cell_bytes);
-        let left = if crate::knob("L", 0.0) > 0.0 && step.kind.is_bulk() && !is_reading(step, self.span.count(), &self.report) { left.min(u64::from(unstored.max(1)) * step.cell_bytes) } else { left };
+        let has_only_uploads =
+            step.kind.is_bulk() && !is_reading(step, self.span.count(), &self.report);
+        let left = match has_only_uploads {
+            true => left.min(u64::from(unstored.max(1)) * step.cell_bytes),
+            false => left,
+        };
         self.advanced + speeds.time_for(step, left)
     }
 }

@@ -11,7 +11,6 @@ use super::speeds::Speeds;
 use super::{Ticket, Tuning};
 use crate::step::Step;
 use crate::task::Trial;
-use crate::tuning::stream_lag_bytes;
 
 #[derive(Debug)]
 pub(super) struct Flags {
@@ -52,6 +51,8 @@ impl Flags {
             shortest_trial,
             trial_share,
             trial_tolerance,
+            trial_lag_share,
+            opening_tolerance,
             flag_delay,
             ..
         } = self.tuning;
@@ -61,15 +62,14 @@ impl Flags {
         // Cells vary in size, so no worker is asked for nearly all its records.
         let least_cells = (usual_cells / trial_tolerance).min(f64::from(cells) / 2.0);
         let record_bytes = (least_cells * step.cell_bytes as f64) as u64;
-        // A merge shows no progress while it waits for its slowest stream, which is often longer
-        // than usual.
-        let lag_bytes = stream_lag_bytes(step.opens.into(), u64::from(cells) * step.cell_bytes);
-        let length = length + speeds.time_for(step, lag_bytes).mul_f64(crate::knob("T", 2.0));
+        // A merge shows little progress at first, since it counts only whole blocks.
+        let lag = speeds.lag_time(step, speeds.cell_time(step) * cells);
+        let length = length + lag.mul_f64(trial_lag_share);
         let opening = speeds.lead_time(step) + speeds.time_for(step, step.overread_bytes);
-        let opening = opening.mul_f64(crate::knob("O", 1000.0));
+        let opening = opening.mul_f64(opening_tolerance);
         let watch = Watch {
             from: now + length + speeds.lead_time(step) / 2,
-            until: now + 2 * length + flag_delay + if opening.as_secs() < 100 { opening } else { Duration::ZERO },
+            until: now + opening + 2 * length + flag_delay,
             period: length / 2,
         };
         self.watched.insert(ticket, watch);

@@ -53,7 +53,7 @@ impl Scheduler<'_> {
             (self.has_faults || self.board.steps()[attempt.span.step].is_backed_up)
                 && attempt.role == Role::Owner { has_backup: false }
                 && attempt.span.count() <= self.tuning.most_backup_cells
-                && !attempt.replace && (crate::knob("C", 0.0) == 0.0 || attempt.launch.reason != Reason::Continuation)
+                && !attempt.replace
                 && self.board.count_done(&attempt.span) == 0
         })?;
         owner.role = Role::Owner { has_backup: true };

@@ -41,7 +41,7 @@ impl Slots {
         }
         let mut free_at = [warm, cold].concat();
         free_at.sort_unstable();
-        let idle = (crate::knob("B", 1.0) * awaited_share * (free_at.len() - 1) as f64) as usize;
+        let idle = (awaited_share * (free_at.len() - 1) as f64) as usize;
         let ready_at = ready_at(now, step, inputs);
         for free in free_at.iter_mut().rev().take(idle) {
             *free = ready_at.max(*free);

@@ -120,7 +120,9 @@ impl Speeds {
     /// How much of `time` a span of `step` has left for its cells, after that wait.
     pub fn without_lag(&self, step: &Step, time: Duration) -> Duration {
         // The wait is under half of the cells' time, so each round halves the error.
-        (0..4).fold(time, |left, _| time.saturating_sub(self.lag_time(step, left)))
+        (0..4).fold(time, |left, _| {
+            time.saturating_sub(self.lag_time(step, left))
+        })
     }
 
     /// The time for a worker of `step` to move `bytes`.
@@ -179,7 +181,7 @@ fn bytes_until_stored(step: &Step, cells: u32, stored: u32) -> u64 {
 /// What a span of so many `cells` downloads ahead of need, before its first upload.
 fn lag_bytes(step: &Step, cells: f64) -> u64 {
     match step.kind {
-        Kind::Merge if crate::knob("L", 0.0) > 0.0 => stream_lag_bytes(step.opens.into(), (cells * step.cell_bytes as f64) as u64),
+        Kind::Merge => stream_lag_bytes(step.opens.into(), (cells * step.cell_bytes as f64) as u64),
         _ => 0,
     }
 }

@@ -270,6 +270,10 @@ tuning! {
     shortest_trial: Duration = Duration::from_millis(250),
     /// A worker fails its trial if it is this many times slower than expected.
     trial_tolerance: f64 = 2.2,
+    /// The share of a merge's wait for its slowest stream that its trial lasts longer.
+    trial_lag_share: Share = 0.4,
+    /// A trial begins once a worker's sources are open, or after this many times the usual wait.
+    opening_tolerance: f64 = 1.5,
     /// How late a trial can begin, for a queue of invocations and a slow opening.
     flag_delay: Duration = Duration::from_secs(3),
     /// If more than this share of workers fail their trials, the estimate was at fault.

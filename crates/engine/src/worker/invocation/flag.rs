@@ -33,8 +33,15 @@ impl Invocation {
     }
 
     async fn fails(&self, trial: Trial) -> bool {
-        let has_opened = timeout(trial.opening, self.opened.cancelled()).await.is_ok();
-        let refusals = if has_opened { self.stores.usage().throttled } else { 0 };
+        let has_opened = timeout(trial.opening, self.opened.cancelled())
+            .await
+            .is_ok();
+        // Refusals that came before its sources were open hold it up no longer.
+        let refusals = if has_opened {
+            self.stores.usage().throttled
+        } else {
+            0
+        };
         sleep(trial.length).await;
         let report = self.snapshot(false);
         // Another worker would be refused just as much.
