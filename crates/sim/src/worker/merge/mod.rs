@@ -176,7 +176,7 @@ impl<'a> Merge<'a> {
             let buffered_bytes = (streams as u64 - 1) * self.memory.sip_bytes;
             ahead_bytes = ahead_bytes.max(buffered_bytes.min(span_bytes));
         }
-        worker.book_download(ahead_bytes, streams);
+        worker.download(ahead_bytes, streams).await;
         Ok(())
     }
 
