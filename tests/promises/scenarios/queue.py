@@ -185,3 +185,19 @@ def queue_that_fails(trial: Trial) -> None:
     for job in jobs if fault.startswith(("stall", "slow-ack")) else ():
         job.record.undeletable = job.keys("^_queue/")
     _all_finish(tickets, runs)
+
+
+@scenario(repeats=2)
+def waiting_job_is_cancelled(trial: Trial) -> None:
+    """Its driver has no worker to tell it so, and must still end and give up its place."""
+    tickets = _start_cloud(trial)
+    head, second = _job(trial, 8), _job(trial, 12)
+    run, waiting = _start_head(trial, head), second.start("sort")
+    _come_to_stand((head, "running"), (second, "waiting"))
+    second.succeeds(second.run("cancel"))
+    second.expect(wait_until(waiting.ended, seconds=45), "its driver should end without waiting for its turn")
+    second.expect(len(tickets.versions("_queue/")) == 1, "only the head should have a ticket")
+    trial.cloud.set_faults("")
+    second.fails(waiting.wait(), "cancelled")
+    _all_finish(tickets, [run])
+    second.settle()

@@ -53,6 +53,7 @@ FIXED_WIDTH_ONLY = (
     "job-that-has-waited-is-not-passed",
     "small-job-passes-a-large-one",
     "queue-that-fails",
+    "waiting-job-is-cancelled",
     "slow-workers-raise-flags",
 )
 QUICK = {
