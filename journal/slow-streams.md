@@ -46,6 +46,6 @@ Under the new model the planner takes 3 runs a worker on 16 buckets, and four pa
 | 3 | 3% | 152.6, 148.2 |
 
 Telling the scheduler of the lag too, when it cuts spans and steals (b994bb1), gave 146.6 s against 145.3 (simulated, 3 seeds), and as many
-short spans as before on 600 real workers. It was not kept.
+short spans as before on 600 real workers. It was not kept then. [Once idle slots stopped stealing from new spans](late-groups-and-repairs.md), it was part of a gain of 9 s.
 
 At 75 MiB/s the same lag is 30 ms. This matters for the benchmark and for a very slow link, and not for the main job.
