@@ -50,6 +50,16 @@ impl Scheduler<'_> {
         })
     }
 
+    /// Among how many workers the spare dollars are shared, when a cell of `pass` is handed out after
+    /// so many `tries`. Its share doubles each time, since it may have been too large for the last.
+    fn sharers(&self, pass: u8, tries: u32) -> u32 {
+        let steps = self.board.steps().iter().filter(|step| step.pass == pass);
+        let cells = steps.map(|step| step.cells).sum::<u32>();
+        // One share is left for whatever follows the pass.
+        let slots = self.concurrency.free(self.table.running()).min(cells + 1);
+        slots.checked_shr(tries).unwrap_or(0)
+    }
+
     fn launch(&self, ticket: u64, span: &Span, reason: Reason) -> Launch {
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
@@ -107,7 +117,7 @@ impl Scheduler<'_> {
         );
         let ticket = self.table.new_ticket();
         let mut launch = self.launch(ticket.number, &span, reason);
-        launch.dollars = (self.table).allot(&launch, self.concurrency.free(self.table.running()));
+        launch.dollars = (self.table).allot(&launch, self.sharers(launch.pass, tries));
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
         let lease_period = self.lease_period(usual);

@@ -199,7 +199,10 @@ fn settled_bytes(step: &Step, cells: u32, report: &Report, tuning: &Tuning) -> O
     } else {
         read
     };
+    // A file that cannot be split is a cell, however much smaller it is than the others.
+    let is_small = step.kind.reads_input() && 2 * read < u64::from(cells) * step.cell_bytes;
     match report.phase {
+        Phase::Ended if is_small => None,
         Phase::Working if has_begun && is_reading(step, cells, report) => Some(settled),
         Phase::Ended if report.done.len() as u32 == cells => Some(work_bytes(step, cells)),
         _ => None,
@@ -276,6 +279,23 @@ mod tests {
             ..merge(10)
         };
         assert_eq!(speeds.cell_time(&packed).as_secs(), 2);
+    }
+
+    #[test]
+    fn finishing_a_small_file_early_is_not_speed() {
+        let mut speeds = Speeds::new(&platform(), TUNING);
+        let sort = Step::new(Kind::Sort, 2, CELL_BYTES);
+        let span = Span {
+            step: 0,
+            cells: 0..1,
+        };
+        let report = Report {
+            phase: Phase::Ended,
+            done: vec![0],
+            ..working(0.1, 0.2)
+        };
+        speeds.on_report(Ticket::from(0), &sort, &span, &report);
+        assert_eq!(speeds.basis(&sort), Basis::Guess);
     }
 
     #[test]
