@@ -51,6 +51,12 @@ fn they_hold_for_tables_too() {
     assert_all_pass(Family::Table);
 }
 
+/// Their frozen mergers wake after the clean-up, and find none of their sources.
+#[test]
+fn mergers_that_outlive_their_sources_make_few_reads() {
+    assert_pass(Family::Billed, [8300795, 8300851, 8301216]);
+}
+
 #[test]
 fn they_hold_when_many_reads_are_wrong() {
     assert_all_pass(Family::Misread);

@@ -30,6 +30,7 @@ impl Store {
             scratch: Vec::new(),
             work: None,
             moved: Mutex::default(),
+            has_searched: tokio::sync::Mutex::default(),
         };
         Self {
             stores: stores.clone(),
@@ -55,6 +56,7 @@ impl Store {
             scratch: scratch.buckets().map(open).chain(spare).collect(),
             work: (!self.is_local()).then(|| job.work_folder()),
             moved: Mutex::default(),
+            has_searched: tokio::sync::Mutex::default(),
         };
         Self {
             stripes: Arc::new(stripes),

@@ -13,13 +13,19 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::sync::PoisonError;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use skysort_core::names::HOME_MARK;
+use tokio::sync::MutexGuard;
+use tokio::time::timeout;
 
 use super::policy::{Backoff, Doubt, Op, Proof};
 use super::stripes::{HOMES, Home};
 use super::{Fault, Result, Store, StoreError};
+
+/// How long a reader waits for another to search the later homes of its name.
+const SEARCH_WAIT: Duration = Duration::from_secs(1);
 
 /// Which homes of a name a [`Store`] uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +118,7 @@ impl Store {
         // object, since a writer would have stopped there.
         let (mut unasked, mut failed) = (0..HOMES, VecDeque::new());
         let (mut was_missing, mut missing) = (false, None);
+        let mut _turn = None;
         loop {
             let is_waiting = unasked.is_empty() || was_missing && !failed.is_empty();
             let (number, proof) = match is_waiting {
@@ -133,10 +140,24 @@ impl Store {
                     missing = Some(format!("{error}; and another copy"));
                 }
                 Err(StoreError::Missing(_)) if self.reach == Reach::Near => unasked = 0..0,
-                Err(StoreError::Missing(_)) => was_missing = true,
+                Err(StoreError::Missing(_)) => {
+                    was_missing = true;
+                    if number == 0 && !is_waiting {
+                        _turn = self.turn_to_search().await;
+                    }
+                }
                 answer => return answer.inspect(|_| self.note_use(name, number)),
             }
         }
+    }
+
+    /// A client's first search of the later homes is made alone, for as long as the guard is held. If all
+    /// of a merger's sources have been deleted, it then stops after one search and not after hundreds.
+    async fn turn_to_search(&self) -> Option<MutexGuard<'_, bool>> {
+        let turn = timeout(SEARCH_WAIT, self.stripes.has_searched.lock());
+        let mut has_searched = turn.await.ok()?;
+        let is_first = !std::mem::replace(&mut *has_searched, true);
+        is_first.then_some(has_searched)
     }
 
     /// The homes in which this client has written or found `name`, and those before them.

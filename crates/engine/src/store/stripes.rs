@@ -72,6 +72,8 @@ pub(super) struct Stripes {
     pub work: Option<String>,
     /// The last home in which this client has written or found a name, if that is not its first.
     pub moved: Mutex<BTreeMap<String, usize>>,
+    /// Whether a reader has begun to search the later homes of a name that its first home lacks.
+    pub has_searched: tokio::sync::Mutex<bool>,
 }
 
 /// One place where an object may lie.
