@@ -48,6 +48,9 @@ pub struct Report {
     pub cpu: Duration,
     /// The cells that are now stored, or scanned.
     pub done: Vec<u32>,
+    /// How many uploads are under way. Its requests include them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uploading: Option<u64>,
     /// The summary of each cell that is done, if they are plain records.
     pub summaries: Vec<Summary>,
     /// The ETag that goes with each summary. It is empty if another worker's write came first.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::names::{DUPLICATE_SUFFIX, JobId};
 use crate::report::{Phase, Report};
-use crate::step::Span;
+use crate::step::{Kind, Span};
 use crate::task::Stop;
 use crate::tuning::{VANISHED, renewal_pause};
 
@@ -212,6 +212,18 @@ impl Attempt {
     /// Whether it has missed a whole renewal, and so is frozen or gone.
     pub fn is_silent(&self) -> bool {
         self.launch.keeps_record && self.lateness() > self.renewal_pause() + CLOCK_SLACK
+    }
+
+    /// Whether it is a sorter that has begun an upload since its latest record, if it has kept its pace
+    /// until it has run for `seconds`. Sorters keep step, so such writes do not average out over a fleet.
+    pub(super) fn has_begun_upload(&self, seconds: f64) -> bool {
+        let (launch, report) = (&self.launch, &self.report);
+        let Some(uploading) = report.uploading.filter(|_| launch.kind == Kind::Sort) else {
+            return false;
+        };
+        let next = report.done.len() as u64 + uploading + 1;
+        let read_bytes = report.read_bytes as f64 * seconds / report.elapsed.as_secs_f64();
+        next <= u64::from(launch.cells) && read_bytes >= next as f64 * launch.cell_bytes as f64
     }
 
     /// When it must have ended, even if it is frozen, since a function has a `timeout`.

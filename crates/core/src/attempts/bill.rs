@@ -217,7 +217,11 @@ impl Table {
         let course = self.peers.course(&attempt.launch);
         let next_record_s = (attempt.report.elapsed + attempt.renewal_pause()).as_secs_f64();
         let seconds = self.age_s(attempt).min(course.seconds.max(next_record_s));
-        course.extend(&attempt.entry, seconds)
+        let mut entry = course.extend(&attempt.entry, seconds);
+        if attempt.has_begun_upload(seconds) {
+            entry.requests.put = entry.requests.put.max(attempt.entry.requests.put + 1);
+        }
+        entry
     }
 
     /// The entry of a worker that died at some time between its last record and the next.

@@ -307,7 +307,9 @@ impl Invocation {
             let Some(holder) = &mut holder else { continue };
             let mut report = self.snapshot(false);
             // This write is billed too, and so are the uploads that are under way.
-            report.usage.requests.put = self.stores.committed().put + 1;
+            let begun = self.stores.committed().put;
+            report.uploading = Some(begun.saturating_sub(report.usage.requests.put));
+            report.usage.requests.put = begun + 1;
             let outlived = finished.cancelled().then(|()| sleep(LAST_RENEWAL_PATIENCE));
             tokio::select! {
                 biased;

@@ -155,9 +155,7 @@ fn workers_that_cannot_write_their_records_end_before_their_slots_are_given_away
 
 #[test]
 fn a_live_status_is_true_of_more_workers_than_a_session_lists() {
-    let reads: fn(&Usage) -> f64 = |it| it.requests.get as f64;
-    // The workers keep step, so all of them can start an upload between two records.
-    let figures = [(reads, 0.0), (writes, 280.0)];
+    let figures: [fn(&Usage) -> f64; 2] = [|it| it.requests.get as f64, writes];
     for asked_s in (3..30).step_by(3) {
         run(async {
             let job = job_of(28_000_000_000, 280, "--link 8MiB --memory 256MiB");
@@ -168,10 +166,8 @@ fn a_live_status_is_true_of_more_workers_than_a_session_lists() {
                 let before = used(&job);
                 sleep(SECOND).await;
                 let (said, after) = (reported(&job).await, used(&job));
-                for (of, slack) in figures {
-                    let [before, said, after] = [&before, &said, &after].map(of);
-                    let truth =
-                        (1.0 - TOLERANCE) * before - slack..=(1.0 + TOLERANCE) * after + slack;
+                for [before, said, after] in figures.map(|of| [&before, &said, &after].map(of)) {
+                    let truth = (1.0 - TOLERANCE) * before..=(1.0 + TOLERANCE) * after;
                     assert!(
                         truth.contains(&said),
                         "{said} at {asked_s} s, not {truth:?}"
