@@ -60,6 +60,9 @@ At 6fda452, about 1,450 trials from new seeds gave no wrong result, but these br
 | `cost-limit-counts-across-resumes@jsonl` 7602 | a calm job stopped at 78% of twice its forecast | Another 18% was kept back for the clean-up. The forecast had 1 listing, and the job would have made over 100. Of those, 32 looked for spills. | The forecast has the driver's requests. Spills are asked for by name. The clean-up deletes the records that it has just read, without listing them again. |
 | a live `status` of 280 workers | 84% of the requests, and in another run 147% | It took the leader's total, which was 2 s older than the records. Simulated, the writes were as low as 50%. | It reads the records, which costs a read for each running worker. |
 | billed histories 946000307, 921002148, 911001480 | GB-seconds 5 to 8% low | Workers were frozen after their last records, and no driver timed their replies. | Each is billed the mean of the freezes that other replies showed. |
+| billed histories 8300795 and 9 more of 2,000 | reads 5 to 7% low | A frozen merger woke after the clean-up, and searched eight homes for each of its sources. | A client makes its first such search alone, and the merger stops on its result. |
+| `cost-limit-counts-across-resumes@csv-gzip` 4101 | a calm job reached twice its forecast, in 13 invocations that stored one file | Its two files had 2 and 25 MB. The small one counted as a mean cell, so links seemed six times as fast, and the large one was copied four times. Every try had an eighth of the limit or less, and yielded before it stored anything. | A small file says nothing of speed. The limit is shared among no more workers than the pass has cells, and a cell's share doubles with each try. |
+| a live `status` of 280 simulated workers | 943 of 1,139 writes | All began an upload just after a record. I first took that for unknowable, and gave the test a margin. | A record says how many uploads are under way, and the next is foreseen from the sorter's pace. |
 
 Options that lost:
 
@@ -78,6 +81,17 @@ A job can end while several workers are silent. Each is dead or frozen, and only
 to end, 36 of 8,000 billed histories from seed 8300000 miss (simulated). All have paused workers, and their GB-seconds range from 14% low to 7% high. One is also 5% low in writes.
 In the worst, 11 workers were frozen at the end and none had yet woken, so all were billed as dead. Deaths of workers that could not have replied no
 longer count against those that can; what that gains by itself was not measured.
+
+At 9ca393f, 8 of 2,000 missed in GB-seconds, and I compared each row with its true time (simulated). Without pauses the worst error was 0.9%.
+
+| misses | what the driver knew |
+| --- | --- |
+| 5, from 5.3 to 6.5% low | Four or five workers were silent, and no silence had ended yet. Had they vanished, it would have seen the same. |
+| 2, under 6% low | Workers were frozen after their last records, and no driver was there to time their replies. |
+| 1, 5.7% high | One of six silent workers was frozen, and the others had died with their replies swallowed. The only silence that had ended was a freeze. |
+
+In 54 of the 1,009 histories with pauses, over 5% of the true bill was run up by paused workers after the command had ended.
+
 Waiting for them would make the bill exact,
 but would keep the user for up to a minute after the manifest, to settle a twentieth of a cent (reasoned, not built).
 
