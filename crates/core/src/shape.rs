@@ -364,7 +364,11 @@ impl Shape {
             opens: group.sources.reads_per_shard(),
             // The whole merge waits for this, and a larger worker has more of a processor.
             memory_bytes: Some(self.plan.most_memory_bytes()),
-            needs: indexed,
+            // A digest only says which merged cells to read the indexes of.
+            needs: match is_first {
+                true => indexed,
+                false => [indexed, sorted.clone()].concat(),
+            },
             ..step(
                 Kind::Cut,
                 Series::Cuts(group.id),

@@ -21,6 +21,12 @@ fn every_promise_holds_and_every_job_ends() {
     assert_all_pass(Family::Plain);
 }
 
+/// A cut finds a merged cell lost, and the only slot is needed to make that again.
+#[test]
+fn a_cut_waits_for_the_repair_of_a_merged_cell() {
+    assert_pass(Family::Plain, [1375]);
+}
+
 /// In each, a lost part is made again while silent workers of the first run hold all the slots, and
 /// the function's timeout is a minute.
 #[test]
