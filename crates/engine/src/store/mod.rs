@@ -32,8 +32,8 @@ pub use skysort_core::tuning::READS_AT_ONCE;
 pub use stores::Stores;
 
 /// How many times bytes that fail their checksum are read, before the damage is taken to be in the
-/// store.
-pub const READS_OF_DAMAGE: u32 = 6;
+/// store. A path that damages three reads in ten gets that far for one read in 170,000.
+pub const READS_OF_DAMAGE: u32 = 10;
 /// The most keys in a page of a listing, and in a bulk delete.
 const PAGE_KEYS: usize = 1000;
 
