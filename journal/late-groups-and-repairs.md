@@ -26,6 +26,8 @@ Simulated, means of 3 or 4 seeds:
 | **and early groups get longer spans** (752e415) | 135.9 s, $0.91 | 41.0 s, $1.10 |
 
 We did not try one bucket before landing that, and there it took 10 TB from 263 to 290 s: where the store paces the starts, no slot is idle. 0164fa4 allows for it.
+Nor did we run the sweep. Its seed 57 then took 85 s for 76, since a few bytes that rounding had left over counted as an awaited group, and so nothing was
+ever stolen in that pass. We first blamed the trials below. With less than a cell ignored, it takes 74 s.
 
 On real processes, with [flags](small-jobs.md) as well, the middle pass fell to 2,300 mergers and the cost to $0.91. The seconds did not move.
 

@@ -111,7 +111,8 @@ impl Scheduler<'_> {
         let victim = &self.table.open[&ticket];
         let step = step_of(victim);
         // The slots are idle only until the pass's other groups are ready, and those will end later.
-        if self.sizing.awaited_bytes(&self.board, step.pass) > 0 {
+        // Less than a cell is only what rounding has left over.
+        if self.sizing.awaited_bytes(&self.board, step.pass) >= step.cell_bytes {
             return None;
         }
         // The thief would need this long for no cells at all, and the two share the rest.
