@@ -73,21 +73,20 @@ These were tried by switches that were not committed.
 
 ## What is left
 
-These are the worst of 10 seeds at 933fdea.
+These are the worst of 10 seeds at fc67bc2.
 
 | job | aim | reached | median |
 | --- | --- | --- | --- |
 | 10 GB, 100 GB, 1 TB | 7.5, 15, 38 s | 6.4, 13.7, 36.9 s | 6.2, 12.9, 36.1 s |
-| 10 TB: random, and clicks with zstd | 222, 135 s | 225.0, 133.9 s | 222.2, 132.8 s |
-| 10 TB of clicks | 172 s | 179.8 s | 173.4 s |
-| one bucket: clicks, random | 215, 260 s; $7 | 219.0, 262.2 s; $4.45, $7.45 | 216.1, 260.1 s |
-| `--shared-limits` | 340 s | 343.3 s | 339.6 s |
+| 10 TB: random, and clicks with zstd | 222, 135 s | 223.1, 134.9 s | 222.0, 132.1 s |
+| 10 TB of clicks | 172 s | 174.5 s | 173.6 s |
+| one bucket: clicks, random | 215, 260 s; $7 | 219.6, 262.2 s; $4.59, $7.45 | 216.3, 260.1 s |
+| `--shared-limits` | 340 s | 343.3 s | 339.8 s |
 
 - **A slow tally** costs 10 TB up to 4.6 s. It has no backup, because a tallying worker does not remove a record that it writes after the clean-up, and the loser of
   a race would be just such a worker. A backup alone would not bring clicks to their aim, which the median misses too.
-- **The sweep** has 22 late jobs of 500, where fb35f82 had 12 with idle time-outs from 4 s rather than 3. The two worst are clicks on links that the planner takes to be
-  four and six times as fast, and both are slower than at fb35f82. Seed 212 takes 102 s for 75, on 370 workers where it had 640. Seed 230 takes 2,046 s for 1,209,
-  in two passes where it had three, with 786 streams for each merger and an idle time-out of 3 s. Neither has been mended.
+- **The sweep** has 17 late jobs of 500, where fb35f82 had 12 with idle time-outs from 4 s rather than 3. The worst, seed 230, is 1.2 TB of clicks on links of 18 MiB/s.
+  It takes 2,046 s where fb35f82 takes 1,209. It now has two passes rather than three, with 786 streams for each merger and an idle time-out of 3 s. That is not mended.
 - **The last pass of clicks** waits 2.5 s for workers of a new size. Warming them beforehand would gain about half of that, and keeping the old size costs $0.57. Reasoned, not built.
 - **10 GB costs $0.065**, and $0.029 on one bucket. A plan for $0.037 took 7.5 s where this one takes 6.4.
 - **100 MB on the stand-in** is still slower than at 11ae44f. Over five alternating runs on a busy machine, the manifest came after 1.7 s against 1.4, and the command ended after 2.2 s against
