@@ -97,3 +97,17 @@ but would keep the user for up to a minute after the manifest, to settle a twent
 
 A live `status` of 280 real workers still missed 5% in 4 of 8 trials on a busy machine (measured). In the first 3 s it showed 69% of the GB-seconds,
 since most workers had no record yet. At the end of a pass its requests were 6% or more too high.
+
+## Once homes and the queue were in
+
+The checker judged 1,207 jobs in 1,079 trials from new seeds at 933fdea, and found no wrong result (measured). What failed, there and in earlier or simulated runs:
+
+| trial or history | finding | cause |
+| --- | --- | --- |
+| `more-workers-than-a-session-lists` 40875 | the bill has 108% of the requests | probably reads that workers abandoned |
+| `driver-wakes-beside-its-successor@parquet` 40910 | 106% | probably racing copies that outlived the command |
+| `bill-across-drivers@csv-gzip` 32001, at 9ca393f | 94% | a killed driver's unsaved requests, and an early Ctrl-C |
+| `one-large-split-under-kills` 0, at 9ca393f on a busy machine | the job gave up after 16 kills | not diagnosed |
+| `homes-come-and-go-under-other-faults` 2, at 0f20b47 | 5 workers ran where 4 were allowed | not diagnosed, and not seen again |
+| plain histories 1720003654 and 1720016863, of 20,000 at fc67bc2 | a resumed job made a finished cell again | not diagnosed; in the first, a storm of refusals had moved objects to later homes |
+| the test `a_worker_tallies_and_publishes_a_result_of_many_parts`, 4 runs in 26 under load | a worker's record stays | a tallying worker that has been replaced never looks whether the job has been cleaned |
