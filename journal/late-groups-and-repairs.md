@@ -58,6 +58,12 @@ The short trial flagged 70 to 100 mergers of the last pass where about 20 were s
 Rarer records save 6% of the dollars. They were not kept: a slow repair is found 5 s later, and the bill of a killed worker rests on its last record.
 The number of shards is now the planner's choice, by the same weighing of time and money as the rest (2dca9ba). Here it takes nearly as many as before.
 
+## TLS got slower
+
+We tuned on plain HTTP alone. With TLS, 9e14fa3 took 194 s and cost $1.37, where 521e105 took 179 s and $1.18 (measured, one run each). Its middle pass
+started 5,430 mergers. Our guess is that a stream shows nothing until a whole record of 16 KiB has come, so that healthy mergers fail the shorter trial or
+seem late. That was not tested.
+
 ## Why $0.65 is out of reach
 
 Reasoned from the plan, with no fault and no record but each worker's last:

@@ -69,8 +69,8 @@ lets go of its parent's memory. Readings now wait for the kernel's flag that say
 
 ## Against fb35f82
 
-521e105 and fb35f82 sorted 5 GB alternately on a quiet machine. [The manual](../docs/scale.md#2000-workers-on-one-machine) has each run's
-totals. The third run on one bucket was left out for lack of time, and the simulator was not run beside them.
+521e105 and fb35f82 sorted 5 GB alternately on a quiet machine.
+fb35f82 took 242 to 282 s. The third run on one bucket was left out for lack of time, and the simulator was not run beside them.
 
 | | goal | measured | |
 | --- | --- | --- | --- |
