@@ -6,12 +6,9 @@
 - **Cause:** With a given role the earlier locations are not known, and both statements were derived from this command's alone.
 - **Fix:** An added input is always denied changes, unless one of this command's outputs lies inside it. The scratch buckets' present key
   is granted.
-- **What is left:** An added output that holds an earlier input makes it writable, unless the command names both. skysort may not read a
-  given role, so it says this beside the policy. Two tests in `tests/interop/test_deploy.py`, of this and of the cost below, are
-  expected to fail.
+- **What was left:** An added output that held an earlier input made it writable. [A later fix](bug-given-role-forgets-locations.md) replaces the rule for
+  added inputs, and ends that and the cost below.
 - **Test:** `test_an_input_that_is_added_to_a_given_role_is_kept_read_only` and
   `test_a_given_role_is_told_of_the_key_that_scratch_buckets_keep` in `tests/interop/test_deploy.py`.
 - **Cost:** An added input that holds an earlier output makes that output read-only, unless the command names both. Its Deny also
-  blocks an output that is added inside it later, as a second tester found, until it is removed. Only the role's owner can do that, so the
-  policy now says that it takes the place of the earlier statements on its locations. With `--replace` it is printed as the whole policy.
-  `test_a_policy_for_a_given_role_says_what_it_replaces` shows both.
+  blocks an output that is added inside it later, as a second tester found, until it is removed.

@@ -373,7 +373,7 @@ def test_with_a_given_role_scratch_buckets_keep_their_key(deploy, moto):
     for name, key in [("secret", "first"), ("other", "second"), ("plain", None)]:
         encrypted_bucket(moto, name, key)
     deploy("--role", foreign_role(moto, "given"), "--output", "s3://secret/", *SMALL)
-    assert "Beside any policy" in deploy("--output", "s3://plain/").stdout
+    assert writable(deploy("--output", "s3://plain/").stdout) == {"secret/*", "plain/*"}
     assert "different KMS keys" in deploy("--output", "s3://other/", status=1).stderr
     assert "data/more" in deploy("--input", "s3://data/more/").stdout
     assert scratch_keys(moto) == {KEY + "first"}
@@ -438,7 +438,7 @@ def test_two_deploys_at_once_keep_both_locations(deploy, moto):
 def test_adding_a_location_leaves_a_function_with_another_timeout_alone(deploy, moto):
     deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
     client("lambda", moto).update_function_configuration(FunctionName="skysort", Timeout=600)
-    with refusing(moto, lambda exchange: exchange.command != "GET") as url:
+    with refusing(moto, lambda exchange: exchange.command != "GET" and "/tags/" not in exchange.path) as url:
         deploy("--output", "s3://data/new/", env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url})
 
 
@@ -620,30 +620,69 @@ def test_settings_that_are_held_up_on_their_way_undo_no_others(deploy, moto):
     expect(memory_and_scratch(moto) == (256, 4, 4))
 
 
-def denied(said):
+def statements(said):
     policy, _ = json.JSONDecoder().raw_decode(said[said.index("{") :])
-    return [arn for it in policy["Statement"] if it["Effect"] == "Deny" for arn in it["Resource"]]
+    return policy["Statement"]
 
 
-@known_issue
-def test_an_output_that_is_added_to_a_given_role_leaves_an_earlier_input_read_only(deploy, moto):
-    first = deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL).stdout
-    second = deploy("--output", "s3://data/").stdout
-    expect("arn:aws:s3:::data/raw/*" in denied(first) + denied(second))
+def denied(said):
+    return [arn for it in statements(said) if it["Effect"] == "Deny" for arn in it["Resource"]]
 
 
-@known_issue
+def writable(said):
+    arns = [arn for it in statements(said) if it["Sid"] == "ReadAndWriteOutputs" for arn in it["Resource"]]
+    return {arn.removeprefix("arn:aws:s3:::") for arn in arns if arn.endswith("/*")}
+
+
+@pytest.mark.parametrize("earlier_role", ["given", "another", "its own"])
+def test_an_output_that_is_added_to_a_given_role_leaves_an_earlier_input_read_only(deploy, moto, earlier_role):
+    given = ["--role", foreign_role(moto, "given")]
+    roles = {"given": given, "another": ["--role", foreign_role(moto, "another")], "its own": []}
+    deploy(*roles[earlier_role], *LOCATIONS, *SMALL)
+    assert "arn:aws:s3:::data/raw/*" in denied(deploy(*given, "--output", "s3://data/").stdout)
+
+
 def test_an_input_that_is_added_to_a_given_role_leaves_an_earlier_output_writable(deploy, moto):
     deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
-    expect("arn:aws:s3:::data/*" not in denied(deploy("--input", "s3://data/").stdout))
+    said = deploy("--input", "s3://data/").stdout
+    assert (denied(said), writable(said)) == ([], {"data/sorted/*"})
 
 
-def test_a_policy_for_a_given_role_says_what_it_replaces(deploy, moto):
+def test_a_policy_for_a_given_role_is_whole_and_replaces_the_last(deploy, moto):
+    given = ["--role", foreign_role(moto, "given")]
+    deploy(*given, *LOCATIONS, *SMALL)
+    assert "without --dry-run too" in deploy("--output", "s3://data/tried/", "--dry-run").stdout
+    deploy("--input", "s3://data/more/")
+    said = deploy("--output", "s3://data/more/sorted/").stdout
+    assert (denied(said), writable(said)) == ([], {"data/sorted/*", "data/more/sorted/*"})
+    assert "in place of any that was printed before" in said
+    assert "kept read-only" in deploy("--output", "s3://data/", status=1).stderr
+    assert statements(deploy().stdout) == statements(said)
+
+    deploy(*(f"--input=s3://data/größer 100%/{week}/" for week in range(30)))
+    deploy(*given, "--output", "s3://data/", "--replace")
+    said = deploy().stdout
+    assert (denied(said), writable(said)) == ([], {"data/*"})
+
+
+def test_no_policy_is_printed_while_earlier_locations_are_unknown(deploy, moto):
+    with refusing(moto, lambda exchange: "/tags/" in exchange.path) as url:
+        untagging = moto | {"AWS_ENDPOINT_URL_LAMBDA": url}
+        first = deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL, env=untagging)
+        assert "cannot remember" in first.stderr and writable(first.stdout) == {"data/sorted/*"}
+        for _ in range(2):
+            done = deploy("--output", "s3://data/")
+            assert "--replace" in done.stderr and "Statement" not in done.stdout
+        deploy(*LOCATIONS, "--replace")
+        assert "lambda:TagResource" in deploy("--input", "s3://data/b/", env=untagging, status=1).stderr
+    assert "arn:aws:s3:::data/raw/*" in denied(deploy("--output", "s3://data/").stdout)
+
+
+def test_a_given_role_keeps_the_locations_of_a_deploy_that_overtakes(deploy, moto):
     deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
-    assert "arn:aws:s3:::data/more/*" in denied(deploy("--input", "s3://data/more/").stdout)
-    said = deploy("--input", "s3://data/more/", "--output", "s3://data/more/sorted/").stdout
-    assert denied(said) == [] and "in place of every earlier statement on these (a Deny too" in said
-    assert "It needs this policy" in deploy(*LOCATIONS, "--replace").stdout
+    with overtaken(moto, "S3", lambda it: "scratch" in it.path, lambda: deploy("--output", "s3://data/b/")) as env:
+        deploy("--output", "s3://data/a/", env=env)
+    assert writable(deploy().stdout) == {"data/sorted/*", "data/a/*", "data/b/*"}
 
 
 def test_a_rule_of_the_older_form_is_kept_in_the_newer(deploy, moto):

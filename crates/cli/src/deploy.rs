@@ -39,8 +39,8 @@ pub struct Deploy {
     /// Withdraw the locations and keys of earlier deploys, instead of adding to them
     #[arg(long, requires = "outputs")]
     replace: bool,
-    /// Role that your administrator made for the workers; IAM is then left alone
-    #[arg(long, value_name = "ARN", value_parser = parse_arn, conflicts_with = "replace")]
+    /// Role that your administrator made for the workers; nothing in IAM is then changed
+    #[arg(long, value_name = "ARN", value_parser = parse_arn)]
     role: Option<String>,
     /// The largest worker's memory; smaller sizes are made too [default: unchanged, at first 2GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_mib)]
@@ -126,14 +126,16 @@ async fn try_to_meet(deployer: &Deployer, request: &Request, dry_run: bool) -> R
     let plan = deployer.plan_deploy(request).await?;
     match &plan.policy {
         Some(Policy::Needed(policy)) => {
-            println!("The role is not skysort's to change. It needs this policy:\n{policy}")
+            println!(
+                "The role is not skysort's to change. It needs this policy, in place of any that \
+                 was printed before:\n{policy}"
+            );
+            if dry_run && !plan.steps.is_empty() {
+                println!(
+                    "Run this without --dry-run too, or later policies will lack what it adds."
+                );
+            }
         }
-        Some(Policy::AlsoNeeded(policy)) => println!(
-            "The role is not skysort's to change, and its earlier locations are not known. If one of \
-             them lies inside one of these, name both in one command. Beside any policy for other \
-             locations, and in place of every earlier statement on these (a Deny too, which would \
-             prevail), it needs this one:\n{policy}"
-        ),
         Some(Policy::Kept(policy)) if dry_run => println!("The role's policy:\n{policy}"),
         _ => {}
     }

@@ -1,7 +1,7 @@
 //! What the workers may read and write, and the IAM policy that says so.
 //!
-//! The policy is the only record of earlier deployments' locations, so it can be read back as well
-//! as written.
+//! The policy of a role that is kept here is the only record of earlier deployments' locations, so it
+//! can be read back as well as written.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -114,8 +114,6 @@ pub(crate) struct Grant<'a> {
     pub partition: &'a str,
     pub account: &'a str,
     pub scratch: &'a Scratch,
-    /// Whether the role has other policies, whose outputs are not known.
-    pub is_addition: bool,
 }
 
 /// All that the workers may reach.
@@ -163,11 +161,7 @@ impl Access {
 
     /// The policy document, in ASCII.
     pub(crate) fn policy(&self, grant: &Grant) -> Result<String, Error> {
-        let is_exposed = |input: &&Location| {
-            let holds_output = self.outputs.iter().any(|output| input.contains(output));
-            self.outputs.iter().any(|output| output.contains(input))
-                || grant.is_addition && !holds_output
-        };
+        let is_exposed = |input: &&Location| self.outputs.iter().any(|it| it.contains(input));
         let exposed: BTreeSet<_> = self.inputs.iter().filter(is_exposed).cloned().collect();
         for input in &exposed {
             // A Deny beats any Allow, however narrow.
@@ -198,7 +192,7 @@ impl Access {
         Ok(document)
     }
 
-    /// `exposed` are the inputs that lie inside an output, or may.
+    /// `exposed` are the inputs that lie inside an output.
     fn statements(&self, grant: &Grant, exposed: &BTreeSet<Location>) -> Vec<Value> {
         let partition = grant.partition;
         let bucket_arn = |bucket: &str| format!("arn:{partition}:s3:::{bucket}");
@@ -268,6 +262,25 @@ impl Access {
         statements
     }
 
+    /// A form that is much shorter than the policy.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let paths = |set: &BTreeSet<Location>| Vec::from_iter(set.iter().map(|it| it.path.clone()));
+        let lists = json!([paths(&self.inputs), paths(&self.outputs), self.kms_keys]);
+        lists.to_string().into_bytes()
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let [inputs, outputs, kms_keys]: [BTreeSet<String>; 3] =
+            serde_json::from_slice(bytes).ok()?;
+        let locations =
+            |paths: BTreeSet<_>| paths.into_iter().map(|path| Location { path }).collect();
+        Some(Self {
+            inputs: locations(inputs),
+            outputs: locations(outputs),
+            kms_keys,
+        })
+    }
+
     pub(crate) fn from_policy(policy: &Value) -> Self {
         let resources = |id: &'static str| {
             let statements = policy["Statement"].as_array().into_iter().flatten();
@@ -325,7 +338,6 @@ mod tests {
             partition,
             account: "123456789012",
             scratch: &NONE,
-            is_addition: false,
         }
     }
 

@@ -77,14 +77,17 @@ impl Deployer {
         let access = self
             .plan_role(&mut plan, request, deployed.as_ref(), &scratch)
             .await?;
+        // A function that is yet to be made cannot be tagged.
+        let is_new = deployed.is_none();
+        let is_early = |step: &mut Step| is_new && matches!(step.0, Change::Remember { .. });
+        let tagging = plan.steps.pop_if(is_early);
         let mut surplus = Vec::new();
         if request.scratch_buckets.is_some() || scratch.count > 0 {
             let had = had_scratch.unwrap_or(0);
             let planned = self.plan_buckets(&mut plan, &scratch, had, &access).await;
             surplus = planned.map_err(|error| plan.scratch_error(error))?;
         }
-        let is_new = deployed.is_none();
-        self.plan_function(&mut plan, request, deployed, scratch)
+        self.plan_function(&mut plan, request, deployed, scratch, tagging)
             .await?;
         if is_new || !self.function.events_are_limited().await? {
             plan.add(Change::LimitEvents);
@@ -106,7 +109,6 @@ impl Deployer {
             partition: &self.partition,
             account: &self.account,
             scratch,
-            is_addition: false,
         };
         let earlier_role = deployed.map(|function| &function.role_arn);
         let other_role = earlier_role.filter(|arn| !self.role.has_arn(arn));
@@ -122,38 +124,15 @@ impl Deployer {
             return Err(Error::UnseenRole { action, arn });
         }
         if let Some(arn) = given.or(earlier_role.filter(|_| is_namesake)) {
-            let mut access = (self.extend(plan, &Access::default(), request, scratch)).await?;
-            let is_addition = earlier_role == Some(arn) && !request.replace_access;
-            if !access.is_empty() {
-                if access.outputs.is_empty() && !is_addition {
-                    return Err(Error::NoOutput);
-                }
-                access.kms_keys.extend(self.scratch_key(scratch).await);
-                let document = access.policy(&Grant {
-                    is_addition,
-                    ..grant
-                })?;
-                plan.policy = Some(match is_addition {
-                    true => Policy::AlsoNeeded(document),
-                    false => Policy::Needed(document),
-                });
-            }
             plan.role_arn = Some(arn.clone());
-            return Ok(access);
+            return (self.plan_given_role(plan, request, deployed, &grant)).await;
         }
 
         let existing = described?;
         let policy = existing.as_ref().and_then(|role| role.policy.as_ref());
         let earlier = policy.filter(|_| !request.replace_access);
-        let mut earlier = earlier.map(Access::from_policy).unwrap_or_default();
-        for bucket in earlier.clone().buckets() {
-            // Anyone may take the name of a deleted bucket.
-            if let Err(Error::NoBucket(gone)) = self.buckets.check_region(bucket).await {
-                earlier.withdraw(bucket);
-                plan.notes.push(Note::BucketGone(gone));
-            }
-        }
-        let access = self.extend(plan, &earlier, request, scratch).await?;
+        let earlier = earlier.map(Access::from_policy).unwrap_or_default();
+        let access = self.extend(plan, earlier, request, scratch).await?;
         if access.outputs.is_empty() {
             return Err(Error::NoOutput);
         }
@@ -175,15 +154,67 @@ impl Deployer {
         Ok(access)
     }
 
-    /// Adds the request's access to the `earlier`, with the KMS keys of the buckets that it names,
-    /// and of those that `scratch` takes its encryption from.
+    /// The same, for the plan's role, which someone else looks after.
+    async fn plan_given_role(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        deployed: Option<&Existing>,
+        grant: &Grant<'_>,
+    ) -> Result<Access, Error> {
+        let memo = deployed.map(|it| it.memo.clone()).unwrap_or_default();
+        let left = deployed.filter(|it| Some(&it.role_arn) != plan.role_arn.as_ref());
+        let mut earlier = memo.access();
+        // Whoever gives a role may well have no right to look at the one that it follows.
+        if left.is_some_and(|it| self.role.has_arn(&it.role_arn))
+            && let Ok(Some(own)) = self.role.describe().await
+        {
+            earlier = own.policy.as_ref().map(Access::from_policy);
+        }
+        let is_new_role = deployed.is_none() || left.is_some();
+        let earlier = match earlier {
+            _ if request.replace_access => Access::default(),
+            Some(earlier) => earlier,
+            None if is_new_role => Access::default(),
+            None => {
+                if !request.access.is_empty() {
+                    plan.notes.push(Note::UnknownLocations);
+                }
+                return Ok(request.access.clone());
+            }
+        };
+        let mut access = self.extend(plan, earlier, request, grant.scratch).await?;
+        if access.outputs.is_empty() {
+            return (request.access.is_empty().then_some(access)).ok_or(Error::NoOutput);
+        }
+        if memo.access().as_ref() != Some(&access) {
+            plan.add(Change::Remember {
+                access: access.clone(),
+                earlier: memo,
+            });
+        }
+        let scratch_key = self.scratch_key(grant.scratch).await;
+        access.kms_keys.extend(scratch_key);
+        plan.policy = Some(Policy::Needed(access.policy(grant)?));
+        Ok(access)
+    }
+
+    /// Adds the request's access to what is left of the `earlier`, with the KMS keys of the buckets
+    /// that it names, and of those that `scratch` takes its encryption from.
     async fn extend(
         &self,
         plan: &mut Plan,
-        earlier: &Access,
+        mut earlier: Access,
         request: &Request,
         scratch: &Scratch,
     ) -> Result<Access, Error> {
+        for bucket in earlier.clone().buckets() {
+            // Anyone may take the name of a deleted bucket.
+            if let Err(Error::NoBucket(gone)) = self.buckets.check_region(bucket).await {
+                earlier.withdraw(bucket);
+                plan.notes.push(Note::BucketGone(gone));
+            }
+        }
         let mut access = earlier.with(&request.access);
         let mut buckets = request.access.buckets();
         if scratch.count > 0 {
@@ -246,8 +277,7 @@ impl Deployer {
     ) -> Result<Vec<Change>, Error> {
         let mut existing = self.buckets.describe(scratch.count.max(had)).await?;
         let mut models = access.output_buckets();
-        // Only a policy that is kept here tells of the earlier outputs. Otherwise the scratch buckets
-        // stand for them.
+        // A given role may have outputs that are not known. The scratch buckets stand for them.
         let in_use = existing.iter().find(|bucket| bucket.is_tagged);
         let in_use = in_use.map(|bucket| bucket.name.clone());
         if !matches!(plan.policy, Some(Policy::Kept(_))) {
@@ -285,6 +315,7 @@ impl Deployer {
         request: &Request,
         deployed: Option<Existing>,
         scratch: Scratch,
+        tagging: Option<Step>,
     ) -> Result<(), Error> {
         let architecture = deployed.as_ref().map(|function| function.architecture);
         let given = request.worker_binary.as_ref();
@@ -331,10 +362,11 @@ impl Deployer {
         let mut up_to_date = BTreeSet::new();
         let mut has_settings = false;
         match &deployed {
-            None => plan.add(Change::CreateFunction {
-                worker,
-                settings: settings.clone(),
-            }),
+            None => {
+                let settings = settings.clone();
+                plan.add(Change::CreateFunction { worker, settings });
+                plan.steps.extend(tagging);
+            }
             Some(function) if !worker.has_sha256(&function.code_sha256) => {
                 plan.add(Change::UpdateCode {
                     worker,
@@ -421,6 +453,11 @@ impl Deployer {
                     Change::SuspendVersioning { name },
                     Err(error @ (Error::Denied { .. } | Error::Refused { .. })),
                 ) => notes.push(Note::StaysVersioned(name.clone(), error)),
+                // An organisation may limit tags. With none, no later policy can be incomplete.
+                (
+                    Change::Remember { earlier, .. },
+                    Err(error @ (Error::Denied { .. } | Error::Refused { .. })),
+                ) if earlier.access().is_none() => notes.push(Note::NotRemembered(error)),
                 (_, made) => made?,
             }
         }
@@ -440,6 +477,9 @@ impl Deployer {
                 tokio::time::sleep(IAM_DELAY).await;
                 let written = serde_json::from_str(document).ok();
                 self.role.expect_policy(written.as_ref()).await?;
+            }
+            Change::Remember { access, earlier } => {
+                function.remember(earlier, &earlier.holding(access)).await?
             }
             Change::SetUpBucket {
                 name,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use aws_config::SdkConfig;
 use aws_sdk_lambda::operation::get_function::GetFunctionOutput;
@@ -17,6 +18,7 @@ use skysort_engine::invoker::offer::Offer;
 use tokio::time::{Instant, sleep};
 
 use crate::error::if_exists;
+use crate::memo::Memo;
 use crate::package::Package;
 use crate::retry::{PATIENCE, POLL_INTERVAL, patiently, repeat};
 use crate::{Architecture, Error, OWNER_TAG};
@@ -34,6 +36,9 @@ const MAX_EVENT_AGE_SECONDS: i32 = 60;
 /// The variable that marks an update as begun. It holds the memory that the function is to end
 /// with.
 const UNFINISHED: &str = "SKYSORT_UPDATING_TO_MIB";
+
+/// How long another deploy may take from reading the tags to writing them.
+const TAGGING_TIME: Duration = Duration::from_secs(2);
 
 const CLASH: Error = Error::Clash("the function");
 
@@ -80,6 +85,8 @@ pub(crate) struct Existing {
     pub is_current: bool,
     pub architecture: Architecture,
     pub code_sha256: String,
+    pub memo: Memo,
+    arn: String,
     has_runtime_and_timeout: bool,
 }
 
@@ -117,7 +124,7 @@ impl Settings {
 }
 
 impl Existing {
-    fn new(function: FunctionConfiguration) -> Self {
+    fn new(function: FunctionConfiguration, memo: Memo) -> Self {
         let variables = function.environment().and_then(|it| it.variables());
         let mut variables = variables.cloned().unwrap_or_default();
         let meant_mib = variables
@@ -141,6 +148,8 @@ impl Existing {
             },
             role_arn: function.role.unwrap_or_default(),
             code_sha256: function.code_sha256.unwrap_or_default(),
+            arn: function.function_arn.unwrap_or_default(),
+            memo,
         }
     }
 
@@ -224,7 +233,25 @@ impl Function {
                 message: error.message().unwrap_or_default().to_owned(),
             });
         }
-        Ok(function.configuration.map(Existing::new))
+        let memo = function.tags().map(Memo::from_tags).unwrap_or_default();
+        Ok(function.configuration.map(|it| Existing::new(it, memo)))
+    }
+
+    /// Puts `memo` in place of the `earlier`. Tags have no conditional write, so they are read before
+    /// and after.
+    pub async fn remember(&self, earlier: &Memo, memo: &Memo) -> Result<(), Error> {
+        let expect = async |memo: &Memo| {
+            let function = self.read().await?;
+            function.filter(|it| it.memo == *memo).ok_or(CLASH)
+        };
+        let write = async || {
+            let request = self.lambda.tag_resource().set_tags(Some(memo.tags()));
+            let reply = request.resource(expect(earlier).await?.arn).send().await;
+            reply.map_err(Error::of("lambda:TagResource"))
+        };
+        repeat(write).await?;
+        sleep(TAGGING_TIME).await;
+        expect(memo).await.map(drop)
     }
 
     /// Creates it as [`begin_update`](Self::begin_update) would leave it.

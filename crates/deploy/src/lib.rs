@@ -11,6 +11,7 @@ mod buckets;
 mod deployer;
 mod error;
 mod function;
+mod memo;
 mod package;
 mod plan;
 mod retry;

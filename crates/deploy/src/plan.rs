@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use aws_sdk_s3::types::ServerSideEncryptionRule;
 
 use crate::function::Settings;
+use crate::memo::Memo;
 use crate::worker::Source;
 use crate::{Access, Architecture, Error};
 
@@ -72,6 +73,14 @@ pub enum Note {
         "The scratch bucket {0} stays versioned, so intermediates are billed for a day or two after their deletion: {1}"
     )]
     StaysVersioned(String, Error),
+    #[error(
+        "The role's earlier locations are not known, and a policy for these alone could let the workers change an input, so none is printed. For the whole policy, name every location once, with --replace."
+    )]
+    UnknownLocations,
+    #[error(
+        "The function cannot remember its locations, so to add one you will have to name them all, with --replace: {0}"
+    )]
+    NotRemembered(Error),
 }
 
 /// An IAM policy document for the workers' role.
@@ -79,10 +88,8 @@ pub enum Note {
 pub enum Policy {
     /// What the role that is kept here allows, once the plan is applied.
     Kept(String),
-    /// What someone else's role must allow, for the locations in the request.
+    /// All that someone else's role must allow.
     Needed(String),
-    /// The same, for a role that must keep what it has for earlier locations.
-    AlsoNeeded(String),
 }
 
 /// One change to the account.
@@ -99,6 +106,11 @@ pub(crate) enum Change {
         /// The policy that the plan was made from.
         earlier: Option<serde_json::Value>,
         document: String,
+    },
+    Remember {
+        access: Access,
+        /// The tags that the plan was made from.
+        earlier: Memo,
     },
     SetUpBucket {
         name: String,
@@ -159,6 +171,12 @@ impl fmt::Display for Step {
         match &self.0 {
             Change::CreateRole { name } => write!(f, "create the role {name}"),
             Change::PutPolicy { access, .. } => write!(f, "let the role {access}"),
+            Change::Remember { access, .. } => {
+                write!(
+                    f,
+                    "note in the function's tags that the role is to {access}"
+                )
+            }
             Change::SetUpBucket { name, exists, .. } => {
                 let verb = if *exists { "update" } else { "create" };
                 write!(f, "{verb} the scratch bucket {name}")
