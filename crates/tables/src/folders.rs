@@ -2,7 +2,7 @@
 //!
 //! A decoder adds the values to each row as it reads it, so nothing after that knows of folders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use percent_encoding::percent_decode_str;
 use skysort_core::table::{ColumnType, FolderValues, is_same_name};
@@ -20,6 +20,8 @@ pub(crate) const ADVICE: &str = "pass --no-folder-columns to leave the values of
 pub struct Folders {
     /// What the names of the input's files start with. Folders in it do not count.
     root: String,
+    /// The path by which each link to a part is read, by its own.
+    pub(crate) links: BTreeMap<String, String>,
     pub(crate) all: Vec<Folder>,
 }
 
@@ -89,13 +91,15 @@ impl Folders {
         }
         Ok(Self {
             root: root.to_owned(),
+            links: BTreeMap::new(),
             all: folders,
         })
     }
 
     /// The [path](crate::File::path) of the file that `sample` is of.
-    pub(crate) fn path<'a>(&self, sample: &'a Sample) -> &'a str {
-        sample.name.strip_prefix(&self.root).unwrap_or(&sample.name)
+    pub(crate) fn path<'a>(&'a self, sample: &'a Sample) -> &'a str {
+        let own = sample.name.strip_prefix(&self.root).unwrap_or(&sample.name);
+        self.links.get(own).map_or(own, String::as_str)
     }
 
     /// The one that is called `name`.
@@ -126,6 +130,7 @@ impl Folders {
         let others = self.all.iter().filter(is_other).cloned();
         Self {
             root: self.root.clone(),
+            links: self.links.clone(),
             all: named.chain(others).collect(),
         }
     }

@@ -144,7 +144,7 @@ fn check_string_keys(
         };
         // A file's own strings are text.
         let has_column = |sample: &Sample| {
-            job_of(&sample.name).is_none()
+            job_of(listing.folders.path(sample)).is_none()
                 && parquet::infer(&alone, &Folders::default(), std::slice::from_ref(sample)).is_ok()
         };
         if let Some(folder) = listing.strings(&key.name)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use skysort_core::input::{Results, job_of_part};
+use skysort_core::input::{InputFile, Results, job_of_part};
 use skysort_core::table::{FolderValues, Request, Table, is_same_name};
 
 use crate::folders::Folder;
@@ -34,31 +34,36 @@ pub(crate) struct Earlier {
 }
 
 impl Listing {
-    /// That of the files at `paths`, which are relative to `root`, and among which are the parts of
-    /// these `results`.
-    pub fn new<'a>(
+    /// That of `files`, whose paths are relative to `root`, and among which are the parts of these
+    /// `results`.
+    pub fn new(
         root: &str,
-        paths: impl Iterator<Item = &'a str> + Clone,
+        files: &[&InputFile],
         results: &Results,
         request: &Request,
     ) -> Result<Self, Error> {
-        let in_folders = paths.clone().filter(|_| !request.no_folder_columns);
+        let paths = files.iter().map(|file| file.path.as_str());
+        let in_folders = paths.filter(|_| !request.no_folder_columns);
         let mut listing = Self {
             folders: Folders::of(root, in_folders)?,
             ..Self::default()
         };
-        for path in paths {
-            let table = results.of(path).and_then(|it| it.table.as_ref());
+        for file in files {
+            let path = file.table_path();
+            if path != file.path {
+                (listing.folders.links).insert(file.path.clone(), path.to_string());
+            }
+            let table = results.of(file).and_then(|it| it.table.as_ref());
             listing.files += 1;
             listing.has_new_files |= table.is_none();
-            if let Some(job) = job_of(path)
+            if let Some(job) = job_of(&path)
                 && listing.jobs.insert(job.to_owned())
                 && let Some(table) = table
             {
                 listing.folders.mark_unpadded(&table.folder_values);
                 listing.results.push(Earlier {
                     job: job.to_owned(),
-                    name: format!("{root}{path}"),
+                    name: format!("{root}{}", file.path),
                     table: table.clone(),
                 });
             }

@@ -290,3 +290,30 @@ fn a_link_to_a_part_is_checked_as_the_part_is() {
     let sort = world.run("sort latest.csv damaged --by k");
     sort.fails(1, &["latest.csv", "manifest"]);
 }
+
+#[test]
+fn a_folder_that_may_be_hidden_is_neither_sorted_nor_skipped_in_silence() {
+    for (own, hidden) in [
+        ("a.csv", "_backup_v=1/"),
+        ("dt=1/a.csv", "dt=1/_old_run=5/"),
+        ("events/dt=1/a.csv", "_checkpoint_run=5/"),
+        ("_day=1/a.csv", "_day=1/_backup_v=1/"),
+    ] {
+        let world = World::local();
+        world.put(&format!("in/{own}"), b"k\n1\n");
+        world.put(&format!("in/{hidden}a.csv"), b"k\n1\n");
+        assert_refused(&world, "in", &[own, hidden, "--exclude", "INPUTs"]);
+        assert_eq!(rows(&world, &format!("--exclude {hidden}* in")).len(), 1);
+        assert_eq!(rows(&world, &format!("in/{own} in/{hidden}")).len(), 2);
+    }
+}
+
+#[test]
+fn a_result_that_has_their_column_casts_no_doubt_on_partitions() {
+    let world = World::local();
+    world.put("old/_day=1/a.csv", b"k\n1\n");
+    world.put("lake/raw/_day=2/a.csv", b"k\n2\n");
+    world.put("lake/raw_$folder$", b"");
+    world.run("sort old lake/week1 --by k").ok();
+    assert_eq!(rows(&world, "lake"), ["1,1", "2,2"]);
+}

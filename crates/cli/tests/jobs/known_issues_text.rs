@@ -74,30 +74,6 @@ fn numbers_with_a_unit_are_in_order() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_link_to_a_part_is_read_as_its_manifest_says() {
-    let world = world_with(&[("a/v=4.1/a", "{\"k\":1}"), ("b/v=4.10/a", "{\"k\":1}")]);
-    world.run("sort a one --by k --to parquet").ok();
-    world.run("sort b two --by k --to parquet").ok();
-    let part = world.path(&world.names("one/part-")[0]);
-    std::os::unix::fs::symlink(part, world.path("latest.parquet")).unwrap();
-    world.run("sort latest.parquet two out --by v --unique");
-    let is_refused = world.names("out/_manifest").is_empty();
-    let is_right = is_refused || world.manifest("out").records == 2;
-    assert!(is_right, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_hidden_folder_with_no_partition_beside_it_gives_no_rows() {
-    let world = world_with(&[("in/a", "k\n1\n"), ("in/_backup_v=1/a", "k\n1\n")]);
-    world.run("sort in out --by k");
-    let is_refused = world.names("out/_manifest").is_empty();
-    let is_right = is_refused || world.manifest("out").records == 1;
-    assert!(is_right, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_tiny_arrow_file_is_not_sorted_as_lines() {
     let world = world_with(&[("in/a.arrow", "ARROW1\0\0\x10\0\0\0\n\0\x0c\0ARROW1")]);
     world.run("sort in out --format lines");

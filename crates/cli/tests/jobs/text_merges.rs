@@ -1,5 +1,7 @@
 //! An earlier result among the INPUTs is read as its manifest says.
 
+use std::os::unix::fs::symlink;
+
 use crate::text_doubts::{cat, world_with};
 use crate::world::World;
 
@@ -264,4 +266,49 @@ fn a_folders_column_has_a_number_in_a_result_without_a_header() {
     for _again in 0..2 {
         assert_eq!(sort(&world, "one", "two", "--by 3"), "2,y,9\n1,x,10\n");
     }
+}
+
+/// Makes links to the part of the result `one`, and returns an INPUT for each way to reach it.
+fn links_to_part(world: &World) -> [&'static str; 4] {
+    let part = world.names("one/part-").remove(0);
+    for (link, target) in [
+        ("latest".to_owned(), part.clone()),
+        ("again".to_owned(), "latest".to_owned()),
+        ("renamed/a".to_owned(), format!("../{part}")),
+        (part.replace("one/", "same/"), format!("../{part}")),
+    ] {
+        std::fs::create_dir_all(world.path(&link).parent().unwrap()).unwrap();
+        symlink(target, world.path(&link)).unwrap();
+    }
+    ["latest", "again", "renamed", "same"]
+}
+
+#[test]
+fn a_link_to_a_part_is_read_as_its_manifest_says() {
+    let world = world_with(&[("a/v=4.1/a", "{\"k\":1}"), ("b/v=4.10/a", "{\"k\":1}")]);
+    sort(&world, "a", "one", "--by k --to parquet");
+    sort(&world, "b", "two", "--by k --to parquet");
+    for link in links_to_part(&world) {
+        let merge = world.run(&format!("sort {link} two out --by v --unique"));
+        merge.fails(1, &["v=4.1 ", "v=4.10 "]);
+    }
+
+    let world = world_with(&[("a/d=1/a", "x\n"), ("b/d=2/a", "y\n")]);
+    sort(&world, "a", "one", "--format lines");
+    for link in links_to_part(&world) {
+        let (inputs, output) = (format!("{link} b"), format!("out-{link}"));
+        let merged = sort(&world, &inputs, &output, "--format lines");
+        assert_eq!(merged, "x\t1\ny\t2\n");
+    }
+}
+
+#[test]
+fn a_link_to_a_part_keeps_its_result_in_a_stored_list() {
+    let world = world_with(&[("a/d=1/a", "1,x\n"), ("b/d=2/a", "2,y\n")]);
+    sort(&world, "a", "one", "--by 1");
+    for number in 0..1000 {
+        world.put(&format!("b/d=2/{number}"), b"");
+    }
+    let inputs = format!("{} b", links_to_part(&world)[0]);
+    assert_eq!(sort(&world, &inputs, "out", "--by 1"), "1,x,1\n2,y,2\n");
 }

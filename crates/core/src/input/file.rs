@@ -1,12 +1,15 @@
 //! Input files, and the pieces of them that workers read.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Proof, Refusal, is_bookkeeping};
 use crate::formats::manifest::{File, Manifest};
+use crate::names::{JobId, Series};
 use crate::records::Layout;
+use crate::table::Compression;
 
 /// One input file, pinned to the version that the job began with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +50,11 @@ impl InputFile {
         }
     }
 
+    /// The path by which it is read as a table. A link to a part is read under a part's name.
+    pub fn table_path(&self) -> Cow<'_, str> {
+        table_path(&self.path, self.proof.as_deref())
+    }
+
     /// Refuses it unless it has the size that a manifest has `listed`. Its path is below `root`.
     pub(super) fn check_size(&self, root: &str, listed: &File) -> Result<(), Refusal> {
         if self.bytes == listed.bytes {
@@ -61,7 +69,10 @@ impl InputFile {
 
     /// Makes it input of `layout`, as the `listed` file of a `manifest`.
     pub(super) fn take_as_part(&mut self, manifest: &Manifest, listed: &File, layout: &Layout) {
-        self.proof = Proof::of(manifest, listed).map(Box::new);
+        let is_renamed = !manifest.layout.is_fixed() && split_name(&self.path).1 != listed.path;
+        let job = JobId::of_part(&listed.path).filter(|_| is_renamed);
+        let linked = (listed.crc32.zip(job)).map(|(crc32, (job, _))| Proof::Linked(crc32, job));
+        self.proof = linked.or(Proof::of(manifest, listed)).map(Box::new);
         if manifest.layout.is_fixed() && layout.is_fixed() {
             self.expand(manifest, listed);
         }
@@ -75,6 +86,14 @@ impl InputFile {
             self.bytes = listed.records * manifest.layout.unit();
         }
     }
+}
+
+fn table_path<'a>(path: &'a str, proof: Option<&Proof>) -> Cow<'a, str> {
+    let Some(&Proof::Linked(_, job)) = proof else {
+        return path.into();
+    };
+    let name = Series::Parts.file_name(job, 0, None, Compression::None);
+    [split_name(path).0, &name].concat().into()
 }
 
 /// What keeps an entry of a local folder from being read.
@@ -184,6 +203,11 @@ impl Piece {
             crc: file.crc,
             proof: file.proof.clone(),
         }
+    }
+
+    /// See [`InputFile::table_path`].
+    pub fn table_path(&self) -> Cow<'_, str> {
+        table_path(&self.path, self.proof.as_deref())
     }
 
     /// Its size.

@@ -220,7 +220,7 @@ impl<'a> Inventory<'a> {
                 None => Refusal::Absent(self.folder),
             });
         }
-        check_partitions(&self.folder, &files)?;
+        check_partitions(&self.folder, &files, &self.manifests)?;
         Ok(Roster {
             folder: self.folder,
             files,
@@ -230,27 +230,37 @@ impl<'a> Inventory<'a> {
     }
 }
 
-/// Refuses `files` in `root` if a folder `_name=value/` lies beside partitions of another name. It
-/// may have been renamed to hide it.
-fn check_partitions(root: &str, files: &[InputFile]) -> Result<(), Refusal> {
-    fn name(folder: &str) -> Option<&str> {
-        Some(split_name(folder.strip_suffix('/')?).1.split_once('=')?.0)
+/// Refuses `files` in `root` if some are in a folder `_name=value/`, and others have no such column
+/// from a folder or as parts of `results`. That folder may have been named so to hide it.
+fn check_partitions(root: &str, files: &[InputFile], results: &Results) -> Result<(), Refusal> {
+    fn columns(path: &str) -> impl Iterator<Item = (&str, &str)> {
+        folders(path).filter_map(|folder| {
+            let name = split_name(folder.strip_suffix('/')?).1.split_once('=')?.0;
+            Some((name, folder))
+        })
     }
-    let mut first = BTreeMap::new();
-    for folder in files.iter().flat_map(|file| folders(&file.path)) {
-        let Some(own) = name(folder) else { continue };
-        let parent = split_name(&folder[..folder.len() - 1]).0;
-        let &mut (other, theirs) = first.entry(parent).or_insert((folder, own));
-        let (hidden, beside) = match (own.starts_with('_'), theirs.starts_with('_')) {
-            _ if is_same_name(own, theirs) => continue,
-            (false, false) => continue,
-            (true, _) => (folder, other),
-            (_, true) => (other, folder),
+    let files = || files.iter().filter(|file| file.bytes > 0);
+    let mut doubted = BTreeSet::new();
+    for (name, folder) in files().flat_map(|file| columns(&file.path)) {
+        if !name.starts_with('_') || !doubted.insert(name) {
+            continue;
+        }
+        let is_it = |other: &str| is_same_name(other, name);
+        let is_in_result = |manifest: &Manifest| {
+            let noted = manifest.table.iter().flat_map(|it| &it.folder_values);
+            let mut names =
+                (noted.map(|it| &it.name)).chain(manifest.schema.iter().map(|it| &it.name));
+            names.any(|it| is_it(it))
         };
-        return Err(Refusal::MayBeHidden {
-            folder: format!("{root}{hidden}"),
-            beside: format!("{root}{beside}"),
-        });
+        let has_column = |file: &InputFile| {
+            columns(&file.path).any(|it| is_it(it.0)) || results.of(file).is_some_and(is_in_result)
+        };
+        if let Some(beside) = files().find(|file| !has_column(file)) {
+            return Err(Refusal::MayBeHidden {
+                folder: format!("{root}{folder}"),
+                beside: format!("{root}{}", beside.path),
+            });
+        }
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::formats::manifest::{File, Manifest};
+use crate::names::JobId;
 use crate::records::Totals;
 
 /// What all the stored bytes of a file must give. Unlike the store's checksum, it does not follow
@@ -16,6 +17,8 @@ pub enum Proof {
     Records(usize, Totals),
     /// This CRC-32, which it had when it was surveyed. Its ETag would not show a change.
     Surveyed(u32),
+    /// This CRC-32, which the manifest of this job lists for the part that it is a link to.
+    Linked(u32, JobId),
 }
 
 impl Proof {
@@ -65,7 +68,9 @@ impl Prover {
     /// Whether the bytes, which have this `crc32`, are the file's.
     pub fn accepts(&self, crc32: u64) -> bool {
         match self.proof {
-            Proof::Crc32(known) | Proof::Surveyed(known) => u64::from(known) == crc32,
+            Proof::Crc32(known) | Proof::Surveyed(known) | Proof::Linked(known, _) => {
+                u64::from(known) == crc32
+            }
             Proof::Records(_, totals) => totals == self.totals && self.begun.is_empty(),
         }
     }

@@ -46,7 +46,7 @@ pub enum Refusal {
     )]
     Copying(String),
     #[error(
-        "{folder} may be hidden or a partition, and {beside} is a partition of another name; leave it out with --exclude, or name each folder as an INPUT"
+        "{folder} may be hidden or a partition, since {beside} is in no partition of that name; leave it out with --exclude, or to sort it too, name it and the others as separate INPUTs"
     )]
     MayBeHidden { folder: String, beside: String },
     #[error("{0} is the manifest of Redshift's UNLOAD, and no data; leave it out with --exclude")]

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::Refusal;
 use super::file::split_name;
+use super::{InputFile, Refusal};
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{MANIFEST, PART, without_extension};
 use crate::records::Layout;
@@ -21,9 +21,30 @@ impl Results {
         }
     }
 
-    /// The manifest of the result of which the file at `path` is a part.
-    pub fn of(&self, path: &str) -> Option<&Manifest> {
-        self.0.get(job_of_part(split_name(path).1)?)
+    /// Takes `files` as input of `layout`, if `manifest` lists the name that comes with each: its
+    /// own, or that of the file that it links to. Each also comes with the URL of its folder.
+    pub fn name_parts(
+        &mut self,
+        files: Vec<(String, &str, &mut InputFile)>,
+        manifest: Manifest,
+        layout: &Layout,
+    ) -> Result<(), Refusal> {
+        for (name, folder, file) in files {
+            let listed = find_listed(&manifest, &name).ok_or_else(|| Refusal::Uncommitted {
+                folder: folder.to_owned(),
+                name: file.path.clone(),
+            })?;
+            check_record_size(folder, &manifest, layout)?;
+            file.check_size(folder, listed)?;
+            file.take_as_part(&manifest, listed, layout);
+        }
+        self.add(manifest);
+        Ok(())
+    }
+
+    /// The manifest of the result of which `file` is a part.
+    pub fn of(&self, file: &InputFile) -> Option<&Manifest> {
+        self.0.get(job_of_part(split_name(&file.table_path()).1)?)
     }
 
     /// The 12 digits of each result's job, and its manifest.
@@ -31,7 +52,8 @@ impl Results {
         self.0.iter().map(|(job, manifest)| (&job[..], manifest))
     }
 
-    pub(super) fn append(&mut self, other: &mut Self) {
+    /// Takes in all of the `other`s.
+    pub fn append(&mut self, other: &mut Self) {
         self.0.append(&mut other.0);
     }
 }

@@ -4,10 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::results::{check_record_size, find_listed};
 use super::{InputFile, Refusal, Results, Skipped, table_log, writers};
-use crate::formats::manifest::Manifest;
-use crate::records::Layout;
 
 /// The files to sort, in order, and those beside them that are not.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,29 +38,6 @@ impl Roster {
             files: self.files.len() as u64,
             bytes: self.files.iter().map(|file| file.bytes).sum(),
         }
-    }
-
-    /// Takes the one file of each of `parts` as input of `layout`, if `manifest` lists the name
-    /// beside it: its own, or that of the file that it links to.
-    pub fn name_parts(
-        mut parts: Vec<(String, &mut Self)>,
-        manifest: Manifest,
-        layout: &Layout,
-    ) -> Result<(), Refusal> {
-        for (name, Self { folder, files, .. }) in &mut parts {
-            let file = &mut files[0];
-            let listed = find_listed(&manifest, name).ok_or_else(|| Refusal::Uncommitted {
-                folder: folder.clone(),
-                name: file.path.clone(),
-            })?;
-            check_record_size(folder, &manifest, layout)?;
-            file.check_size(folder, listed)?;
-            file.take_as_part(&manifest, listed, layout);
-        }
-        if let Some((_, first)) = parts.first_mut() {
-            first.results.add(manifest);
-        }
-        Ok(())
     }
 
     /// Refuses it if its files' names show that they are not all current and whole.

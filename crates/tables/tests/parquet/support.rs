@@ -11,7 +11,7 @@ use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataR
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use skysort_core::input::Results;
+use skysort_core::input::{InputFile, Results};
 use skysort_tables::{Error, Listing, Sample, infer_in};
 
 pub use crate::job::*;
@@ -84,8 +84,9 @@ pub fn sort_in_folders(files: &[(String, Bytes)]) -> Result<Bytes, Error> {
         head: bytes.clone(),
         tail: bytes.clone(),
     });
-    let (request, paths) = (request("key"), files.iter().map(|(name, _)| &name[..]));
-    let listing = Listing::new("", paths, &Results::default(), &request)?;
+    let request = request("key");
+    let named = Vec::from_iter(files.iter().map(|(name, _)| InputFile::new(name, 1, "")));
+    let listing = Listing::new("", &Vec::from_iter(&named), &Results::default(), &request)?;
     let inferred = infer_in(&request, &listing, &Vec::from_iter(samples))?;
     JOB.sort_files(&inferred.table, files)
 }

@@ -14,7 +14,7 @@ pub(super) fn targets(roster: &Roster) -> Vec<Location> {
     let mut folders = BTreeSet::new();
     let files = roster.files.iter();
     files
-        .filter(|file| roster.results.of(&file.path).is_none())
+        .filter(|file| file.proof.is_none())
         .map(|file| Path::new(&roster.folder).join(&file.path))
         .filter(|path| path.is_symlink() || folders.insert(path.with_file_name("")))
         .filter_map(|path| path.canonicalize().ok().filter(|real| *real != path))

@@ -1,15 +1,20 @@
-//! INPUTs that are single files.
+//! INPUTs that are single files, and other files that lie apart from their manifests.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
+use std::path::{Path, PathBuf};
 
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::input::{InputFile, Refusal, Roster, is_bookkeeping, is_part};
+use skysort_core::input::{InputFile, Refusal, Results, Roster, is_bookkeeping, is_part};
 use skysort_core::names::{Generation, MANIFEST, RECORDS};
 use skysort_core::records::Layout;
 
 use super::SurveyError;
 use crate::fate;
 use crate::store::{Location, Query, Store, StoreError, Stores, optional};
+
+/// As many links as Linux follows in a row.
+const MOST_LINKS: usize = 40;
 
 /// The file at `location`, if that is not a folder. It is input even if its name is hidden.
 pub(super) async fn file(
@@ -75,23 +80,29 @@ async fn has_files(folder: &Store) -> Result<bool, StoreError> {
     }
 }
 
-/// Holds those of the `named` files that are parts, or links to parts, against the manifests beside them.
-pub(super) async fn check_parts(
+/// Holds the parts that are named in `rosters`, and the links to parts, against the manifests beside
+/// those parts. Each roster comes with its INPUT, and whether that is a file.
+pub(super) async fn check_parts<'a>(
     stores: &Stores,
-    named: Vec<(&Location, &mut Roster)>,
+    rosters: Vec<(&'a Location, bool, &'a mut Roster)>,
     layout: &Layout,
-) -> Result<(), SurveyError> {
+) -> Result<Results, SurveyError> {
     let mut folders = BTreeMap::<_, (Store, Vec<_>)>::new();
-    for (location, roster) in named {
-        let target = part_behind(location);
-        let file = target.as_ref().unwrap_or(location).as_file();
-        let Some((folder, name)) = file.filter(|(_, name)| is_part(name)) else {
-            continue;
-        };
-        let entry = folders.entry(folder.to_string());
-        let (_, parts) = entry.or_insert_with(|| (stores.open(&folder), Vec::new()));
-        parts.push((name.to_owned(), roster));
+    for (location, is_file, Roster { folder, files, .. }) in rosters {
+        for file in files.iter_mut().filter(|file| file.proof.is_none()) {
+            let path = location.path().map(|_| Path::new(folder).join(&file.path));
+            let target = path.and_then(part_behind);
+            let part = target.as_ref().or(is_file.then_some(location));
+            let Some((home, name)) = part.and_then(Location::as_file).filter(|it| is_part(it.1))
+            else {
+                continue;
+            };
+            let entry = folders.entry(home.to_string());
+            let (_, parts) = entry.or_insert_with(|| (stores.open(&home), Vec::new()));
+            parts.push((name.to_owned(), folder.as_str(), file));
+        }
     }
+    let mut results = Results::default();
     for (store, parts) in folders.into_values() {
         let manifest = match manifest_in(&store).await {
             // Whoever may read only the part has a file like any other.
@@ -99,21 +110,25 @@ pub(super) async fn check_parts(
             other => other?,
         };
         if let Some(manifest) = manifest {
-            Roster::name_parts(parts, manifest, layout)?;
+            results.name_parts(parts, manifest, layout)?;
         }
     }
-    Ok(())
+    Ok(results)
 }
 
-/// The part that `location` leads to, if it is a local link to one. A link that is named as a part
-/// beside a manifest is the part itself.
-fn part_behind(location: &Location) -> Option<Location> {
-    let link = location.path().filter(|path| path.is_symlink())?;
-    if is_part(link.file_name()?.to_str()?) && link.with_file_name(MANIFEST).exists() {
-        return None;
-    }
-    let real = link.canonicalize().ok()?;
-    is_part(real.file_name()?.to_str()?).then(|| real.to_str()?.parse().ok())?
+/// The part that `path` leads to, if it is a link to one. A part may be a link itself, so that is
+/// the first on the way that lies beside a manifest, or else the last.
+fn part_behind(path: PathBuf) -> Option<Location> {
+    let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let way = successors(path.is_symlink().then_some(path), follow).take(MOST_LINKS);
+    let is_named = |path: &PathBuf| {
+        path.file_name()
+            .and_then(|it| it.to_str())
+            .is_some_and(is_part)
+    };
+    let parts: Vec<_> = way.filter(is_named).collect();
+    let own = parts.iter().find(|it| it.with_file_name(MANIFEST).exists());
+    own.or(parts.last())?.to_str()?.parse().ok()
 }
 
 /// The manifest in `folder`. It is refused if it has a job and none.

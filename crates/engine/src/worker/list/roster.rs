@@ -66,14 +66,10 @@ impl Inputs {
             .iter()
             .map(|location| named::file(stores, location))
             .collect();
-        let mut files: Vec<_> = stream::iter(lookups)
+        let files: Vec<_> = stream::iter(lookups)
             .buffered(READS_AT_ONCE)
             .try_collect()
             .await?;
-        let named: Vec<_> = (self.locations.iter().zip(&mut files))
-            .filter_map(|(location, file)| Some((location, file.as_mut()?)))
-            .collect();
-        named::check_parts(stores, named, layout).await?;
         let folders: Vec<_> = self
             .locations
             .iter()
@@ -85,37 +81,44 @@ impl Inputs {
             return Ok(None);
         };
         let mut listings = folders.iter().zip(listings);
-        let mut rosters = Vec::new();
-        let (mut non_results, mut targets) = (Vec::new(), Vec::new());
+        let are_files: Vec<_> = files.iter().map(Option::is_some).collect();
+        let (mut rosters, mut are_results) = (Vec::new(), Vec::new());
         for (location, file) in self.locations.iter().zip(files) {
             let (roster, is_result) = match file {
-                Some(file) if matcher.offer(&file.files[0].path) => {
-                    let is_part = file.files[0].proof.is_some();
-                    (file, is_part)
-                }
+                Some(file) if matcher.offer(&file.files[0].path) => (file, false),
                 Some(_) => return Err(Refusal::Emptied(location.to_string()).into()),
                 None => {
                     let (store, all) = listings.next().expect("each folder was listed");
                     folder(stores, store, all, &mut matcher, layout).await?
                 }
             };
+            rosters.push(roster);
+            are_results.push(is_result);
+        }
+        matcher.finish()?;
+        let all = (rosters.iter_mut().enumerate())
+            .map(|(at, roster)| (&self.locations[at], are_files[at], roster));
+        let mut results = named::check_parts(stores, all.collect(), layout).await?;
+        let (mut non_results, mut targets) = (Vec::new(), Vec::new());
+        for (at, (location, roster)) in self.locations.iter().zip(&rosters).enumerate() {
             // A result's own manifest says which files are current, wherever it lies.
+            let is_result = are_results[at] || are_files[at] && roster.files[0].proof.is_some();
             if !is_result && !layout.is_fixed() {
                 non_results.push(location.clone());
                 if !location.is_s3() {
-                    targets.extend(links::targets(&roster));
+                    targets.extend(links::targets(roster));
                 }
             }
-            rosters.push(roster);
         }
-        matcher.finish()?;
         check_hive_targets(&Vec::from_iter(targets.iter().map(Location::to_string)))?;
         non_results.extend(targets);
         parents::check(stores, &non_results).await?;
         let shares = (rosters.iter().zip(&self.locations))
             .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
-        Ok(Some((Roster::join(rosters)?, shares)))
+        let mut roster = Roster::join(rosters)?;
+        roster.results.append(&mut results);
+        Ok(Some((roster, shares)))
     }
 }
 

@@ -34,8 +34,7 @@ pub(super) async fn examine(
     request: &Request,
 ) -> Result<Sample, SurveyError> {
     let refuse = |error: tables::Error| Refusal::Table(error.to_string());
-    let paths = files.iter().map(|file| file.path.as_str());
-    let listing = Listing::new(&origin.url(""), paths, results, request).map_err(refuse)?;
+    let listing = Listing::new(&origin.url(""), files, results, request).map_err(refuse)?;
     let spread = (0..FILES).map(|number| number * files.len().saturating_sub(1) / (FILES - 1));
     let chosen: BTreeSet<_> = spread.filter(|&at| at < files.len()).collect();
     let all_bytes = if origin.is_local() {

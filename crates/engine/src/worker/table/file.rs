@@ -21,6 +21,7 @@ pub(super) struct StoredFile {
     origin: Origin,
     piece: Piece,
     url: String,
+    table_path: String,
     runtime: Handle,
     head: Mutex<Bytes>,
     tail: Mutex<Bytes>,
@@ -33,6 +34,7 @@ impl StoredFile {
             origin: origin.clone(),
             piece: piece.clone(),
             url: origin.url(&piece.path),
+            table_path: piece.table_path().into_owned(),
             runtime: Handle::current(),
             head: Mutex::default(),
             tail: Mutex::default(),
@@ -65,7 +67,7 @@ impl skysort_tables::File for StoredFile {
     }
 
     fn path(&self) -> &str {
-        &self.piece.path
+        &self.table_path
     }
 
     fn bytes(&self) -> u64 {
