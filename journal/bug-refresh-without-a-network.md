@@ -6,7 +6,6 @@
 - **Fix:** A refresh that finds no network is repeated inside the source, so the cache sees no failure. Requests wait meanwhile, under their
   own patience.
 - **Wrong guesses and what is left:** A `credential_process` that fails for lack of a network cannot be told from one whose session has
-  ended. It still stops the job, which can be resumed.
-- **Test:** `test_a_refresh_waits_for_the_network` in `tests/interop/test_credentials.py`. What is left is shown by
-  `test_a_process_that_fails_for_some_seconds_stops_no_job`, which is expected to fail: the process gets 8 calls in about a second (measured).
+  ended. [A later fix](bug-failing-credential-process.md) waits for both.
+- **Test:** `test_a_refresh_waits_for_the_network` in `tests/interop/test_credentials.py`.
 - **Cost:** None.

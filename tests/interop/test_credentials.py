@@ -12,7 +12,7 @@ import time
 from datetime import UTC, datetime
 
 import pytest
-from support import REGION, assert_result, client, expect, known_issue, serving, temporary_keys, upload_records
+from support import REGION, assert_result, client, serving, temporary_keys, upload_records
 
 # The SDK refreshes a process's credentials 10 s before they expire.
 LIFETIME_SECONDS = 12
@@ -267,6 +267,12 @@ IDENTITIES = {
     "heading with #": ("", f"[team #1]\n{keys('team')}", {"AWS_PROFILE": "team #1"}, "team"),
     "variable in a path": ("", DEFAULT, {"AWS_SHARED_CREDENTIALS_FILE": "$HOME/.aws/credentials"}, "file"),
     "; in a command": ("[default]\ncredential_process = sh -c 'cd {home} ; cat process.json'\n", "", {}, "process"),
+    "FIPS beside other endpoints": (
+        f"[default]\n{role('r', 'k')}use_fips_endpoint = true\n",
+        f"[k]\n{keys('k')}",
+        {"AWS_USE_DUALSTACK_ENDPOINT": "true"},
+        "r-by-k",
+    ),
     "boto's file": ("", "", CONTAINER | {"BOTO_CONFIG": "{home}/boto"}, "boto"),
 }
 
@@ -332,29 +338,42 @@ def test_sts_is_asked_at_the_profiles_endpoint(skysort, laptop, tmp_path, source
     assert b"Action=AssumeRole" in b"".join(asked)
 
 
-@known_issue
-def test_the_name_of_a_single_sign_on_session_may_have_a_space(skysort, laptop, tmp_path):
-    asked = []
+@pytest.mark.parametrize("name", ["office", "my office", "büro"])
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_single_sign_on_session_may_have_any_name(skysort, laptop, tmp_path, name, is_renewed):
+    signers = set()
 
-    def refuse(exchange):
-        asked.append(exchange.headers["x-amz-sso_bearer_token"])
-        exchange.reply(403)
+    def sign_on(exchange):
+        if exchange.path == "/token":
+            return exchange.reply(200, {"accessToken": "renewed", "expiresIn": 3600})
+        fields = {"accessKeyId": exchange.headers["x-amz-sso_bearer_token"], "secretAccessKey": "secret"}
+        fields |= {"sessionToken": "issued", "expiration": int(time.time() + 3600) * 1000}
+        return exchange.reply(200, {"roleCredentials": fields})
 
-    token = tmp_path / ".aws/sso/cache" / f"{hashlib.sha1(b'my office').hexdigest()}.json"
+    def store(exchange):
+        signers.add(re.search("Credential=([^/]+)", exchange.headers["Authorization"])[1])
+        exchange.reply(403, b"<Error><Code>AccessDenied</Code></Error>")
+
+    cached = {"accessToken": "signed-in", "expiresAt": timestamp(time.time() + (-60 if is_renewed else 3600))}
+    cached |= dict.fromkeys(["refreshToken", "clientId", "clientSecret"], "dummy")
+    token = tmp_path / ".aws/sso/cache" / f"{hashlib.sha1(name.encode()).hexdigest()}.json"
     token.parent.mkdir(parents=True)
-    token.write_text(json.dumps({"accessToken": "signed-in", "expiresAt": timestamp(time.time() + 3600)}))
-    with serving(refuse) as url:
+    token.write_text(json.dumps(cached | {"registrationExpiresAt": timestamp(time.time() + 3600)}))
+    with serving(sign_on) as url, serving(store) as s3:
         env = laptop(f"""
             [default]
-            sso_session = my office
+            region = {REGION}
+            endpoint_url = {url}
+            sso_session = {name}
+            sso_region = {REGION}
             sso_account_id = 123456789012
             sso_role_name = analyst
-            [sso-session 'my office']
+            [sso-session '{name}']
             sso_region = {REGION}
             sso_start_url = {url}
         """)
-        skysort(env | {"AWS_ENDPOINT_URL": url}, "status", "s3://bucket/out/", "--patience", "2s", status=1)
-    expect("signed-in" in asked)
+        done = skysort(env, "status", "s3://bucket/out/", "--endpoint-url", s3, status=1)
+    assert signers == {"renewed" if is_renewed else "signed-in"}, done.stderr
 
 
 def test_a_faulty_profile_is_not_passed_over(sort, laptop, minio):
@@ -367,7 +386,6 @@ def test_a_faulty_profile_is_not_passed_over(sort, laptop, minio):
         assert words in sort(env, "--region", REGION, status=1).stderr
 
 
-@known_issue
 def test_a_process_that_fails_for_some_seconds_stops_no_job(laptop, minio, bucket, tmp_path):
     upload_records(client("s3", minio), bucket, ["raw/a"], 10)
     key, secret, token = temporary_keys(minio).values()
@@ -389,4 +407,14 @@ def test_a_process_that_fails_for_some_seconds_stops_no_job(laptop, minio, bucke
         command = [os.environ["SKYSORT"], "sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", "--local"]
         done = subprocess.run([*command, "--endpoint-url", url], env=env, capture_output=True, text=True, timeout=300)
     assert len((tmp_path / "calls").read_text()) >= 2, done.stderr
-    expect(done.returncode == 0)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_process_that_keeps_failing_is_quoted(skysort, laptop, tmp_path):
+    fields = {"Version": 1, "AccessKeyId": "old", "SecretAccessKey": "old", "Expiration": timestamp(time.time() + 3600)}
+    (tmp_path / "keys").write_text(json.dumps(fields))
+    (tmp_path / "helper").write_text(f"cd {tmp_path}; cat keys && rm keys || {{ echo sign in again >&2; exit 1; }}")
+    env = laptop(f"[default]\nregion = {REGION}\ncredential_process = sh {tmp_path}/helper")
+    with serving(lambda exchange: exchange.reply(400, b"<Error><Code>ExpiredToken</Code></Error>")) as url:
+        done = skysort(env, "status", "s3://bucket/out/", "--endpoint-url", url, "--patience", "50s", status=1)
+    assert "sign in again" in done.stderr

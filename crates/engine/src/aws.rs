@@ -4,12 +4,13 @@
 mod cached;
 mod ini;
 mod profile;
+mod session;
 mod source;
+mod variant;
 pub(crate) mod xml;
 
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::time::Duration;
 
 pub use aws_config::SdkConfig;
@@ -31,6 +32,7 @@ use aws_types::service_config::ServiceConfigKey;
 pub(crate) use self::cached::CachedCredentials;
 use self::profile::{Origin, Profiles};
 use self::source::Source;
+pub(crate) use self::variant::Variant;
 pub use self::xml::WholeXml;
 use crate::http::{Client, Tuning, is_localhost};
 
@@ -90,26 +92,29 @@ pub async fn load(settings: &Settings, patience: Duration) -> Result<SdkConfig, 
         .read_timeout(CONTROL_READ_TIMEOUT)
         .build();
     let profiles = Profiles::read(settings.profile.as_deref())?;
-    let mut loader = aws_config::defaults(BehaviorVersion::latest())
-        .profile_files(profiles.settings())
-        .profile_name("default")
-        .http_client(Client::http1(None, Tuning::default()))
-        .timeout_config(timeouts.clone())
-        // Otherwise the SDK reads the AWS CLI's settings for this, and panics on some.
-        .retry_config(RetryConfig::standard())
-        .identity_cache(
-            StaticStabilityCache::builder()
-                .load_timeout(CREDENTIALS_TIMEOUT.max(patience))
-                .build(),
-        )
-        .no_credentials();
+    let loader = || {
+        aws_config::defaults(BehaviorVersion::latest())
+            .profile_files(profiles.settings())
+            .profile_name("default")
+            .http_client(Client::http1(None, Tuning::default()))
+            .timeout_config(timeouts.clone())
+            // Otherwise the SDK reads the AWS CLI's settings for this, and panics on some.
+            .retry_config(RetryConfig::standard())
+            .identity_cache(
+                StaticStabilityCache::builder()
+                    .load_timeout(CREDENTIALS_TIMEOUT.max(patience))
+                    .build(),
+            )
+            .no_credentials()
+    };
+    let mut chosen = loader();
     if let Some(region) = settings.region.clone().or_else(|| profiles.region()) {
-        loader = loader.region(Region::new(region));
+        chosen = chosen.region(Region::new(region));
     }
     if let Some(url) = &settings.endpoint_url {
-        loader = loader.endpoint_url(url);
+        chosen = chosen.endpoint_url(url);
     }
-    let config = loader.load().await;
+    let config = chosen.load().await;
     for url in ["S3", "Lambda"]
         .into_iter()
         .filter_map(|service| endpoint_url(&config, service))
@@ -125,11 +130,19 @@ pub async fn load(settings: &Settings, patience: Duration) -> Result<SdkConfig, 
     // Credentials come second because the profile may name the roots that SSO and STS are reached
     // with.
     let http = Client::http1(ca_bundle(&config), Tuning::default());
-    let providers = ProviderConfig::without_region()
-        .with_region(config.region().cloned())
-        .with_timeout_config(timeouts.into_builder().operation_timeout(patience).build())
+    let timeouts = timeouts.to_builder().operation_timeout(patience).build();
+    let providers = provider_config(&config)
+        .with_timeout_config(timeouts.clone())
         .with_http_client(http.clone());
-    let chain = provider(profiles.origin()?, &providers);
+    let origin = profiles.origin()?;
+    let mut chain = provider(&origin, &providers);
+    if let Origin::Profile(_, Some(session)) = origin {
+        // The flag's endpoint is not for credentials.
+        let sign_on = (loader().region(session.region()))
+            .timeout_config(timeouts)
+            .http_client(http.clone());
+        chain = session.renewing(chain, sign_on.load().await).await;
+    }
     let first = chain
         .provide_credentials()
         .await
@@ -141,10 +154,7 @@ pub async fn load(settings: &Settings, patience: Duration) -> Result<SdkConfig, 
         })?;
     let region = config.region().filter(|it| !it.as_ref().is_empty());
     region.ok_or(ConfigError::NoRegion)?;
-    let credentials = SharedCredentialsProvider::new(Source {
-        first: Mutex::new(Some(first)),
-        chain,
-    });
+    let credentials = SharedCredentialsProvider::new(Source::new(first, chain, patience));
     Ok(config
         .into_builder()
         .http_client(http)
@@ -152,12 +162,21 @@ pub async fn load(settings: &Settings, patience: Duration) -> Result<SdkConfig, 
         .build())
 }
 
-fn provider(origin: Origin, config: &ProviderConfig) -> SharedCredentialsProvider {
+/// Where the requests for credentials go.
+fn provider_config(config: &SdkConfig) -> ProviderConfig {
+    let variant = Variant::for_credentials(config);
+    ProviderConfig::without_region()
+        .with_region(config.region().cloned())
+        .with_use_fips(Some(variant.fips))
+        .with_use_dual_stack(Some(variant.dual_stack))
+}
+
+fn provider(origin: &Origin, config: &ProviderConfig) -> SharedCredentialsProvider {
     match origin {
-        Origin::Keys(keys) => SharedCredentialsProvider::new(keys),
-        Origin::Profile(files) => {
+        Origin::Keys(keys) => SharedCredentialsProvider::new(keys.clone()),
+        Origin::Profile(files, _) => {
             let profile = ProfileFileCredentialsProvider::builder().configure(config);
-            let profile = profile.profile_files(files).profile_name("default");
+            let profile = profile.profile_files(files.clone()).profile_name("default");
             SharedCredentialsProvider::new(profile.build())
         }
         Origin::Machine => {
@@ -180,7 +199,10 @@ pub(crate) fn s3_pool(config: &SdkConfig, tuning: Tuning) -> Client {
 }
 
 pub(crate) fn s3_client_over(config: &SdkConfig, pool: Client) -> aws_sdk_s3::Client {
+    let variant = Variant::of(config, "S3");
     let config = aws_sdk_s3::config::Builder::from(config)
+        .use_fips(variant.fips)
+        .use_dual_stack(variant.dual_stack)
         .http_client(pool)
         .interceptor(WholeXml)
         .force_path_style(is_path_style(config))
@@ -196,7 +218,10 @@ pub(crate) fn s3_client_over(config: &SdkConfig, pool: Client) -> aws_sdk_s3::Cl
 /// on which invocations past the server's limit of streams wait, so many invocations need many
 /// clients. They are cheap.
 pub fn lambda_client(config: &SdkConfig) -> aws_sdk_lambda::Client {
+    let variant = Variant::of(config, "Lambda");
     let config = aws_sdk_lambda::config::Builder::from(config)
+        .use_fips(variant.fips)
+        .use_dual_stack(variant.dual_stack)
         .http_client(Client::multiplexed(ca_bundle(config)))
         .retry_config(RetryConfig::disabled())
         .timeout_config(TimeoutConfig::disabled())
@@ -261,6 +286,15 @@ fn setting(config: &SdkConfig, service: &str, variable: &str, profile_key: &str)
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn fips_and_dual_stack_are_asked_of_sts_and_sso_too() {
+        let config = SdkConfig::builder().use_fips(true).use_dual_stack(true);
+        let handed_on = format!("{:?}", provider_config(&config.build()));
+        for setting in ["use_fips: Some(true)", "use_dual_stack: Some(true)"] {
+            assert!(handed_on.contains(setting), "{handed_on}");
+        }
+    }
 
     #[test]
     fn only_tls_and_loopback_protect_bytes() {

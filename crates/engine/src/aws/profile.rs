@@ -11,6 +11,7 @@ use aws_runtime::env_config::file::{EnvConfigFileKind, EnvConfigFiles};
 
 use super::ConfigError;
 use super::ini::{self, Section};
+use super::session::{self, SESSION, Session};
 
 const KEY_ID: &str = "aws_access_key_id";
 const SECRET: &str = "aws_secret_access_key";
@@ -29,9 +30,9 @@ const WEB_SETTINGS: [(&str, &str); 3] = [
 const SSO_SETTINGS: [&str; 5] = [
     "sso_account_id",
     "sso_role_name",
-    "sso_session",
-    "sso_start_url",
-    "sso_region",
+    SESSION,
+    session::START_URL,
+    session::REGION,
 ];
 /// Those of the chosen profile say where STS and SSO are, for its sources too.
 const ENDPOINT_SETTINGS: [&str; 2] = ["endpoint_url", SERVICES];
@@ -42,8 +43,9 @@ const PROCESS: &str = "credential_process";
 pub(super) enum Origin {
     /// The environment has these.
     Keys(Credentials),
-    /// The default profile of these files, which has one source alone.
-    Profile(EnvConfigFiles),
+    /// The default profile of these files, which has one source alone, and any session that they
+    /// do not show.
+    Profile(EnvConfigFiles, Option<Session>),
     /// The container or the instance.
     Machine,
 }
@@ -178,7 +180,7 @@ impl Profiles {
                 0 => ini::write(&mut text, "default", &profile),
                 _ => ini::write(&mut text, &format!("profile source-{number}"), &profile),
             }
-            if let Some(name) = profile.get("sso_session")
+            if let Some(name) = profile.get(SESSION)
                 && let Some(section) = self.section("sso-session", name)
             {
                 ini::write(&mut text, &format!("sso-session {name}"), section);
@@ -204,7 +206,7 @@ impl Profiles {
         {
             chain.push(only(&profile, &ROLE_SETTINGS));
             let Some(source) = profile.remove(SOURCE) else {
-                return Ok(Origin::Profile(self.files(&chain)));
+                return Ok(Origin::Profile(self.files(&chain), None));
             };
             if chain.len() > self.config.len() + self.credentials.len() {
                 let fault = format!("the {SOURCE} of `{}` leads in a circle", self.name());
@@ -214,7 +216,7 @@ impl Profiles {
             name = source;
         }
         let heeds_environment = self.heeds_environment && chain.is_empty();
-        let base = match self.own_source(&name, &profile, heeds_environment) {
+        let mut base = match self.own_source(&name, &profile, heeds_environment) {
             Some(base) => base,
             None if !chain.is_empty() => return Err(ConfigError::NoProfile(name)),
             None => match self.keys_of_older_tools()? {
@@ -222,8 +224,10 @@ impl Profiles {
                 None => return Ok(Origin::Machine),
             },
         };
+        let section = (base.get(SESSION)).and_then(|name| self.section("sso-session", name));
+        let session = section.and_then(|section| Session::take(&mut base, section));
         chain.push(base);
-        Ok(Origin::Profile(self.files(&chain)))
+        Ok(Origin::Profile(self.files(&chain), session))
     }
 
     /// The settings of the first source of the `profile` called `name` that needs no other profile.

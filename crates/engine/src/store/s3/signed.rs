@@ -73,12 +73,13 @@ impl Sender {
 
     async fn address(&self, bucket: &str) -> Result<Address, BoxError> {
         let config = &self.config;
+        let variant = aws::Variant::of(config, "S3");
         let params = Params::builder()
             .bucket(bucket)
             .set_region(config.region().map(ToString::to_string))
             .set_endpoint(aws::endpoint_url(config, "S3"))
-            .use_fips(config.use_fips().unwrap_or_default())
-            .use_dual_stack(config.use_dual_stack().unwrap_or_default())
+            .use_fips(variant.fips)
+            .use_dual_stack(variant.dual_stack)
             .force_path_style(aws::is_path_style(config))
             .disable_s3_express_session_auth(true)
             .build()?;
