@@ -12,7 +12,6 @@ asks for more memory if that does not fit.
 
 **Test.** `keys_that_are_longer_than_the_sample_s_fit_every_cut` and `keys_whose_index_does_not_fit_ask_for_memory_and_leave_the_job_resumable`.
 
-**Left.** With keys of 900 kB, the size that is named gets past one merge, and a later one asks for more. A worker sees only its own
-group. `the_first_memory_that_huge_keys_ask_for_finishes_their_job` is expected to fail.
+**Left at the time.** With keys of 900 kB, the size that was named got past one merge, and [a later one asked for more](bug-named-memory-too-little.md).
 
 **Cost.** A stage has one more field, with a default. Jobs whose keys are as sampled have the same stages as before.

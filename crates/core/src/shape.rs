@@ -29,6 +29,9 @@ use crate::step::{Kind, PassOutlook, Span, Step, StepId};
 use crate::table::Profile;
 use crate::task::Work;
 
+/// Lambda's largest worker. An estimate from above is no reason to ask for more.
+const MOST_FORESEEN_MEMORY_BYTES: u64 = 10 << 30;
+
 /// The steps of a sort, as far as its stages have been decided.
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -277,6 +280,31 @@ impl Shape {
 
     fn stage_of_batch(&self, step: StepId) -> Option<&Stage> {
         self.stages.get(&StageId::of_batch(step as u32))
+    }
+
+    /// The memory of a worker that can cut any merge that has been decided, if long keys make that
+    /// more than was planned. A cut holds its sources' digests, which have a key for each cell.
+    pub fn memory_for_long_keys(&self) -> Option<u64> {
+        let groups = self.stages.values().flat_map(|stage| &stage.groups);
+        let digest_bytes = |group: &Group| {
+            let keys = u64::from(group.cells) * u64::from(group.longest_bytes);
+            (group.id, keys.min(group.long_index_bytes))
+        };
+        let digests: BTreeMap<_, _> = groups.map(digest_bytes).collect();
+        let of_stage = |stage: &Stage| {
+            let held = |group: &Group| {
+                group
+                    .source_groups()
+                    .filter_map(|id| digests.get(&id))
+                    .sum()
+            };
+            let bytes: u64 = stage.groups.iter().map(held).max()?;
+            let budget = Budget::new(self.layout, stage.memory_bytes);
+            let fits = |budget: Budget| budget.index_bytes() >= bytes;
+            budget.memory_for(fits).filter(|_| !fits(budget))
+        };
+        let most = self.stages.values().filter_map(of_stage).max()?;
+        Some(most.min(MOST_FORESEEN_MEMORY_BYTES))
     }
 
     fn last_stage(&self) -> Option<&Stage> {

@@ -21,6 +21,9 @@ use crate::table::{Compression, Profile, Table};
 /// Long enough for a worker to be stopped many times, if it has only a share of a processor.
 pub const PROBE_TIME: Duration = Duration::from_millis(300);
 
+/// A larger profile is left out of tasks, of which Lambda takes 6 MB.
+const MOST_SENT_PROFILE_BYTES: usize = 1 << 20;
+
 /// The payload of an invocation. It is all that the worker needs to know.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
@@ -213,6 +216,52 @@ impl ScanTask {
 }
 
 impl Work {
+    /// The same, with a [stub](Profile::stub) in place of a large profile. The worker finds that in the
+    /// record of the last stage, or in the manifest.
+    #[must_use]
+    pub fn lightened(mut self) -> Self {
+        if let Some(Some(profile)) = self.profile_slot()
+            && profile.0.len() > MOST_SENT_PROFILE_BYTES
+        {
+            *profile = profile.stub();
+        }
+        self
+    }
+
+    /// The profile that doing it takes.
+    pub fn profile(&self) -> Option<&Profile> {
+        match self {
+            Self::Merge(Group { profile, .. }) | Self::Scan(ScanTask { profile, .. }) => {
+                profile.as_ref()
+            }
+            Self::Commit(CommitTask { expected, .. })
+            | Self::Inspect(InspectTask { expected, .. }) => expected.profile.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The same, with `profile` in place of its own.
+    #[must_use]
+    pub fn with_profile(mut self, profile: Profile) -> Self {
+        if let Some(slot) = self.profile_slot() {
+            *slot = Some(profile);
+        }
+        self
+    }
+
+    fn profile_slot(&mut self) -> Option<&mut Option<Profile>> {
+        match self {
+            Self::Cut { group, .. }
+            | Self::Merge(group)
+            | Self::Digest { group, .. }
+            | Self::Audit { group, .. } => Some(&mut group.profile),
+            Self::Commit(CommitTask { expected, .. })
+            | Self::Inspect(InspectTask { expected, .. }) => Some(&mut expected.profile),
+            Self::Scan(task) => Some(&mut task.profile),
+            Self::List(_) | Self::Probe | Self::Sort { .. } | Self::Generate { .. } => None,
+        }
+    }
+
     /// The series that its cells are stored in, if they are stored.
     pub fn series(&self) -> Option<Series> {
         match self {
@@ -227,6 +276,23 @@ impl Work {
             | Self::Inspect(_)
             | Self::Scan(_) => None,
         }
+    }
+}
+
+impl Profile {
+    /// No profile starts so.
+    const STUB_MARK: &str = "stored, with the CRC-32 ";
+
+    /// What stands for it in a task that it is too large for.
+    #[must_use]
+    pub fn stub(&self) -> Self {
+        let crc32 = crc32fast::hash(self.0.as_bytes());
+        Self(format!("{}{crc32:08x}", Self::STUB_MARK))
+    }
+
+    /// Whether it only stands for another.
+    pub fn is_stub(&self) -> bool {
+        self.0.starts_with(Self::STUB_MARK)
     }
 }
 

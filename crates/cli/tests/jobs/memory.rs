@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rand::prelude::*;
 use serde_json::Value;
 
@@ -175,13 +176,12 @@ fn keys_whose_index_does_not_fit_ask_for_memory_and_leave_the_job_resumable() {
 
 /// A worker sees only its own merge, and a later one has more index.
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_first_memory_that_huge_keys_ask_for_finishes_their_job() {
     let world = World::local();
     let (ran, line) = sort_huge_keys(&world);
     let enough = named(ran, "--memory");
     let answer = world.run(&format!("{line} {enough}")).json();
-    assert!(answer["records"] == 300_150, "known issue: {answer}");
+    assert_eq!(answer["records"], 300_150, "{answer}");
 }
 
 #[test]
@@ -246,31 +246,30 @@ fn a_run_of_long_keys_leaves_room_for_its_index() {
     assert_eq!(ran.ok().json()["records"], 30_000);
 }
 
-/// The answer to a sort on Lambda of a file whose column has a note of so many `bytes`.
-fn sort_with_note(bytes: usize) -> Value {
-    let note = String::from_utf8(lines(&mut StdRng::seed_from_u64(5), 1, bytes)).unwrap();
-    let notes = std::collections::HashMap::from([("values".to_owned(), note)]);
-    let keys: ArrayRef = Arc::new(Int64Array::from(vec![2, 1]));
+/// A file whose column has a note that is more than Lambda takes in a task, and that note.
+fn file_with_large_note(keys: Vec<i64>) -> (Vec<u8>, String) {
+    let note = String::from_utf8(lines(&mut StdRng::seed_from_u64(5), 1, 10_000_000)).unwrap();
+    let notes = std::collections::HashMap::from([("values".to_owned(), note.clone())]);
+    let keys: ArrayRef = Arc::new(Int64Array::from(keys));
     let batch = RecordBatch::try_from_iter([("k", keys)]).unwrap();
     let mut schema = (*batch.schema()).clone();
     schema.fields = vec![schema.field(0).clone().with_metadata(notes)].into();
-    let batch = batch.with_schema(Arc::new(schema)).unwrap();
-    let world = World::cloud("--memory 2GiB");
-    world.put("in/a.parquet", &parquet(&batch));
-    world.run("sort @in/ @out/ --by k --json").json()
+    (parquet(&batch.with_schema(Arc::new(schema)).unwrap()), note)
 }
 
 #[test]
-fn a_large_note_fits_an_invocation_or_ends_the_job() {
-    let answer = sort_with_note(4_500_000);
-    assert_eq!(answer["records"], 2, "{answer}");
-    let error = &sort_with_note(10_000_000)["error"];
-    assert_eq!(error["resumable"], false, "{error}");
-    assert!(error["message"].as_str().unwrap().contains("6 MB"));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_note_of_any_size_can_be_sorted_on_lambda() {
-    assert!(sort_with_note(10_000_000)["records"] == 2, "known issue");
+    let world = World::cloud("--memory 2GiB");
+    let (file, note) = file_with_large_note(vec![2, 1]);
+    world.put("in/a.parquet", &file);
+    let ran = world.run("sort @in/ @out/ --by k --json");
+    assert_eq!(ran.ok().json()["records"], 2);
+    world.run("verify @out/").ok();
+
+    world.put("more/a.parquet", &file_with_large_note(vec![3]).0);
+    let ran = world.run("sort @out/ @more/ @both/ --by k --json");
+    assert_eq!(ran.ok().json()["records"], 3);
+    let part = world.get(&format!("both/{}", world.manifest("both").files[0].path));
+    let reader = ParquetRecordBatchReaderBuilder::try_new(bytes::Bytes::from(part)).unwrap();
+    assert!(reader.schema().field(0).metadata()["values"] == note);
 }

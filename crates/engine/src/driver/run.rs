@@ -103,7 +103,16 @@ impl Client {
         run: Run<'a>,
         ledger: &mut Ledger,
     ) -> Result<Result<RunResults, Stop>> {
-        let result = EventLoop::new(self, fleet, run, ledger).run().await;
+        let workflow = run.workflow;
+        let run = Run {
+            workflow: &mut *workflow,
+            ..run
+        };
+        let mut result = EventLoop::new(self, fleet, run, ledger).run().await;
+        // A worker knows only what its own step needs.
+        if let Ok(Err(Stop::Memory { enough, .. })) = &mut result {
+            *enough = (*enough).max(workflow.memory_ahead());
+        }
         fleet.invoker.stop().await;
         ledger.end_run();
         result

@@ -325,7 +325,7 @@ async fn store_first(store: &Store, name: &str, stage: Stage) -> Result<Stage, S
 
 impl Workflow for Stages<'_> {
     fn work(&self, span: &Span) -> Work {
-        self.shape.work(&self.job.input, span)
+        self.shape.work(&self.job.input, span).lightened()
     }
 
     fn outlook(&self) -> Vec<PassOutlook> {
@@ -334,6 +334,10 @@ impl Workflow for Stages<'_> {
 
     fn is_planned(&self) -> bool {
         self.shape.is_planned() && self.changes.is_empty()
+    }
+
+    fn memory_ahead(&self) -> Option<u64> {
+        self.shape.memory_for_long_keys()
     }
 
     fn objects(&self, step: StepId) -> Vec<String> {

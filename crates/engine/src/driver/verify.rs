@@ -202,6 +202,7 @@ impl Client {
                 profile: manifest.profile.clone(),
                 result,
             })
+            .lightened()
         };
         let steps = [step];
         let mut workflow = &work;

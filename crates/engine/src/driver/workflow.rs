@@ -21,6 +21,11 @@ pub(super) trait Workflow: Send {
         true
     }
 
+    /// The memory that later steps may need, if that is more than they were planned with.
+    fn memory_ahead(&self) -> Option<u64> {
+        None
+    }
+
     /// The names of the objects that `step` has stored.
     fn objects(&self, _step: StepId) -> Vec<String> {
         Vec::new()

@@ -21,6 +21,7 @@ mod part;
 mod pieces;
 mod pool;
 mod probe;
+mod profile;
 mod serve;
 mod sort;
 mod spills;

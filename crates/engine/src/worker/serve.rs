@@ -173,7 +173,7 @@ impl Worker {
 /// Makes the cells of `invocation`'s task.
 pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop> {
     memory::keep_at_most(pool_bytes(invocation));
-    match &invocation.task.work {
+    match &*super::profile::whole_work(invocation).await? {
         Work::Sort {
             splits,
             target,

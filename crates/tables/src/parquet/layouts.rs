@@ -12,7 +12,7 @@ use super::cell::ID_BYTES;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
 
-/// Each task of the last pass carries the text, and Lambda takes 6 MB.
+/// Each worker of the last pass holds the text, and all that it unpacks to.
 const MAX_TEXT_BYTES: usize = 4 << 20;
 
 type Id = [u8; ID_BYTES];

@@ -167,6 +167,7 @@ impl Committer<'_> {
                 cells: shares[span.cells.start as usize].to_vec(),
                 is_listed,
             })
+            .lightened()
         };
         self.run_check(step, memory_bytes, work).await
     }
@@ -207,7 +208,7 @@ impl Committer<'_> {
             opens: task.records.len().max(1) as u32,
             ..Step::new(Kind::Tally, 1, bytes as u64)
         };
-        let work = |_: &Span| Work::Commit(task.clone());
+        let work = |_: &Span| Work::Commit(task.clone()).lightened();
         let results = match self.run_check(step, self.tally_bytes(), work).await? {
             Err(Stop::Ended | Stop::Retry(_) | Stop::Yield) => return Ok(None),
             results => results?,

@@ -1,0 +1,9 @@
+# With huge keys, the `--memory` that an error named was too little for a later merge
+
+- **Found by:** a developer (a model), while mending [long keys](bug-long-keys-after-the-sample.md).
+- **How it showed:** 150 keys of 900 kB at 64 MiB asked for 128 MiB, and two passes later for 384 MiB (measured).
+- **Cause:** A cut holds its sources' digests, which have a key for each cell, and so double with each pass of two sources. The worker that stops knows only its own.
+- **Fix:** The driver bounds the digests of every merge that has been decided, and names the larger of that need and the worker's, but no more than 10 GiB for the bound alone.
+- **Test:** `the_first_memory_that_huge_keys_ask_for_finishes_their_job` in `crates/cli/tests/jobs/memory.rs`, which was expected to fail.
+- **What is left** (reasoned): Later passes are decided once the whole input has been read. A job that stops before that can meet longer keys afterwards.
+- **Cost:** The bound takes a key to be as long as the longest row, so it names more than is needed: 960 MiB here, where 384 MiB will do (measured).
