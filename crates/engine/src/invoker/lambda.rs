@@ -30,6 +30,8 @@ const INVOCATIONS_PER_CLIENT: usize = 100;
 const TRUSTED_SILENCE: Duration = Duration::from_secs(2);
 /// How long after its function's timeout an invocation is given up for lost.
 const REPLY_GRACE: Duration = Duration::from_secs(30);
+/// The largest task that Lambda takes.
+const MOST_TASK_BYTES: usize = 6 << 20;
 
 pub(crate) struct Lambda {
     config: SdkConfig,
@@ -99,7 +101,7 @@ impl Invoker for Lambda {
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let size = self.platform.billed_bytes(memory_bytes);
         let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));
-        let connection = self.connection();
+        let (connection, bytes) = (self.connection(), task.len());
         let invoke = (connection.client)
             .invoke()
             .function_name(&self.function)
@@ -119,8 +121,8 @@ impl Invoker for Lambda {
                 })
             }
             Ok(Err(error)) => match qualifier {
-                Some(alias) => unserved(&error, &format!("{}:{alias}", self.function)),
-                None => unserved(&error, &self.function),
+                Some(alias) => unserved(&error, &format!("{}:{alias}", self.function), bytes),
+                None => unserved(&error, &self.function, bytes),
             },
             Err(_) => Ok(Reply::Died("the worker never replied".to_owned())),
         }
@@ -132,16 +134,25 @@ impl Invoker for Lambda {
 }
 
 /// Tells an invocation that surely started no worker from one that may have.
-fn unserved(error: &SdkError<InvokeError, HttpResponse>, function: &str) -> Result<Reply, Stop> {
+fn unserved(
+    error: &SdkError<InvokeError, HttpResponse>,
+    function: &str,
+    task_bytes: usize,
+) -> Result<Reply, Stop> {
     let status = error.raw_response().map(|reply| reply.status().as_u16());
     if status == Some(429) {
         return Ok(Reply::Refused);
     }
     if status == Some(413) {
-        let what = "a task is larger than the 6 MB that Lambda takes. It carries the result's columns \
-                    and their notes, such as the values of Polars's Enum. Cast such a column to \
-                    strings, or sort a local copy";
-        return Err(Stop::Abort(what.to_owned()));
+        if task_bytes < MOST_TASK_BYTES {
+            return Ok(Reply::NotStarted(format!(
+                "a task of {task_bytes} bytes was refused as too large (413), although Lambda takes \
+                 6 MB; check any proxy on the way to it"
+            )));
+        }
+        return Err(Stop::Halt(format!(
+            "a task of {task_bytes} bytes is larger than the 6 MB that Lambda takes; pass --local"
+        )));
     }
     let failure = failure(error, function, "InvokeFunction");
     if failure.kind() != ErrorKind::Outage {
@@ -182,13 +193,17 @@ mod tests {
     use super::*;
 
     fn answer(status: u16, code: Option<&str>) -> Result<Reply, Stop> {
+        answer_to(1000, status, code)
+    }
+
+    fn answer_to(task_bytes: usize, status: u16, code: Option<&str>) -> Result<Reply, Stop> {
         let mut metadata = ErrorMetadata::builder();
         if let Some(code) = code {
             metadata = metadata.code(code);
         }
         let response = HttpResponse::new(status.try_into().unwrap(), "".into());
         let error = SdkError::service_error(InvokeError::generic(metadata.build()), response);
-        unserved(&error, "f")
+        unserved(&error, "f", task_bytes)
     }
 
     #[test]
@@ -203,7 +218,14 @@ mod tests {
         for (status, code) in [(500, Some("ServiceException")), (502, None)] {
             assert!(matches!(answer(status, code), Ok(Reply::Lost(_))));
         }
-        let reply = answer(413, Some("RequestTooLargeException"));
-        assert!(matches!(reply, Err(Stop::Abort(_))));
+    }
+
+    #[test]
+    fn a_task_that_is_refused_as_too_large_does_not_end_its_job() {
+        for code in [None, Some("RequestTooLargeException")] {
+            assert!(matches!(answer(413, code), Ok(Reply::NotStarted(_))));
+            let reply = answer_to(MOST_TASK_BYTES + 1, 413, code);
+            assert!(matches!(reply, Err(Stop::Halt(_))));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Telling bytes that are damaged in the store from bytes that were damaged on the way.
 
-use super::READS_OF_DAMAGE;
+use super::{READS_OF_DAMAGE, StoreError};
 
 /// Misreads differ from each other, so a reading that has come this often is what is stored.
 const SAME_READINGS: usize = READS_OF_DAMAGE as usize / 2;
@@ -22,6 +22,16 @@ impl<T: PartialEq> Rereads<T> {
         self.0.push(wrong);
         let reads = self.0.len();
         reads < READS_OF_DAMAGE as usize || (same < SAME_READINGS && reads < MOST_READINGS)
+    }
+
+    /// What is wrong with the object at `url`, once no reading can mend it. That is `damage` only if
+    /// they agree, and otherwise the way to it, which may get better.
+    pub fn blame(&self, url: &str, damage: StoreError) -> StoreError {
+        let times = |reading| self.0.iter().filter(|it| *it == reading).count();
+        match self.0.iter().any(|it| times(it) >= SAME_READINGS) {
+            true => damage,
+            false => StoreError::Unavailable(format!("{url} differs from one read to the next")),
+        }
     }
 }
 

@@ -247,10 +247,11 @@ async fn proven_crc(origin: &Origin, piece: &Piece, proof: Proof) -> Result<u64,
     }
     let url = origin.url(&piece.path);
     let cause = "its checksum is not the one in the manifest beside it";
-    Err(match proof {
-        Proof::Surveyed(_) => StoreError::Changed(url),
-        _ => StoreError::Damaged(url, cause.to_owned()),
-    })
+    let damage = match proof {
+        Proof::Surveyed(_) => StoreError::Changed(url.clone()),
+        _ => StoreError::Damaged(url.clone(), cause.to_owned()),
+    };
+    Err(rereads.blame(&url, damage))
 }
 
 /// The CRC of `range` of the file of `piece`, as another read gives it. `see` is shown its bytes.

@@ -75,8 +75,10 @@ impl Origin {
                 break;
             }
         }
-        let cause = "it differs from one read to the next".to_owned();
-        Err(StoreError::Damaged(self.url(&piece.path), cause))
+        let url = self.url(&piece.path);
+        Err(StoreError::Unavailable(format!(
+            "no two reads of {url} were alike"
+        )))
     }
 
     /// The parts that the file of `piece` was uploaded in.
