@@ -3,6 +3,7 @@
 //! Someone may empty OUTPUT under a job, and start another there that has the same generation. So
 //! no record is taken for a job's own by its name alone.
 
+use skysort_core::ENGINE_VERSION;
 use skysort_core::commit::Etags;
 use skysort_core::formats::job::{Decision, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
@@ -102,6 +103,10 @@ pub(crate) async fn trusted_manifest(store: &Store, folder: &str) -> Result<Mani
     let mut last = None;
     loop {
         let (manifest, is_sealed) = store.fetch(&name, 0..END, parse).await?;
+        if manifest.files.is_empty() && is_left_over(store, folder).await? {
+            let cause = "it lists no files, and is not the result of the job that is there now";
+            return Err(StoreError::Damaged(store.url(&name), cause.to_owned()));
+        }
         if is_sealed || last.as_ref() == Some(&manifest) {
             return Ok(manifest);
         }
@@ -116,6 +121,54 @@ pub(crate) async fn trusted_manifest(store: &Store, folder: &str) -> Result<Mani
         }
         last = Some(manifest);
     }
+}
+
+/// Whether a manifest that lists no files, and so names no job, cannot be that of the job in
+/// `folder`. An earlier job may have stored it after the folder was emptied.
+async fn is_left_over(store: &Store, folder: &str) -> Result<bool> {
+    let look = async {
+        let Some(generation) = latest_generation(store, folder).await? else {
+            return Ok(false);
+        };
+        let name = format!("{folder}{}", generation.job());
+        let job = store.fetch(&name, 0..END, unseal).await?;
+        Ok(!may_have_empty_result(store, folder, generation, &job).await?)
+    };
+    match look.await {
+        Err(error @ StoreError::Unavailable(_)) => Err(error),
+        // A result needs no records.
+        found => Ok(found.unwrap_or(false)),
+    }
+}
+
+/// Whether the manifest in `folder`, which lists no files, may be that of `job`.
+pub(crate) async fn may_have_empty_result(
+    store: &Store,
+    folder: &str,
+    generation: Generation,
+    job: &Job,
+) -> Result<bool> {
+    if job.bytes() == 0 || job.table.is_none() {
+        return Ok(job.bytes() == 0);
+    }
+    // A table can have bytes and no rows. Earlier versions left no mark.
+    let mark = format!("{folder}{}", generation.sweep(job.id));
+    if job.engine != ENGINE_VERSION || store.head(&mark).await?.is_some() {
+        return Ok(true);
+    }
+    for name in [generation.outcome(), generation.spare_outcome(job.id)] {
+        if let Some(found) = decision(store, &format!("{folder}{name}")).await?
+            && found.is_of(job.id)
+            && let Outcome::Committed { manifest_crc32 } = found.outcome
+        {
+            let name = format!("{folder}{MANIFEST}");
+            return match manifest_with(store, &name, manifest_crc32).await {
+                Err(StoreError::Damaged(..)) => Ok(false),
+                own => own.map(|_| true),
+            };
+        }
+    }
+    Ok(false)
 }
 
 /// The manifest called `name`, which must have `crc32`.

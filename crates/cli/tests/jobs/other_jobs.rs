@@ -5,7 +5,7 @@ use aws_sdk_s3::types::{BucketVersioningStatus, VersioningConfiguration};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 
-use crate::world::{SMALL_CELLS, World, until};
+use crate::world::{DATA, SMALL_CELLS, World, until};
 
 fn sort(output: &str) -> String {
     format!("sort @in/ @{output}/ {SMALL_CELLS} --passes 2 --file-size 500kB")
@@ -242,4 +242,79 @@ fn every_command_takes_a_result_that_was_downloaded() {
     }
     local.run("cancel out").fails(1, &["too late"]);
     local.assert_result("out", &expected);
+}
+
+/// A job in `out` that has stopped before its `record`, and under which the manifest has landed of
+/// an earlier job that had so many `records`.
+fn job_under_a_late_manifest(records: usize, record: &str) -> (World, Vec<u8>) {
+    let mut world = World::cloud("");
+    world.put("earlier/a", &DATA.records(records));
+    world.run("sort @earlier/ @out/").ok();
+    let manifest = world.get("out/_manifest.json");
+    delete_all(&world, "out/");
+    let expected = world.input(10_000);
+    world.run_until_upload(&sort("out"), record);
+    world.put("out/_manifest.json", &manifest);
+    (world, expected)
+}
+
+#[test]
+fn a_late_manifest_is_not_taken_for_the_result_of_the_next_job() {
+    for (records, record) in [0, 100]
+        .into_iter()
+        .flat_map(|it| [(it, "outcome"), (it, "_manifest")])
+    {
+        let (world, expected) = job_under_a_late_manifest(records, record);
+        world.run(&sort("out")).fails(1, &["_manifest.json"]);
+        for line in [
+            "verify @out/",
+            "cat @out/",
+            "sort @in/ @out/ @merged/",
+            "clean @out/",
+        ] {
+            world.run(line).fails(1, &[]);
+        }
+        assert_ne!(
+            world.run("status @out/ --json").json()["state"],
+            "committed"
+        );
+        world.delete("out/_manifest.json");
+        world.run(&sort("out")).ok();
+        world.assert_result("out", &expected);
+    }
+}
+
+#[test]
+fn an_empty_result_of_a_table_outlives_the_loss_of_its_records() {
+    let world = World::local();
+    world.put("in/a.csv", b"k,n\n");
+    let line = "sort in out --header --by k";
+    world.run(line).ok();
+    assert_eq!(world.manifest("out").files, []);
+    world.run("verify out").ok();
+    delete_all(&world, ".outcome.");
+    world.run(line).ok();
+    world.run("verify out").ok();
+    delete_all(&world, "out/_job/");
+    world.run("verify out").ok();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_late_manifest_does_not_hold_up_the_next_job() {
+    let (world, _) = job_under_a_late_manifest(100, "outcome");
+    let ran = world.run(&sort("out"));
+    assert!(!ran.err.contains("_manifest.json"), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_late_part_does_not_stay_beside_the_result_of_the_next_job() {
+    let mut world = World::local();
+    world.input(10_000);
+    world.run_until_parts(&sort("out"));
+    let late = "out/part-0123456789ab-00000003.dat";
+    world.put(late, &[0; 100]);
+    world.run(&sort("out")).ok();
+    assert!(world.names(late).is_empty(), "known issue");
 }

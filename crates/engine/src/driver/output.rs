@@ -310,8 +310,14 @@ impl Output {
             if !may_be_any || text.contains(PART) {
                 return Ok(recorded);
             }
-            // One that names no parts is that of whichever job OUTPUT holds.
+            // One that names no parts is that of whichever job OUTPUT holds, if it can be.
             self.confirm(stored).await?;
+            if let Ok(job) = &stored.record
+                && Manifest::decode(&bytes).is_ok()
+                && !fate::may_have_empty_result(&self.store, "", stored.generation, job).await?
+            {
+                return Ok(recorded);
+            }
         }
         let manifest_crc32 = crc32fast::hash(&bytes);
         Ok(Some(Outcome::Committed { manifest_crc32 }))
