@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::inspector::{CHANGED, MISSING, Objection, Verdict, damaged, label_of};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
-pub(crate) use self::read_back::read_back;
+pub(crate) use self::read_back::{mend, read_back};
 pub(crate) use self::service::{inspect, serve};
 use crate::store::{Condition, END, Head, Object, Payload, Store, StoreError, optional};
 
@@ -408,8 +408,17 @@ async fn list(store: &Store, expected: &Expected) -> Result<BTreeMap<u32, Object
 
 /// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.
 pub(crate) fn check_manifest(bytes: &[u8], crc32: u32) -> std::result::Result<(), Damage> {
-    let is_same = crc32fast::hash(bytes) == crc32;
-    Damage::unless(is_same, "it is not the manifest that the job committed")
+    if crc32fast::hash(bytes) == crc32 {
+        return Ok(());
+    }
+    let is_whole = Manifest::is_sealed(bytes) && Manifest::decode(bytes).is_ok();
+    Err(Damage::new(match is_whole {
+        true => {
+            "it is not the manifest that the job committed, but another job's; once it is \
+             deleted, the same sort stores the right one"
+        }
+        false => "it is not the manifest that the job committed",
+    }))
 }
 
 /// Fails unless the stored manifest is `payload`. It is written once more if the store has lost

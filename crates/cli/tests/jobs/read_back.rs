@@ -11,7 +11,7 @@ use skysort_core::formats::sealed::seal;
 use skysort_core::names::JobId;
 
 use crate::evidence::{delete_all, run_until_mark};
-use crate::world::{SMALL_CELLS, World};
+use crate::world::{SMALL_CELLS, World, until};
 
 /// What a driver downloads itself.
 const DRIVER_BYTES: usize = 64 << 10;
@@ -155,4 +155,41 @@ fn a_result_that_is_too_much_to_download_is_not_called_damaged() {
     world.run("clean @out/").fails(0, &unread);
     // The mark that this has left vouches for nothing.
     world.run(&sort()).fails(0, &unread);
+}
+
+/// Whether a repair writes over a part that is mended, under the same ETag, while `faults` hold its
+/// worker up.
+fn is_written_over_once_mended(faults: &str) -> bool {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    world.run_until_upload(&sort(), "_manifest");
+    let part = world.names("out/part-").remove(0);
+    world.copy(&part, "sound");
+    let damage = "--corrupt-object 100% --damage-keys part-";
+    store_again(&world, &part, damage, ChecksumAlgorithm::Crc32);
+    delete_all(&world, &["/attempts/"]);
+    world.set_faults(faults);
+    let before = world.requests().len();
+    let driver = world.start(&sort());
+    let is_held_up = |it: &Value| it["fault"].is_string() && !it["worker"].is_null();
+    until(|| world.requests()[before..].iter().any(is_held_up));
+    world.copy("sound", &part);
+    world.set_faults("");
+    driver.wait().ok();
+    world.assert_result("out", &expected);
+    let is_stored = |it: &Value| it["op"] == "put" && it["key"] == part && it["status"] == 200;
+    world.requests()[before..].iter().any(is_stored)
+}
+
+#[test]
+fn a_late_repair_does_not_write_over_a_part_that_has_been_mended() {
+    let faults = "--internal-error 100% --fault-keys /runs-0/00000000";
+    assert!(!is_written_over_once_mended(faults));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_one_whose_write_is_held_up() {
+    let faults = "--request-timeout 100% --fault-keys /part-";
+    assert!(!is_written_over_once_mended(faults), "known issue");
 }

@@ -4,7 +4,7 @@
 use tokio_util::sync::CancellationToken;
 
 use super::Result;
-use crate::store::{Condition, END, Payload, Rereads, Store, StoreError, Written};
+use crate::store::{Condition, END, Head, Payload, Rereads, Store, StoreError, Written};
 
 /// How often a part is written again before it is left to the driver, which has it read.
 const MOST_REWRITES: u32 = 2;
@@ -46,20 +46,46 @@ pub(crate) async fn read_back(
     Ok(None)
 }
 
+/// Writes `payload` over the part `name`, which had `etag` when it was found damaged.
+///
+/// Another worker may have mended it since, and the job committed it. That leaves the ETag as it was
+/// if the store had received the right bytes, so only reading the part can tell.
+pub(crate) async fn mend(
+    store: &Store,
+    name: &str,
+    payload: &Payload,
+    etag: String,
+) -> Result<Written> {
+    let aside = store.aside();
+    let is_alike = |head: Head| head.etag == etag && head.label == payload.label;
+    if !store.is_local() && aside.head(name).await?.is_some_and(is_alike) {
+        match read_crc(&aside, name, &etag).await {
+            Ok(found) if found == payload.crc32 => return Ok(Written::Stored { etag }),
+            Ok(_) | Err(StoreError::Missing(_) | StoreError::Changed(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    store.write(name, payload, &Condition::Matches(etag)).await
+}
+
 async fn is_kept(store: &Store, name: &str, etag: &str, crc32: u32) -> Result<bool> {
     let mut rereads = Rereads::none();
     loop {
-        let mut reader = store.open(name, 0..END, Some(etag)).await?;
-        let mut buffer = vec![0; reader.remaining().min(READ_BYTES) as usize];
-        let mut crc = crc32fast::Hasher::new();
-        while let bytes @ 1.. = reader.remaining().min(READ_BYTES) as usize {
-            reader.read_exact(&mut buffer[..bytes]).await?;
-            crc.update(&buffer[..bytes]);
-        }
-        match crc.finalize() {
+        match read_crc(store, name, etag).await? {
             found if found == crc32 => return Ok(true),
             found if !rereads.may_mend(found) => return Ok(false),
             _ => {}
         }
     }
+}
+
+async fn read_crc(store: &Store, name: &str, etag: &str) -> Result<u32> {
+    let mut reader = store.open(name, 0..END, Some(etag)).await?;
+    let mut buffer = vec![0; reader.remaining().min(READ_BYTES) as usize];
+    let mut crc = crc32fast::Hasher::new();
+    while let bytes @ 1.. = reader.remaining().min(READ_BYTES) as usize {
+        reader.read_exact(&mut buffer[..bytes]).await?;
+        crc.update(&buffer[..bytes]);
+    }
+    Ok(crc.finalize())
 }

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::Invocation;
-use crate::commit::read_back;
+use crate::commit::{mend, read_back};
 use crate::fate;
 use crate::store::{Condition, Payload, StoreError, Written};
 use crate::worker::outbox::{Cell, Upload};
@@ -153,11 +153,10 @@ impl Invocation {
         let is_part = self.is_part(name);
         if self.task.replace && !is_part {
             self.output.replace(name, &payload).await
+        } else if let Some(etag) = self.task.damaged.get(&cell).filter(|_| is_part) {
+            mend(&self.output, name, &payload, etag.clone()).await
         } else {
-            // Another driver may have repaired and committed a damaged part meanwhile.
-            let damaged = self.task.damaged.get(&cell).filter(|_| is_part).cloned();
-            let condition = damaged.map_or(Condition::Absent, Condition::Matches);
-            self.output.write(name, &payload, &condition).await
+            self.output.write(name, &payload, &Condition::Absent).await
         }
         .map_err(store_stop)
     }
