@@ -7,6 +7,7 @@
 //! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
 //! _job/000001.sweep-JOB.json                 that its result has passed the last check,
+//! _job/000001.loss-JOB.json                  or has lost a part for good,
 //! _job/000001.session-lease.json             which driver leads,
 //! _job/000001.session-ID.json                and what each driver spent
 //! _work/JOB/runs-0/00000000                  intermediates, in a folder for each series
@@ -130,6 +131,12 @@ impl Generation {
     /// The name of the mark that its `job` has a whole result, and needs no intermediates.
     pub fn sweep(self, job: JobId) -> String {
         format!("{RECORDS}{:06}.sweep-{job}.json", self.0)
+    }
+
+    /// The name of the record that its `job` has lost a part after its commit, and has failed to
+    /// make it again.
+    pub fn loss(self, job: JobId) -> String {
+        format!("{RECORDS}{:06}.loss-{job}.json", self.0)
     }
 
     /// What the names of its [`Session`](crate::formats::session::Session)s start with.

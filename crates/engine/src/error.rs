@@ -151,6 +151,11 @@ impl Error {
         self
     }
 
+    /// Whether it says that a job cannot go on, whoever resumes it.
+    pub(crate) fn is_final(&self) -> bool {
+        self.kind == ErrorKind::Damaged && !self.remedies.is_empty()
+    }
+
     /// This error, from a job that is still open.
     pub(crate) fn resumable(self) -> Self {
         Self {

@@ -4,7 +4,8 @@ use rustix::process::Signal;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 
-use crate::world::{SMALL_CELLS, World};
+use crate::evidence::{delete_all, run_until_mark};
+use crate::world::{DATA, SMALL_CELLS, World, until};
 
 #[test]
 fn a_lost_part_of_an_earlier_versions_job_names_that_version() {
@@ -16,6 +17,11 @@ fn a_lost_part_of_an_earlier_versions_job_names_that_version() {
     for line in ["sort @in/ @out/", "clean @out/"] {
         world.run(line).fails(1, &["only with skysort 0.3.0"]);
     }
+    world.put("in/more", &DATA.records(1));
+    world
+        .run("sort @in/ @out/ --restart")
+        .fails(1, &["cannot make", "skysort clean"]);
+    world.run("clean @out/").ok();
 }
 
 #[test]
@@ -61,4 +67,81 @@ fn a_job_that_was_moved_out_of_a_deleted_bucket_is_cleared() {
     move_from("s3://deleted/out/");
     world.run("clean @out/").ok();
     assert!(!has_runs());
+}
+
+fn sort() -> String {
+    format!("sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 250kB")
+}
+
+/// A job that has committed, and has lost a part before its clean-up.
+fn job_with_a_lost_part(has_manifest: bool) -> (World, Vec<u8>) {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    match has_manifest {
+        true => run_until_mark(&mut world, &sort()),
+        false => world.run_until_upload(&sort(), "_manifest"),
+    }
+    world.delete(&world.names("out/part-")[1]);
+    (world, expected)
+}
+
+#[test]
+fn a_lost_part_is_made_again_although_the_input_has_changed_since_the_commit() {
+    for (has_manifest, is_gone) in [(false, false), (true, false), (false, true)] {
+        let (world, expected) = job_with_a_lost_part(has_manifest);
+        let before = world.snapshot();
+        world.run("sort @in/a @out/").fails(1, &["different job"]);
+        assert_eq!(world.snapshot(), before);
+        match is_gone {
+            true => delete_all(&world, &["in/"]),
+            false => world.put("in/b", &DATA.records(7)),
+        }
+        world.run(&sort()).fails(1, &["in/"]);
+        world.assert_result("out", &expected);
+        world.assert_tidy();
+    }
+}
+
+#[test]
+fn a_job_that_cannot_make_a_lost_part_again_ends_and_is_cleaned() {
+    for (has_manifest, is_gone) in [(false, false), (true, true)] {
+        let (world, expected) = job_with_a_lost_part(has_manifest);
+        let (parts, input) = (world.names("out/part-"), world.get("in/a"));
+        delete_all(&world, &["/runs-"]);
+        match is_gone {
+            true => world.delete("in/a"),
+            false => world.put("in/a", &DATA.records(7)),
+        }
+        let failed = world.run(&format!("{} --json", sort()));
+        let failed = failed.fails(1, &["cannot make", "in/a", "skysort clean"]);
+        assert_eq!(failed.json()["error"]["resumable"], false);
+        let state = || world.run("status @out/ --json").ok().json()["state"].clone();
+        assert_eq!(state(), "failed");
+        world.run("cancel @out/").ok();
+        until(|| {
+            world.run("clean @out/").ok();
+            world.names("out/_work/").is_empty()
+        });
+        assert_eq!(world.names("out/part-"), parts);
+
+        world.put("in/a", &input);
+        world.run(&sort()).ok();
+        world.assert_result("out", &expected);
+        assert_eq!(state(), "committed");
+    }
+}
+
+/// The files of an earlier result are checked against its manifest, and not the store's checksum.
+#[test]
+fn input_that_is_misread_for_a_while_does_not_end_a_job() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    world.run("sort @in/ @sorted/").ok();
+    let line = format!("sort @sorted/ @out/ {SMALL_CELLS} --passes 2");
+    world.run_until_upload(&line, "/runs-");
+    world.set_faults("--flip-byte 100% --fault-keys sorted/part-");
+    world.run(&format!("{line} --patience 2s")).fails(1, &[]);
+    world.set_faults("");
+    world.run(&line).ok();
+    world.assert_result("out", &expected);
 }

@@ -185,7 +185,12 @@ impl<'a> Committer<'a> {
                     if self.output.is_swept(self.stored).await? {
                         self.output.store.delete(&[mark]).await?;
                     }
-                    self.run_stages(Start::Stored(lost), true).await??;
+                    match self.run_stages(Start::Stored(lost), true).await? {
+                        Err(stop @ (Stop::Abort(_) | Stop::Absent(_))) => {
+                            return Err(self.output.past_mending(&stop));
+                        }
+                        ran => ran?,
+                    }
                     Phase::Publish { crc32, fresh: None }
                 }
                 Phase::Ended(ending) => return Ok(ending),

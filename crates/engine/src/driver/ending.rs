@@ -4,6 +4,7 @@
 //! until it is there. So `clean` cannot delete parts that a sleeping driver then commits.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::pin::pin;
 
 use futures::future::maybe_done;
@@ -12,7 +13,7 @@ use rustix::io::Errno;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Table;
 use skysort_core::commit::{Etags, Finding};
-use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
@@ -26,8 +27,10 @@ use super::output::{Output, StoredJob, load};
 use super::queue;
 use super::sessions::{Purpose, Sessions};
 use super::stages::Stages;
-use crate::commit::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Parts, Proof, RECORD_PATIENCE};
-use crate::error::{Error, ErrorKind, Result};
+use crate::commit::{
+    Checked, Inspector, MOST_DOWNLOAD_BYTES, Parts, Proof, RECORD_PATIENCE, read_if_sound,
+};
+use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;
 use crate::store::{Condition, NO_BUCKET, StoreError};
 
@@ -81,7 +84,7 @@ impl Output {
     }
 
     /// Finishes what `outcome` says, without workers. Nothing of a committed job is deleted until
-    /// its parts have been checked after its manifest.
+    /// its parts have been checked after its manifest, or a `sort` has failed to mend them.
     pub async fn finish(
         &self,
         stored: &StoredJob,
@@ -92,7 +95,14 @@ impl Output {
         if let Outcome::Committed { manifest_crc32 } = outcome
             && (self.store.head(MANIFEST).await?.is_none() || !self.is_swept(stored).await?)
         {
-            let whole = self.result(stored, *manifest_crc32).await?;
+            let whole = match self.result(stored, *manifest_crc32).await {
+                Err(error)
+                    if error.kind() == ErrorKind::Damaged && self.loss(stored).await?.is_some() =>
+                {
+                    return self.sweep(stored, outcome, None, writer).await;
+                }
+                whole => whole?,
+            };
             if self.can_be_mended(stored).await? {
                 let unread = match whole.unread {
                     0 => self.read_remade(stored, &whole.manifest, writer).await?,
@@ -106,6 +116,38 @@ impl Output {
             checked = Some(whole.etags);
         }
         self.sweep(stored, outcome, checked, writer).await
+    }
+
+    /// The error of a committed job that cannot make a lost part again, because of `cause`.
+    pub fn past_mending(&self, cause: &impl Display) -> Error {
+        let url = self.url();
+        ErrorKind::Damaged
+            .error(format!(
+                "the job at {url} has committed, but has lost a file that it cannot make again: \
+                 {cause}. `skysort clean {url}` deletes its intermediates, and keeps its other files"
+            ))
+            .with_remedy(Remedy::OtherOutput)
+    }
+
+    /// Records the `error` that keeps a committed job from its result. That ends the job, unless a
+    /// later `sort` mends it after all.
+    pub async fn record_loss(&self, stored: &StoredJob, error: &Error) -> Result<()> {
+        if let Some(job) = stored.id()
+            && let Some(Outcome::Committed { .. }) = self.outcome(stored).await?
+        {
+            let name = stored.generation.loss(job);
+            let payload = seal(&Outcome::failed(Cause::Damage, error)).into();
+            self.store.put(&name, &payload, &Condition::Absent).await?;
+        }
+        Ok(())
+    }
+
+    /// That record. It says how the job has ended only while its result is wanting.
+    pub async fn loss(&self, stored: &StoredJob) -> Result<Option<Outcome>> {
+        Ok(match stored.id() {
+            Some(job) => read_if_sound(&self.store, &stored.generation.loss(job)).await?,
+            None => None,
+        })
     }
 
     /// Whether the job has intermediates, from which this version could make a part again.

@@ -113,7 +113,12 @@ impl JobHandle<'_> {
             let (table, manifest, first_files) =
                 tokio::try_join!(table, result(output, stored), first_files)?;
             let silence = sessions.silence();
-            let state = match stored.outcome {
+            let loss = match stored.is_committed() && manifest.is_none() {
+                true => output.loss(stored).await?,
+                false => None,
+            };
+            let outcome = loss.or_else(|| stored.outcome.clone());
+            let state = match outcome {
                 Some(Outcome::Cancelled) => State::Cancelled,
                 Some(Outcome::Failed { .. }) => State::Failed,
                 _ if manifest.is_some() => State::Committed,
@@ -131,7 +136,7 @@ impl JobHandle<'_> {
                 state,
                 silence,
                 workers: table.running(),
-                outcome: stored.outcome.clone(),
+                outcome,
                 manifest,
                 sessions,
                 bill: table.bill(),
@@ -156,6 +161,12 @@ impl JobHandle<'_> {
             output
                 .abandon(stored, &outcome, self.client.new_session_id())
                 .await?;
+            if stored.is_committed()
+                && let Some(loss) = output.loss(stored).await?
+                && result(output, stored).await?.is_none()
+            {
+                return Ok(loss);
+            }
             Ok(outcome)
         })
         .await
@@ -213,7 +224,7 @@ impl JobHandle<'_> {
 }
 
 /// The job's manifest, unless that is yet to be stored, or lists a part that is yet to be made again.
-async fn result(output: &Output, stored: &StoredJob) -> Result<Option<Manifest>> {
+pub(super) async fn result(output: &Output, stored: &StoredJob) -> Result<Option<Manifest>> {
     let Some(Outcome::Committed { manifest_crc32 }) = stored.outcome else {
         return Ok(None);
     };

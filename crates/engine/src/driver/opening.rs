@@ -19,7 +19,7 @@ use super::lease::LAPSE;
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
 use super::queue::Queue;
-use super::{Client, Fleet, SortRequest, check_disk};
+use super::{Client, Fleet, SortRequest, check_disk, manage};
 use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
@@ -40,7 +40,6 @@ pub(super) struct OpenJob {
     pub is_new: bool,
     /// The job that a new one follows.
     previous: Option<StoredJob>,
-    pub input: FoundInput,
 }
 
 /// What a command has found out about its input.
@@ -72,7 +71,7 @@ impl Client {
         &self,
         request: &SortRequest,
         intent: Intent,
-    ) -> Result<(OpenJob, Ledger)> {
+    ) -> Result<(OpenJob, FoundInput, Ledger)> {
         let started = Instant::now();
         let inputs = &request.inputs;
         // The survey will say more of a table's rows.
@@ -172,10 +171,44 @@ impl Client {
             stored,
             is_new,
             previous,
-            input,
         };
-        open.check_same(request)?;
-        Ok((open, ledger))
+        open.check_same(request, &input)?;
+        Ok((open, input, ledger))
+    }
+
+    /// The job in OUTPUT, if it has committed but is not finished, and `request` means to resume or
+    /// to replace it. This does not look at the input.
+    pub(super) async fn open_committed(
+        &self,
+        request: &SortRequest,
+    ) -> Result<Option<(OpenJob, Ledger)>> {
+        let started = Instant::now();
+        let access = (self.access(&request.output, &request.inputs.locations)).await?;
+        let latest = access.output().latest().await?;
+        let Some(stored) = latest.filter(StoredJob::is_committed) else {
+            return Ok(None);
+        };
+        let (output, job) = (access.output().of(&stored), stored.job()?);
+        let is_own = job.engine == ENGINE_VERSION;
+        let inputs = self.record_of(request).inputs;
+        let is_meant =
+            request.restart || is_own && job.request.as_ref().is_some_and(|it| it.inputs == inputs);
+        if !is_meant
+            || (!is_own || output.is_swept(&stored).await?)
+                && manage::result(&output, &stored).await?.is_some()
+        {
+            return Ok(None);
+        }
+        let fleet = self.fleet(&access).await?;
+        let ledger = Ledger::new(self, started, &access, &fleet.platform);
+        let open = OpenJob {
+            fleet,
+            output,
+            stored,
+            is_new: false,
+            previous: None,
+        };
+        Ok(Some((open, ledger)))
     }
 
     /// Whether a worker that surveyed the many files of the `resumed` job would be one too many: that
@@ -206,7 +239,12 @@ impl Client {
 
     /// Stores the record of a new job, after ending the one before. Another driver may get there
     /// first.
-    pub(super) async fn begin(&self, open: &mut OpenJob, request: &SortRequest) -> Result<()> {
+    pub(super) async fn begin(
+        &self,
+        open: &mut OpenJob,
+        request: &SortRequest,
+        input: &FoundInput,
+    ) -> Result<()> {
         if !open.is_new {
             return Ok(());
         }
@@ -231,7 +269,7 @@ impl Client {
         open.is_new = open.stored.id() == Some(offered);
         open.output = open.output.of(&open.stored);
         tracing::info!(job = %offered, won = open.is_new, "offered a new job");
-        open.check_same(request)
+        open.check_same(request, input)
     }
 
     /// Cancels the job that a new one follows, and returns it if it has committed after all.
@@ -327,9 +365,9 @@ impl FoundInput {
 
 impl OpenJob {
     /// Fails unless the job is the sort that was requested.
-    fn check_same(&self, request: &SortRequest) -> Result<()> {
+    fn check_same(&self, request: &SortRequest, input: &FoundInput) -> Result<()> {
         let job = self.stored.job()?;
-        let survey = &self.input.survey;
+        let survey = &input.survey;
         let folder = &survey.folder;
         // The survey was compared with no job if another driver claimed OUTPUT after it.
         let other_files = || {
@@ -348,7 +386,7 @@ impl OpenJob {
                 request.ties,
                 folder,
             )
-            .or_else(|| match self.input.was_compared_with {
+            .or_else(|| match input.was_compared_with {
                 Some(id) if id == job.id => survey.difference.clone(),
                 _ if job.files == survey.files => None,
                 _ => other_files(),

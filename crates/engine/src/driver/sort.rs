@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use super::committing::Ending;
 use super::ledger::Ledger;
-use super::opening::{Estimate, Intent, OpenJob, with_retrieval};
+use super::opening::{Estimate, FoundInput, Intent, OpenJob, with_retrieval};
 use super::sessions::{Purpose, Sessions};
 use super::{Client, Event};
 use crate::error::{ErrorKind, Remedy, Result};
@@ -126,7 +126,7 @@ pub struct Sorted {
 impl Client {
     /// Plans a sort, and writes nothing.
     pub async fn preview(&self, request: &SortRequest) -> Result<Preview> {
-        let (open, ledger) = self
+        let (open, input, ledger) = self
             .interruptible(self.open(request, Intent::Preview))
             .await?;
         let job = open.stored.job()?;
@@ -143,18 +143,14 @@ impl Client {
                 "the job at {url} {state}; this is the plan that it began with"
             ));
         }
-        let Estimate { forecast, bill } = Estimate::new(
-            job,
-            &open.input.problem,
-            &open.fleet.platform,
-            ledger.prices(),
-        );
+        let Estimate { forecast, bill } =
+            Estimate::new(job, &input.problem, &open.fleet.platform, ledger.prices());
         Ok(Preview {
             layout: job.layout,
             table: job.table.clone(),
-            keys: open.input.survey.sample.keys.clone(),
+            keys: input.survey.sample.keys.clone(),
             with_scratch_buckets: planner::with_scratch_buckets(
-                &open.input.problem,
+                &input.problem,
                 &open.fleet.platform,
                 &forecast,
             ),
@@ -164,16 +160,26 @@ impl Client {
             skipped: job.skipped.clone(),
             bytes: job.bytes(),
             files: job.files.count(),
-            shares: open.input.survey.shares.clone(),
+            shares: input.survey.shares.clone(),
             parts: Shape::new(job.layout, Input::from(&job.files), &job.plan).parts(),
         })
     }
 
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
     pub async fn sort(&self, request: &SortRequest) -> Result<Sorted> {
-        let (mut open, mut ledger) = self.interruptible(self.open(request, Intent::Sort)).await?;
-        self.interruptible(self.begin(&mut open, request)).await?;
-        let sorted = self.conclude(&mut open, request, &mut ledger).await;
+        let opened = self.interruptible(self.open(request, Intent::Sort)).await;
+        let (mut open, input, mut ledger) = match opened {
+            Err(refusal) if matches!(refusal.kind(), ErrorKind::Input | ErrorKind::Output) => {
+                Box::pin(self.finish_committed(request)).await?;
+                return Err(refusal);
+            }
+            opened => opened?,
+        };
+        self.interruptible(self.begin(&mut open, request, &input))
+            .await?;
+        let sorted = self
+            .conclude(&mut open, request, Some(&input), &mut ledger)
+            .await;
         if let (Err(error), Some(job)) = (&sorted, open.stored.id())
             && matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::CostLimit)
             && open.stored.outcome.is_none()
@@ -188,19 +194,57 @@ impl Client {
         })
     }
 
-    /// Brings the job to its end, and cleans up after it.
+    /// Ends a job that has committed, and whose input is no longer what `request` finds. Nothing but
+    /// a `sort` has workers to make a lost part again, and no other `sort` would take the job up.
+    async fn finish_committed(&self, request: &SortRequest) -> Result<()> {
+        // The refusal of the request says more than a failure to find such a job.
+        let Ok(Some((mut open, mut ledger))) =
+            self.interruptible(self.open_committed(request)).await
+        else {
+            return Ok(());
+        };
+        let finished = self.conclude(&mut open, request, None, &mut ledger).await;
+        ledger.close().await;
+        let url = open.output.url();
+        match finished {
+            Ok(_) => self.notice(format!(
+                "the job at {url} had committed, and its result of the earlier input is now whole"
+            )),
+            // This version can neither make the part nor replace the job, as it was asked to.
+            Err(error)
+                if error.kind() == ErrorKind::Damaged
+                    && open.stored.job()?.engine != ENGINE_VERSION =>
+            {
+                let error = open.output.past_mending(&error);
+                (self.interruptible(open.output.record_loss(&open.stored, &error))).await?;
+                return Err(error);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Brings the job to its end, and cleans up after it. One that has committed needs no `input`.
     async fn conclude(
         &self,
         open: &mut OpenJob,
         request: &SortRequest,
+        input: Option<&FoundInput>,
         ledger: &mut Ledger,
     ) -> Result<Sorted> {
         let already = open.stored.outcome.is_some();
-        let ending = self.interruptible(self.work(open, request, ledger)).await;
+        let ending = self
+            .interruptible(self.work(open, request, input, ledger))
+            .await;
         let (output, job) = (&open.output, open.stored.job()?);
         if ending.as_ref().is_err_and(|it| *it == output.removed()) {
             // That error stands, whatever this finds.
             let _ = (self.interruptible(output.confirm_or_withdraw(&open.stored))).await;
+        }
+        if let Err(error) = &ending
+            && error.is_final()
+        {
+            (self.interruptible(output.record_loss(&open.stored, error))).await?;
         }
         // Whatever stops a job short of its outcome and its manifest leaves it to be taken up
         // again.
@@ -209,13 +253,12 @@ impl Client {
             manifest,
             etags,
             at,
-        } = ending.map_err(|error| {
-            let is_final = error.kind() == ErrorKind::Damaged && !error.remedies().is_empty();
-            match ledger.recorder.has_job() && !is_final {
+        } = ending.map_err(
+            |error| match ledger.recorder.has_job() && !error.is_final() {
                 true => error.resumable(),
                 false => error,
-            }
-        })?;
+            },
+        )?;
         let seconds = ledger.seconds() - at.elapsed().as_secs_f64();
         if matches!(outcome, Outcome::Committed { .. }) {
             ledger.note_commit(seconds);
@@ -290,6 +333,7 @@ impl Client {
         &self,
         open: &mut OpenJob,
         request: &SortRequest,
+        input: Option<&FoundInput>,
         ledger: &mut Ledger,
     ) -> Result<Ending> {
         let OpenJob { output, stored, .. } = &*open;
@@ -311,33 +355,29 @@ impl Client {
             (None, Err(error)) => return Err(error),
             (ending, _) => ending,
         };
-        let Estimate { forecast, bill } =
-            Estimate::new(job, &open.input.problem, platform, ledger.prices());
-        if stored.outcome.is_none() {
+        let estimate = input.map(|it| Estimate::new(job, &it.problem, platform, ledger.prices()));
+        let dollars = estimate.as_ref().map_or(0.0, |it| it.bill.dollars());
+        if let Some((input, Estimate { forecast, bill })) = input.zip(estimate)
+            && stored.outcome.is_none()
+        {
             let plan = job.plan.clone();
             (self.observer)(Event::Planned {
                 plan,
                 forecast,
                 bill,
-                shares: open.input.survey.shares.clone(),
+                shares: input.survey.shares.clone(),
                 layout: job.layout,
                 table: job.table.clone().map(Box::new),
-                keys: open.input.survey.sample.keys.clone(),
+                keys: input.survey.sample.keys.clone(),
             });
         }
         ledger.set_prices(with_retrieval(ledger.prices(), job));
         // Joining stores a session and takes the lease, which a job at its limit cannot pay for.
         if stored.outcome.is_none() && !open.is_new {
-            ledger.check_affordable(job, request.max_dollars, bill.dollars())?;
+            ledger.check_affordable(job, request.max_dollars, dollars)?;
         }
         let place = (&output.store, stored.generation);
-        ledger.join(
-            place,
-            job,
-            self.record_of(request),
-            sessions,
-            bill.dollars(),
-        );
+        ledger.join(place, job, self.record_of(request), sessions, dollars);
         match ending {
             Some(ending) => Ok(ending),
             None => self.take_part(open, request.waivers, ledger).await,
