@@ -1,6 +1,6 @@
 //! Giving keys the types that a sample of their values fits, unless that would mislead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skysort_core::table::{Format, Key, KeyRequest, KeyType, Table, key};
 
@@ -37,6 +37,8 @@ enum Kind {
     Placeholder,
     /// Text in the first record of a file that is said to have no header.
     LikeHeader,
+    /// Like `9 kg`, `5G` or `3 apples`.
+    Quantity,
     Text,
 }
 
@@ -59,6 +61,7 @@ impl Kind {
             text if lookalike::is_number(text) => Self::LikeNumber,
             text if lookalike::is_placeholder(text) => Self::Placeholder,
             _ if may_be_header => Self::LikeHeader,
+            text if lookalike::quantity(text).is_some() => Self::Quantity,
             _ => Self::Text,
         })
     }
@@ -90,6 +93,10 @@ impl Kind {
                 "looks like a header. If it is, name the columns in --by rather than number them. \
                  If not, pass --no-header"
             }
+            Self::Quantity => {
+                "looks like a number with a unit, and as text 10 would come before 9. Put the \
+                 number in a column of its own"
+            }
             Self::Number | Self::Timestamp | Self::QuotedNumber | Self::Time | Self::Text => {
                 return None;
             }
@@ -111,6 +118,10 @@ struct Column {
     /// The types that they all fit.
     types: Types,
     seen: BTreeMap<Kind, Sighting>,
+    /// Whether a quantity had a sure unit.
+    has_unit: bool,
+    /// How many digits quantities had. Labels that are meant to sort as text all have as many.
+    whole_digits: BTreeSet<usize>,
     /// Whether no value is left that has not been seen.
     is_complete: bool,
 }
@@ -120,6 +131,8 @@ impl Column {
         Self {
             types: Types::OF_KEY,
             seen: BTreeMap::new(),
+            has_unit: false,
+            whole_digits: BTreeSet::new(),
             is_complete,
         }
     }
@@ -133,6 +146,12 @@ impl Column {
         place: impl FnOnce() -> String,
     ) {
         self.types = value.fitting(self.types);
+        if let Value::Untyped(text) | Value::String(text) = value
+            && let Some(quantity) = lookalike::quantity(text.trim_ascii())
+        {
+            self.has_unit |= quantity.has_unit;
+            self.whole_digits.insert(quantity.whole_digits);
+        }
         if let Some(kind) = Kind::of(value, may_be_header) {
             let first = || Sighting {
                 place: place(),
@@ -164,7 +183,14 @@ impl Column {
         let has_dates = has(Kind::Timestamp) || has(Kind::LikeDate) || has(Kind::LikeTime);
         let all: usize = self.seen.values().map(|seen| seen.count).sum();
         let telling = all - count(Kind::Placeholder);
-        let kind = if has_numbers != has_dates && !has(Kind::Text) && !has(Kind::QuotedNumber) {
+        let has_text = has(Kind::Text) || has(Kind::Quantity) || has(Kind::QuotedNumber);
+        let quantities = count(Kind::Quantity);
+        let numbers = quantities + count(Kind::Number) + count(Kind::LikeNumber);
+        let kind = if (self.has_unit || self.whole_digits.len() > 1)
+            && (2 * quantities > telling || quantities > 0 && numbers == telling)
+        {
+            Kind::Quantity
+        } else if has_numbers != has_dates && !has_text {
             *self.seen.keys().find(|kind| kind.doubt().is_some())?
         } else if telling == 0 && !self.is_complete {
             let doubt = "may stand for a null, and the sample has no other values to show the \

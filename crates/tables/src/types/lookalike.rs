@@ -41,6 +41,31 @@ pub fn is_number(text: &[u8]) -> bool {
         && !is_address
 }
 
+/// A number with a word after it.
+pub struct Quantity {
+    /// How many characters stand before its fraction.
+    pub whole_digits: usize,
+    /// Whether the word is surely a unit. `5G` and `1 Low` may be labels.
+    pub has_unit: bool,
+}
+
+/// What `text` is, if it is a number and then a unit, or a space and any one word.
+pub fn quantity(text: &[u8]) -> Option<Quantity> {
+    const UNITS: &str = "mg g kg t lb lbs oz nm µm mm cm m km in ft mi ml l L m2 m² m3 m³ ns us µs ms \
+        s sec secs seconds min mins minutes h hr hrs hours d day days weeks months years B kB KB MB GB TB \
+        PB KiB MiB GiB TiB Ki Mi Gi Ti bytes k K M G T bn Hz kHz MHz GHz kbps Mbps Gbps W kW MW Wh kWh \
+        MWh V mA mAh ° °C °F km/h m/s mph px pt pcs kcal";
+    let text = str::from_utf8(text).ok()?;
+    let (number, rest) = text.split_at(text.find(|c: char| c.is_alphabetic() || c == '°')?);
+    let is_spaced = number.ends_with(char::is_whitespace);
+    let is_unit = UNITS.split(' ').any(|unit| unit == rest);
+    let is_word = is_spaced && rest.chars().all(|c| c.is_alphabetic() || "/.".contains(c));
+    ((is_unit || is_word) && is_number(number.as_bytes())).then(|| Quantity {
+        whole_digits: number.split('.').next().map_or(0, |it| it.trim().len()),
+        has_unit: is_unit && (is_spaced || rest.len() > 1),
+    })
+}
+
 /// `text` without the currencies and signs that may stand around a number.
 fn bare_number(text: &str) -> &str {
     const CURRENCIES: &str =
