@@ -1,6 +1,6 @@
 //! The text in a file: telling what its first bytes mean, and decompressing it.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, Read, Write};
 
 use skysort_core::table::Compression;
 
@@ -18,9 +18,8 @@ const MAGIC_BYTES: u64 = 18;
 const JUDGED_BYTES: usize = 4 << 10;
 /// Text has fewer kinds of control character, and a few hundred compressed bytes have more.
 const MOST_CONTROLS: usize = 16;
-/// Most text has no more than this many, and [`TELLING_BYTES`] of compressed bytes always have.
+/// Most text has no more than this many, and all but the shortest compressed files have.
 const USUAL_CONTROLS: usize = 4;
-const TELLING_BYTES: usize = 512;
 
 const RECOMPRESS: &str = "Decompress it, or use gzip or zstd";
 const LEAVE_OUT: &str = "Leave it out, or convert it";
@@ -62,10 +61,13 @@ pub fn refusal(head: &[u8]) -> Option<String> {
     Some(format!("the file is {kind}. {advice}"))
 }
 
-/// Why the file at `path`, which starts with `head`, is not text, if it is of a kind that has no
-/// sure signature. A result is text whatever its first rows look like.
+/// Why the file at `path`, which starts with `head`, is not text, if it is of a kind that no
+/// [`refusal`] names. A result is text whatever its first rows look like.
 pub fn foreign(path: &str, head: &[u8]) -> Option<String> {
     let head = &head[..head.len().min(JUDGED_BYTES)];
+    if let Some(kind) = stored_table(head).filter(|_| job_of(path).is_none()) {
+        return Some(format!("the file is {kind}. {LEAVE_OUT}"));
+    }
     let is_utf8 = str::from_utf8(head).map_or_else(|error| error.error_len().is_none(), |_| true);
     if is_utf8 && !head.contains(&0) || job_of(path).is_some() {
         return None;
@@ -75,6 +77,9 @@ pub fn foreign(path: &str, head: &[u8]) -> Option<String> {
     // Text in an encoding such as Latin-1 may have a separator or a colour's escape.
     let may_be_text = controls <= USUAL_CONTROLS && !head.contains(&0);
     let (kind, advice) = match (head, path.rsplit('.').next()?) {
+        (_, "br") if controls > 0 && !may_be_text || is_brotli(head) => {
+            ("compressed with Brotli", RECOMPRESS)
+        }
         _ if controls == 0 => return None,
         ([b'x', 0x01 | 0x5e | 0x9c | 0xda, ..], _)
             if !is_utf8 && (!may_be_text || inflates(head)) =>
@@ -83,15 +88,35 @@ pub fn foreign(path: &str, head: &[u8]) -> Option<String> {
         }
         (_, "deflate" | "zz") => ("compressed with zlib", RECOMPRESS),
         (_, "snappy" | "sz") => ("compressed with Snappy", RECOMPRESS),
-        (_, "br") if !may_be_text || head.len() < TELLING_BYTES => {
-            ("compressed with Brotli", RECOMPRESS)
-        }
         (_, "lz4" | "lzo" | "lzo_deflate" | "lzma" | "Z") => ("compressed", RECOMPRESS),
         ([b'O', b'R', b'C', ..], _) if !may_be_text => ("ORC", LEAVE_OUT),
         _ if controls > MOST_CONTROLS && !is_utf8 => ("not text", LEAVE_OUT),
         _ => return None,
     };
     Some(format!("the file is {kind}. {advice}"))
+}
+
+/// The binary format of tables whose signature `head` starts with. A small one has too few bytes to
+/// be told by those.
+fn stored_table(head: &[u8]) -> Option<&'static str> {
+    Some(match head {
+        [b'A', b'R', b'R', b'O', b'W', b'1', 0, 0, ..]
+        | [b'F', b'E', b'A', b'1', 0, ..]
+        | [0xff, 0xff, 0xff, 0xff, _, _, _, 0, ..] => "in Arrow's format",
+        [0x80, 4 | 5, 0x95, ..] => "a pickle",
+        _ if head.starts_with(b"SEQ\x06") => "a SequenceFile",
+        _ if head.starts_with(b"SQLite format 3\0") => "a database of SQLite",
+        _ if head.starts_with(b"\x93NUMPY") => "an array of NumPy",
+        _ => return None,
+    })
+}
+
+/// Whether `head` is one whole stream of Brotli. Text can be the start of one.
+fn is_brotli(head: &[u8]) -> bool {
+    /// Starts a stream outside RFC 7932, whose window may take a gigabyte.
+    const LARGE_WINDOW: u8 = 0x11;
+    let mut decoder = brotli::DecompressorWriter::new(io::sink(), JUDGED_BYTES);
+    !head.starts_with(&[LARGE_WINDOW]) && decoder.write_all(head).is_ok() && decoder.close().is_ok()
 }
 
 /// Whether `head` is a stream of zlib, or the start of one.
