@@ -17,7 +17,7 @@ pub fn cat(world: &World, output: &str) -> String {
 
 /// The result of sorting a file that has this `name` and `text`.
 #[track_caller]
-fn sorted(name: &str, text: &str, options: &str) -> String {
+pub fn sorted(name: &str, text: &str, options: &str) -> String {
     let world = world_with(&[(&format!("in/{name}"), text)]);
     world.run(&format!("sort in out {options}")).ok();
     world.run("verify out --input in").ok();
@@ -25,13 +25,13 @@ fn sorted(name: &str, text: &str, options: &str) -> String {
 }
 
 #[track_caller]
-fn assert_refused(name: &str, text: &str, options: &str, words: &[&str]) {
+pub fn assert_refused(name: &str, text: &str, options: &str, words: &[&str]) {
     let world = world_with(&[(&format!("in/{name}"), text)]);
     world.run(&format!("sort in out {options}")).fails(1, words);
 }
 
 /// Ten files, of which the plan does not sample the one that has these `bytes`.
-fn unsampled(name: &str, bytes: &[u8], others: &str) -> World {
+pub fn unsampled(name: &str, bytes: &[u8], others: &str) -> World {
     let world = World::local();
     for number in [0, 2, 3, 4, 5, 6, 7, 8, 9] {
         world.put(&format!("in/{number}/a"), others.as_bytes());
@@ -40,7 +40,7 @@ fn unsampled(name: &str, bytes: &[u8], others: &str) -> World {
     world
 }
 
-const QUOTE_OPTIONS: [&str; 2] = ["--quote standard", "--quote none"];
+pub const QUOTE_OPTIONS: [&str; 2] = ["--quote standard", "--quote none"];
 
 #[test]
 fn one_doubled_quote_does_not_settle_the_quoting_of_tsv() {
@@ -431,9 +431,9 @@ fn a_guess_of_quoting_drops_and_joins_no_rows() {
     world.put("in/0/0.csv", b"1\t\"red\"\n2\t\n3\t\n");
     world.run("sort in out --by 1").fails(1, &QUOTE_OPTIONS);
 
-    let quoted = "k\tq\n1\t\"\"\n2\t\"a,b\"\n3\t\"a,b\"\n4\t\n";
+    let quoted = "k\tq\n1\t\"\"\n2\t\"a#b\"\n3\t\"a#b\"\n4\t\n";
     assert_eq!(
         sorted("a.tsv", quoted, "--by q --unique"),
-        "k\tq\n2\t\"a,b\"\n1\t\"\"\n"
+        "k\tq\n2\t\"a#b\"\n1\t\"\"\n"
     );
 }

@@ -190,6 +190,15 @@ pub struct Guesses {
     /// The same, if all the sample's text was in quotes. Then needless ones cast no doubt.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub quoting_of_all_text: bool,
+    /// Whether only an empty string showed that `quoting`. Its writers leave a comma bare.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub quoting_of_empty_text: bool,
+    /// Whether a backslash between quotes is taken for itself, though the sample did not show that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_escapes: bool,
+    /// Whether files are taken to have no header, and no column had only numbers or timestamps.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub only_text: bool,
     /// If files are taken to have no header, the columns, from 0, that had only numbers or
     /// timestamps. Words in those, at the start of a file, look like a header.
     #[serde(skip_serializing_if = "Vec::is_empty")]

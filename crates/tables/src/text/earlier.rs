@@ -82,10 +82,16 @@ pub fn delimited_table(
         quoting::guess(&mut table, heads);
     } else if request.quote.is_none() && table.quote() == Quote::Standard {
         table.guesses.quoting = results.iter().any(|it| it.table.guesses.quoting);
+        table.guesses.quoting_of_empty_text =
+            (results.iter()).any(|it| it.table.guesses.quoting_of_empty_text);
         table.guesses.quoting_of_all_text =
             (results.iter()).any(|it| it.table.guesses.quoting_of_all_text);
     }
-    for result in results {
+    // Beside no other file, the option can only be meant to correct the result's own guess.
+    let is_corrected = request.quote == Some(Quote::Backslash)
+        && !listing.has_new_files
+        && matches!(results[..], [only] if only.table.guesses.no_escapes);
+    for result in results.into_iter().filter(|_| !is_corrected) {
         if let Some(quote) = known_quote(&result.table).filter(|&it| it != table.quote()) {
             let (width, quote) = (names(&result.table).len(), Some(quote));
             (table.parts).insert(result.job.clone(), Parts { width, quote });

@@ -7,7 +7,7 @@ use skysort_core::table::{
 };
 
 use super::csv::dialect::{Detector, is_made_to_separate};
-use super::csv::{Syntax, first_line, quoting};
+use super::csv::{Syntax, escapes, first_line, quoting};
 use super::earlier;
 use super::fault::excerpt;
 use super::folders::with_columns;
@@ -67,6 +67,10 @@ pub fn infer(
     };
     table.no_folder_columns = request.no_folder_columns;
     table.is_quoted = request.quote.is_some_and(|quote| quote != Quote::None);
+    let are_told = !listing.has_new_files && listing.results.iter().all(|it| it.table.is_quoted);
+    if request.quote.is_none() && (listing.results.is_empty() || !are_told) {
+        escapes::guess(&mut table, heads);
+    }
     if request.header.is_none() && (table.dialect.as_ref()).is_some_and(|it| it.header.is_none()) {
         first_line::check_files(&mut table, heads)?;
     }

@@ -6,7 +6,7 @@ use skysort_core::records::Row;
 use skysort_core::table::{ColumnType, Format, Key, KeyType, Quote, Table, key};
 
 use super::csv::header::repeats_header;
-use super::csv::{Field, quoting};
+use super::csv::{Field, escapes, quoting};
 use super::fault::{Stop, excerpt};
 use super::json::unescape;
 use super::scanner::Record;
@@ -126,6 +126,12 @@ impl RowMaker {
         if (guesses.no_quoting || guesses.assume_quotes() || self.own_quote.is_some())
             && memchr::memchr(b'"', payload).is_some()
             && let Some(what) = quoting::doubt(&self.table, self.own_quote, payload)
+        {
+            return Err(Stop::fault(record.start(), what));
+        }
+        if guesses.no_escapes
+            && memchr::memchr(b'\\', payload).is_some()
+            && let Some(what) = escapes::doubt(&self.table, payload)
         {
             return Err(Stop::fault(record.start(), what));
         }

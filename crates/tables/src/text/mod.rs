@@ -16,6 +16,7 @@ mod guess;
 mod gzip;
 mod head;
 mod infer;
+mod joined;
 pub(crate) mod json;
 mod keys;
 pub(crate) mod lines;

@@ -6,8 +6,9 @@ use skysort_core::table::{Format, Table};
 
 use super::fault::{Stop, excerpt};
 use super::folders::Completer;
-use super::{csv, json, lines};
+use super::{csv, joined, json, lines};
 use crate::MAX_RECORD_BYTES;
+use crate::listing::job_of;
 
 /// The most that can be left after the last whole record: the longest one, and a CR.
 pub const MAX_REST_BYTES: usize = MAX_RECORD_BYTES + 1;
@@ -65,6 +66,8 @@ pub struct Scanner {
     kind: Kind,
     /// JSON is UTF-8 by definition, and so is text in Parquet. Other text is carried as it is.
     needs_utf8: bool,
+    /// Whether the text is a file that is no result's, whose rows were accepted when they were sorted.
+    is_new: bool,
     completer: Option<Completer>,
 }
 
@@ -76,11 +79,15 @@ enum Kind {
 
 impl Scanner {
     pub fn new(table: &Table) -> Self {
+        Self::of_text(table, false)
+    }
+
+    fn of_text(table: &Table, is_new: bool) -> Self {
         let keys = table.keys.len();
         let kind = match csv::Syntax::of(table).zip(table.dialect.as_ref()) {
             Some((syntax, dialect)) => {
                 let scanner = csv::Scanner::new(syntax, &dialect.names, &table.keys);
-                Kind::Csv(scanner.doubting_escapes(!table.is_quoted))
+                Kind::Csv(scanner.doubting_escapes(is_new && !table.is_quoted))
             }
             None if table.format == Format::Jsonl => Kind::Json(json::Scanner::new(&table.keys)),
             None => Kind::Lines { keys },
@@ -89,6 +96,7 @@ impl Scanner {
         Self {
             kind,
             needs_utf8,
+            is_new,
             completer: None,
         }
     }
@@ -97,7 +105,7 @@ impl Scanner {
     pub fn of_file(table: &Table, own: &Table, path: &str) -> Result<Self, Stop> {
         Ok(Self {
             completer: Completer::new(table, own, path).map_err(|what| Stop::fault(0, what))?,
-            ..Self::new(own)
+            ..Self::of_text(own, !table.is_result && job_of(path).is_none())
         })
     }
 
@@ -121,8 +129,13 @@ impl Scanner {
             .needs_utf8
             .then(|| find_not_utf8(&text[start..], is_last)))
         .flatten();
-        let end = not_utf8.map_or(text.len(), |at| start + at);
-        let (valid, is_last) = (&text[..end], is_last && not_utf8.is_none());
+        let is_one_field = !matches!(&self.kind, Kind::Csv(scanner) if scanner.width() > 1);
+        let joined = (self.is_new && !self.needs_utf8)
+            .then(|| joined::find(text, start, is_one_field))
+            .flatten();
+        let fault_at = (not_utf8.map(|at| start + at)).or(joined.as_ref().map(|&(at, _)| at));
+        let end = fault_at.unwrap_or(text.len());
+        let (valid, is_last) = (&text[..end], is_last && fault_at.is_none());
         let visit = &mut |record: Record<'_>| {
             if record.range.len() > MAX_RECORD_BYTES {
                 return Err(Stop::too_long(text, record.start()));
@@ -140,15 +153,16 @@ impl Scanner {
         if end - rest > MAX_REST_BYTES {
             return Err(Stop::too_long(text, rest));
         }
-        match not_utf8 {
-            Some(_) => Err(not_utf8_at(text, rest, end)),
-            None => Ok(rest),
+        match (not_utf8, joined) {
+            (Some(_), _) => Err(not_utf8_at(text, rest, end)),
+            (_, Some((_, stop))) => Err(stop),
+            (None, None) => Ok(rest),
         }
     }
 }
 
 /// Where `text` stops being UTF-8. Unless it `is_last`, its last character may be cut short.
-fn find_not_utf8(text: &[u8], is_last: bool) -> Option<usize> {
+pub fn find_not_utf8(text: &[u8], is_last: bool) -> Option<usize> {
     let error = simdutf8::compat::from_utf8(text).err()?;
     (is_last || error.error_len().is_some()).then_some(error.valid_up_to())
 }

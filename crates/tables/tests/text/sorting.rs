@@ -8,7 +8,7 @@ use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use skysort_core::table::{Compression, Format};
+use skysort_core::table::{Compression, Format, Quote, Request};
 
 use crate::reading::{decode, encode, infer_from, payloads, request};
 use crate::seeded;
@@ -145,7 +145,16 @@ proptest! {
         let keys = || columns.iter().zip(&directions);
         let by: Vec<String> = keys().map(|(c, &d)| format!("{c}:{}", if d { "desc" } else { "asc" })).collect();
         let name = if separator == Some(b'\t') { "f.csv" } else { "f" };
-        let table = infer_from(&request(&by.join(",")), &[(name, &stored)]).unwrap().table;
+        let infer = |quote| infer_from(&Request { quote, ..request(&by.join(",")) }, &[(name, &stored)]);
+        // Only a file that Spark could have written, with other values, needs an option.
+        let is_unpaired = |name: &str| name.replace(r"\\", "").contains(['\\', '"']);
+        let is_quoted = |name: &&str| separator.is_some_and(|it| name.contains([char::from(it), '"', '\n']));
+        let mut quoted = clicks.iter().filter_map(|(_, click)| click.name.as_deref()).filter(is_quoted);
+        let is_like_sparks = keys().any(|(&column, _)| column == "name")
+            && !quoted.clone().any(is_unpaired)
+            && quoted.any(|name| name.contains('\\'));
+        prop_assert_eq!(infer(None).is_err(), is_like_sparks);
+        let table = infer(is_like_sparks.then_some(Quote::Standard)).unwrap().table;
 
         let mut rows = decode(&table, &stored, &offsets).unwrap();
         rows.sort_by(|a, b| a.0.cmp(&b.0));

@@ -5,6 +5,7 @@ use skysort_core::table::{KeyRequest, KeyType, Table};
 
 use super::Syntax;
 use super::header::{Candidate, line_starts, skip};
+use super::naming::{self, Values};
 use crate::Error;
 use crate::listing::job_of;
 use crate::text::fault::{Stop, excerpt};
@@ -67,15 +68,15 @@ pub fn check_files<'a>(table: &mut Table, heads: &'a [Head<'a>]) -> Result<(), E
     let Some(syntax) = Syntax::of(table) else {
         return Ok(());
     };
-    let mut columns = vec![None; *widths(table).start()];
-    let mut starts = Vec::new();
+    let width = *widths(table).start();
+    let (mut starts, mut rows) = (Vec::new(), Vec::new());
     for head in heads {
         let mut count = 0;
         let visit = |record: Record<'_>| {
             if count == 0 && job_of(head.path).is_none() {
                 starts.push((head, record.start(), record.bytes().to_vec()));
             } else if count <= COMPARED_RECORDS {
-                note_types(&mut columns, values(syntax, record.bytes()));
+                rows.push(record.bytes().to_vec());
             }
             count += 1;
             Ok(())
@@ -83,21 +84,54 @@ pub fn check_files<'a>(table: &mut Table, heads: &'a [Head<'a>]) -> Result<(), E
         // A fault is reported when the keys are read.
         head.scan(table, visit).ok();
     }
-    let typed = (0..columns.len()).filter(|&at| columns[at] == Some(true));
-    table.guesses.typed_columns = typed.collect();
+    let mut columns = vec![None; width];
+    for row in &rows {
+        note_types(&mut columns, values(syntax, row));
+    }
+    // Where no row below says anything, as in files of one row, the first lines speak for each other.
+    for (.., record) in &starts {
+        for (is_typed, value) in columns.iter_mut().zip(values(syntax, record)) {
+            *is_typed = is_typed.or(has_type(&value).then_some(true));
+        }
+    }
+    table.guesses.typed_columns = (0..width).filter(|&at| columns[at] == Some(true)).collect();
+    table.guesses.only_text = table.guesses.typed_columns.is_empty();
     starts.into_iter().try_for_each(|(head, start, record)| {
-        check_start(table, &record).map_err(|what| head.locate(Stop::fault(start, what)))
+        check_start(table, &record)
+            .and_then(|()| check_names(syntax, width, &record, &rows))
+            .map_err(|what| head.locate(Stop::fault(start, what)))
     })
+}
+
+/// Refuses the `first` record of a file if its `width` fields look like the names of these `rows`.
+fn check_names(syntax: Syntax, width: usize, first: &[u8], rows: &[Vec<u8>]) -> Result<(), String> {
+    let fields: Vec<_> = values(syntax, first).take(width).collect();
+    if !naming::may_be_names(&fields) {
+        return Ok(());
+    }
+    let mut columns = vec![Values::default(); width];
+    for row in rows {
+        (columns.iter_mut().zip(values(syntax, row))).for_each(|(column, value)| column.add(value));
+    }
+    match naming::are_names_of(&fields, &columns) {
+        true => Err(like_names(&first[..syntax.fields_bytes(first, width)])),
+        false => Ok(()),
+    }
 }
 
 /// Refuses the first `record` of a file if it has words, and no values, in the columns in which the
 /// rows of `table` have numbers or timestamps. Years, and numbers that count its columns, may be names.
+/// If there are no such columns, it must not be made of the usual names of columns.
 pub fn check_start(table: &Table, record: &[u8]) -> Result<(), String> {
-    let columns = &table.guesses.typed_columns;
-    let Some(syntax) = Syntax::of(table).filter(|_| !columns.is_empty()) else {
+    let (columns, only_text) = (&table.guesses.typed_columns, table.guesses.only_text);
+    let Some(syntax) = Syntax::of(table).filter(|_| only_text || !columns.is_empty()) else {
         return Ok(());
     };
-    let all: Vec<_> = values(syntax, record).collect();
+    let own = &record[..syntax.fields_bytes(record, *widths(table).start())];
+    let all: Vec<_> = values(syntax, own).collect();
+    if only_text && naming::are_usual_names(&all) {
+        return Err(like_names(own));
+    }
     let is_year = |value: &str| {
         value
             .parse()
@@ -112,6 +146,10 @@ pub fn check_start(table: &Table, record: &[u8]) -> Result<(), String> {
         }
         _ => Ok(()),
     }
+}
+
+fn like_names(line: &[u8]) -> String {
+    format!("{} looks like a header. {NAME_COLUMNS}", excerpt(line))
 }
 
 fn like_header(column: usize, word: &str) -> String {
@@ -181,11 +219,13 @@ fn numbers_columns(names: &[String]) -> bool {
     numbers.len() > 1 && (counts_from(0) || labels > 0 && counts_from(1))
 }
 
-fn has_type(value: &str) -> bool {
+/// Whether `value` is a number or a timestamp.
+pub fn has_type(value: &str) -> bool {
     !value.is_empty() && Types::OF_KEY.fitting(value.as_bytes()).key_type() != KeyType::Text
 }
 
-fn is_word(value: &str) -> bool {
+/// Whether `value` has letters, and is neither of a type nor a word for a null.
+pub fn is_word(value: &str) -> bool {
     value.contains(char::is_alphabetic)
         && !has_type(value)
         && !lookalike::is_placeholder(value.as_bytes())

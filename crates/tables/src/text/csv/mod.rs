@@ -2,8 +2,10 @@
 
 pub(super) mod boundary;
 pub(super) mod dialect;
+pub(super) mod escapes;
 pub(super) mod first_line;
 pub(super) mod header;
+mod naming;
 pub(super) mod quoting;
 mod scanner;
 pub(super) mod title;

@@ -11,6 +11,11 @@ use crate::text::folders::widths;
 use crate::text::head::Head;
 use crate::text::scanner::Record;
 
+/// What pandas, DuckDB, Polars or a spreadsheet quotes a field for, beside its separator.
+const SPECIAL: &[u8] = b"\"\r\n#,";
+/// The same without spreadsheets, which write an empty string bare.
+const SPECIAL_BESIDE_EMPTY_TEXT: &[u8] = b"\"\r\n#";
+
 /// Gives `table`, which has no quoting so far, the quoting that its `heads` show.
 pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
     let with = |quote| {
@@ -22,14 +27,19 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
     let Some(syntax) = Syntax::of(&quoted) else {
         return;
     };
-    let (mut has_doubled_quote, mut records, mut with_quotes) = (false, 0, 0);
+    let (mut has_doubled_quote, mut has_empty_text, mut has_null) = (false, false, false);
+    let (mut records, mut with_quotes) = (0, 0);
     // For each column, whether it has a value in quotes, and whether it has one without.
     let mut columns = vec![(false, false); *widths(table).end()];
     let fits_quoted = fits(&quoted, heads, |record| {
-        has_doubled_quote |= memchr::memmem::find(record, b"\"\"").is_some();
         records += 1;
         let mut fields = syntax.fields(record);
-        with_quotes += usize::from(fields.any(|field| is_needlessly_quoted(syntax, &field)));
+        with_quotes += usize::from(fields.any(|it| is_needlessly_quoted(syntax, &it, SPECIAL)));
+        for field in syntax.fields(record) {
+            has_doubled_quote |= field.text.contains(&b'"');
+            has_empty_text |= field.is_quoted && field.text.is_empty();
+            has_null |= !field.is_quoted && *field.text == *br"\N";
+        }
         for (field, (has_quoted, has_bare)) in syntax.fields(record).zip(&mut columns) {
             *has_quoted |= field.is_quoted;
             *has_bare |= !field.is_quoted && !field.text.is_empty();
@@ -42,9 +52,12 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
     let quotes_all_text =
         quotes_most_rows || with_quotes > 0 && !has_header && !columns.contains(&(true, true));
     let is_named_csv = table.format == Format::Csv && syntax.separator == b'\t';
-    if fits_quoted && (has_doubled_quote || !fits_plain || quotes_all_text && is_named_csv) {
+    // Databases write `\N` for a null, and so need no quotes for an empty string.
+    let shows_quoting = has_doubled_quote || has_empty_text && (!has_null || quotes_all_text);
+    if fits_quoted && (shows_quoting || !fits_plain || quotes_all_text && is_named_csv) {
         *table = quoted;
         table.guesses.quoting = fits_plain && !quotes_all_text;
+        table.guesses.quoting_of_empty_text = table.guesses.quoting && !has_doubled_quote;
         // In one column, every line break in quotes would be a doubt.
         let is_sure = quotes_most_rows && *widths(table).start() == 1;
         table.guesses.quoting_of_all_text = fits_plain && quotes_all_text && !is_sure;
@@ -54,7 +67,7 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
 }
 
 /// Whether `heads` can be read as `table`. Each record is visited without the values of folders.
-fn fits(table: &Table, heads: &[Head<'_>], mut visit: impl FnMut(&[u8])) -> bool {
+pub fn fits(table: &Table, heads: &[Head<'_>], mut visit: impl FnMut(&[u8])) -> bool {
     heads.iter().all(|head| {
         let mut own = head.own_table(table).into_owned();
         own.folders.clear();
@@ -87,13 +100,10 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
             syntax.quote
         ));
     }
-    let is_parsed = |name: &String| {
-        table.output == Format::Parquet || table.keys.iter().any(|key| key.name == *name)
-    };
     let mut fields = syntax.fields(record).zip(&table.dialect.as_ref()?.names);
     let shown = if table.guesses.no_quoting {
         let (field, _) = fields.find(|(field, name)| match is_closed(&field.text) {
-            Some(true) => is_parsed(name),
+            Some(true) => is_parsed(table, name),
             // It would take in the next field or line.
             Some(false) => true,
             None => false,
@@ -101,8 +111,14 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
         excerpt(&field.text)
     } else if table.guesses.assume_quotes() {
         let joins_rows = is_several_rows(table, syntax, record);
+        let special = match table.guesses.quoting_of_empty_text {
+            true => SPECIAL_BESIDE_EMPTY_TEXT,
+            false => SPECIAL,
+        };
         let (field, _) = fields.find(|(field, name)| {
-            table.guesses.quoting && is_parsed(name) && is_needlessly_quoted(syntax, field)
+            table.guesses.quoting
+                && is_parsed(table, name)
+                && is_needlessly_quoted(syntax, field, special)
                 || joins_rows && field.text.contains(&b'\n')
         })?;
         excerpt(&[b"\"", &field.text[..], b"\""].concat())
@@ -110,6 +126,11 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
         return None;
     };
     Some(either(&shown))
+}
+
+/// Whether the values of the column `name` matter to the result of `table`, and not just its bytes.
+pub fn is_parsed(table: &Table, name: &str) -> bool {
+    table.output == Format::Parquet || table.keys.iter().any(|key| key.name == name)
 }
 
 /// The doubt about a field that is `shown` so.
@@ -129,9 +150,9 @@ fn is_read_otherwise(syntax: Syntax, quote: Quote, record: &[u8]) -> bool {
     values(Quote::None).any(|value| value.starts_with(b"\""))
 }
 
-/// Whether `field` is in quotes that pandas, DuckDB, Polars and spreadsheets would not give it.
-fn is_needlessly_quoted(syntax: Syntax, field: &Field<'_>) -> bool {
-    let is_special = |byte: &u8| *byte == syntax.separator || b"\"\r\n,#".contains(byte);
+/// Whether `field` is in quotes, though it has neither the separator nor a `special` byte.
+fn is_needlessly_quoted(syntax: Syntax, field: &Field<'_>, special: &[u8]) -> bool {
+    let is_special = |byte: &u8| *byte == syntax.separator || special.contains(byte);
     field.is_quoted && !field.text.is_empty() && !field.text.iter().any(is_special)
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use skysort_core::table::{Key, Quote};
 use wide::u8x64;
 
-use super::{Syntax, is_escaped};
+use super::{Syntax, escapes, is_escaped};
 use crate::text::fault::{Stop, excerpt};
 use crate::text::lines::without_ending;
 use crate::text::scanner::{Record, Visit};
@@ -24,7 +24,7 @@ pub struct Scanner {
     width: usize,
     /// Whether the next record may have fewer, because its start is unknown.
     starts_in_record: bool,
-    /// Whether a blank line after a backslash is a fault.
+    /// Whether a line that may go on after a backslash is a fault.
     doubts_escapes: bool,
     /// Whether a backslash stood before the last line's ending.
     follows_escape: bool,
@@ -61,7 +61,12 @@ impl Scanner {
         }
     }
 
-    /// Has it refuse a blank line after a backslash, if a backslash `may_escape` a line break.
+    /// How many fields a record has.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// Has it refuse lines that may be one record, if a backslash `may_escape` a line break.
     pub fn doubting_escapes(mut self, may_escape: bool) -> Self {
         self.doubts_escapes = may_escape;
         self
@@ -152,6 +157,13 @@ impl Scanner {
         let is_partial = std::mem::take(&mut self.starts_in_record);
         let follows_escape = self.follows_escape;
         self.follow(line);
+        if self.follows_escape
+            && self.doubts_escapes
+            && (self.width, fields) == (1, 1)
+            && escapes::may_escape_ending(line)
+        {
+            return Err(escaped_value(start, line));
+        }
         if fields != self.width {
             if record.trim_ascii().is_empty() {
                 return match self.doubts_escapes && follows_escape && record.is_empty() {
@@ -194,6 +206,18 @@ fn escaped_ending(start: usize) -> Stop {
     let what = "a blank line follows a row that ends with a backslash, which may escape a line \
                 break in its last value, as MySQL and Redshift write it. If so, export the rows \
                 with quotes. If not, pass --quote standard, or remove the blank line";
+    Stop::fault(start, what)
+}
+
+/// The fault of the `line` at `start`, which is a whole row unless its backslash is an escape.
+#[cold]
+fn escaped_value(start: usize, line: &[u8]) -> Stop {
+    let what = format!(
+        "{} ends with a backslash, which may escape a line break in its value, as MySQL and \
+         Redshift write it. If so, export the rows with quotes. If not, pass --quote standard or \
+         --format lines",
+        excerpt(line)
+    );
     Stop::fault(start, what)
 }
 
