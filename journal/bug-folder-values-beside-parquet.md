@@ -9,4 +9,4 @@ Found by three independent testers (models).
 | `run=0/` and `run=-0/` became one key, and `--unique` dropped a row | They are different doubles, and so counted as distinct | They count as equal, so the column is text |
 
 The tests are in `crates/tables/tests/parquet/folders.rs`. A value that does not fit is still refused, as a file of another type. So are
-folders beside a float of 32 bits, a time of day, a UUID or bytes. It costs nothing.
+folders beside a time of day, a UUID or bytes. It costs nothing.

@@ -15,7 +15,7 @@ range of another form that can spell it is refused, whether a folder or a second
 Literals must be distinct numbers, and a time with an offset does not join dates.
 
 To allow only each type's plainest spelling would have refused `price=1.50/` after `price=1.40/`, which is clear. To keep every value would have put no bound on the manifest.
-A result of 0.3.0 or earlier has no such note, so any spelling still joins it.
+A result of 0.3.0 or earlier has no such note, and needed [a fix of its own](bug-old-result-joins-folder-values.md).
 
 **Tests.** `a_merge_makes_no_two_folders_one_value`, `folders_that_are_one_number_stay_strings_beside_numbers` and `a_results_folder_values_count_when_a_key_is_typed` in
 `crates/cli/tests/jobs/text_merges.rs`.

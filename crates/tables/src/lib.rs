@@ -32,6 +32,7 @@ pub use io::{File, Rows};
 pub use listing::Listing;
 pub use parquet::{Profiler, columns, merge_files, merge_profiles};
 pub use print::{Reader, print};
+pub use spellings::{lacks_spellings, recall_spellings};
 pub use text::Duplicates;
 
 use folders::Folders;

@@ -83,7 +83,8 @@ impl Listing {
 }
 
 impl Earlier {
-    fn folder_values(&self, name: &str) -> Option<&FolderValues> {
+    /// What it remembers of the folders called `name`.
+    pub fn folder_values(&self, name: &str) -> Option<&FolderValues> {
         (self.table.folder_values.iter()).find(|it| is_same_name(&it.name, name))
     }
 

@@ -6,13 +6,15 @@
 
 use std::collections::BTreeMap;
 
+use skysort_core::input::InputFile;
 use skysort_core::table::key::{self, Timestamp};
-use skysort_core::table::{ColumnType, FolderValues, Format, Table, is_same_name};
+use skysort_core::table::{ColumnType, FolderColumn, FolderValues, Format, Table, is_same_name};
 
 use crate::folders::ADVICE;
+use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::{Typed, column_of_type};
 use crate::types::given;
-use crate::{Error, Listing};
+use crate::{Error, Folders, Listing};
 
 /// One value of a folder.
 #[derive(Clone)]
@@ -132,7 +134,6 @@ fn check(name: &str, span: &Span<'_>, others: &[Span<'_>], part: &str) -> Result
 /// folders that it might no longer keep apart.
 pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderValues>, Error> {
     let mut all = Vec::new();
-    let is_given = |name: &str| (table.types.iter()).any(|it| is_same_name(&it.name, name));
     for (index, result) in listing.results.iter().enumerate() {
         for own in &result.table.folder_values {
             let own_spans = spans(&own.parsed);
@@ -143,12 +144,16 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
                     .map_err(|what| Error::Input(format!("{}: {what}", result.name)))?;
             }
             let known = entry(&mut all, &own.name);
+            let others = listing.results.iter().filter(|it| it.job != result.job);
+            known.is_partial |= own.is_partial;
+            known.is_in_doubt |=
+                own.is_in_doubt || may_meet_unknown(&own.name, &own.parsed, others);
             known.parsed = ends(known.parsed.iter().chain(&own.parsed));
             known.strings = ends(known.strings.iter().chain(&own.strings));
             // The first pass decides the type of a field that is converted, so it may be either.
             if table.output == Format::Parquet
                 && !has_types(result.table.output)
-                && !is_given(&own.name)
+                && !is_given(table, &own.name)
                 && may_be_parsed(own)?
             {
                 known.parsed = ends(known.parsed.iter().chain(&own.strings));
@@ -159,15 +164,11 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
         let Some(folder) = listing
             .folders
             .get(&column.name)
-            .filter(|it| !is_given(&it.name))
+            .filter(|it| !is_given(table, &it.name))
         else {
             continue;
         };
-        let typed = Typed::new(column)?;
-        let are_strings = match table.output {
-            Format::Jsonl => !column.is_literal && !typed.is_integer(),
-            output => !has_types(output) || typed.is_text(),
-        };
+        let are_strings = are_strings(table, column)?;
         // As a key, the string `7` is the number 7, and `07` is not.
         let is_integer = |text: &str| text.parse().is_ok_and(|it: i64| it.to_string() == text);
         for result in &listing.results {
@@ -184,6 +185,8 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
             }
         }
         let known = entry(&mut all, &column.name);
+        known.is_in_doubt |=
+            !are_strings && may_meet_unknown(&column.name, &folder.values, listing.results.iter());
         known.is_empty_null = !are_strings && folder.has_null && folder.values.contains("");
         let values = match are_strings {
             true => &mut known.strings,
@@ -192,6 +195,82 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
         *values = ends(values.iter().chain(&folder.values));
     }
     Ok(all)
+}
+
+/// Whether one of `values` of the folder `name` may be another spelling of a value that one of the
+/// `results` has, and does not know of.
+fn may_meet_unknown<'a>(
+    name: &str,
+    values: impl IntoIterator<Item = &'a String> + Copy,
+    results: impl Iterator<Item = &'a Earlier>,
+) -> bool {
+    let mut partial = results.filter_map(|it| it.folder_values(name).filter(|it| it.is_partial));
+    partial.any(|theirs| {
+        let known = spans(&theirs.parsed);
+        values.into_iter().any(|text| {
+            let form = Value::new(text).form;
+            match text.parse::<i64>().ok() {
+                Some(number) if text.len() > 1 && number.to_string() == *text => false,
+                // A series of whole numbers keeps its padding.
+                Some(_) => known.iter().all(|[least, _]| least.form != form),
+                None => {
+                    let is_boolean = given::number(ColumnType::Boolean, text.as_bytes()).is_some();
+                    is_boolean || number(text).is_some()
+                }
+            }
+        })
+    })
+}
+
+/// The folder columns of `table` of which it has no note, as in a result from before 0.4.0.
+fn unnoted(table: &Table) -> impl Iterator<Item = &FolderColumn> {
+    let is_noted = |name| (table.folder_values.iter()).any(|it| is_same_name(&it.name, name));
+    (table.folders.iter()).filter(move |it| !is_noted(&it.name) && !is_given(table, &it.name))
+}
+
+/// Whether the `table` of a result lacks notes that [`recall_spellings`] can add.
+pub fn lacks_spellings(table: &Table) -> bool {
+    unnoted(table).next().is_some()
+}
+
+/// Adds to the `table` of such a result what the `files` of its job show, if those are known.
+pub fn recall_spellings(table: &mut Table, files: Option<&[InputFile]>) -> Result<(), Error> {
+    let paths = || {
+        (files.into_iter().flatten())
+            .filter(|it| it.bytes > 0)
+            .map(|it| &it.path[..])
+    };
+    let folders = Folders::of("", paths())?;
+    let mut recalled = Vec::new();
+    for column in unnoted(table) {
+        let known = entry(&mut recalled, &column.name);
+        known.is_partial = files.is_none() || paths().any(|path| job_of(path).is_some());
+        let values = ends(
+            folders
+                .get(&column.name)
+                .into_iter()
+                .flat_map(|it| &it.values),
+        );
+        match are_strings(table, column)? {
+            true => known.strings = values,
+            false => known.parsed = values,
+        }
+    }
+    table.folder_values.extend(recalled);
+    Ok(())
+}
+
+fn is_given(table: &Table, name: &str) -> bool {
+    table.types.iter().any(|it| is_same_name(&it.name, name))
+}
+
+/// Whether the result of `table` has the values of `column` as their text.
+fn are_strings(table: &Table, column: &FolderColumn) -> Result<bool, Error> {
+    let typed = Typed::new(column)?;
+    Ok(match table.output {
+        Format::Jsonl => !column.is_literal && !typed.is_integer(),
+        output => !has_types(output) || typed.is_text(),
+    })
 }
 
 /// Whether a result in `format` may have a value as something other than its text.

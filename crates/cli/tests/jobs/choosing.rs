@@ -317,3 +317,31 @@ fn a_result_that_has_their_column_casts_no_doubt_on_partitions() {
     world.run("sort old lake/week1 --by k").ok();
     assert_eq!(rows(&world, "lake"), ["1,1", "2,2"]);
 }
+
+#[test]
+fn a_deeper_star_of_a_shell_takes_no_staged_files() {
+    for world in World::both() {
+        for folder in ["dt=1", "_temporary/0/dt=1", "_tmp.dt=1", "_temporary/mine"] {
+            world.put(&format!("t/{folder}/a.csv"), b"k\n1\n");
+        }
+        for (input, folder) in [
+            ("@t/_temporary/0 @t/dt=1/a.csv", "t/_temporary/"),
+            ("@t/_temporary/0/dt=1/a.csv", "t/_temporary/"),
+            ("@t/_tmp.dt=1/a.csv @t/dt=1/a.csv", "t/_tmp.dt=1/"),
+        ] {
+            assert_refused(&world, input, &[folder, "no data"]);
+        }
+        assert_eq!(rows(&world, "@t/_temporary/mine/"), ["1"]);
+        world.run("sort @t/ @_temporary/1/ --by k").ok();
+        assert_eq!(rows(&world, "@_temporary/1/ @t/"), ["1,1", "1,1"]);
+    }
+}
+
+#[test]
+fn nothing_beside_a_named_file_has_to_be_readable() {
+    let world = World::local();
+    world.put("in/a.csv", b"k\n1\n");
+    link(&world, "in/_gone", "nowhere");
+    link(&world, "in/loop", "in/loop");
+    assert_eq!(rows(&world, "in/a.csv"), ["1"]);
+}

@@ -78,7 +78,8 @@ fn files_that_databricks_has_replaced_or_not_committed_are_refused() {
         ];
         for (number, (name, marker)) in stale.into_iter().enumerate() {
             put(name, "id\n2\n");
-            for input in ["@t/", "@t/dt=1/ --include *.csv"] {
+            let named = format!("@t/dt=1/{new} @t/dt=1/{name}");
+            for input in ["@t/", "@t/dt=1/ --include *.csv", &named] {
                 let sort = world.run(&format!("sort {input} @refused/ --by id"));
                 sort.fails(1, &[name, marker, "VACUUM"]);
             }
@@ -90,6 +91,8 @@ fn files_that_databricks_has_replaced_or_not_committed_are_refused() {
         put("added-by-another-tool.csv", "id\n3\n");
         world.run("sort @t/ @sound/ --by id").ok();
         assert_eq!(world.manifest("sound").records, 2);
+        let named = format!("sort @t/dt=1/{new} @named/ --by id");
+        world.run(&named).ok();
     }
 }
 
@@ -108,4 +111,49 @@ fn hives_long_write_ids_are_told_from_dates_by_their_files() {
     world.put("d/base_20260101/bucket_list.csv", b"id\n1\n");
     world.put("d/delta_20260101_20260102/202601_1.csv", b"id\n2\n");
     world.run("sort d out --by id").ok();
+}
+
+#[test]
+fn one_folder_of_hives_transactions_is_refused_if_later_ones_follow() {
+    for world in World::both() {
+        for folder in ["base_0000005", "delta_0000006_0000006_0000", "base_0000007"] {
+            world.put(&format!("t/{folder}/000000_0"), b"id\n1\n");
+        }
+        for input in ["base_0000005/", "delta_0000006_0000006_0000/000000_0"] {
+            let sort = world.run(&format!("sort @t/{input} @out/ --by id"));
+            sort.fails(1, &["Hive's transactions", "t/base_0000007"]);
+        }
+        world.run("sort @t/base_0000007/ @out/ --by id").ok();
+    }
+}
+
+#[test]
+fn a_partition_of_hudi_is_recognised_without_its_log() {
+    for world in World::both() {
+        world.put("t/dt=1/.hoodie_partition_metadata", b"partitionDepth=1\n");
+        world.put("t/dt=1/a.csv", b"id\n1\n");
+        for input in ["@t/", "@t/dt=1/"] {
+            let sort = world.run(&format!("sort {input} @out/ --by id"));
+            sort.fails(1, &["Hudi", "export"]);
+        }
+    }
+}
+
+#[test]
+fn the_log_above_many_files_is_sought_with_the_users_rights_and_not_a_workers() {
+    let world = World::cloud("");
+    world.put("small/a.csv", b"id\n1\n");
+    for number in 0..1001 {
+        world.put(&format!("t/dt=1/{number}.csv"), b"");
+    }
+    world.put("t/_delta_log/0.json", b"{}");
+    let sort = world.run("sort @t/dt=1/ @out/ --by id");
+    sort.fails(1, &["Delta Lake"]);
+    assert_eq!(world.invocations().len(), 0);
+
+    world.run("sort @small/ @t/dt=1/sorted/ --by id").ok();
+    for number in 0..1001 {
+        world.put(&format!("small/{number}.csv"), b"");
+    }
+    world.run("sort @t/dt=1/sorted/ @small/ @out/ --by id").ok();
 }

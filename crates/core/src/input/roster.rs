@@ -43,6 +43,7 @@ impl Roster {
     /// Refuses it if its files' names show that they are not all current and whole.
     pub fn check_names(&self) -> Result<(), Refusal> {
         table_log::check_hive(&self.folder, &self.files)?;
+        writers::check_unstaged(&self.folder, &self.files)?;
         writers::check_complete(&self.folder, &self.files)
     }
 

@@ -10,6 +10,8 @@ use super::{InputFile, Refusal};
 
 const DELTA: &str = "_delta_log/";
 const HUDI: &str = ".hoodie/";
+/// Hudi keeps a file whose name starts so in each partition.
+const HUDI_PARTITION: &str = ".hoodie_partition_metadata";
 const ICEBERG: &str = "metadata/";
 const SPARK: &str = "_spark_metadata/";
 
@@ -83,6 +85,18 @@ pub fn check_hive_targets(urls: &[String]) -> Result<(), Refusal> {
     other.map_or(Ok(()), |url| Err(hive_table(url)))
 }
 
+/// Refuses the folder of transactions at `url` if one of the folders `beside` it is of a later one,
+/// which may have changed or deleted its rows.
+pub fn check_hive_neighbours(url: &str, beside: &[String]) -> Result<(), Refusal> {
+    let last_id = |folder| write_ids(folder)?.last()?.parse::<u64>().ok();
+    let own = last_id(url);
+    let table = split_name(url.trim_end_matches('/')).0;
+    match beside.iter().find(|other| last_id(other) > own) {
+        Some(later) => Err(hive_table(&format!("{table}{later}"))),
+        None => Ok(()),
+    }
+}
+
 /// The refusal of the table that has the folder of transactions at `url`.
 fn hive_table(url: &str) -> Refusal {
     Refusal::LoggedTable {
@@ -95,18 +109,23 @@ fn hive_table(url: &str) -> Refusal {
 /// The folder of Hive's transactions that the file at `path` is in: `base_0000007`,
 /// `delta_0000008_0000009` or `delete_delta_…`. An id of more than seven digits may be a date, and
 /// counts only if the file is named as Hive's are.
-fn hive_folder(path: &str) -> Option<&str> {
-    let is_id = |id: &str| has_digits(id, 7) && (id.len() == 7 || is_hives(split_name(path).1));
-    folders(path).find(|folder| {
-        let name = split_name(folder.trim_end_matches('/')).1;
-        let mut fields = name.trim_start_matches("delete_").split('_');
-        let ids = match fields.next() {
-            Some("base") => 1,
-            Some("delta") => 2,
-            _ => return false,
-        };
-        (0..ids).all(|_| fields.next().is_some_and(is_id))
-    })
+pub fn hive_folder(path: &str) -> Option<&str> {
+    let is_id = |id: &&str| id.len() == 7 || is_hives(split_name(path).1);
+    folders(path).find(|folder| write_ids(folder).is_some_and(|ids| ids.iter().all(is_id)))
+}
+
+/// The ids in the name of `folder`, if it is named as one of Hive's transactions.
+fn write_ids(folder: &str) -> Option<Vec<&str>> {
+    let name = split_name(folder.trim_end_matches('/')).1;
+    let mut fields = name.trim_start_matches("delete_").split('_');
+    let count = match fields.next()? {
+        "base" => 1,
+        "delta" => 2,
+        _ => return None,
+    };
+    (0..count)
+        .map(|_| fields.next().filter(|id| has_digits(id, 7)))
+        .collect()
 }
 
 /// Whether `name` is like `bucket_00000` or `000000_0`, as the files of Hive's tables are.
@@ -128,6 +147,9 @@ fn has_digits(text: &str, fewest: usize) -> bool {
 
 /// The format in whose tables `path` is a file of the log.
 fn format_of_log(path: &str) -> Option<&'static str> {
+    if path.starts_with(HUDI_PARTITION) {
+        return Some("Hudi");
+    }
     let (folder, name) = path.split_at(path.find('/')? + 1);
     match folder {
         _ if name.is_empty() => None,

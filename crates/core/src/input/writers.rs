@@ -1,9 +1,12 @@
 //! Recognising what writers leave beside their data, which would pass for rows.
 
 use super::databricks::{COMMITTED, STARTED};
-use super::file::split_name;
+use super::file::{folders, split_name};
 use super::{InputFile, Refusal};
 use crate::names::{MANIFEST, RECORDS};
+
+/// Where Hadoop and Spark keep what a job has not committed.
+const TEMPORARY: &str = "_temporary";
 
 /// How many of a file's first bytes show whether it is [Redshift's](is_unload_manifest).
 pub const UNLOAD_HEAD_BYTES: u64 = 256;
@@ -11,19 +14,40 @@ pub const UNLOAD_HEAD_BYTES: u64 = 256;
 /// Whether skysort, Hadoop, Spark or Impala keeps records or uncommitted files under `name`. In a
 /// folder they are hidden, but a shell's `*` names them.
 pub fn is_bookkeeping(name: &str) -> bool {
+    let names = [MANIFEST, "_SUCCESS", "_metadata", "_common_metadata"];
+    let starts = [COMMITTED, STARTED];
+    names.contains(&name) || starts.iter().any(|it| name.starts_with(it)) || is_staging(name)
+}
+
+/// Whether it is the name of such a folder.
+fn is_staging(name: &str) -> bool {
     let names = [
-        MANIFEST,
         RECORDS.trim_end_matches('/'),
-        "_SUCCESS",
-        "_temporary",
-        "_metadata",
-        "_common_metadata",
+        TEMPORARY,
         "_spark_metadata",
         "_delta_log",
         "_impala_insert_staging",
     ];
-    let starts = [COMMITTED, STARTED, "_tmp.", "_task_tmp.", "__magic"];
+    let starts = ["_tmp.", "_task_tmp.", "__magic"];
     names.contains(&name) || starts.iter().any(|start| name.starts_with(start))
+}
+
+/// Refuses `files` in `root` if a folder of that kind holds some of them and not all, as after a
+/// shell's `*/*`, or if they are of an attempt of a Hadoop job. Parts of results are committed.
+pub(super) fn check_unstaged(root: &str, files: &[InputFile]) -> Result<(), Refusal> {
+    for file in files.iter().filter(|it| it.bytes > 0 && it.proof.is_none()) {
+        let url = format!("{root}{}", file.path);
+        let is_staged = |folder: &&str| {
+            let name = split_name(folder.trim_end_matches('/')).1;
+            let next = url[folder.len()..].split_once('/');
+            let is_attempt = next.is_some_and(|(next, _)| next.parse::<u8>().is_ok());
+            folder.len() > root.len() && is_staging(name) || name == TEMPORARY && is_attempt
+        };
+        if let Some(folder) = folders(&url).find(is_staged) {
+            return Err(Refusal::Bookkeeping(folder.to_owned()));
+        }
+    }
+    Ok(())
 }
 
 /// Whether `file` is named as the manifest that Redshift's UNLOAD writes beside its files.

@@ -35,20 +35,35 @@ pub struct FolderValues {
     /// Whether this job makes a null of an empty value, and has other files that may give nulls.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_empty_null: bool,
+    /// Whether there may have been others, of which a version before 0.4.0 has left no record.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
+    /// Whether a value has joined those that may be one of them in another spelling.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
 }
 
 impl Table {
-    /// Refuses to drop rows with equal keys if one of those makes a null of a folder's empty value.
+    /// Refuses to drop rows with equal keys if two folders may have become one value of a key.
     pub fn check_unique(&self) -> Result<(), Refusal> {
         let is_key = |name| self.keys.iter().any(|key| is_same_name(&key.name, name));
-        let mut folders = self.folder_values.iter();
-        match folders.find(|it| it.is_empty_null && is_key(&it.name)) {
-            None => Ok(()),
-            Some(FolderValues { name, .. }) => Err(Refusal::Table(format!(
-                "the folder `{name}=` gives a null, since `{name}` is not text, and --unique would \
-                 drop its rows for those of other nulls. Give it a value, or if it means a null, \
-                 rename it `{name}=__HIVE_DEFAULT_PARTITION__`"
-            ))),
+        for values in self.folder_values.iter().filter(|it| is_key(&it.name)) {
+            let name = &values.name;
+            if values.is_empty_null {
+                return Err(Refusal::Table(format!(
+                    "the folder `{name}=` gives a null, since `{name}` is not text, and --unique \
+                     would drop its rows for those of other nulls. Give it a value, or if it means \
+                     a null, rename it `{name}=__HIVE_DEFAULT_PARTITION__`"
+                )));
+            }
+            if values.is_in_doubt {
+                return Err(Refusal::Table(format!(
+                    "some values of `{name}` are from folders whose spelling version 0.3.0 or \
+                     earlier did not keep, so --unique could take two folders for one, as with 7 \
+                     and 07, or 4.1 and 4.10. Sort all the folders together, or leave out --unique"
+                )));
+            }
         }
+        Ok(())
     }
 }

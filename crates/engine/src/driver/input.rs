@@ -69,12 +69,16 @@ impl Listing {
         } else {
             Capacity::ANY
         };
+        let examined = Examined::find(stores, inputs, &layout, waivers, capacity).await?;
+        if examined.is_none() && !layout.is_fixed() {
+            inputs.check_parents(stores).await?;
+        }
         Ok(Self {
             stores: stores.clone(),
             inputs: inputs.clone(),
             layout,
             waivers,
-            examined: Examined::find(stores, inputs, &layout, waivers, capacity).await?,
+            examined,
         })
     }
 

@@ -119,7 +119,10 @@ pub(super) fn columns<'a>(
 /// The column that `folder` gives, beside files that have it as their `own`.
 fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderColumn, Error> {
     let (name, values) = (own.name(), &folder.values);
-    if integers(own).is_some() && folder.may_be(ColumnType::Int64) {
+    let is_single = Meaning::of(own) == Meaning::Float { bytes: 4 };
+    if integers(own).is_some() && folder.may_be(ColumnType::Int64)
+        || is_single && folder.may_be(ColumnType::Double)
+    {
         let field = rebuild(own, Repetition::OPTIONAL, None);
         let schema = field.and_then(|field| Schema::new(vec![field], Vec::new())?.to_text());
         let column = FolderColumn {
@@ -187,6 +190,16 @@ fn integers(field: &Type) -> Option<Range<i128>> {
     })
 }
 
+/// The float of 32 bits that prints as `value`, but for zeros at the end of its fraction.
+fn single(value: &str) -> Option<f32> {
+    let float: f32 = value.parse().ok()?;
+    let trimmed = match value.contains('.') {
+        true => value.trim_end_matches('0').trim_end_matches('.'),
+        false => value,
+    };
+    (float.is_finite() && trimmed == float.to_string()).then_some(float)
+}
+
 fn find<'a>(schema: &'a Schema, name: &str) -> Option<&'a TypePtr> {
     (schema.columns().iter()).find(|own| is_same_name(own.name(), name))
 }
@@ -212,7 +225,7 @@ fn record(value: Option<&str>) -> Vec<u8> {
 /// A folder column as Parquet has it.
 pub(crate) struct Typed {
     field: TypePtr,
-    /// Nothing if `field` is the files' own, which has integers of some size.
+    /// Nothing if `field` is the files' own, which has integers of some size or floats of 32 bits.
     converter: Option<Converter>,
 }
 
@@ -246,8 +259,12 @@ impl Typed {
         };
         let fits = |number: &i128| integers(&self.field).is_some_and(|all| all.contains(number));
         let unfit = || Error::Input(format!("{value} is not `{}`", describe(&self.field)));
-        let number = value.parse().ok().filter(fits).ok_or_else(unfit)?;
-        let unused = 64 - 8 * stored_bytes(&self.field).expect("integers have a size");
+        let number = match Meaning::of(&self.field) {
+            Meaning::Float { .. } => single(value).map(|it| it.to_bits().into()),
+            _ => value.parse().ok().filter(fits),
+        };
+        let number = number.ok_or_else(unfit)?;
+        let unused = 64 - 8 * stored_bytes(&self.field).expect("numbers have a size");
         let mut cell = Vec::new();
         Leaf::TOP_LEVEL.put_number((number as u64) << unused >> unused, &mut cell);
         Ok(cell)

@@ -257,3 +257,26 @@ fn a_logical_type_that_is_too_new_is_refused_with_its_column() {
     });
     assert_has(&JOB.refusal("id", &[file]), &["`code`", "logical type"]);
 }
+
+#[test]
+fn files_that_iceberg_wrote_are_refused_wherever_its_log_is() {
+    use parquet::file::metadata::KeyValue;
+    use parquet::file::properties::WriterProperties;
+
+    let rows = read(&write_column::<parquet::data_type::Int64Type>(
+        "int64 x",
+        &[1],
+    ));
+    let sort = |writer: &str, note: &str| {
+        let notes = vec![KeyValue::new(note.to_owned(), "{}".to_owned())];
+        let properties = WriterProperties::builder()
+            .set_created_by(writer.to_owned())
+            .set_key_value_metadata(Some(notes));
+        let file = write_with(&rows, properties.build());
+        JOB.sort("key", &[file.clone(), file])
+    };
+    let error = sort("parquet-mr version 1.13.1", "iceberg.schema").unwrap_err();
+    assert!(error.to_string().contains("Iceberg"), "{error}");
+    sort("parquet-mr version 1.13.1", "writer.model.name").unwrap();
+    sort("parquet-cpp-arrow version 17.0.0", "iceberg.schema").unwrap();
+}

@@ -1,7 +1,7 @@
 //! Folders' values beside files that have the column themselves.
 
 use bytes::Bytes;
-use parquet::data_type::{BoolType, DoubleType, Int32Type, Int64Type};
+use parquet::data_type::{BoolType, DoubleType, FloatType, Int32Type, Int64Type};
 
 use crate::support::*;
 
@@ -96,4 +96,21 @@ fn a_folder_value_that_would_change_is_refused() {
 #[test]
 fn zeros_with_and_without_a_sign_stay_apart() {
     assert_eq!(column(None, &["0", "-0"]).unwrap().0, "Utf8");
+}
+
+#[test]
+fn a_folders_value_joins_floats_of_32_bits_if_it_reads_back() {
+    let own = || Some(write_column::<FloatType>("float x", &[1.5]));
+    let joined = column(own(), &["2.50", "0.1", "-3"]).unwrap();
+    assert_eq!(joined, ("Float32".into(), "1.5 2.5 0.1 -3.0".into()));
+    for folders in [
+        &["16777217"][..],
+        &["0.123456789"],
+        &["1e3"],
+        &["inf"],
+        &["4.1", "4.10"],
+        &["0", "-0"],
+    ] {
+        assert!(column(own(), folders).is_err(), "{folders:?}");
+    }
 }

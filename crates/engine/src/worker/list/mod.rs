@@ -4,9 +4,11 @@
 //! The driver does this itself for a few files. For more it sends a worker, whose link is thirty
 //! times as fast as a laptop's and much nearer to the store.
 
+mod earlier;
 mod links;
 mod named;
 mod names;
+mod neighbours;
 mod parents;
 mod roster;
 mod sample;

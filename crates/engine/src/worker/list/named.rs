@@ -9,8 +9,7 @@ use skysort_core::input::{InputFile, Refusal, Results, Roster, is_bookkeeping, i
 use skysort_core::names::{Generation, MANIFEST, RECORDS};
 use skysort_core::records::Layout;
 
-use super::SurveyError;
-use crate::fate;
+use super::{SurveyError, earlier};
 use crate::store::{Location, Query, Store, StoreError, Stores, optional};
 
 /// As many links as Linux follows in a row.
@@ -133,7 +132,7 @@ fn part_behind(path: PathBuf) -> Option<Location> {
 
 /// The manifest in `folder`. It is refused if it has a job and none.
 async fn manifest_in(folder: &Store) -> Result<Option<Manifest>, SurveyError> {
-    let manifest = optional(fate::trusted_manifest(folder, "").await)?;
+    let manifest = optional(earlier::manifest(folder, "").await)?;
     if manifest.is_none() {
         let records = folder.objects(RECORDS).await?;
         if records

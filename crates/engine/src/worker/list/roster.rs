@@ -3,17 +3,16 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
-    Changes, Filter, Inventory, Matcher, Obstacle, Piece, Refusal, Roster, Share, TableLogs,
-    Traces, Transaction, Transactions, check_hive_targets, is_hidden, is_part,
+    Filter, Inventory, Matcher, Obstacle, Refusal, Roster, Share, TableLogs, Traces, Transactions,
+    check_hive_targets, is_hidden, is_part,
 };
+use skysort_core::names::MANIFEST;
 use skysort_core::records::Layout;
 use skysort_core::table;
 
 use super::names::{Capacity, Listed, list_all};
-use super::{SurveyError, links, named, parents};
-use crate::fate;
+use super::{SurveyError, earlier, links, named, neighbours, parents};
 use crate::store::{Location, READS_AT_ONCE, Store, StoreError, Stores};
-use crate::worker::pieces::Origin;
 
 /// A manifest can take many megabytes, so only a few are held at once.
 const MANIFESTS_AT_ONCE: usize = 8;
@@ -48,6 +47,24 @@ impl Inputs {
             input.contains(folder)
                 || (matcher.as_ref()).is_some_and(|it| links::lead_to(input, it, folder))
         })
+    }
+
+    /// Refuses them if one that is no result lies in a table with a log. A worker's role may cover
+    /// only the INPUTs, so the driver looks before it leaves a survey to one.
+    pub(crate) async fn check_parents(&self, stores: &Stores) -> Result<(), SurveyError> {
+        let is_named_part = |it: &&Location| it.as_file().is_some_and(|(_, name)| is_part(name));
+        let others = self.locations.iter().filter(|it| !is_named_part(it));
+        let others: Vec<_> = others.cloned().collect();
+        match parents::check(stores, &others).await {
+            Err(SurveyError::Refused(_)) => {}
+            other => return other,
+        }
+        for location in &others {
+            if stores.open(location).head(MANIFEST).await?.is_none() {
+                parents::check(stores, std::slice::from_ref(location)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The files that they stand for and the share of each, unless the files exceed the `capacity`.
@@ -99,20 +116,30 @@ impl Inputs {
         let all = (rosters.iter_mut().enumerate())
             .map(|(at, roster)| (&self.locations[at], are_files[at], roster));
         let mut results = named::check_parts(stores, all.collect(), layout).await?;
-        let (mut non_results, mut targets) = (Vec::new(), Vec::new());
+        let (mut non_results, mut targets, mut apart) = (Vec::new(), Vec::new(), Vec::new());
         for (at, (location, roster)) in self.locations.iter().zip(&rosters).enumerate() {
             // A result's own manifest says which files are current, wherever it lies.
             let is_result = are_results[at] || are_files[at] && roster.files[0].proof.is_some();
             if !is_result && !layout.is_fixed() {
                 non_results.push(location.clone());
+                if are_files[at] {
+                    apart.push(location.clone());
+                }
                 if !location.is_s3() {
                     targets.extend(links::targets(roster));
                 }
             }
         }
         check_hive_targets(&Vec::from_iter(targets.iter().map(Location::to_string)))?;
-        non_results.extend(targets);
+        non_results.extend(targets.iter().cloned());
         parents::check(stores, &non_results).await?;
+        let firsts = (rosters.iter().filter(|_| !layout.is_fixed()))
+            .filter_map(|it| Some((&it.folder, it.files.iter().find(|it| it.proof.is_none())?)))
+            .map(|(folder, file)| format!("{folder}{}", file.path));
+        let urls = firsts.chain(targets.iter().map(Location::to_string));
+        neighbours::check_hive(stores, urls.collect()).await?;
+        apart.extend(targets);
+        neighbours::check_databricks(stores, &apart).await?;
         let shares = (rosters.iter().zip(&self.locations))
             .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
@@ -151,29 +178,8 @@ async fn folder(
     let is_result = inventory.is_result();
     let roster = inventory.divide()?;
     logs.check_files(&roster.files)?;
-    check_transactions(stores, transactions.beside(&roster.files), &roster).await?;
+    neighbours::check_transactions(stores, transactions, &roster).await?;
     Ok((roster, is_result))
-}
-
-/// Refuses the files of `roster` if one of Databricks's `transactions` shows one not to be current.
-async fn check_transactions(
-    stores: &Stores,
-    transactions: Vec<Transaction>,
-    roster: &Roster,
-) -> Result<(), SurveyError> {
-    let origin = &Origin::new(stores, &roster.folder)?;
-    let checks: Vec<_> = (transactions.iter())
-        .map(|transaction| async move {
-            let mut changes = Changes::default();
-            if transaction.has_changes() {
-                let piece = Piece::new(&transaction.marker, 0..transaction.marker.bytes);
-                changes = Changes::parse(&origin.read_twice(&piece, piece.range.clone()).await?);
-            }
-            Ok(transaction.check(&changes, &roster.folder, &roster.files)?)
-        })
-        .collect();
-    let checks = stream::iter(checks).buffered(READS_AT_ONCE / 2);
-    checks.try_collect().await
 }
 
 /// Refuses the folder `store` if any of its `unreadable` entries is input, or may hide some.
@@ -210,7 +216,7 @@ async fn manifest(
     if !traces.manifest {
         return Err(Refusal::Unfinished(store.url(folder)).into());
     }
-    match fate::trusted_manifest(store, folder).await {
+    match earlier::manifest(store, folder).await {
         // Other tools write manifests too.
         Err(StoreError::Damaged(..)) if !traces.job && !traces.part => Ok(None),
         other => Ok(Some(other?)),

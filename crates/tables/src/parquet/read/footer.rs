@@ -84,6 +84,13 @@ impl Footer {
         Self::parse(&tail, file.bytes())
     }
 
+    /// Whether Iceberg's Java library wrote the file. Other writers may only have copied its note.
+    pub fn is_icebergs(&self) -> bool {
+        let mut notes = self.file.key_value_metadata().into_iter().flatten();
+        (self.file.created_by()).is_some_and(|it| it.starts_with("parquet-mr"))
+            && notes.any(|note| note.key == "iceberg.schema")
+    }
+
     /// The footer in `tail`, which is the end of a file of `file_bytes`.
     pub fn parse(tail: &[u8], file_bytes: u64) -> Result<Self> {
         let bytes = footer_bytes(tail)?;

@@ -71,6 +71,16 @@ pub(crate) fn infer(
         .iter()
         .map(|sample| Known::new(sample).map_err(|fault| fault.of_file(&sample.name)));
     let mut files = files.collect::<std::result::Result<Vec<_>, _>>()?;
+    if let Some(file) = files
+        .iter()
+        .find(|it| files.len() > 1 && it.footer.is_icebergs())
+    {
+        return Err(Error::Input(format!(
+            "{} is a file of an Iceberg table, as its footer shows. Such files include deleted and \
+             replaced rows, so export the table's current rows to another folder, and sort those",
+            file.sample.name
+        )));
+    }
     let schemas = files.iter().map(|file| &file.schema);
     let columns = folders::columns(folders, schemas, request)?;
     for file in &mut files {
