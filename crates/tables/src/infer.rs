@@ -1,7 +1,10 @@
 //! Completing a request from a little of a few files.
 
 use bytes::Bytes;
-use skysort_core::table::{Compression, Format, KeyType, Request, Table, is_same_name};
+use skysort_core::formats::manifest::Manifest;
+use skysort_core::table::{
+    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns, is_same_name,
+};
 
 use crate::listing::job_of;
 use crate::text::{self, Head};
@@ -108,6 +111,45 @@ pub fn infer_in(
     inferred.table.no_folder_columns = request.no_folder_columns;
     inferred.table.folder_values = spellings::remember(&inferred.table, listing)?;
     Ok(inferred)
+}
+
+/// The table that `request` means for a result with no rows, if its `manifest` has the format and
+/// the columns that are asked for.
+pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
+    let own = manifest.table.as_ref()?.of_result();
+    let names = Vec::from_iter(manifest.schema.iter().map(|it| &it.name));
+    let key = |asked: KeyRequest| {
+        let name = match find_columns(&names, &asked.name)[..] {
+            [index] => names[index].clone(),
+            _ if names.is_empty() => asked.name,
+            _ => own.dialect.as_ref()?.numbered(&asked.name)?.clone(),
+        };
+        let earlier = own.keys.iter().find(|it| it.name == name);
+        Some(Key {
+            key_type: (asked.key_type.or(earlier.map(|it| it.key_type))).unwrap_or(KeyType::Text),
+            name,
+            descending: asked.descending,
+        })
+    };
+    let keys = request.keys_or_line().into_iter().map(key);
+    let (output, compression) = match request.to_parquet {
+        true => (Format::Parquet, Compression::Zstd),
+        false => (own.output, own.compression),
+    };
+    let table = Table {
+        keys: keys.collect::<Option<_>>()?,
+        output,
+        compression: request.compression.unwrap_or(compression),
+        types: request.types.clone(),
+        is_result: false,
+        ..own
+    };
+    request.names(&table).then(|| Inferred {
+        table,
+        rows: Vec::new(),
+        expansion: 1.0,
+        is_compressed: false,
+    })
 }
 
 /// Refuses a key of `table`, which is Parquet, if it is text only because numbers or timestamps had

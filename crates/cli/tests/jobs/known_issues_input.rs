@@ -28,14 +28,3 @@ fn half_the_true_record_size_is_refused() {
     let sort = "sort in out --record-size 50";
     assert_refused(&world, sort, "halves of records are sorted");
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_table_with_no_rows_can_be_sorted_again() {
-    let world = World::local();
-    world.put("in/a.csv", b"id,name\n");
-    world.run("sort @in/ @out/ --by id").ok();
-    world.run("sort @out/ @again/ --by id");
-    let manifests = world.names("again/_manifest.json");
-    assert_eq!(manifests.len(), 1, "known issue: its columns are unknown");
-}

@@ -1,13 +1,16 @@
 //! Merges with results of 0.3.0, whose manifests do not say how their folders were spelt.
 //!
 //! The fixture `spelt` is Parquet from the folders `m=12/v=4.10`, and `merged` is that result merged
-//! with `m=03/v=5.5`.
+//! with `m=03/v=5.5`. Version 0.4.0 sorted `spelt` again into `resorted`.
 
 use crate::world::World;
 
+const SPELT: &str = "0.3.0/spelt";
+const MERGED: &str = "0.3.0/merged";
+
 /// A world with `fixture` in `old`, and a row of Parquet under these `folders` in `new`.
 fn world_with(world: World, fixture: &str, folders: &str) -> World {
-    world.put_fixture(&format!("0.3.0/{fixture}"), "old");
+    world.put_fixture(fixture, "old");
     world.put("raw/a.csv", b"k\n3\n");
     let sort = format!("sort @raw/ @new/{folders}/ --by k --to parquet");
     world.run(&sort).ok();
@@ -17,20 +20,20 @@ fn world_with(world: World, fixture: &str, folders: &str) -> World {
 #[test]
 fn the_record_of_the_job_says_how_its_folders_were_spelt() {
     for world in World::both() {
-        let world = world_with(world, "spelt", "v=4.1");
+        let world = world_with(world, SPELT, "v=4.1");
         for old in ["old/", &world.names("old/part-")[0]] {
             let merge = world.run(&format!("sort @{old} @new/ @out/ --by v --unique"));
             merge.fails(1, &["v=4.10 ", "v=4.1 "]);
         }
     }
-    let world = world_with(World::local(), "spelt", "m=01/v=4.20");
+    let world = world_with(World::local(), SPELT, "m=01/v=4.20");
     world.run("sort old new out --by m,v --unique").ok();
     assert_eq!(world.manifest("out").records, 2);
 }
 
 #[test]
 fn a_result_that_is_converted_keeps_what_that_record_says() {
-    let world = world_with(World::local(), "folders", "dt=01");
+    let world = world_with(World::local(), "0.3.0/folders", "dt=01");
     world.run("sort old parquet --by id --to parquet").ok();
     let merge = world.run("sort parquet new out --by dt --unique");
     merge.fails(1, &["`dt`"]);
@@ -39,12 +42,12 @@ fn a_result_that_is_converted_keeps_what_that_record_says() {
 #[test]
 fn no_row_is_dropped_for_a_value_whose_spelling_is_unknown() {
     for (fixture, folder, key) in [
-        ("merged", "v=4.1", "v"),
-        ("merged", "m=4", "m"),
-        ("spelt", "v=4.1", "v"),
+        (MERGED, "v=4.1", "v"),
+        (MERGED, "m=4", "m"),
+        (SPELT, "v=4.1", "v"),
     ] {
         let world = world_with(World::local(), fixture, folder);
-        if fixture == "spelt" {
+        if fixture == SPELT {
             world.delete("old/_job/000001.job.json");
         }
         world.run("sort old new both --by k --unique").ok();
@@ -59,8 +62,18 @@ fn no_row_is_dropped_for_a_value_whose_spelling_is_unknown() {
 #[test]
 fn whole_numbers_that_are_spelt_as_before_join_an_earlier_merge() {
     for folder in ["m=04", "m=10"] {
-        let world = world_with(World::local(), "merged", folder);
+        let world = world_with(World::local(), MERGED, folder);
         world.run("sort old new out --by m --unique").ok();
         assert_eq!(world.manifest("out").records, 3);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_result_that_an_earlier_version_sorted_again_keeps_its_folders_apart() {
+    let world = world_with(World::local(), "0.4.0/resorted", "v=4.1");
+    world.run("sort old new out --by v --unique");
+    let is_refused = world.names("out/_manifest").is_empty();
+    let is_right = is_refused || world.manifest("out").records == 2;
+    assert!(is_right, "known issue: 4.1 joins what was 4.10");
 }

@@ -312,3 +312,19 @@ fn a_link_to_a_part_keeps_its_result_in_a_stored_list() {
     let inputs = format!("{} b", links_to_part(&world)[0]);
     assert_eq!(sort(&world, &inputs, "out", "--by 1"), "1,x,1\n2,y,2\n");
 }
+
+#[test]
+fn a_table_with_no_rows_can_be_sorted_again() {
+    for (text, options) in [
+        ("id,name\n", ""),
+        ("id,name\n", "--to parquet"),
+        ("\n", "--format jsonl"),
+    ] {
+        let world = world_with(&[("in/a", text)]);
+        let none = sort(&world, "in", "one", &format!("--by id {options}"));
+        assert_eq!(sort(&world, "one", "two", "--by name"), none);
+        assert_eq!(sort(&world, "two one", "three", "--by id --unique"), none);
+        sort(&world, "three", "four", "--by id --to parquet");
+        assert_eq!(world.manifest("four").records, 0);
+    }
+}

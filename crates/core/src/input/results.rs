@@ -10,14 +10,20 @@ use crate::records::Layout;
 
 /// The manifests of results, without their lists of files, by the job in their parts' names.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Results(BTreeMap<String, Manifest>);
+pub struct Results {
+    by_job: BTreeMap<String, Manifest>,
+    /// That of the first result that has no parts.
+    pub empty: Option<Box<Manifest>>,
+}
 
 impl Results {
-    /// Takes in the result that has `manifest`, unless it has no parts.
+    /// Takes in the result that has `manifest`.
     pub fn add(&mut self, mut manifest: Manifest) {
         let files = std::mem::take(&mut manifest.files);
         if let Some(job) = files.first().and_then(|file| job_of_part(&file.path)) {
-            self.0.insert(job.to_owned(), manifest);
+            self.by_job.insert(job.to_owned(), manifest);
+        } else if files.is_empty() {
+            self.empty.get_or_insert(Box::new(manifest));
         }
     }
 
@@ -44,17 +50,21 @@ impl Results {
 
     /// The manifest of the result of which `file` is a part.
     pub fn of(&self, file: &InputFile) -> Option<&Manifest> {
-        self.0.get(job_of_part(split_name(&file.table_path()).1)?)
+        self.by_job
+            .get(job_of_part(split_name(&file.table_path()).1)?)
     }
 
     /// The 12 digits of each result's job, and its manifest.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Manifest)> {
-        self.0.iter().map(|(job, manifest)| (&job[..], manifest))
+        self.by_job
+            .iter()
+            .map(|(job, manifest)| (&job[..], manifest))
     }
 
     /// Takes in all of the `other`s.
     pub fn append(&mut self, other: &mut Self) {
-        self.0.append(&mut other.0);
+        self.by_job.append(&mut other.by_job);
+        self.empty = self.empty.take().or(other.empty.take());
     }
 }
 

@@ -34,6 +34,12 @@ pub(super) async fn examine(
     request: &Request,
 ) -> Result<Sample, SurveyError> {
     let refuse = |error: tables::Error| Refusal::Table(error.to_string());
+    if files.is_empty()
+        && let Some(inferred) =
+            (results.empty.as_ref()).and_then(|it| tables::infer_empty(request, it))
+    {
+        return Ok(summarize(inferred));
+    }
     let listing = Listing::new(&origin.url(""), files, results, request).map_err(refuse)?;
     let spread = (0..FILES).map(|number| number * files.len().saturating_sub(1) / (FILES - 1));
     let chosen: BTreeSet<_> = spread.filter(|&at| at < files.len()).collect();
