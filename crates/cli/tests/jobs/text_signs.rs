@@ -111,6 +111,7 @@ fn a_header_of_only_text_is_no_row_if_keys_are_numbers() {
     for text in [
         "name,town\nann,Oslo\n",
         "name,town\n",
+        "name,breed,coat\nrex,pug,fawn\n",
         "First Name,Wohnort\nAnn,Oslo\n",
         "wer,orderId\nann,x\n",
         "email\nann@x.org\n",
@@ -134,6 +135,7 @@ fn a_header_of_only_text_is_no_row_if_keys_are_numbers() {
 fn rows_of_only_text_need_no_option() {
     for text in [
         "ann,Oslo\nbo,Rome\n",
+        "Ann,Oslo,order\nBo,Rome,view\n",
         "Ann,Mexico City\nBo,Rome\nCy,Bern\nDiana,Paris\nEd,Riga\nFay,Cape Town\n",
         "ann,email\nbo,phone\ncy,email\n",
         "ann@x.org,user\nbo@x.org,admin\n",
@@ -252,6 +254,7 @@ fn codes_and_labels_that_start_with_digits_are_text() {
         &["3G", "4G", "5G"][..],
         &["1 Low", "2 Medium", "3 High"],
         &["10C", "9A"],
+        &["10C", "18K", "9G"],
         &["1080p", "720p"],
         &["10 Main Street", "9 High Street"],
         &["5 kg", "apples", "pears"],

@@ -120,6 +120,8 @@ struct Column {
     seen: BTreeMap<Kind, Sighting>,
     /// Whether a quantity had a sure unit.
     has_unit: bool,
+    /// Whether one had a space. Without, they may be codes like the text beside them.
+    is_spaced: bool,
     /// How many digits quantities had. Labels that are meant to sort as text all have as many.
     whole_digits: BTreeSet<usize>,
     /// Whether no value is left that has not been seen.
@@ -132,6 +134,7 @@ impl Column {
             types: Types::OF_KEY,
             seen: BTreeMap::new(),
             has_unit: false,
+            is_spaced: false,
             whole_digits: BTreeSet::new(),
             is_complete,
         }
@@ -150,6 +153,7 @@ impl Column {
             && let Some(quantity) = lookalike::quantity(text.trim_ascii())
         {
             self.has_unit |= quantity.has_unit;
+            self.is_spaced |= quantity.is_spaced;
             self.whole_digits.insert(quantity.whole_digits);
         }
         if let Some(kind) = Kind::of(value, may_be_header) {
@@ -186,7 +190,8 @@ impl Column {
         let has_text = has(Kind::Text) || has(Kind::Quantity) || has(Kind::QuotedNumber);
         let quantities = count(Kind::Quantity);
         let numbers = quantities + count(Kind::Number) + count(Kind::LikeNumber);
-        let kind = if (self.has_unit || self.whole_digits.len() > 1)
+        let may_be_labels = self.whole_digits.len() < 2 || !self.is_spaced && has(Kind::Text);
+        let kind = if (self.has_unit || !may_be_labels)
             && (2 * quantities > telling || quantities > 0 && numbers == telling)
         {
             Kind::Quantity

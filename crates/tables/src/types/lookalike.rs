@@ -47,6 +47,8 @@ pub struct Quantity {
     pub whole_digits: usize,
     /// Whether the word is surely a unit. `5G` and `1 Low` may be labels.
     pub has_unit: bool,
+    /// Whether a space precedes it. `18K` may be a seat.
+    pub is_spaced: bool,
 }
 
 /// What `text` is, if it is a number and then a unit, or a space and any one word.
@@ -63,6 +65,7 @@ pub fn quantity(text: &[u8]) -> Option<Quantity> {
     ((is_unit || is_word) && is_number(number.as_bytes())).then(|| Quantity {
         whole_digits: number.split('.').next().map_or(0, |it| it.trim().len()),
         has_unit: is_unit && (is_spaced || rest.len() > 1),
+        is_spaced,
     })
 }
 

@@ -71,11 +71,17 @@ pub fn may_be_names(fields: &[String]) -> bool {
 }
 
 /// Whether `fields`, which [may be names](may_be_names), look like those of these `columns`: none is
-/// among the values below it, and one is a usual name or is unlike them.
+/// among the values below it, and one is unlike those or is a usual name. A row may have such a
+/// word too, so half must be, unless they all start in one case.
 pub fn are_names_of(fields: &[String], columns: &[Values]) -> bool {
     let pairs = || fields.iter().zip(columns);
+    let usual = fields.iter().filter(|field| is_usual(field)).count();
+    let cases = fields.iter().map(|it| it.starts_with(char::is_uppercase));
+    let has_one_style = BTreeSet::from_iter(cases).len() == 1;
     pairs().all(|(field, below)| !below.0.contains_key(field))
-        && pairs().any(|(field, below)| is_usual(field) || below.are_unlike(field))
+        && (2 * usual >= fields.len()
+            || usual > 0 && has_one_style
+            || pairs().any(|(field, below)| below.are_unlike(field)))
 }
 
 /// Whether several `fields` look like names, whatever is below them.
