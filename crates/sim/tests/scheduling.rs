@@ -34,11 +34,7 @@ fn links_stay_busy_and_nothing_is_copied_although_their_speed_is_not_known() {
             "{passes} passes: {}",
             figures.seconds
         );
-        // A part takes so long that the slot of the shortest span is worth filling once more.
-        let shared = figures.passes[usize::from(passes) - 1]
-            .repeats
-            .min(u64::from(passes == 3));
-        assert_eq!(repeats(&figures), shared);
+        assert_eq!(repeats(&figures), 0);
     }
 }
 

@@ -74,7 +74,7 @@ impl Scheduler<'_> {
             reason,
             memory_bytes: self.headroom.size(span, planned + spare, &self.platform),
             start_s: self.table.seconds() as f32,
-            lease_s: self.lease_period(usual).as_secs_f32(),
+            lease_s: self.lease_period(span).as_secs_f32(),
             keeps_record: self.config.has_records,
             series: step.series,
             cell_bytes: step.cell_bytes,
@@ -120,7 +120,7 @@ impl Scheduler<'_> {
         launch.dollars = (self.table).allot(&launch, self.sharers(launch.pass, tries));
         let step = &self.board.steps()[span.step];
         let usual = self.speeds.span_time(step, span.count());
-        let lease_period = self.lease_period(usual);
+        let lease_period = self.lease_period(&span);
         let is_acknowledged = self.config.has_records && step.opens >= self.tuning.least_paced;
         let per_s = self.steady_reads_per_s(step);
         let demand = Demand {
@@ -178,7 +178,12 @@ impl Scheduler<'_> {
         })
     }
 
-    fn lease_period(&self, usual: Duration) -> Duration {
+    fn lease_period(&self, span: &Span) -> Duration {
+        let step = &self.board.steps()[span.step];
+        // A split that cannot be divided takes far longer than its peers, as its dead workers show.
+        let life = self.lives.get(&(span.step, span.cells.start));
+        let usual =
+            (self.speeds.span_time(step, span.count())).max(*life.unwrap_or(&Duration::ZERO));
         let fleet = f64::from(self.concurrency.usable()) / self.tuning.fleet_renewals_per_s;
         let period = (usual / self.tuning.renewals).max(Duration::from_secs_f64(fleet));
         // Records must not crowd out cells. The square did better than the share itself in the

@@ -11,6 +11,7 @@ use super::{Action, Reason, Scheduler, Ticket};
 use crate::attempts::{Attempt, Role};
 use crate::report::Phase;
 use crate::step::Span;
+use crate::tuning::UPLOADS_AT_ONCE;
 
 impl Scheduler<'_> {
     pub(super) fn use_idle_slot(&mut self) -> Option<Action> {
@@ -122,6 +123,10 @@ impl Scheduler<'_> {
         let cells = ((shared / 2).div_duration_f64(cell).round() as u32).min(unstarted(victim));
         let stolen_time = cell * cells;
         if stolen_time.min(shared.saturating_sub(stolen_time)) < self.tuning.least_gain {
+            return None;
+        }
+        // The victim has so few under way before it finds one stored, and only a record shows the rest done.
+        if (cells as usize) < UPLOADS_AT_ONCE && stolen_time < victim.renewal_pause() {
             return None;
         }
         let span = &mut self.table.open.get_mut(&ticket)?.span;

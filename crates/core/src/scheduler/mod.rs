@@ -136,6 +136,8 @@ pub struct Scheduler<'t> {
     flags: Flags,
     /// By the ticket of the look at the store that each waits for.
     leftovers: BTreeMap<Ticket, Leftover>,
+    /// The longest that a worker has lived, and then died without storing the first of its cells.
+    lives: BTreeMap<(StepId, u32), Duration>,
     /// How many slots the job could use at each recent moment, oldest first.
     recent_needs: VecDeque<(Duration, u32)>,
     actions: VecDeque<Action>,
@@ -186,6 +188,7 @@ impl<'t> Scheduler<'t> {
             checks: Checks::default(),
             flags: Flags::new(tuning),
             leftovers: BTreeMap::new(),
+            lives: BTreeMap::new(),
             recent_needs: VecDeque::new(),
             actions: VecDeque::new(),
             next_search: Duration::ZERO,
@@ -236,11 +239,12 @@ impl<'t> Scheduler<'t> {
         if let Some(step) = self.board.take_release() {
             return Some(Action::Release(step));
         }
+        let awaited = self.patience.awaited(self.table.opened());
         let healthy = self
             .table
             .open
             .values()
-            .filter(|attempt| attempt.is_healthy());
+            .filter(|attempt| attempt.is_healthy() && attempt.serial < awaited);
         if let Some(stop) = self
             .patience
             .exhausted(|| healthy.map(|attempt| attempt.tries).min())

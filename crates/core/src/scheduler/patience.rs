@@ -37,6 +37,8 @@ struct Outage {
     error: Option<String>,
     /// Whether it has cost an attempt.
     has_cost_an_attempt: bool,
+    /// How many attempts had been opened when an error outlasted the patience.
+    opened_in_time: Option<u64>,
 }
 
 impl Outage {
@@ -149,6 +151,16 @@ impl Patience {
         let outage = self.outage.get_or_insert_default();
         outage.error = error.or(outage.error.take());
         outage.has_cost_an_attempt = true;
+    }
+
+    /// How many of the attempts that have been `opened` are worth waiting for. Those that began after
+    /// an error had outlasted the patience are not, or each would prolong it until it met the error.
+    pub fn awaited(&mut self, opened: u64) -> u64 {
+        let is_over = |it: &&mut Outage| {
+            it.has_cost_an_attempt && it.error.is_some() && it.lasted >= self.patience
+        };
+        let outage = self.outage.as_mut().filter(is_over);
+        outage.map_or(opened, |it| *it.opened_in_time.get_or_insert(opened))
     }
 
     /// Why the job should stop, if the services have failed it for too long. A cell can take longer

@@ -100,6 +100,18 @@ impl Scheduler<'_> {
         let Some(first_undone) = self.board.first_undone(&span) else {
             return;
         };
+        if has_died && stop.is_some() && first_undone == span.cells.start {
+            let life = self.lives.entry((span.step, first_undone)).or_default();
+            *life = attempt.report.elapsed.max(*life);
+        }
+        // Its report says what it has stored, and a peek would be slow in the same outage.
+        if let Some(Stop::Wait(error)) = &stop
+            && !has_died
+            && !attempt.is_replayed
+            && self.board.is_wanted(span.step)
+        {
+            self.patience.on_outage(Some(error.clone()));
+        }
         // What made it yield will make its backup yield too.
         let has_yielded = stop == Some(Stop::Yield);
         let is_orphaned = owned && (has_yielded || !self.promote_backup(&span));

@@ -22,6 +22,7 @@ struct Rig {
     records: BTreeMap<Ticket, Report>,
     invoked: Vec<Assignment>,
     answers_probes: bool,
+    answers_peeks: bool,
     flagged: Vec<Ticket>,
     revoked: Vec<Ticket>,
     verdict: Option<Result<(), Stop>>,
@@ -48,6 +49,7 @@ impl Rig {
             records: BTreeMap::new(),
             invoked: Vec::new(),
             answers_probes: false,
+            answers_peeks: true,
             flagged: Vec::new(),
             revoked: Vec::new(),
             verdict: None,
@@ -73,9 +75,10 @@ impl Rig {
                     self.scheduler.handle_flags(self.now, self.flagged.clone())
                 }
                 Some(Action::Revoke(ticket)) => self.revoked.push(ticket),
-                Some(Action::Peek { ticket, .. }) => {
+                Some(Action::Peek { ticket, .. }) if self.answers_peeks => {
                     self.scheduler.handle_listing(self.now, ticket, &[])
                 }
+                Some(Action::Peek { .. }) => {}
                 Some(Action::Overspent) => self.verdict = Some(Err(Stop::Yield)),
                 Some(Action::Finish(verdict)) => self.verdict = Some(verdict),
                 Some(Action::Forget(_) | Action::Complete(_) | Action::Release(_)) => {}

@@ -139,3 +139,48 @@ fn without_records_a_worker_whose_connection_is_cut_holds_its_slot() {
     rig.run(5.0);
     assert!(rig.invoked.len() == 1, "known issue: two workers run");
 }
+
+/// The store that fails the workers does not answer the driver's peeks either, and cells are left that
+/// nobody has tried.
+#[test]
+fn workers_that_start_after_the_patience_has_run_out_do_not_prolong_it() {
+    let mut rig = Rig::new(4000, 2);
+    rig.answers_peeks = false;
+    let waiting = |rig: &mut Rig, tickets: Range<usize>, seconds: u64| {
+        for _ in 0..seconds {
+            tickets.clone().for_each(|ticket| rig.record(ticket, 0.0));
+            rig.run(1.0);
+        }
+    };
+    let give_up = |rig: &mut Rig, ticket| {
+        let report = Report {
+            elapsed: rig.now,
+            held_up: rig.now,
+            ..ended(0..0, Some(Stop::Wait("500 InternalError".to_owned())))
+        };
+        rig.reply(ticket, Reply::Reported(report.into()));
+        rig.run(0.1);
+    };
+    rig.run(0.1);
+    waiting(&mut rig, 0..2, PATIENCE.as_secs() + 1);
+    give_up(&mut rig, 0);
+    assert_eq!(rig.verdict, None, "the other may only have a long cell");
+    assert_eq!(rig.invoked[2].reason, Reason::First);
+    give_up(&mut rig, 1);
+    assert!(matches!(rig.verdict, Some(Err(Stop::Wait(_)))));
+}
+
+/// Where a worker can die at each write, it would otherwise seldom live to the end of its cell.
+#[test]
+fn a_cell_that_has_outlasted_the_guess_gets_its_records_less_often() {
+    let mut rig = Rig::new(1, 1);
+    rig.run(0.1);
+    for _ in 0..30 {
+        rig.record(0, 0.1);
+        rig.run(1.0);
+    }
+    rig.reply(0, Reply::Died("it was killed".to_owned()));
+    rig.run(0.1);
+    let periods = Vec::from_iter(rig.invoked.iter().map(|it| it.lease_period.as_secs()));
+    assert_eq!(periods, [0, 4]);
+}
