@@ -23,6 +23,8 @@ use crate::step::Kind;
 pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(5);
 /// The most that an invocation and its reply spend on the way, while the driver's link is prompt.
 const LONGEST_TRANSIT_S: f32 = 10.0;
+/// The same for the reply alone. The link is prompt if a request and its answer take less.
+const LONGEST_RETURN: Duration = Duration::from_secs(3);
 
 /// News of an open row.
 #[derive(Clone, Copy, Debug)]
@@ -206,7 +208,10 @@ impl Table {
             Event::Replied(Reply::Reported(report)) => {
                 account.silences.on_heard(attempt, report);
                 let attempt = self.remove(ticket);
-                self.close_replied(ticket, &attempt.entry, report);
+                // A record tells when it began, however long its invocation was on the way.
+                let due = attempt.begun_by + report.elapsed + LONGEST_RETURN;
+                let is_late = attempt.is_heard() && self.now > due;
+                self.close_replied(ticket, &attempt.entry, report, is_late);
             }
             Event::Replied(Reply::Died(error)) => {
                 account.silences.died += 1;
@@ -234,7 +239,9 @@ impl Table {
     /// died after its last record.
     pub(crate) fn correct_for_reply(&mut self, ticket: Ticket, reply: &Reply) {
         match (self.closed.get(&ticket).cloned(), reply) {
-            (Some(known), Reply::Reported(report)) => self.close_replied(ticket, &known, report),
+            (Some(known), Reply::Reported(report)) => {
+                self.close_replied(ticket, &known, report, false)
+            }
             (Some(known), Reply::Died(error)) if !known.estimated => {
                 self.close(ticket, lost(known, error))
             }
@@ -347,15 +354,21 @@ impl Table {
         }
     }
 
-    /// Books the entry of a worker whose reply has come.
-    fn close_replied(&mut self, ticket: Ticket, known: &AttemptEntry, report: &Report) {
+    /// Books the entry of a worker whose reply has come, which a record may show to be late.
+    fn close_replied(
+        &mut self,
+        ticket: Ticket,
+        known: &AttemptEntry,
+        report: &Report,
+        is_late: bool,
+    ) {
         let mut entry = reported(known, report);
         if self.has_timed(ticket, known) {
             entry.end_s = self.seconds() as f32;
             // A worker cannot count the time for which it is frozen after its last report.
             let observed_s = entry.end_s - entry.start_s;
             let frozen_s = Some(observed_s - entry.billed_s)
-                .filter(|&it| it > LONGEST_TRANSIT_S && !self.is_link_unwatched);
+                .filter(|&it| (is_late || it > LONGEST_TRANSIT_S) && !self.is_link_unwatched);
             if let Some(frozen_s) = frozen_s {
                 (self.account(self.session).silences).on_thawed(frozen_s.into());
                 entry.billed_s = observed_s;

@@ -138,6 +138,23 @@ fn a_late_reply_shows_a_freeze_only_on_a_link_that_is_known_to_be_prompt() {
 }
 
 #[test]
+fn a_short_freeze_before_the_reply_is_told_from_a_slow_start_by_the_record() {
+    let last = report(Phase::Ended, 4, 4, 9);
+    for (heard_s, billed) in [(5, 12.0), (11, 4.0)] {
+        let mut table = table(0);
+        start(&mut table, launch(0, 4));
+        stay_awake_until(&mut table, heard_s);
+        table.apply(0.into(), Event::Heard(&last));
+        stay_awake_until(&mut table, 12);
+        table.apply(
+            0.into(),
+            Event::Replied(&Reply::Reported(last.clone().into())),
+        );
+        assert_eq!(gb_seconds(&table), billed);
+    }
+}
+
+#[test]
 fn a_killed_worker_is_billed_from_its_last_record_towards_its_peers() {
     let killed_at = |seconds| {
         let mut table = table(0);

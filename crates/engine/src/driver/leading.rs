@@ -65,7 +65,7 @@ impl Client {
     /// Takes the lease and does the job, unless another driver has the lease or takes it.
     async fn lead(
         &self,
-        open: &OpenJob,
+        open: &mut OpenJob,
         waivers: Waivers,
         ledger: &mut Ledger,
     ) -> Result<Option<Ending>> {
@@ -85,6 +85,14 @@ impl Client {
             }
             // Their drivers have lost the lease, however lately they saved their sessions.
             (ledger.recorder.sessions()).end_local_workers(&mut ledger.table, |_, _| true);
+            // A clean-up hides the workers that still run. It follows the outcome, so the look at them
+            // holds only if there is none after it.
+            if open.stored.outcome.is_none() && open.output.outcome(&open.stored).await?.is_some() {
+                let ending = catch_up(open, ledger.recorder.sessions()).await?;
+                if ending.is_some() {
+                    return Ok(ending);
+                }
+            }
             if open.stored.outcome.is_none() {
                 let url = open.output.url();
                 self.notice(format!(

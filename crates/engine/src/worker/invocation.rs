@@ -14,8 +14,10 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use futures::FutureExt;
+use skysort_core::attempts::Ticket;
 use skysort_core::budget::Budget;
 use skysort_core::formats::manifest::Manifest;
+use skysort_core::formats::session::Leader;
 use skysort_core::names::Series;
 use skysort_core::records::Layout;
 use skysort_core::report::{Phase, Report};
@@ -28,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use self::purse::{Purse, WATCH_PERIOD};
 use super::lease::{LeaseHolder, Renewal};
 use super::outbox::{Meter, Outbox, Upload};
+use crate::commit::read_briefly;
 use crate::store::{Location, Store, Stores};
 
 /// How long a worker tries to store its last record. Its reply says the same, and usually arrives.
@@ -38,6 +41,9 @@ const LAST_RENEWAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How often a worker looks whether its lease has lapsed.
 const LEASE_TICK: Duration = Duration::from_secs(2);
+
+/// The least time from a driver's death until another takes its place.
+const TAKEOVER: Duration = Duration::from_secs(4);
 
 /// One task, being done.
 pub struct Invocation {
@@ -312,6 +318,7 @@ impl Invocation {
             .lease
             .as_ref()
             .map_or(Duration::MAX, |lease| lease.period);
+        let mut has_record = false;
         loop {
             tokio::select! {
                 biased;
@@ -321,6 +328,10 @@ impl Invocation {
             }
             // A store that does not answer is failing the work too, which will say so.
             let Some(holder) = &mut holder else { continue };
+            let was_frozen = self.started.elapsed() > period.saturating_add(LEASE_TICK);
+            if !has_record && was_frozen && self.yield_if_overlooked(finished).await {
+                return;
+            }
             let mut report = self.snapshot(false);
             // This write is billed too, and so are the uploads that are under way.
             let begun = self.stores.committed().put;
@@ -332,11 +343,34 @@ impl Invocation {
                 renewal = holder.renew(&report) => match renewal {
                     Ok(Renewal::Held) => self.silent_ticks.store(0, Relaxed),
                     Ok(Renewal::Revoked) => return self.halt(Stop::Yield),
-                    Err(_) => {}
+                    Err(_) => continue,
                 },
                 () = outlived => return,
             }
+            let is_first = !std::mem::replace(&mut has_record, true);
+            if is_first
+                && self.started.elapsed() > TAKEOVER
+                && self.yield_if_overlooked(finished).await
+            {
+                return;
+            }
         }
+    }
+
+    /// Stops a worker whose first record is late, if another driver leads by now. That may know
+    /// nothing of it, and have given its slot away.
+    async fn yield_if_overlooked(&self, finished: &CancellationToken) -> bool {
+        let look = async {
+            let lease = self.task.context.generation?.lease();
+            let ticket = Ticket::parse(self.task.lease.as_ref()?.name.rsplit('/').next()?)?;
+            let leader: Leader = read_briefly(&self.output.aside(), &lease).await?;
+            Some(leader.session != ticket.session)
+        };
+        let is_overlooked = finished.run_until_cancelled(Box::pin(look)).await == Some(Some(true));
+        if is_overlooked {
+            self.halt(Stop::Yield);
+        }
+        is_overlooked
     }
 
     fn note_opened(&self) {

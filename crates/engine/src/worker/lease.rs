@@ -28,6 +28,7 @@ pub(super) struct LeaseHolder {
     /// When that ended, and the longest time between two.
     written: Instant,
     longest_gap: Duration,
+    is_closed: bool,
 }
 
 /// What a worker knows of its record in one of its homes.
@@ -55,6 +56,7 @@ impl LeaseHolder {
             write_time: Duration::ZERO,
             written: Instant::now(),
             longest_gap: Duration::ZERO,
+            is_closed: false,
         }
     }
 
@@ -71,6 +73,11 @@ impl LeaseHolder {
     /// The longest that its silence has been.
     pub fn longest_silence(&self) -> Duration {
         self.longest_gap.max(self.silence())
+    }
+
+    /// Whether it has stored its last record.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
     /// Stores `report`, unless the record has been deleted since the last one.
@@ -139,6 +146,7 @@ impl LeaseHolder {
         if self.renew(report).await? == Renewal::Revoked {
             self.renew(report).await?;
         }
+        self.is_closed = true;
         Ok(())
     }
 }

@@ -1,6 +1,9 @@
 //! One job, with drivers that are killed, interrupted, put to sleep and run side by side.
 
 mod bill;
+mod limit;
+#[cfg(debug_assertions)]
+mod outcome;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -58,6 +61,24 @@ fn most_workers(job: &Tenant) -> u32 {
         most = most.max(running.len() as u32);
     }
     most
+}
+
+/// How long a `sort` of `job` takes until it has stored an object whose name has this `ending`.
+async fn time_to_store(job: &Arc<Tenant>, ending: &str) -> Duration {
+    let (began, mut seen) = (job.world.elapsed(), job.log().len());
+    let command = Command::new(job);
+    let mut sort = pin!(command.sort(false));
+    loop {
+        assert!(within(SECOND / 10, &mut sort).await.is_none());
+        for event in job.log().split_off(seen) {
+            seen += 1;
+            if let Event::Stored { key, object } = event
+                && key.ends_with(ending)
+            {
+                return object.written_at - began;
+            }
+        }
+    }
 }
 
 /// Has `drivers` finish a job, which must take no more workers and little more of their time than

@@ -242,7 +242,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     fn read_and_stop(&mut self, ticket: Ticket) {
         let (reads, name) = (self.reads.clone(), ticket.record(self.context.job));
         self.answers.spawn(async move {
-            let record = reads.record(&name).await;
+            let record = reads.record_unless_ending(&name).await;
             if record.as_ref().is_none_or(|it| it.phase != Phase::Ended) {
                 drop(reads.output.delete(&[name]).await);
             }

@@ -3,13 +3,14 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::future::join_all;
 use skysort_core::names::{Generation, JobId, Series};
-use skysort_core::report::Report;
+use skysort_core::report::{Phase, Report};
 use skysort_core::scheduler::Ticket;
-use skysort_core::tuning::UPLOADS_AT_ONCE;
-use tokio::time::timeout;
+use skysort_core::tuning::{UPLOADS_AT_ONCE, renewal_pause};
+use tokio::time::{sleep, timeout};
 
 use crate::commit::{RECORD_PATIENCE, read_if_sound};
 use crate::driver::lease::Term;
@@ -18,6 +19,9 @@ use crate::store::{Object, Query, Store};
 
 /// If more workers than this raise their flags at once, the fault is not theirs.
 const MOST_FLAGS: u32 = 200;
+/// How often a worker that is about to end is waited for, and for how long at most each time.
+const ENDING_WAITS: u32 = 3;
+const LONGEST_ENDING_WAIT: Duration = Duration::from_secs(3);
 
 /// The store of one run.
 #[derive(Clone)]
@@ -31,6 +35,20 @@ impl Reads {
     pub async fn record(&self, name: &str) -> Option<Report> {
         let read = async { read_if_sound(&self.output, name).await.ok()? };
         self.briefly(read).await
+    }
+
+    /// The same, but a worker that is about to end is given a moment to. It would not hear in time that
+    /// it is stopped, and its last record could be deleted unread.
+    pub async fn record_unless_ending(&self, name: &str) -> Option<Report> {
+        let mut record = self.record(name).await;
+        for _ in 0..ENDING_WAITS {
+            let Some(pause) = record.as_ref().and_then(pause_if_ending) else {
+                break;
+            };
+            sleep(pause.min(LONGEST_ENDING_WAIT)).await;
+            record = self.record(name).await.or(record);
+        }
+        record
     }
 
     /// Whether the `job` of `generation` has an outcome.
@@ -109,6 +127,17 @@ impl Reads {
             }
         }
     }
+}
+
+/// The time between the records of a worker that, at its pace so far, will end within two of them.
+fn pause_if_ending(record: &Report) -> Option<Duration> {
+    let launch = record.launch.filter(|_| record.phase == Phase::Working)?;
+    let period = Duration::try_from_secs_f32(launch.lease_s).ok()?;
+    let pause = renewal_pause(period, record.elapsed);
+    // The last upload counts as one cell more.
+    let all_bytes = (f64::from(launch.cells) + 1.0) * launch.cell_bytes as f64;
+    let left_s = record.elapsed.as_secs_f64() * (all_bytes / record.record_bytes as f64 - 1.0);
+    (left_s < 2.0 * pause.as_secs_f64()).then_some(pause)
 }
 
 /// Those of `numbers` that `look` finds. A worker stores its objects in order but for the uploads

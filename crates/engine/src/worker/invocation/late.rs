@@ -97,6 +97,14 @@ impl Invocation {
         }
     }
 
+    /// The same, for one that was frozen after its last record, and has heard old news of its job.
+    async fn leave_last_figures(&self, holder: Option<&LeaseHolder>) {
+        if let Some(holder) = holder.filter(|it| it.is_closed()) {
+            let figures = self.leave_figures(holder.name().to_owned(), holder.silence());
+            let _ = timeout(CLOSING_PATIENCE, Box::pin(figures)).await;
+        }
+    }
+
     /// Deletes what it has written, if the job has no more use for that and its clean-up may have
     /// missed it.
     pub(super) async fn remove_late_writes(&self, holder: Option<&LeaseHolder>) {
@@ -113,7 +121,7 @@ impl Invocation {
             }
         };
         let (is_committed, is_given_up) = match futures::join!(self.outcome(generation), record) {
-            (None, None | Some(fate::Record::Own)) => return,
+            (None, None | Some(fate::Record::Own)) => return self.leave_last_figures(holder).await,
             // A result that is being moved has no records either, so their absence condemns no part.
             (None, Some(record)) => (false, record == fate::Record::Foreign),
             (Some(Outcome::Committed { .. }), _) => (true, false),

@@ -316,6 +316,26 @@ fn workers_that_can_store_no_record_and_outlive_their_driver_are_billed() {
     });
 }
 
+/// It comes after the last record, and finds no outcome. Their driver is gone, so no reply tells of it.
+#[test]
+fn a_worker_whose_last_look_is_held_up_leaves_its_figures() {
+    run(async {
+        let job = small_job("--scratch-buckets 0");
+        within(3 * SECOND, Command::new(&job).sort(false)).await;
+        let calm = Faults::from(job.world.conditions());
+        let mut stalled = calm.clone();
+        stalled.store.stall = 1.0;
+        stalled.store.stall_time = 20 * SECOND;
+        stalled.store.fault_keys = ".outcome.json".to_owned();
+        job.world.set_faults(stalled);
+        sleep(20 * SECOND).await;
+        job.world.set_faults(calm);
+        job.world.settle().await;
+        let (said, used) = (reported(&job).await.gb_seconds, used(&job).gb_seconds);
+        assert!((said - used).abs() <= TOLERANCE * used, "{said} of {used}");
+    });
+}
+
 /// Nothing in the store shows a worker before its first record, and the store's clock tells only
 /// whole seconds.
 #[test]
@@ -398,9 +418,13 @@ fn invocations_that_run_twice_keep_to_the_cost_limit() {
 #[test]
 fn stopping_at_the_limit_deletes_no_last_record_unread() {
     const OPTIONS: &str = "--link 1MiB --memory 2GiB --scratch-buckets 0 --client-round-trip 400ms";
-    for wait_ms in (0..5000).step_by(250) {
+    let waits = |bytes| (0..5000).step_by(250).map(move |wait_ms| (bytes, wait_ms));
+    for (bytes, wait_ms) in [60_000_000, 75_000_000, 90_000_000]
+        .into_iter()
+        .flat_map(waits)
+    {
         run(async {
-            let job = job_of(60_000_000, WORKERS, OPTIONS);
+            let job = job_of(bytes, WORKERS, OPTIONS);
             let first = Command::new(&job);
             let mut sort = Box::pin(first.sort(false));
             let is_record =
@@ -417,12 +441,10 @@ fn stopping_at_the_limit_deletes_no_last_record_unread() {
             assert_eq!(kind, ErrorKind::CostLimit);
             job.world.settle().await;
             let (said, used) = (bill(&job).await, used(&job).gb_seconds);
-            // One that ends between the read and the deletion is known to within a pause of its record.
-            let tolerance = if said.is_estimate { 0.125 } else { TOLERANCE };
             let share = said.usage.gb_seconds / used;
             assert!(
-                (share - 1.0).abs() <= tolerance,
-                "{share} after {wait_ms} ms"
+                (share - 1.0).abs() <= TOLERANCE,
+                "{share} of {bytes} bytes, after {wait_ms} ms"
             );
         });
     }

@@ -1,0 +1,98 @@
+//! The limit on workers, where a driver takes over from one that was killed.
+
+use skysort_core::names::PART;
+
+use super::*;
+use crate::world::Faults;
+
+/// Each gives another moment, since at some the driver happens to save its session.
+const LINKS: [f64; 3] = [3e6, 4e6, 5e6];
+
+fn starts(job: &Tenant) -> usize {
+    let log = job.log().into_iter();
+    log.filter(|it| matches!(it, Event::Started { .. })).count()
+}
+
+/// The clean-up closes the rows of the first driver's workers, which run on to their next records.
+#[test]
+fn a_driver_that_takes_over_a_job_as_it_is_cancelled_starts_no_worker() {
+    let abandoned = async || {
+        let job = job(1e6);
+        within(3 * SECOND, Command::new(&job).sort(false)).await;
+        job
+    };
+    let takeover = run(async { time_to_store(&abandoned().await, "lease.json").await });
+    for early_ms in (0..400).step_by(40) {
+        let workers = run(async {
+            let job = abandoned().await;
+            let second = Command::new(&job);
+            let mut sort = pin!(second.sort(false));
+            within(takeover - Duration::from_millis(early_ms), &mut sort).await;
+            Command::new(&job).cancel().await.unwrap();
+            assert_eq!(sort.await.unwrap_err().kind(), ErrorKind::Cancelled);
+            most_workers(&job)
+        });
+        assert!(
+            workers <= WORKERS,
+            "{workers} workers, {early_ms} ms before"
+        );
+    }
+}
+
+/// A job whose driver is killed as it starts the mergers, before its session lists them. Their first
+/// records are so late that the next driver has taken over. Gives the most workers that ran at once,
+/// and how many ran once those records had come.
+fn workers_beside_unknown_ones(link: f64) -> (u32, usize) {
+    const LATE: Duration = Duration::from_secs(10);
+    let merger = |event| match event {
+        Event::Started { worker, names } if names.iter().any(|it| it.starts_with(PART)) => {
+            Some(worker.record)
+        }
+        _ => None,
+    };
+    run(async {
+        let job = job(link);
+        let first = Command::new(&job);
+        let mut sort = Box::pin(first.sort(false));
+        let record = loop {
+            match job.log().into_iter().find_map(merger) {
+                Some(record) => break record,
+                None => drop(within(SECOND / 100, &mut sort).await),
+            }
+        };
+        let calm = Faults::from(job.world.conditions());
+        let mut stalled = calm.clone();
+        stalled.store.stall = 1.0;
+        stalled.store.stall_time = LATE;
+        stalled.store.fault_keys = record.rsplit_once('-').unwrap().0.to_owned();
+        job.world.set_faults(stalled);
+        within(SECOND / 10, sort).await;
+        let watch = async {
+            sleep(LATE).await;
+            job.world.set_faults(calm);
+            sleep(LATE).await;
+            let log = job.log().into_iter();
+            starts(&job) - log.filter(|it| matches!(it, Event::Stopped(_))).count()
+        };
+        let running = join(within(3 * LATE, Command::new(&job).sort(false)), watch)
+            .await
+            .1;
+        (most_workers(&job), running)
+    })
+}
+
+#[test]
+fn workers_whose_first_records_come_after_a_takeover_stop() {
+    for (_, running) in LINKS.map(workers_beside_unknown_ones) {
+        assert!(running <= WORKERS as usize, "{running} workers ran on");
+    }
+}
+
+/// Nothing in the store shows them until then.
+#[test]
+#[should_panic(expected = "known issue")]
+fn workers_that_have_no_record_yet_count_against_the_next_drivers_limit() {
+    for (most, _) in LINKS.map(workers_beside_unknown_ones) {
+        assert!(most <= WORKERS, "known issue: {most} workers ran at once");
+    }
+}
