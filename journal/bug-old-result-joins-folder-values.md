@@ -9,5 +9,6 @@
 - **Tests:** `crates/cli/tests/jobs/old_spellings.rs`, on results that 0.3.0 wrote.
 - **Cost** (reasoned): One listing and one or two reads for each such result. `--unique` by a column of fractions is refused after an old merge, even if no two folders were equal.
 - **Limits:** A result that an earlier version made from that result alone does not show that the column came from folders. It is a column of numbers like any file's own.
+  Nor does a merge by 0.4.0 show that it took in such a result. To doubt all of those would refuse sound merges whose notes are whole.
   Whole numbers of two digits or more, and times, are taken to have had one spelling.
 - **Wrong guess:** That nothing could tell. The manifest cannot, but the record beside it can.

@@ -167,7 +167,9 @@ fn check_string_keys(
         }
         for earlier in &listing.results {
             let same = earlier.table.keys.iter().find(|it| it.name == key.name);
-            if let Some(same) = same.filter(|same| same.key_type != KeyType::Text) {
+            if let Some(same) = same.filter(|same| same.key_type != KeyType::Text)
+                && !parquet::has_only_nulls(&earlier.profile, &key.name)
+            {
                 let by = |key_type| text::by_with(&table.keys, index, key_type);
                 return Err(Error::Input(format!(
                     "{}: `{}` is stored as strings, but this result was sorted by it as a {}. Pass \

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skysort_core::input::{InputFile, Results, job_of_part};
-use skysort_core::table::{FolderValues, Request, Table, is_same_name};
+use skysort_core::table::{FolderValues, Profile, Request, Table, is_same_name};
 
 use crate::folders::Folder;
 use crate::{Error, Folders};
@@ -31,6 +31,8 @@ pub(crate) struct Earlier {
     pub name: String,
     /// What its manifest says was sorted.
     pub table: Table,
+    /// What its input showed of its columns, if it is Parquet.
+    pub profile: Profile,
 }
 
 impl Listing {
@@ -53,7 +55,8 @@ impl Listing {
             if path != file.path {
                 (listing.folders.links).insert(file.path.clone(), path.to_string());
             }
-            let table = results.of(file).and_then(|it| it.table.as_ref());
+            let manifest = results.of(file);
+            let table = manifest.and_then(|it| it.table.as_ref());
             listing.files += 1;
             listing.has_new_files |= table.is_none();
             if let Some(job) = job_of(&path)
@@ -65,6 +68,9 @@ impl Listing {
                     job: job.to_owned(),
                     name: format!("{root}{}", file.path),
                     table: table.clone(),
+                    profile: manifest
+                        .and_then(|it| it.profile.clone())
+                        .unwrap_or_default(),
                 });
             }
         }

@@ -328,3 +328,16 @@ fn a_table_with_no_rows_can_be_sorted_again() {
         assert_eq!(world.manifest("four").records, 0);
     }
 }
+
+#[test]
+fn a_week_whose_key_is_all_null_joins_one_that_has_text() {
+    for (name, text) in [
+        ("a/a", "id,c\n1,\n"),
+        ("a/c=__HIVE_DEFAULT_PARTITION__/a", "id\n1\n"),
+    ] {
+        let world = world_with(&[(name, text), ("b/a", "id,c\n2,x\n")]);
+        let nulls = sort(&world, "a", "one", "--by c --to parquet");
+        let words = sort(&world, "b", "two", "--by c --to parquet");
+        assert_eq!(sort(&world, "one two", "both", "--by c"), words + &nulls);
+    }
+}

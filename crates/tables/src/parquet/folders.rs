@@ -287,12 +287,8 @@ impl Missing {
         modern: &[String],
     ) -> Result<(Self, Schema)> {
         let missing = columns.iter().filter(|it| find(&own, &it.name).is_none());
-        // Elsewhere the note would only set a result apart from files that are like it.
-        let is_sparks = notes::is_sparks(&own.notes);
-        let is_folder = |name: &str| columns.iter().any(|it| is_same_name(&it.name, name));
-        let modern = modern.iter().filter(|name| is_sparks || is_folder(name));
         let added = missing.clone().filter(|it| !it.is_early).map(|it| &it.name);
-        let modern = notes::of_either_calendar(modern.chain(added).map(String::as_str));
+        let modern = notes::of_either_calendar(modern.iter().chain(added).map(String::as_str));
         let missing = missing.map(|column| Typed::new(column).map_err(Fault::from));
         let missing: Vec<Typed> = missing.collect::<Result<_>>()?;
         let is_legacy = notes::has_legacy_calendar(&own.notes);

@@ -24,6 +24,7 @@ mod write;
 pub(crate) use convert::Converter;
 pub use from_text::Profiler;
 pub(crate) use meaning::int96_nanos;
+pub(crate) use profile::has_only_nulls;
 pub use profile::{columns, merge_files, merge_profiles};
 pub(crate) use read::{Decoder, align, infer, wanted_tail_bytes};
 pub(crate) use write::Encoder;

@@ -91,6 +91,14 @@ impl Seen {
     }
 }
 
+/// Whether `profile` is of text records in which the column `name` has nothing but nulls.
+pub(crate) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
+    let Ok(Some(Seen::Fields(fields) | Seen::Renamed { fields, .. })) = Seen::parse(profile) else {
+        return false;
+    };
+    fields.is_null(name)
+}
+
 /// The causes in `profile`. One of Parquet files has none.
 fn causes(profile: &Profile) -> io::Result<Causes> {
     match profile.lines().1 {

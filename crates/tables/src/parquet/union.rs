@@ -13,7 +13,7 @@ use super::fault::{Fault, Result};
 use super::field_ids::{FieldIds, field_id};
 use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
-use super::notes::Notes;
+use super::notes::{Notes, are_alike};
 use super::schema::{Schema, physical, repetition, stored_bytes};
 
 /// What some files add up to. Each costs time once, and little room.
@@ -43,6 +43,7 @@ impl Union {
         }
         match &self.first {
             Some(first) if (first.id, &first.notes) == (schema.id, &schema.notes) => return Ok(()),
+            Some(first) if first.id == schema.id && are_alike(&first.notes, &schema.notes) => {}
             Some(_) => self.is_mixed = true,
             None => self.first = Some(schema.clone()),
         }

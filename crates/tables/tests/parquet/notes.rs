@@ -422,16 +422,19 @@ fn pandas_labels_are_kept_while_they_are_true_of_every_column() {
 
 #[test]
 fn a_results_dates_have_no_calendar_unless_they_are_early() {
-    let dated = |version, name: &str, day| {
+    // The empty version stands for another writer.
+    let dated = |version: &str, name: &str, day| {
         let column: ArrayRef = Arc::new(Date32Array::from(vec![Some(day), None]));
         let key: ArrayRef = Arc::new(Int64Array::from(vec![1, 2]));
-        let notes = spark(version, &[]).into_iter();
+        let notes = spark(version, &[])
+            .into_iter()
+            .filter(|_| !version.is_empty());
         let notes = notes.map(|(key, value)| KeyValue::new(key, value));
         let properties = WriterProperties::builder().set_key_value_metadata(Some(notes.collect()));
         write_with(&batch([("key", key), (name, column)]), properties.build())
     };
     let (modern, early) = (20_000, -200_000);
-    for (old, new) in [("2.4.8", "3.5.1"), ("3.5.1", "2.4.8")] {
+    for (old, new) in [("2.4.8", "3.5.1"), ("3.5.1", "2.4.8"), ("", "2.4.8")] {
         for name in ["d", "other"] {
             let merge = |day| {
                 let result = sort_in("dt=2026-01-01", &dated(old, "d", day));
@@ -447,6 +450,16 @@ fn a_results_dates_have_no_calendar_unless_they_are_early() {
             assert!(message.contains("calendar"), "{message}");
         }
     }
+    // A file that is like a result still has a calendar of its own.
+    let result = JOB.sort("key", &[dated("", "d", modern)]).unwrap();
+    let files = [result, dated("", "d", early), dated("2.4.8", "d", early)];
+    let message = JOB.sort("key", &files).unwrap_err().to_string();
+    assert!(message.contains("calendar"), "{message}");
+    let pairs = |file: &Bytes| footer(file).file_metadata().key_value_metadata().cloned();
+    assert_eq!(
+        pairs(&JOB.sort("key", &files[..2]).unwrap()),
+        pairs(&files[0])
+    );
 }
 
 #[test]

@@ -157,6 +157,11 @@ impl Fields {
         }
     }
 
+    /// Whether the one called `name` has had nothing but nulls.
+    pub fn is_null(&self, name: &str) -> bool {
+        (self.0.iter()).any(|(own, shape)| own == name && *shape == Shape::Null)
+    }
+
     pub(super) fn find_or_add(&mut self, name: &str, guess: usize) -> usize {
         position(&self.0, name.as_bytes(), guess).unwrap_or_else(|| {
             self.0.push((name.to_owned(), Shape::Null));

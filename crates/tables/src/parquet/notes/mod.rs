@@ -34,9 +34,11 @@ pub(super) fn of_either_calendar<'a>(names: impl Iterator<Item = &'a str>) -> Op
     (!names.is_empty()).then(|| KeyValue::new(EITHER_CALENDAR.to_owned(), text))
 }
 
-/// Whether any of `pairs` is Spark's.
-pub(super) fn is_sparks(pairs: &[KeyValue]) -> bool {
-    !spark::own_pairs(pairs).is_empty()
+/// Whether files with the same columns, and these notes, are understood alike. Which of their dates
+/// fit either calendar matters only to Spark.
+pub(super) fn are_alike(a: &[KeyValue], b: &[KeyValue]) -> bool {
+    let is_kept = |pair: &&KeyValue| pair.key != EITHER_CALENDAR;
+    spark::own_pairs(a).is_empty() && a.iter().filter(is_kept).eq(b.iter().filter(is_kept))
 }
 
 /// `schema` with only the notes that belong in a file.
