@@ -8,5 +8,5 @@
 - **Fix:** A blob is refused unless it leaves 1 MiB and the journal's size free. A store whose disk has failed in the last 5 s declines
   uploads.
 - **Test:** `blobs_leave_the_journal_room_to_be_written_anew` in `crates/local-cloud/src/store/blobs.rs`, and
-  `uploads_go_around_a_store_whose_disk_has_failed` in `crates/local-cloud/tests/store/copies/disks.rs`.
+  `uploads_go_around_a_store_whose_disk_has_failed` in `crates/local-cloud/tests/store/copies/disks.rs`. The first was seen to fail with the check for room taken out.
 - **Cost:** Two system calls for each upload (reasoned).

@@ -54,7 +54,8 @@ impl Cloud {
         let in_dir = || format!("cannot keep objects in {}", options.dir.display());
         let durable = options.fleet.is_some();
         let chunk_bytes = clients::buffer_bytes(&options.conditions);
-        let blobs = Arc::new(Blobs::new(&options.dir, durable, chunk_bytes).with_context(in_dir)?);
+        let blobs = Blobs::new(&options.dir, durable, setup.copies > 1, chunk_bytes);
+        let blobs = Arc::new(blobs.with_context(in_dir)?);
         let fleet = Arc::new(setup.fleet());
         let store = Arc::new(Store::new(&setup, fleet.clone(), blobs));
         let name = format!("{}.{}", setup.me, setup.annex);

@@ -108,7 +108,9 @@ pub struct Fleet {
     me: usize,
     stores: Vec<usize>,
     launchers: Vec<usize>,
-    token: HeaderValue,
+    /// What a request to each member must show. It names a store's place, so that members whose lists
+    /// differ in their stores do not understand each other.
+    tokens: Vec<HeaderValue>,
     /// One for each member if the fleet keeps copies. Otherwise there is nobody else to ask, and
     /// waiting is best.
     lookouts: Vec<Lookout>,
@@ -150,14 +152,18 @@ impl Fleet {
             .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_max_frame_size(STREAM_WINDOW_BYTES)
             .build(connector);
+        let stores = Vec::from_iter((0..peers.len()).filter(|&member| peers[member].store));
+        let token_of = |member| {
+            let place = stores.binary_search(&member).map_or(0, |number| number + 1);
+            let token = format!("{token}-{place}-{}", stores.len());
+            HeaderValue::try_from(token).expect("hex is a valid header value")
+        };
         Self {
-            stores: (0..peers.len())
-                .filter(|&member| peers[member].store)
-                .collect(),
+            tokens: (0..peers.len()).map(token_of).collect(),
+            stores,
             launchers: (0..peers.len())
                 .filter(|&member| peers[member].launcher)
                 .collect(),
-            token: HeaderValue::try_from(token).expect("hex is a valid header value"),
             lookouts: (peers.iter().filter(|_| keeps_copies))
                 .map(|_| Lookout::default())
                 .collect(),
@@ -343,7 +349,7 @@ impl Fleet {
         request.headers_mut().insert(ERRAND_HEADER, encoded);
         request
             .headers_mut()
-            .insert(TOKEN_HEADER, self.token.clone());
+            .insert(TOKEN_HEADER, self.tokens[member].clone());
         let client = match errand {
             Errand::Read(..) => &self.downloads,
             Errand::Put(_) => &self.uploads,
@@ -361,11 +367,11 @@ impl Fleet {
     /// The errand of a request that claims to come from a member; `None` for any other request.
     pub fn errand(&self, headers: &HeaderMap) -> Option<Result<Errand>> {
         let token = headers.get(TOKEN_HEADER)?;
-        let errand = bool::from(token.as_bytes().ct_eq(self.token.as_bytes()))
+        let errand = bool::from(token.as_bytes().ct_eq(self.tokens[self.me].as_bytes()))
             .then(|| serde_json::from_slice(&hex::decode(headers.get(ERRAND_HEADER)?).ok()?).ok());
         Some(errand.flatten().ok_or_else(|| {
             Refusal::unavailable(
-                "The members differ in their secret, version, --copies or --stores-per-index.",
+                "The members differ in their secret, version, list of stores, --copies or --stores-per-index.",
             )
         }))
     }

@@ -81,9 +81,13 @@ impl Buckets {
         if self.is_deleted_scratch(bucket).await? {
             return (self.save(bucket, &Settings::default(), Condition::Always)).await;
         }
+        let has_record = self.store.stat(&record(bucket), None).await?.is_some();
+        let shown = match has_record || self.state.conditions.is_scratch_bucket(bucket) {
+            true => None,
+            false => self.recover(bucket).await?,
+        };
         match self
-            .store
-            .put_record(record(bucket), Condition::Absent, Vec::new())
+            .save(bucket, &shown.unwrap_or_default(), Condition::Absent)
             .await
         {
             Err(refusal) if refusal.is(S3ErrorCode::PreconditionFailed) => Ok(()),

@@ -19,7 +19,7 @@ use futures::{
 use rustix::buffer::spare_capacity;
 use twox_hash::XxHash3_128;
 
-use super::{disk::on_disk, journal};
+use super::{disk::on_disk, journal, stalls::Stalls};
 use crate::{
     checksum::{Algorithm, Checksum, Hasher},
     entry::BlobId,
@@ -31,7 +31,7 @@ const WRITE_BATCH_BYTES: usize = 512 << 10;
 /// Blobs leave this much of the disk to the journal, besides the room to write it anew. Deleting them
 /// takes a line there.
 const JOURNAL_ROOM_BYTES: u64 = 1 << 20;
-/// For this long after a write has failed, other stores are asked to take uploads.
+/// For this long after a read or a write has failed, other stores are asked to take uploads.
 const FAILURE_MEMORY: Duration = Duration::from_secs(5);
 /// How many blobs an audit reads from.
 const SAMPLED_BLOBS: usize = 15;
@@ -48,24 +48,57 @@ pub struct Written {
 
 pub struct Blobs {
     folder: PathBuf,
-    durable: bool,
+    disk: Arc<Disk>,
     chunk_bytes: usize,
     /// All readers of a blob share one descriptor, so that an open download costs only its socket.
     open: Mutex<HashMap<BlobId, Weak<File>>>,
+}
+
+/// How the disk is called, and how that has gone.
+struct Disk {
+    durable: bool,
+    has_copies: bool,
+    stalls: Arc<Stalls>,
     last_failure: Mutex<Option<Instant>>,
 }
 
+impl Disk {
+    /// A durable store waits for its disk, so it does that on another thread. Any other works in the
+    /// page cache, where the hand-over would cost more than the work.
+    async fn access<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let outcome = match (self.durable, self.has_copies) {
+            (true, true) => self.stalls.guard(|stalls| stalls.time(work)).await,
+            (true, false) => on_disk(work).await,
+            (false, _) => work(),
+        };
+        outcome.inspect_err(|_| *self.last_failure.lock().unwrap() = Some(Instant::now()))
+    }
+}
+
 impl Blobs {
-    /// `durable` makes every write wait for the disk.
-    pub fn new(dir: &Path, durable: bool, chunk_bytes: usize) -> io::Result<Self> {
+    /// `durable` makes every write wait for the disk. If the fleet `has_copies`, a disk that hangs counts as
+    /// failed. Otherwise there is nobody else to ask, and waiting is best.
+    pub fn new(
+        dir: &Path,
+        durable: bool,
+        has_copies: bool,
+        chunk_bytes: usize,
+    ) -> io::Result<Self> {
         let folder = dir.join("blobs");
         fs::create_dir_all(&folder)?;
         Ok(Self {
             folder,
-            durable,
+            disk: Arc::new(Disk {
+                durable,
+                has_copies,
+                stalls: Arc::default(),
+                last_failure: Mutex::default(),
+            }),
             chunk_bytes,
             open: Mutex::default(),
-            last_failure: Mutex::default(),
         })
     }
 
@@ -73,17 +106,15 @@ impl Blobs {
         self.folder.join(hex::encode(blob.0))
     }
 
-    /// Whether the disk has just failed, or is full.
+    /// Whether the disk has just failed, is full, or hangs.
     pub fn is_failing(&self) -> bool {
-        (self.last_failure.lock().unwrap()).is_some_and(|at| at.elapsed() < FAILURE_MEMORY)
+        let last_failure = *self.disk.last_failure.lock().unwrap();
+        last_failure.is_some_and(|at| at.elapsed() < FAILURE_MEMORY) || self.check_stalls().is_err()
     }
 
-    async fn change<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let outcome = access(self.durable, work).await;
-        outcome.inspect_err(|_| *self.last_failure.lock().unwrap() = Some(Instant::now()))
+    /// Fails while the disk hangs.
+    pub fn check_stalls(&self) -> io::Result<()> {
+        self.disk.stalls.check()
     }
 
     /// Writes a new blob. A failed or abandoned write leaves nothing.
@@ -95,7 +126,10 @@ impl Blobs {
     ) -> Result<Written> {
         let blob = BlobId(rand::random());
         let path = self.path(blob);
-        let mut draft = self.change(move || Draft::create(path, algorithm)).await?;
+        let mut draft = self
+            .disk
+            .access(move || Draft::create(path, algorithm))
+            .await?;
         let mut batch = Vec::new();
         let mut batch_bytes = 0;
         while let Some(chunk) = chunks.try_next().await? {
@@ -103,12 +137,12 @@ impl Blobs {
             batch.push(chunk);
             if batch_bytes >= WRITE_BATCH_BYTES {
                 let full = std::mem::take(&mut batch);
-                draft = self.change(move || draft.append(&full)).await?;
+                draft = self.disk.access(move || draft.append(&full)).await?;
                 batch_bytes = 0;
             }
         }
-        let (folder, durable) = (self.folder.clone(), self.durable);
-        let draft = self.change(move || {
+        let (folder, durable) = (self.folder.clone(), self.disk.durable);
+        let draft = self.disk.access(move || {
             let draft = draft.append(&batch)?;
             check_room(&folder)?;
             if let Some(offset) = corrupt_at {
@@ -131,7 +165,7 @@ impl Blobs {
             return Err(Refusal::unavailable("The copy was cut short."));
         }
         let (path, folder) = (self.path(blob), self.folder.clone());
-        let naming = on_disk(move || {
+        let naming = self.disk.access(move || {
             draft.persist(path)?;
             File::open(folder)?.sync_all()
         });
@@ -139,34 +173,33 @@ impl Blobs {
     }
 
     pub async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
-        let file = self.share(blob).await.map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => Refusal::no_such_key(),
-            _ => error.into(),
-        })?;
+        let file = self.share(blob).await?.ok_or_else(Refusal::no_such_key)?;
         let chunk_bytes = self.chunk_bytes as u64;
-        let durable = self.durable;
+        let disk = self.disk.clone();
         let starts = range.clone().step_by(self.chunk_bytes);
         let chunks = stream::iter(starts).then(move |start| {
-            let file = file.clone();
-            access(durable, move || {
-                read_exactly(&file, start, chunk_bytes.min(range.end - start) as usize)
-            })
+            let (disk, file) = (disk.clone(), file.clone());
+            let bytes = chunk_bytes.min(range.end - start) as usize;
+            async move { disk.access(move || read_exactly(&file, start, bytes)).await }
         });
         Ok(chunks.err_into().boxed())
     }
 
-    async fn share(&self, blob: BlobId) -> io::Result<Arc<File>> {
+    async fn share(&self, blob: BlobId) -> io::Result<Option<Arc<File>>> {
         if let Some(file) = self.open.lock().unwrap().get(&blob).and_then(Weak::upgrade) {
-            return Ok(file);
+            return Ok(Some(file));
         }
         let path = self.path(blob);
-        let file = Arc::new(access(self.durable, || File::open(path)).await?);
+        let opening = self.disk.access(|| unless_absent(File::open(path)));
+        let Some(file) = opening.await?.map(Arc::new) else {
+            return Ok(None);
+        };
         let mut open = self.open.lock().unwrap();
         if open.len() == open.capacity() {
             open.retain(|_, file| file.strong_count() > 0);
         }
         open.insert(blob, Arc::downgrade(&file));
-        Ok(file)
+        Ok(Some(file))
     }
 
     /// Removes blobs in the background. Downloads that are under way run to their end.
@@ -193,9 +226,19 @@ impl Blobs {
             .try_for_each(fs::remove_file)
     }
 
+    /// What it holds, if it can read that.
+    pub async fn audit(self: &Arc<Self>) -> io::Result<Vec<Held>> {
+        let blobs = self.clone();
+        let audit = move |stalls: &Stalls| {
+            let held = blobs.inventory()?;
+            stalls.time(|| blobs.check_reading(&held)).map(|()| held)
+        };
+        self.disk.stalls.guard(audit).await
+    }
+
     /// Fails if most of a few blobs that are `held` cannot be read. A failed disk may still list its
     /// files.
-    pub fn check_reading(&self, held: &[Held]) -> io::Result<()> {
+    fn check_reading(&self, held: &[Held]) -> io::Result<()> {
         let read = |held: &Held| read_exactly(&File::open(self.path(held.blob))?, 0, 1);
         let reads = held.iter().filter(|held| held.bytes > 0).map(read);
         let reads = Vec::from_iter(reads.take(SAMPLED_BLOBS));
@@ -208,34 +251,31 @@ impl Blobs {
         }
     }
 
-    pub fn inventory(&self) -> io::Result<Vec<Held>> {
+    fn inventory(&self) -> io::Result<Vec<Held>> {
+        let stalls = &self.disk.stalls;
         let mut held = Vec::new();
-        for file in fs::read_dir(&self.folder)? {
-            let file = file?;
+        let mut files = stalls.time(|| fs::read_dir(&self.folder))?;
+        while let Some(file) = stalls.time(|| files.next()).transpose()? {
             let Ok(id) = hex::FromHex::from_hex(file.file_name().as_encoded_bytes()) else {
                 continue;
             };
-            match file.metadata() {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
-                Ok(metadata) => held.push(Held {
+            if let Some(metadata) = unless_absent(stalls.time(|| file.metadata()))? {
+                held.push(Held {
                     blob: BlobId(id),
                     bytes: metadata.len(),
                     age: metadata.modified()?.elapsed().unwrap_or_default(),
-                }),
+                });
             }
         }
         Ok(held)
     }
 }
 
-/// A durable store waits for its disk, so it does that on another thread. Any other works in the
-/// page cache, where the hand-over would cost more than the work.
-async fn access<T: Send + 'static>(
-    durable: bool,
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    if durable { on_disk(work).await } else { work() }
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 fn check_room(folder: &Path) -> io::Result<()> {
@@ -316,7 +356,7 @@ mod tests {
     #[tokio::test]
     async fn blobs_leave_the_journal_room_to_be_written_anew() {
         let dir = tempfile::tempdir().unwrap();
-        let blobs = Blobs::new(dir.path(), false, 1024).unwrap();
+        let blobs = Blobs::new(dir.path(), false, false, 1024).unwrap();
         let write = || blobs.write(stream::empty().boxed(), None, None);
         assert!(write().await.is_ok());
 
@@ -325,5 +365,25 @@ mod tests {
         sparse.set_len(disk.f_blocks * disk.f_frsize).unwrap();
         assert!(write().await.is_err());
         assert_eq!(blobs.inventory().unwrap().len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_disk_that_hangs_counts_as_failed_until_it_answers() {
+        let dir = tempfile::tempdir().unwrap();
+        let blobs = Arc::new(Blobs::new(dir.path(), true, true, 1024).unwrap());
+        // To open a pipe hangs until its other end is opened.
+        let blob = BlobId(rand::random());
+        let made = std::process::Command::new("mkfifo")
+            .arg(blobs.path(blob))
+            .status();
+        assert!(made.unwrap().success());
+        let read = tokio::time::timeout(Duration::from_secs(60), blobs.read(blob, 0..1)).await;
+        let (is_failing, audit) = (blobs.is_failing(), blobs.audit().await);
+        File::create(blobs.path(blob)).unwrap();
+        assert!(matches!(read, Ok(Err(_))) && is_failing && audit.is_err());
+        while blobs.check_stalls().is_err() {
+            tokio::task::yield_now().await;
+        }
+        blobs.audit().await.unwrap();
     }
 }

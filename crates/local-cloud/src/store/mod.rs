@@ -14,7 +14,9 @@ mod journal;
 mod layout;
 mod limits;
 mod listing;
+mod reading;
 mod shard;
+mod stalls;
 mod storage;
 mod table;
 
@@ -28,7 +30,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use s3s::{Body, S3ErrorCode};
+use s3s::Body;
 use serde::de::DeserializeOwned;
 
 pub use self::{
@@ -39,6 +41,7 @@ pub use self::{
 use self::{
     copies::{Copies, Placement},
     layout::{Layout, home_of},
+    reading::Reading,
 };
 use crate::{
     entry::{Action, BlobId, Change, Changed, Condition, Entry, PartTable, Put, Summary},
@@ -48,8 +51,6 @@ use crate::{
     setup::Setup,
 };
 
-/// A paused shard keeps its connections open and never answers.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 const UPLOAD_PING_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct Store {
@@ -142,37 +143,18 @@ impl Store {
 
     /// Fails with `NoSuchKey` if the entry has been replaced or deleted since it was looked up.
     pub async fn read(&self, name: &str, entry: &Entry, range: Range<u64>) -> Result<Chunks> {
-        let owner = [self.owner(name)];
         let holders = match self.scheme {
-            Scheme::Single(_) => &owner,
-            Scheme::Copies(_) => &entry.holders[..],
+            Scheme::Single(_) => vec![self.owner(name)],
+            Scheme::Copies(_) => entry.holders.clone(),
         };
-        let mut failure = Refusal::no_such_key();
-        for &store in holders {
-            match self.read_from(store, entry.blob, range.clone()).await {
-                Ok(chunks) => return Ok(chunks),
-                Err(refusal) if refusal.is(S3ErrorCode::NoSuchKey) => {}
-                Err(refusal) => failure = refusal,
-            }
-        }
-        Err(failure)
-    }
-
-    async fn read_from(&self, store: usize, blob: BlobId, range: Range<u64>) -> Result<Chunks> {
-        let member = self.fleet.stores()[store];
-        if member == self.fleet.me() {
-            return self.read_here(blob, range).await;
-        }
-        let errand = Errand::Read(blob, range);
-        let opening = tokio::time::timeout(
-            OPEN_TIMEOUT,
-            self.fleet.open(member, &errand, Body::empty()),
-        );
-        Ok(opening
-            .await
-            .map_err(Refusal::unavailable)??
-            .map_err(Refusal::unavailable)
-            .boxed())
+        let reading = Reading {
+            fleet: self.fleet.clone(),
+            blobs: self.blobs.clone(),
+            blob: entry.blob,
+            range,
+            holders: holders.into_iter(),
+        };
+        reading.start().await
     }
 
     pub async fn read_here(&self, blob: BlobId, range: Range<u64>) -> Result<Chunks> {

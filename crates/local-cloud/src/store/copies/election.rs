@@ -7,21 +7,23 @@
 //! `model/election.pml` in this crate is a model of these rules. Change it with them.
 
 use std::{
-    collections::HashMap,
     sync::{Arc, Once},
     time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout_at},
+};
 
 use super::{
     Copies,
     replica::{LEASE, Replica},
 };
 use crate::{
-    entry::Entry,
-    messages::{GroupCall, Stamp, Standing, Term},
+    messages::{GroupCall, Standing, Term},
+    store::table::Table,
 };
 
 /// A leader counts on less than it was granted, since clocks differ in speed.
@@ -36,16 +38,49 @@ pub struct Electorate {
 
 /// What a new leader starts from.
 pub struct Mandate {
-    pub stamp: Stamp,
-    pub entries: HashMap<String, Entry>,
+    pub term: Term,
+    pub table: Table,
     pub lease_end: Instant,
 }
 
 impl Electorate {
     /// Stands for election once, if there is no leader and `own` could win.
-    pub async fn campaign(&self, own: &Replica) -> Option<Mandate> {
+    pub async fn campaign(&self, own: &Arc<Replica>) -> Option<Mandate> {
+        self.trial_vote(own).await?;
+        // A large table takes longer to build than a vote or a lease lasts.
+        let replica = own.clone();
+        let building = spawn_blocking(move || {
+            let (held, entries) = replica.contents()?;
+            Some((held, Table::new(held.version, entries)))
+        });
+        let (held, table) = building.await.ok()??;
+        let election = async {
+            let term = self.trial_vote(own).await?;
+            // A voter that loses its disk forgets its vote, so a vote is worth something only for as long
+            // as such a voter keeps out of everything.
+            let deadline = Instant::now() + USABLE_LEASE;
+            let voters = self.claim(term, false, deadline).await?;
+            let is_newest = own.standing().ok()?.stamp == held
+                && held.term < term
+                && voters.iter().all(|voter| voter.stamp <= held);
+            is_newest.then_some(())?;
+            Some((term, self.lease(term, deadline).await?))
+        };
+        let Some((term, lease_end)) = election.await else {
+            spawn_blocking(|| drop(table));
+            return None;
+        };
+        Some(Mandate {
+            term,
+            table,
+            lease_end,
+        })
+    }
+
+    /// The term that `own` could win. To ask first keeps a replica that was merely cut off from unseating
+    /// a sound leader.
+    async fn trial_vote(&self, own: &Replica) -> Option<Term> {
         let me = own.standing().ok().filter(|me| me.is_free_for(own.run))?;
-        // The trial vote keeps a replica that was merely cut off from unseating a sound leader.
         let would_vote = |voter: &Standing| {
             !self.is_foreign(voter, me.stamp.term)
                 && voter.is_free_for(own.run)
@@ -53,34 +88,43 @@ impl Electorate {
         };
         let deadline = Instant::now() + USABLE_LEASE;
         let voters = (self.canvass(|| GroupCall::Standing, would_vote, deadline)).await?;
+        if self.is_stray(me.stamp.term, &voters) {
+            return None;
+        }
         let highest = voters.iter().chain([&me]).map(|voter| voter.promised);
-        let term = Term {
+        Some(Term {
             number: highest.max()?.number + 1,
             run: own.run,
             lineage: match me.stamp.term.lineage {
                 0 => rand::random_range(1..=u64::MAX),
                 known => known,
             },
-        };
-
-        // A voter that loses its disk forgets its vote, so a vote is worth something only for as long as
-        // such a voter keeps out of everything.
-        let deadline = Instant::now() + USABLE_LEASE;
-        let voters = self.claim(term, false, deadline).await?;
-        let (Stamp { version, .. }, entries) = Some(own.contents()).filter(|(held, _)| {
-            held.term < term && voters.iter().all(|voter| voter.stamp <= *held)
-        })?;
-        Some(Mandate {
-            stamp: Stamp { term, version },
-            entries,
-            lease_end: self.lease(term, deadline).await?,
         })
+    }
+
+    /// Whether a `term` from before there were lineages seems to be another fleet's. A majority of its own
+    /// has promised it, and only a disk that is emptied or set back forgets that.
+    fn is_stray(&self, term: Term, voters: &[Standing]) -> bool {
+        let never_promised =
+            |voter: &&Standing| voter.stamp.term.number > 0 && voter.promised < term;
+        let is_stray = term.lineage == 0
+            && voters.iter().filter(never_promised).count() > self.replicas.len() / 2;
+        if is_stray {
+            self.warning.call_once(|| {
+                eprintln!(
+                    "this store and most of its group seem to hold folders of different fleets: start this one on an \
+                     empty --dir, or if another's disk was set back, that one"
+                )
+            });
+        }
+        is_stray
     }
 
     /// Whether a voter's disk is of another fleet than `term`. It then takes no part.
     pub fn is_foreign(&self, voter: &Standing, term: Term) -> bool {
         let is_foreign = voter.stamp.is_foreign_to(term);
-        if is_foreign && term.lineage != 0 {
+        // A folder of this fleet that has no lineage yet is older than those that have.
+        if is_foreign && (term.lineage != 0 || term > voter.stamp.term) {
             self.warning.call_once(|| {
                 eprintln!(
                     "the stores of this group hold folders of different fleets: start the odd one on an empty --dir"

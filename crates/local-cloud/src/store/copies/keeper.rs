@@ -97,6 +97,8 @@ impl Keeper {
             GroupCall::TakesUploads => json(!self.blobs.is_failing() && self.has_company()),
             GroupCall::Standing => json(self.replica.standing()?),
             GroupCall::Vote { term, lease } => {
+                // Several come each second, and each could hold a thread.
+                self.blobs.check_stalls()?;
                 let replica = self.replica.clone();
                 json(on_disk(move || Ok(replica.vote(term, lease))).await??)
             }
@@ -105,14 +107,7 @@ impl Keeper {
                 json(on_disk(move || Ok(replica.update(update))).await??)
             }
             GroupCall::Run => json((self.replica.run, *self.copies.is_caught_up.borrow())),
-            GroupCall::Inventory => {
-                let blobs = self.blobs.clone();
-                let held = move || {
-                    let held = blobs.inventory()?;
-                    blobs.check_reading(&held).map(|()| held)
-                };
-                json(on_disk(held).await?)
-            }
+            GroupCall::Inventory => json(self.blobs.audit().await?),
             GroupCall::Fetch { blob, bytes, from } => {
                 self.fetch(blob, bytes, from).await?;
                 json(self.replica.run)

@@ -69,10 +69,10 @@ impl Progress {
 impl Leader {
     pub fn new(mandate: Mandate, replicas: usize) -> Self {
         Self {
-            term: mandate.stamp.term,
+            term: mandate.term,
             lease_end: Mutex::new(mandate.lease_end),
             state: Mutex::new(State {
-                table: Table::new(mandate.stamp.version, mandate.entries),
+                table: mandate.table,
                 backlogs: vec![None; replicas],
                 replaced: Vec::new(),
             }),
@@ -341,8 +341,8 @@ mod tests {
         });
         let first_end = Instant::now() + Duration::from_secs(60);
         let mandate = Mandate {
-            stamp: Stamp::default(),
-            entries: HashMap::new(),
+            term: Term::default(),
+            table: Table::default(),
             lease_end: first_end,
         };
         let leader = Arc::new(Leader::new(mandate, 1));

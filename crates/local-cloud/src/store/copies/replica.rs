@@ -36,16 +36,22 @@ pub struct Replica {
     place: Place,
     started: Instant,
     state: Mutex<State>,
-    /// Held throughout an update, while `state` stays free for votes. `None` after the release.
-    journal: Mutex<Option<Journal>>,
+    /// Held throughout an update or a copy, while `state` stays free for votes. `None` after the
+    /// release.
+    contents: Mutex<Option<Contents>>,
     /// The promise that is on disk. If a restart lost it, a later leader could take an earlier term,
     /// and a disk from before then would seem the newest.
     saved_promise: Mutex<Term>,
     lock: File,
 }
 
-struct State {
+/// The entries that have the state's stamp.
+struct Contents {
+    journal: Journal,
     entries: HashMap<String, Entry>,
+}
+
+struct State {
     stamp: Stamp,
     promised: Term,
     bound_until: Instant,
@@ -67,13 +73,12 @@ impl Replica {
         Ok(Self {
             run: rand::random(),
             state: Mutex::new(State {
-                entries,
                 stamp,
                 promised: stamp.term.max(promise),
                 bound_until: started,
                 is_current: false,
             }),
-            journal: Mutex::new(Some(journal)),
+            contents: Mutex::new(Some(Contents { journal, entries })),
             saved_promise: Mutex::new(promise),
             dir,
             place,
@@ -84,7 +89,7 @@ impl Replica {
 
     /// Lets another replica open the folder.
     pub fn release(&self) {
-        self.journal.lock().unwrap().take();
+        self.contents.lock().unwrap().take();
         _ = self.lock.unlock();
     }
 
@@ -93,9 +98,11 @@ impl Replica {
         Ok(self.describe(&self.state.lock().unwrap()))
     }
 
-    pub fn contents(&self) -> (Stamp, HashMap<String, Entry>) {
-        let state = self.state.lock().unwrap();
-        (state.stamp, state.entries.clone())
+    /// It waits for any update. Nothing after the release.
+    pub fn contents(&self) -> Option<(Stamp, HashMap<String, Entry>)> {
+        let contents = self.contents.lock().unwrap();
+        let stamp = self.state.lock().unwrap().stamp;
+        Some((stamp, contents.as_ref()?.entries.clone()))
     }
 
     /// Promises to take no update of an earlier term, if it is free to. With `lease` it also binds
@@ -126,8 +133,8 @@ impl Replica {
 
     /// Takes a leader's update. It waits for the disk.
     pub fn update(&self, update: Update) -> Result<()> {
-        let mut journal = self.journal.lock().unwrap();
-        let journal = journal.as_mut().ok_or_else(out_of_step)?;
+        let mut contents = self.contents.lock().unwrap();
+        let Contents { journal, entries } = contents.as_mut().ok_or_else(out_of_step)?;
         self.check(&self.state.lock().unwrap(), &update)?;
         let mut everything = None;
         if update.since.is_none() {
@@ -143,13 +150,14 @@ impl Replica {
         let mut state = self.state.lock().unwrap();
         // A vote that was given meanwhile did not show this update, so it must not be acknowledged.
         self.check(&state, &update)?;
-        match everything {
-            Some(entries) => state.entries = entries,
-            None => apply(&mut state.entries, update.changes),
-        }
         state.stamp = update.stamp;
         state.promised = update.stamp.term;
         state.is_current = true;
+        drop(state);
+        match everything {
+            Some(everything) => *entries = everything,
+            None => apply(entries, update.changes),
+        }
         Ok(())
     }
 
@@ -242,6 +250,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_vote_does_not_wait_for_work_on_the_entries() {
+        let dir = tempfile::tempdir().unwrap();
+        let replica = open(&dir).await;
+        let _working = replica.contents.lock().unwrap();
+        assert_eq!(replica.vote(FIRST, true).unwrap().promised, FIRST);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_promise_outlasts_a_restart() {
         let dir = tempfile::tempdir().unwrap();
         let old = open(&dir).await;
@@ -262,7 +278,7 @@ mod tests {
         old.release();
 
         let new = open(&dir).await;
-        assert_eq!(new.contents().1.len(), 2);
+        assert_eq!(new.contents().unwrap().1.len(), 2);
         assert!(new.update(update(old.run, FIRST, None, 3)).is_err());
         assert!(new.update(update(new.run, FIRST, Some(2), 3)).is_err());
         assert!(new.update(update(new.run, FIRST, None, 1)).is_err());

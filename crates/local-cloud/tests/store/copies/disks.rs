@@ -121,6 +121,30 @@ async fn an_upload_is_not_acknowledged_on_a_disk_that_was_emptied_while_it_waite
 
 #[tokio::test]
 async fn a_folder_of_another_fleet_erases_nothing() {
+    a_stray_folder_erases_nothing(|_, _| {}).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_if_an_earlier_version_wrote_all() {
+    let forget_lineage = |dir: &Path, is_stray: bool| {
+        // However many elections either fleet has had, the stray term is the later.
+        let number = if is_stray {
+            "\"number\":1000"
+        } else {
+            "\"number\":"
+        };
+        for file in ["journal.jsonl", "promise.json"].map(|name| dir.join(name)) {
+            if let Ok(text) = fs::read_to_string(&file) {
+                let text = text.replace("\"number\":", number);
+                fs::write(file, text.replace("\"lineage\"", "\"unread\"")).unwrap();
+            }
+        }
+    };
+    a_stray_folder_erases_nothing(forget_lineage).await;
+}
+
+/// `age` has each folder before the fleet starts again.
+async fn a_stray_folder_erases_nothing(age: fn(&Path, bool)) {
     let mut rig = Rig::start(3, "").await;
     let mut other = Rig::start(3, "").await;
     let keys = rig.front().fill(10).await;
@@ -138,6 +162,7 @@ async fn a_folder_of_another_fleet_erases_nothing() {
     rig.destroy(2).await;
     fs::rename(other.dir(2), rig.dir(2)).unwrap();
     for store in 0..3 {
+        age(&rig.dir(store), store == 2);
         rig.boot(store).await;
     }
     assert_eq!(code(rig.front().read(&keys[0]).await), "ServiceUnavailable");
@@ -207,17 +232,55 @@ async fn what_a_running_store_can_no_longer_read_is_copied() {
 
 #[tokio::test]
 async fn so_is_what_it_can_list_and_not_read() {
-    // A link to a folder has the size of its text, and no user can read it.
-    let spoil = |blobs: &Path| {
-        for file in Vec::from_iter(fs::read_dir(blobs).unwrap().flatten()) {
-            let bytes = file.metadata().unwrap().len() as usize;
-            if bytes > 0 {
-                fs::remove_file(file.path()).unwrap();
-                symlink(format!("{:/<bytes$}", "."), file.path()).unwrap();
-            }
-        }
-    };
     is_copied_after(spoil).await;
+}
+
+#[tokio::test]
+async fn objects_are_read_around_a_store_that_can_open_and_not_read_them() {
+    let rig = Rig::start(3, "").await;
+    let bucket = rig.front();
+    let keys = bucket.fill(30).await;
+    spoil(&rig.dir(0).join("blobs"));
+    for key in &keys {
+        eventually(async || bucket.read(key).await.is_ok_and(|it| it == key.as_bytes())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_breaks_off_goes_on_from_another_copy() {
+    let rig = Rig::start(3, "").await;
+    let bucket = rig.front();
+    let data = Vec::from_iter((0..1_000_000_u32).flat_map(u32::to_le_bytes));
+    let keys = Vec::from_iter((0..8).map(|number| format!("key-{number}")));
+    for key in &keys {
+        eventually(async || bucket.put(key, data.clone()).send().await.is_ok()).await;
+    }
+    for file in fs::read_dir(rig.dir(0).join("blobs")).unwrap().flatten() {
+        let cut = fs::File::options().write(true).open(file.path());
+        _ = cut.and_then(|file| file.set_len(3_000_000));
+    }
+    for key in &keys {
+        // An audit would drop the short copy within a minute, so the first read that is served counts.
+        let is_served = async || match bucket.get(key).send().await {
+            Ok(object) => {
+                assert!(object.body.collect().await.unwrap().to_vec() == data);
+                true
+            }
+            Err(_) => false,
+        };
+        eventually(is_served).await;
+    }
+}
+
+/// A link to a folder has the size of its text, and no user can read it.
+fn spoil(blobs: &Path) {
+    for file in Vec::from_iter(fs::read_dir(blobs).unwrap().flatten()) {
+        let bytes = file.metadata().unwrap().len() as usize;
+        if bytes > 0 {
+            fs::remove_file(file.path()).unwrap();
+            symlink(format!("{:/<bytes$}", "."), file.path()).unwrap();
+        }
+    }
 }
 
 /// Waits for the other stores to hold everything, once `spoil` has had the first one's blobs.

@@ -85,6 +85,15 @@ impl Rig {
         fs::write(self.root.path().join(format!("list-{from}")), list).unwrap();
     }
 
+    /// Gives a member a list in which the second and the third store have changed places.
+    pub fn swap_in_list(&self, member: usize) {
+        let path = self.root.path().join(format!("list-{member}"));
+        let list = fs::read_to_string(&path).unwrap();
+        let mut lines = Vec::from_iter(list.lines());
+        lines.swap(1, 2);
+        fs::write(path, lines.join("\n")).unwrap();
+    }
+
     pub async fn boot(&mut self, member: usize) {
         self.try_boot(member, &self.arguments.clone())
             .await

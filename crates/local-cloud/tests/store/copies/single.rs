@@ -76,6 +76,15 @@ async fn a_disk_that_was_declared_lost_is_behind_whatever_it_holds() {
 
 #[tokio::test]
 async fn a_store_that_is_declared_lost_takes_no_lock_off_the_others_versions() {
+    locks_outlast_a_lost_store(false).await;
+}
+
+#[tokio::test]
+async fn nor_does_creating_their_buckets_again() {
+    locks_outlast_a_lost_store(true).await;
+}
+
+async fn locks_outlast_a_lost_store(creates_again: bool) {
     let mut rig = Rig::start(3, "--copies 1").await;
     let mut stored = Vec::new();
     for number in 0..12 {
@@ -104,6 +113,10 @@ async fn a_store_that_is_declared_lost_takes_no_lock_off_the_others_versions() {
     for (name, version) in stored {
         // This endpoint has not seen the settings before.
         let bucket = Bucket::new(&rig.through(2).env, &name);
+        if creates_again {
+            let create = bucket.s3.create_bucket().bucket(&name);
+            eventually(async || create.clone().send().await.is_ok()).await;
+        }
         let get = bucket.get("key").set_version_id(version.clone());
         eventually(async || code(get.clone().send().await) != "ServiceUnavailable").await;
         if get.clone().send().await.is_ok() {
@@ -118,6 +131,20 @@ async fn a_store_that_is_declared_lost_takes_no_lock_off_the_others_versions() {
         }
     }
     assert!(survivors > 3);
+}
+
+#[tokio::test]
+async fn a_member_whose_list_is_in_another_order_denies_and_misplaces_nothing() {
+    let mut rig = Rig::start(3, "--copies 1").await;
+    let keys = rig.front().fill(30).await;
+    rig.kill(3).await;
+    rig.swap_in_list(3);
+    rig.boot(3).await;
+    let (odd, sound) = (rig.front(), rig.through(0));
+    let answers = BTreeSet::from_iter(codes(&odd, &keys).await);
+    assert!(answers.contains("ServiceUnavailable") && !answers.contains("NoSuchKey"));
+    join_all(keys.iter().map(|key| odd.put(key, key.as_str()).send())).await;
+    holds(&sound, &keys).await;
 }
 
 #[tokio::test]
