@@ -603,6 +603,25 @@ def test_of_two_first_deploys_both_succeed(deploy, moto, service):
     assert memory_and_scratch(moto) == (384, 3, 3)
 
 
+@pytest.mark.parametrize("role", ["its own", "given"])
+@pytest.mark.parametrize("overtaker", ["the key", "the buckets"])
+def test_scratch_buckets_that_are_added_beside_an_output_get_its_key(deploy, moto, role, overtaker):
+    encrypted_bucket(moto, "secret", "first")
+    deploy(*LOCATIONS, *SMALL, *(["--role", foreign_role(moto, "given")] if role == "given" else []))
+    first, second = ["--output", "s3://secret/"], ["--scratch-buckets", 4]
+    if overtaker == "the key":
+        first, second = second, first
+    service = "S3" if overtaker == "the key" else "LAMBDA"
+
+    # The last thing that a plan reads of Lambda, or the first that it changes in S3.
+    def is_held(exchange):
+        return exchange.command == "PUT" if service == "S3" else "event-invoke-config" in exchange.path
+
+    with overtaken(moto, service, is_held, lambda: deploy(*second)) as env:
+        deploy(*first, env=env)
+    assert scratch_keys(moto) == {KEY + "first"}
+
+
 @known_issue
 def test_a_policy_that_is_held_up_on_its_way_undoes_no_other(deploy, moto):
     deploy(*LOCATIONS, *SMALL)

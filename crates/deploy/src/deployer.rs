@@ -193,6 +193,7 @@ impl Deployer {
                 earlier: memo,
             });
         }
+        plan.remembered = Some(access.clone());
         let scratch_key = self.scratch_key(grant.scratch).await;
         access.kms_keys.extend(scratch_key);
         plan.policy = Some(Policy::Needed(access.policy(grant)?));
@@ -461,7 +462,26 @@ impl Deployer {
                 (_, made) => made?,
             }
         }
+        if notes.iter().any(|it| matches!(it, Note::NotRemembered(_))) {
+            plan.remembered = None;
+        }
+        if !plan.steps.is_empty() {
+            self.expect_no_other(&plan).await?;
+        }
         Ok(notes)
+    }
+
+    /// Fails if another deploy has changed what `plan` was made from. The scratch buckets follow both the
+    /// function's settings and the locations, and each of two deploys may change only one of those.
+    async fn expect_no_other(&self, plan: &Plan) -> Result<(), Error> {
+        if let Some(Policy::Kept(document)) = &plan.policy {
+            let kept = serde_json::from_str(document).ok();
+            self.role.expect_policy(kept.as_ref()).await?;
+        }
+        if let Some(access) = &plan.remembered {
+            self.function.expect_access(access).await?;
+        }
+        self.function.expect_unchanged().await
     }
 
     async fn make(&self, change: &Change, role_arn: &mut String) -> Result<(), Error> {

@@ -21,7 +21,7 @@ use crate::error::if_exists;
 use crate::memo::Memo;
 use crate::package::Package;
 use crate::retry::{PATIENCE, POLL_INTERVAL, patiently, repeat};
-use crate::{Architecture, Error, OWNER_TAG};
+use crate::{Access, Architecture, Error, OWNER_TAG};
 
 const RUNTIME: Runtime = Runtime::Providedal2023;
 /// A later deploy tells by this whether the function has a worker of its own version.
@@ -235,6 +235,14 @@ impl Function {
         }
         let memo = function.tags().map(Memo::from_tags).unwrap_or_default();
         Ok(function.configuration.map(|it| Existing::new(it, memo)))
+    }
+
+    /// Fails unless it remembers `access`.
+    pub async fn expect_access(&self, access: &Access) -> Result<(), Error> {
+        let remembered = self.read().await?.and_then(|it| it.memo.access());
+        (remembered.as_ref() == Some(access))
+            .then_some(())
+            .ok_or(CLASH)
     }
 
     /// Puts `memo` in place of the `earlier`. Tags have no conditional write, so they are read before

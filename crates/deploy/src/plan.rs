@@ -40,6 +40,8 @@ pub struct Plan {
     pub notes: Vec<Note>,
     /// Whether its scratch buckets are only the default.
     pub(crate) is_scratch_optional: bool,
+    /// The locations of a given role, which the function is to remember.
+    pub(crate) remembered: Option<Access>,
     /// The function's role, where it exists already.
     pub(crate) role_arn: Option<String>,
 }
