@@ -6,5 +6,5 @@
 - **Cause:** That configuration is built apart from the clients', and only the region was copied.
 - **Fix:** Both are handed on. For S3, Lambda and credentials, they are off if that service has another endpoint.
 - **Test:** `fips_and_dual_stack_are_asked_of_sts_and_sso_too` in `crates/engine/src/aws.rs` checks what is handed on; no request to such an endpoint has been made.
-  The case `FIPS beside other endpoints` in `tests/interop/test_credentials.py` failed without the fix.
+  It and the case `FIPS beside other endpoints` in `tests/interop/test_credentials.py` failed without the fix.
 - **Cost:** None. `deploy` still fails if they are set beside another endpoint.

@@ -7,5 +7,5 @@
 - **Fix:** Only `https_proxy` and `no_proxy` are read, lower case first. An exception may name a port. A proxy that is not `http://` is
   refused before any connection.
 - **Test:** `test_a_proxy_that_needs_tls_is_not_told_its_password` in `tests/interop/test_credentials.py`, and the tests in
-  `crates/engine/src/http/proxy.rs`. Those are of the new function, so the failure without it was seen by the tester's script alone.
+  `crates/engine/src/http/proxy.rs`. All of them were seen to fail with hyper's matcher put back.
 - **Cost:** Whoever relied on `ALL_PROXY` must set `HTTPS_PROXY`.

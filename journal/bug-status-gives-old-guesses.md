@@ -9,5 +9,5 @@
   For 0.2.0 a caution says that a given type must be added.
   For a job with an outcome and no manifest, another says that only its own version can make a lost file again.
 - **Test:** `status_gives_no_guess_of_an_earlier_version_as_the_users_word` and
-  `status_names_the_version_that_can_mend_an_unpublished_result` in `crates/cli/tests/jobs/upgrade.rs`.
+  `status_names_the_version_that_can_mend_an_unpublished_result` in `crates/cli/tests/jobs/upgrade.rs`. The second was seen to fail with its caution taken out.
 - **Cost:** The command may be refused for a `--quote` or a type that the user had given, and then names it.

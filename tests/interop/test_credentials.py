@@ -273,6 +273,7 @@ IDENTITIES = {
         {"AWS_USE_DUALSTACK_ENDPOINT": "true"},
         "r-by-k",
     ),
+    "no shell for a command": ("[default]\ncredential_process = cat\n  {home}/a&b$c\n", "", {}, "odd"),
     "boto's file": ("", "", CONTAINER | {"BOTO_CONFIG": "{home}/boto"}, "boto"),
 }
 
@@ -303,6 +304,9 @@ def test_requests_are_signed_as_the_aws_cli_signs_them(skysort, isolated, tmp_pa
         ".aws/config": config.format(home=tmp_path),
         ".aws/credentials": credentials.format(home=tmp_path),
         "process.json": json.dumps({"Version": 1, "AccessKeyId": "process", "SecretAccessKey": "secret"}),
+        "a&b$c": json.dumps(
+            {"Version": 1, "AccessKeyId": "odd", "SecretAccessKey": "s", "Expiration": "2099-01-01T00:00:00+0000"}
+        ),
         "boto": f"[Credentials]\n{keys('boto')}",
         "token": "token",
     }.items():

@@ -3,6 +3,7 @@
 
 mod cached;
 mod ini;
+mod process;
 mod profile;
 mod session;
 mod source;
@@ -25,6 +26,7 @@ use aws_config::timeout::TimeoutConfig;
 use aws_config::{BehaviorVersion, Region};
 use aws_credential_types::provider::error::CredentialsError;
 use aws_credential_types::provider::{ProvideCredentials, SharedCredentialsProvider};
+use aws_runtime::env_config::file::EnvConfigFiles;
 use aws_runtime::static_stability::StaticStabilityCache;
 use aws_sdk_s3::config::{RequestChecksumCalculation, ResponseChecksumValidation};
 use aws_types::service_config::ServiceConfigKey;
@@ -172,12 +174,17 @@ fn provider_config(config: &SdkConfig) -> ProviderConfig {
 }
 
 fn provider(origin: &Origin, config: &ProviderConfig) -> SharedCredentialsProvider {
+    let profile = |files: &EnvConfigFiles| {
+        let profile = ProfileFileCredentialsProvider::builder().configure(config);
+        profile.profile_files(files.clone()).profile_name("default")
+    };
     match origin {
         Origin::Keys(keys) => SharedCredentialsProvider::new(keys.clone()),
-        Origin::Profile(files, _) => {
-            let profile = ProfileFileCredentialsProvider::builder().configure(config);
-            let profile = profile.profile_files(files.clone()).profile_name("default");
-            SharedCredentialsProvider::new(profile.build())
+        Origin::Profile(files, _) => SharedCredentialsProvider::new(profile(files).build()),
+        Origin::Process(process, None) => SharedCredentialsProvider::new(process.clone()),
+        Origin::Process(process, Some(files)) => {
+            let roles = profile(files).with_custom_provider(process::PROCESS, process.clone());
+            SharedCredentialsProvider::new(roles.build())
         }
         Origin::Machine => {
             let container = EcsCredentialsProvider::builder().configure(config).build();

@@ -11,6 +11,7 @@ use aws_runtime::env_config::file::{EnvConfigFileKind, EnvConfigFiles};
 
 use super::ConfigError;
 use super::ini::{self, Section};
+use super::process::{PROCESS, Process};
 use super::session::{self, SESSION, Session};
 
 const KEY_ID: &str = "aws_access_key_id";
@@ -20,7 +21,8 @@ const ROLE: &str = "role_arn";
 const SESSION_NAME: &str = "role_session_name";
 const SOURCE: &str = "source_profile";
 const TOKEN_FILE: &str = "web_identity_token_file";
-const ROLE_SETTINGS: [&str; 4] = [ROLE, SESSION_NAME, "external_id", "credential_source"];
+const NAMED_SOURCE: &str = "credential_source";
+const ROLE_SETTINGS: [&str; 4] = [ROLE, SESSION_NAME, "external_id", NAMED_SOURCE];
 /// With the variable that overrides each.
 const WEB_SETTINGS: [(&str, &str); 3] = [
     (TOKEN_FILE, "AWS_WEB_IDENTITY_TOKEN_FILE"),
@@ -37,7 +39,6 @@ const SSO_SETTINGS: [&str; 5] = [
 /// Those of the chosen profile say where STS and SSO are, for its sources too.
 const ENDPOINT_SETTINGS: [&str; 2] = ["endpoint_url", SERVICES];
 const SERVICES: &str = "services";
-const PROCESS: &str = "credential_process";
 
 /// Where credentials come from.
 pub(super) enum Origin {
@@ -46,6 +47,8 @@ pub(super) enum Origin {
     /// The default profile of these files, which has one source alone, and any session that they
     /// do not show.
     Profile(EnvConfigFiles, Option<Session>),
+    /// A process, or the roles that the default profile of these files assumes with its credentials.
+    Process(Process, Option<EnvConfigFiles>),
     /// The container or the instance.
     Machine,
 }
@@ -165,14 +168,6 @@ impl Profiles {
                 *name = "chosen".to_owned();
                 ini::write(&mut text, &format!("{SERVICES} {name}"), section);
             }
-            // It also finds comments within quotes, but only in a value's first line. To the shell
-            // that runs the command, `:` is nothing.
-            if let Some(command) = profile
-                .get_mut(PROCESS)
-                .filter(|it| it.contains(['#', ';']))
-            {
-                command.insert_str(0, ":\n");
-            }
             if number + 1 < profiles.len() {
                 profile.insert(SOURCE.to_owned(), format!("source-{}", number + 1));
             }
@@ -224,6 +219,17 @@ impl Profiles {
                 None => return Ok(Origin::Machine),
             },
         };
+        if let Some(line) = base.get(PROCESS) {
+            let process = Process::new(line, self.home.as_deref())?;
+            let first_role = chain.last_mut();
+            if first_role.is_some_and(|it| it.insert(NAMED_SOURCE.into(), PROCESS.into()).is_some())
+            {
+                let fault = format!("a profile has both a {SOURCE} and a {NAMED_SOURCE}");
+                return Err(ConfigError::Files(fault));
+            }
+            let roles = (!chain.is_empty()).then(|| self.files(&chain));
+            return Ok(Origin::Process(process, roles));
+        }
         let section = (base.get(SESSION)).and_then(|name| self.section("sso-session", name));
         let session = section.and_then(|section| Session::take(&mut base, section));
         chain.push(base);
