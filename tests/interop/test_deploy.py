@@ -712,3 +712,9 @@ def test_a_rule_of_the_older_form_is_kept_in_the_newer(deploy, moto):
     s3.put_bucket_lifecycle_configuration(**where, LifecycleConfiguration={"Rules": [rule | {"Prefix": "logs/"}]})
     deploy()
     assert s3.get_bucket_lifecycle_configuration(**where)["Rules"][0] == rule | {"Filter": {"Prefix": "logs/"}}
+
+
+def test_fips_and_dual_stack_do_not_apply_to_another_endpoint(deploy, skysort, moto):
+    env = moto | {"AWS_USE_FIPS_ENDPOINT": "true", "AWS_USE_DUALSTACK_ENDPOINT": "true"}
+    deploy(*LOCATIONS, *SMALL, env=env)
+    assert "there is no Lambda function absent" in skysort(env, "jobs", "--function", "absent", status=1).stderr

@@ -175,6 +175,18 @@ impl Generation {
         format!("{}{pass}-{batch}.json", self.stages(job))
     }
 
+    /// The stage whose record is called `name`. Other tools leave files whose names only start so.
+    pub fn stage_of(self, job: JobId, name: &str) -> Option<StageId> {
+        let numbers = name
+            .strip_prefix(&self.stages(job))?
+            .strip_suffix(".json")?;
+        let (pass, batch) = numbers.split_once('-')?;
+        Some(StageId {
+            pass: pass.parse().ok()?,
+            batch: batch.parse().ok()?,
+        })
+    }
+
     /// The generation whose job record is called `name`.
     pub fn of_job(name: &str) -> Option<Self> {
         let number = name

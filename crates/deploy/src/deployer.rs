@@ -8,7 +8,7 @@ use aws_config::SdkConfig;
 use skysort_core::names::Scratch;
 use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_core::platform::MemorySizes;
-use skysort_engine::aws::WholeXml;
+use skysort_engine::aws::{WholeXml, config_for};
 use skysort_engine::invoker::offer::Offer;
 
 use crate::access::Grant;
@@ -39,7 +39,8 @@ pub struct Deployer {
 impl Deployer {
     /// Finds out whose account `config` leads to.
     pub async fn connect(config: &SdkConfig, name: FunctionName) -> Result<Self, Error> {
-        let sts = aws_sdk_sts::config::Builder::from(config).interceptor(WholeXml);
+        let sts =
+            aws_sdk_sts::config::Builder::from(&config_for(config, "STS")).interceptor(WholeXml);
         let caller = aws_sdk_sts::Client::from_conf(sts.build())
             .get_caller_identity()
             .send()

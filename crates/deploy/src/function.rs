@@ -14,6 +14,7 @@ use aws_sdk_lambda::types::{
 };
 use skysort_core::names::Scratch;
 use skysort_core::platform::MemorySizes;
+use skysort_engine::aws::config_for;
 use skysort_engine::invoker::offer::Offer;
 use tokio::time::{Instant, sleep};
 
@@ -170,7 +171,7 @@ pub(crate) struct Function {
 impl Function {
     pub fn new(config: &SdkConfig, name: FunctionName) -> Self {
         Self {
-            lambda: aws_sdk_lambda::Client::new(config),
+            lambda: aws_sdk_lambda::Client::new(&config_for(config, "Lambda")),
             name: name.0,
             known: Mutex::default(),
         }

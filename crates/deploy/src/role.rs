@@ -4,7 +4,7 @@ use aws_config::SdkConfig;
 use aws_sdk_iam::types::Tag;
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
-use skysort_engine::aws::WholeXml;
+use skysort_engine::aws::{WholeXml, config_for};
 
 use crate::error::if_exists;
 use crate::{Error, FunctionName, OWNER_TAG};
@@ -27,7 +27,8 @@ impl Role {
     /// Roles are global, so the name holds the region: removing one region's deployment leaves the
     /// others working.
     pub fn new(config: &SdkConfig, function: &FunctionName, region: &str) -> Self {
-        let iam = aws_sdk_iam::config::Builder::from(config).interceptor(WholeXml);
+        let iam =
+            aws_sdk_iam::config::Builder::from(&config_for(config, "IAM")).interceptor(WholeXml);
         Self {
             iam: aws_sdk_iam::Client::from_conf(iam.build()),
             name: format!("{function}-worker-{region}"),

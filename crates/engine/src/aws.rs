@@ -35,6 +35,7 @@ pub(crate) use self::cached::CachedCredentials;
 use self::profile::{Origin, Profiles};
 use self::source::Source;
 pub(crate) use self::variant::Variant;
+pub use self::variant::config_for;
 pub use self::xml::WholeXml;
 use crate::http::{Client, Tuning, is_localhost};
 
@@ -206,10 +207,7 @@ pub(crate) fn s3_pool(config: &SdkConfig, tuning: Tuning) -> Client {
 }
 
 pub(crate) fn s3_client_over(config: &SdkConfig, pool: Client) -> aws_sdk_s3::Client {
-    let variant = Variant::of(config, "S3");
-    let config = aws_sdk_s3::config::Builder::from(config)
-        .use_fips(variant.fips)
-        .use_dual_stack(variant.dual_stack)
+    let config = aws_sdk_s3::config::Builder::from(&config_for(config, "S3"))
         .http_client(pool)
         .interceptor(WholeXml)
         .force_path_style(is_path_style(config))
@@ -225,10 +223,7 @@ pub(crate) fn s3_client_over(config: &SdkConfig, pool: Client) -> aws_sdk_s3::Cl
 /// on which invocations past the server's limit of streams wait, so many invocations need many
 /// clients. They are cheap.
 pub fn lambda_client(config: &SdkConfig) -> aws_sdk_lambda::Client {
-    let variant = Variant::of(config, "Lambda");
-    let config = aws_sdk_lambda::config::Builder::from(config)
-        .use_fips(variant.fips)
-        .use_dual_stack(variant.dual_stack)
+    let config = aws_sdk_lambda::config::Builder::from(&config_for(config, "Lambda"))
         .http_client(Client::multiplexed(ca_bundle(config)))
         .retry_config(RetryConfig::disabled())
         .timeout_config(TimeoutConfig::disabled())

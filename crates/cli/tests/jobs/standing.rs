@@ -34,6 +34,17 @@ fn status_gives_the_size_of_the_result_even_without_the_jobs_records() {
 }
 
 #[test]
+fn a_partial_download_beside_a_stage_is_not_taken_for_one() {
+    let mut world = World::local();
+    let expected = world.input(10_000);
+    world.run_until_parts(&sort());
+    let stage = &world.names(".stage-")[0];
+    world.put(&format!("{stage}.a1B2c3D4"), &world.get(stage)[..20]);
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
 fn a_job_with_a_damaged_stage_is_not_called_resumable() {
     let mut world = World::cloud("");
     let expected = world.input(10_000);

@@ -63,10 +63,8 @@ impl Session {
         source: SharedCredentialsProvider,
         config: SdkConfig,
     ) -> SharedCredentialsProvider {
-        let variant = Variant::for_credentials(&config);
-        let config = config.into_builder().use_fips(variant.fips);
         let token = SsoTokenProvider::builder()
-            .configure(&config.use_dual_stack(variant.dual_stack).build())
+            .configure(&Variant::for_credentials(&config).apply(&config))
             .region(self.region())
             .session_name(self.name)
             .start_url(self.start_url);

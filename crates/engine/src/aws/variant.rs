@@ -9,9 +9,19 @@ pub(crate) struct Variant {
     pub dual_stack: bool,
 }
 
+/// `config`, for a client of `service` (`S3`, `Lambda`, `IAM`, `STS`).
+pub fn config_for(config: &SdkConfig, service: &str) -> SdkConfig {
+    Variant::of(config, service).apply(config)
+}
+
 impl Variant {
     pub fn of(config: &SdkConfig, service: &str) -> Self {
         Self::new(config, endpoint_url(config, service).is_none())
+    }
+
+    pub(super) fn apply(self, config: &SdkConfig) -> SdkConfig {
+        let config = config.to_builder().use_fips(self.fips);
+        config.use_dual_stack(self.dual_stack).build()
     }
 
     /// The SDK takes one for all sources of credentials. They do not use the flag's endpoint.

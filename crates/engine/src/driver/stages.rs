@@ -81,6 +81,7 @@ impl<'a> Stages<'a> {
             .await?;
         let reads = records
             .iter()
+            .filter(|it| self.generation.stage_of(self.job.id, &it.path).is_some())
             .map(|record| self.store.fetch(&record.path, 0..END, unseal));
         let mut stages: Vec<Stage> = try_join_all(reads).await?;
         stages.sort_by_key(|stage| stage.id);

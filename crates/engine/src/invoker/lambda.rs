@@ -62,7 +62,8 @@ impl Lambda {
         function: &str,
         patience: Duration,
     ) -> Result<(Self, Platform)> {
-        let (platform, scratch) = look_up(&Client::new(config), function, patience).await?;
+        let client = Client::new(&aws::config_for(config, "Lambda"));
+        let (platform, scratch) = look_up(&client, function, patience).await?;
         let lambda = Self {
             config: config.clone(),
             function: function.to_owned(),

@@ -35,19 +35,13 @@ async fn of_last_stage(invocation: &Invocation) -> Result<Option<Profile>, Store
     let Some(generation) = context.generation else {
         return Ok(None);
     };
-    let prefix = generation.stages(context.job);
-    let pass = |name: &str| {
-        name.strip_prefix(&prefix)?
-            .split('-')
-            .next()?
-            .parse::<u8>()
-            .ok()
-    };
-    let records = invocation.output.list(&prefix).await?;
-    let Some(last) = records.iter().max_by_key(|record| pass(&record.path)) else {
+    let (store, job) = (&invocation.output, context.job);
+    let records = store.list(&generation.stages(job)).await?;
+    let stages = (records.iter()).filter_map(|it| generation.stage_of(job, &it.path));
+    let Some(last) = stages.max().map(|id| generation.stage(job, id)) else {
         return Ok(None);
     };
-    let stage: Option<Stage> = optional(invocation.output.fetch(&last.path, 0..END, unseal).await)?;
+    let stage: Option<Stage> = optional(store.fetch(&last, 0..END, unseal).await)?;
     Ok(stage.and_then(|stage| stage.groups.into_iter().next()?.profile))
 }
 
