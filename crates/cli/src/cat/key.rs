@@ -45,6 +45,7 @@ fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, S
     for (key, value) in keys.iter().zip(&values) {
         let column = schema.iter().find(|column| column.name == key.name);
         let column_type = column.map_or("", |column| &column.column_type);
+        let shortest = (value.as_deref()).and_then(|it| shortest(column_type, it));
         let value = match (column_type, value.as_deref()) {
             (_, Some(digits))
                 if column.is_some_and(Column::is_binary) && key.key_type == KeyType::Text =>
@@ -54,11 +55,23 @@ fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, S
             }
             ("Boolean", Some("false")) if key.key_type == KeyType::Number => Some("0"),
             ("Boolean", Some("true")) if key.key_type == KeyType::Number => Some("1"),
-            (_, value) => value,
+            (_, value) => shortest.as_deref().or(value),
         };
         encoded.extend(key::encode(std::slice::from_ref(key), &[value])?);
     }
     Ok(encoded)
+}
+
+/// The decimal that a float of this `column_type` is sorted as, if `written` spells that float.
+fn shortest(column_type: &str, written: &str) -> Option<String> {
+    let (value, shortest) = match column_type {
+        "Float64" => (written.trim().parse().ok()).map(|it: f64| (it, format!("{it:e}"))),
+        "Float32" | "Float16" => {
+            (written.trim().parse().ok()).map(|it: f32| (it.into(), format!("{it:e}")))
+        }
+        _ => None,
+    }?;
+    key::is_rounding_of(value, written.as_bytes()).then_some(shortest)
 }
 
 /// The values between commas, quoted as in CSV. One that is empty and has no quotes is null.
@@ -87,6 +100,16 @@ fn hexadecimal(digits: &str) -> Result<Vec<u8>, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_single_is_found_by_its_spellings_and_by_no_other_number() {
+        for written in ["1048576.25", "1048576.2", "1048576.3"] {
+            let found = shortest("Float32", written).unwrap_or(written.to_owned());
+            assert_eq!(found.parse(), Ok(1048576.3));
+        }
+        assert_eq!(shortest("Float32", "0.10000000149011612").unwrap(), "1e-1");
+        assert_eq!(shortest("Float32", "16777217"), None);
+    }
 
     #[test]
     fn quotes_keep_commas_and_tell_empty_text_from_null() {

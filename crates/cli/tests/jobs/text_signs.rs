@@ -262,3 +262,37 @@ fn codes_and_labels_that_start_with_digits_are_text() {
         assert_eq!(sorted("a", &column(values), "--by v"), column(values));
     }
 }
+
+#[test]
+fn a_key_of_durations_is_refused() {
+    for values in [
+        &["03:00:00", "-01:00:00", "11:00:00"][..],
+        &["03:00:00", "1 day 02:00:00", "11:00:00"],
+        &["03:00:00", "1 day", "11:00:00"],
+        &["10 days 00:00:00", "-2 days +18:00:00.500000"],
+        &["1 year 2 mons", "3 mons 4 days"],
+        &["2 days, 1:00:00", "10 days, 0:00:00"],
+        &["P10DT0H0M0S", "P2DT5H0M0S"],
+        &["PT9S", "PT10S"],
+    ] {
+        assert_refused("a", &column(values), "--by v", &["duration", "--by v:text"]);
+    }
+    for values in [&["03:00:00", "11:00:00"], &["+01:00", "-05:00"]] {
+        assert_eq!(sorted("a", &column(values), "--by v"), column(values));
+    }
+}
+
+#[test]
+fn a_key_that_a_result_found_to_be_text_is_not_guessed_from_its_start() {
+    let padding = "x".repeat(100_000);
+    let rows: String = (10..50).map(|sku| format!("{sku},{padding}\n")).collect();
+    let world = world_with(&[("in", &format!("sku,v\nAB1,x\n{rows}"))]);
+    world.run("sort in one --by sku --file-size 100MiB").ok();
+    world.run("sort one two --by sku --unique").ok();
+    assert!(cat(&world, "two") == cat(&world, "one"));
+
+    let world = world_with(&[("in", "k\n10\n9\n")]);
+    world.run("sort in one --by k:text").ok();
+    world.run("sort one two --by k").ok();
+    assert_eq!(cat(&world, "two"), "k\n9\n10\n");
+}

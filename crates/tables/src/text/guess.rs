@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skysort_core::table::{Format, Key, KeyRequest, KeyType, Table, key};
+use skysort_core::table::{ColumnType, Format, GivenType, Key, KeyRequest, KeyType, Table, key};
 
 use super::csv::header::repeats_header;
 use super::fault::excerpt;
@@ -13,7 +13,7 @@ use super::scanner::Record;
 use crate::folders::Folder;
 use crate::parquet::folders::Typed;
 use crate::types::lookalike::{self, Clock};
-use crate::types::{Type, Types};
+use crate::types::{Type, Types, value};
 use crate::{Error, Listing};
 
 /// What one value says about its column.
@@ -37,7 +37,7 @@ enum Kind {
     Placeholder,
     /// Text in the first record of a file that is said to have no header.
     LikeHeader,
-    /// Like `9 kg`, `5G` or `3 apples`.
+    /// Like `9 kg`, `5G`, `3 apples` or `1 day 02:00:00`.
     Quantity,
     Text,
 }
@@ -54,6 +54,7 @@ impl Kind {
             _ if types.has(Type::Numeral) => Self::Number,
             _ if types.has(Type::Instant) => Self::Timestamp,
             text if Types::OF_KEY.fitting(text).has(Type::Numeral) => Self::QuotedNumber,
+            text if lookalike::is_duration(text) => Self::Quantity,
             text if lookalike::is_date(text) => Self::LikeDate,
             _ if clock == Some(Clock::Disorderly) => Self::LikeTime,
             text if lookalike::is_timestamp(text) => Self::LikeTimestamp,
@@ -94,8 +95,8 @@ impl Kind {
                  If not, pass --no-header"
             }
             Self::Quantity => {
-                "looks like a number with a unit, and as text 10 would come before 9. Put the \
-                 number in a column of its own"
+                "looks like a duration or a number with a unit, and as text 10 would come before \
+                 9. Put the number in a column of its own"
             }
             Self::Number | Self::Timestamp | Self::QuotedNumber | Self::Time | Self::Text => {
                 return None;
@@ -117,6 +118,10 @@ struct Sighting {
 struct Column {
     /// The types that they all fit.
     types: Types,
+    /// Those that they could all be stored as.
+    stored: Types,
+    /// Whether one is a double in the [other](value::is_other_spelling) of its two spellings.
+    has_other_spelling: bool,
     seen: BTreeMap<Kind, Sighting>,
     /// Whether a quantity had a sure unit.
     has_unit: bool,
@@ -132,6 +137,8 @@ impl Column {
     fn new(is_complete: bool) -> Self {
         Self {
             types: Types::OF_KEY,
+            stored: Types::OF_COLUMN,
+            has_other_spelling: false,
             seen: BTreeMap::new(),
             has_unit: false,
             is_spaced: false,
@@ -149,12 +156,15 @@ impl Column {
         place: impl FnOnce() -> String,
     ) {
         self.types = value.fitting(self.types);
-        if let Value::Untyped(text) | Value::String(text) = value
-            && let Some(quantity) = lookalike::quantity(text.trim_ascii())
-        {
-            self.has_unit |= quantity.has_unit;
-            self.is_spaced |= quantity.is_spaced;
-            self.whole_digits.insert(quantity.whole_digits);
+        self.stored = value.fitting(self.stored);
+        if let Value::Untyped(text) | Value::String(text) = value {
+            self.has_other_spelling = self.has_other_spelling || value::is_other_spelling(text);
+            self.has_unit |= lookalike::is_duration(text.trim_ascii());
+            if let Some(quantity) = lookalike::quantity(text.trim_ascii()) {
+                self.has_unit |= quantity.has_unit;
+                self.is_spaced |= quantity.is_spaced;
+                self.whole_digits.insert(quantity.whole_digits);
+            }
         }
         if let Some(kind) = Kind::of(value, may_be_header) {
             let first = || Sighting {
@@ -189,7 +199,8 @@ impl Column {
         let telling = all - count(Kind::Placeholder);
         let has_text = has(Kind::Text) || has(Kind::Quantity) || has(Kind::QuotedNumber);
         let quantities = count(Kind::Quantity);
-        let numbers = quantities + count(Kind::Number) + count(Kind::LikeNumber);
+        let numbers =
+            quantities + count(Kind::Number) + count(Kind::LikeNumber) + count(Kind::Time);
         let may_be_labels = self.whole_digits.len() < 2 || !self.is_spaced && has(Kind::Text);
         let kind = if (self.has_unit || !may_be_labels)
             && (2 * quantities > telling || quantities > 0 && numbers == telling)
@@ -268,7 +279,18 @@ pub fn guess_types(
         {
             strings.push((*index, folder));
         }
+        if was_found_text(listing, &name) {
+            column.types = Types::TEXT;
+        }
         table.keys[*index].key_type = column.types.key_type();
+        if column.has_other_spelling
+            && column.stored.has(Type::Double)
+            && column.types.has(Type::Numeral)
+            && table.output == Format::Parquet
+            && listing.folders.get(&name).is_none()
+        {
+            take_for_doubles(table, *index);
+        }
         table.guesses.key_types.push(name);
     }
     for (index, column) in &columns {
@@ -283,6 +305,28 @@ pub fn guess_types(
     strings.retain(|(index, _)| table.keys[*index].key_type == KeyType::Text);
     (strings.into_iter())
         .try_for_each(|(index, folder)| check_folder_strings(&table.keys, index, &folder))
+}
+
+/// Whether a result in `listing` guessed that its key `name` is text. Then a value of it is, though
+/// in sorted order that may come after all the numbers.
+fn was_found_text(listing: &Listing, name: &str) -> bool {
+    listing.results.iter().map(|it| &it.table).any(|table| {
+        let is_text = |key: &Key| key.name == name && key.key_type == KeyType::Text;
+        table.keys.iter().any(is_text) && table.guesses.key_types.iter().any(|it| it == name)
+    })
+}
+
+/// Gives the key of `table` at `index` the type of doubles. Workers must know that from the start,
+/// to sort both spellings of a double as one.
+fn take_for_doubles(table: &mut Table, index: usize) {
+    let name = table.keys[index].name.clone();
+    let by = by_with(&table.keys, index, KeyType::Number);
+    table.guesses.notes.push(format!(
+        "`{name}` has doubles as programs print them, so it gets --type {name}=double. To keep every \
+         digit instead, pass {by}"
+    ));
+    let column_type = ColumnType::Double;
+    table.types.push(GivenType { name, column_type });
 }
 
 /// Refuses to sort the one of `keys` at `index` as text just because the values of its `folder` are

@@ -12,7 +12,7 @@ use super::json::unescape;
 use super::scanner::Record;
 use super::source::BOM;
 use crate::listing::job_of;
-use crate::types::{Type, Types, given};
+use crate::types::{Type, Types, given, value};
 
 /// The value of a key in one record.
 pub enum Value<'a> {
@@ -63,6 +63,12 @@ impl<'a> Value<'a> {
                 let time = given::timestamp(ColumnType::TimestampMicros, text);
                 (time.map(|time| key::instant(time.nanoseconds, key.descending, out))).is_some()
             }
+            (Self::Untyped(text) | Self::String(text), Rule::Double)
+                if value::is_other_spelling(text) =>
+            {
+                let double = value::double(text.trim_ascii());
+                (double.map(|double| key::float(double, key.descending, out))).is_some()
+            }
             (Self::Untyped(text) | Self::String(text), _) => key::value(key, text, out),
         }
     }
@@ -76,6 +82,8 @@ enum Rule {
     NoStrings,
     /// Its column drops digits beyond microseconds, and a key must read back as it was sorted.
     Micros,
+    /// Its column is of doubles, which likewise keep no spelling.
+    Double,
 }
 
 /// Makes the rows of one table.
@@ -93,6 +101,7 @@ pub struct RowMaker {
 impl RowMaker {
     pub fn new(table: &Table) -> Self {
         let rule = |key: &Key| match (key.key_type, table.given_type(&key.name)) {
+            (_, Some(ColumnType::Double)) => Rule::Double,
             (KeyType::Number, _) if table.guesses.key_types.contains(&key.name) => Rule::NoStrings,
             (_, Some(ColumnType::TimestampMicros)) => Rule::Micros,
             _ => Rule::None,
@@ -118,8 +127,8 @@ impl RowMaker {
     pub fn row<'a>(&'a mut self, record: &Record<'a>) -> Result<Row<'a>, Stop> {
         let payload = record.bytes();
         if !self.table.is_result && repeats_header(&self.table, payload) {
-            let what =
-                "the header is repeated. Remove it, or keep the files that were joined apart";
+            let what = "the header is repeated. Remove it, or keep the files that were joined apart. If it is a \
+                 row, give the columns other names";
             return Err(Stop::fault(record.start(), what.to_owned()));
         }
         let guesses = &self.table.guesses;

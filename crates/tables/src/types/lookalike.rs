@@ -69,6 +69,33 @@ pub fn quantity(text: &[u8]) -> Option<Quantity> {
     })
 }
 
+/// Whether `text` is a duration as databases, Python or ISO 8601 write it, other than a plain time.
+pub fn is_duration(text: &[u8]) -> bool {
+    const UNITS: [&str; 4] = ["year", "mon", "month", "day"];
+    let Ok(text) = str::from_utf8(text) else {
+        return false;
+    };
+    if let Some(rest) = text.trim_start_matches('-').strip_prefix('P') {
+        let has_time = rest.starts_with('T') || rest.contains("DT");
+        let is_part = |c: char| c.is_ascii_digit() || "DTHMS.-".contains(c);
+        return has_time
+            && rest.chars().all(is_part)
+            && matches!(rest.as_bytes(), [.., b'0'..=b'9', b'H' | b'M' | b'S']);
+    }
+    let is_time = |time: &str| {
+        let time = time.trim_start_matches(['-', '+']);
+        time.matches(':').count() == 2 && clock(time.as_bytes()).is_some()
+    };
+    let words: Vec<&str> = text.split(' ').collect();
+    let (pairs, time) = words.as_chunks();
+    let is_count = |[count, unit]: &[&str; 2]| {
+        count.parse::<i64>().is_ok() && UNITS.contains(&unit.trim_end_matches([',', 's']))
+    };
+    (!pairs.is_empty() || text.starts_with('-'))
+        && pairs.iter().all(is_count)
+        && time.iter().all(|time| is_time(time))
+}
+
 /// `text` without the currencies and signs that may stand around a number.
 fn bare_number(text: &str) -> &str {
     const CURRENCIES: &str =

@@ -71,8 +71,21 @@ pub fn reads_back(value: f64, written: &[u8]) -> bool {
         key::number(format!("{value:.0}").as_bytes(), false, &mut whole) && whole == exact
     };
     key::number(written, false, &mut exact)
-        && exact == rounded
+        && (exact == rounded || is_other_spelling(written))
         && (!is_long || written.iter().any(|byte| b"eE".contains(byte)) || equals(&exact))
+}
+
+/// Whether a double lies halfway between two shortest decimals, of which `written` is the one that
+/// its key is not.
+#[inline]
+pub fn is_other_spelling(written: &[u8]) -> bool {
+    let is_tie = |value: f64| {
+        let shortest = format!("{value:e}");
+        key::significant_digits(shortest.as_bytes()) == key::significant_digits(written)
+            && key::is_rounding_of(value, written)
+            && !key::is_rounding_of(value, shortest.as_bytes())
+    };
+    written.len() > f64::DIGITS as usize && double(written.trim_ascii()).is_some_and(is_tie)
 }
 
 /// The number that is `written` in any form, times 10^`scale`, if that is a whole one.

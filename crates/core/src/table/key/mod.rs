@@ -10,7 +10,9 @@ mod packed;
 mod text;
 mod timestamp;
 
-pub use number::{decimal, float, integer, number, split_digits};
+pub use number::{
+    decimal, float, integer, is_rounding_of, number, significant_digits, split_digits,
+};
 pub use text::text;
 pub use timestamp::{Timestamp, instant, timestamp};
 

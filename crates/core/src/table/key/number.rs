@@ -96,6 +96,27 @@ pub fn float(value: f64, descending: bool, out: &mut Vec<u8>) {
     assert!(number(&buffer[..buffer.len() - spare], descending, out));
 }
 
+/// Whether the number that is `written` is `value`, rounded to as many digits as it has. Halfway
+/// between two, that is the even one, which most engines print, and [`float`] may not.
+pub fn is_rounding_of(value: f64, written: &[u8]) -> bool {
+    /// No double has more digits.
+    const MOST_DIGITS: usize = 767;
+    let places = significant_digits(written).clamp(1, MOST_DIGITS) - 1;
+    let (mut own, mut rounded) = (Vec::new(), Vec::new());
+    number(written, false, &mut own)
+        && number(format!("{value:.places$e}").as_bytes(), false, &mut rounded)
+        && own == rounded
+}
+
+/// How many digits the number that is `written` has, from its first to its last that is not 0.
+pub fn significant_digits(written: &[u8]) -> usize {
+    let mantissa = written.iter().take_while(|byte| !b"eE".contains(byte));
+    let digits = mantissa.filter(|byte| byte.is_ascii_digit());
+    let digits = digits.skip_while(|&&digit| digit == b'0').zip(1..);
+    let last = digits.filter(|(digit, _)| **digit != b'0').last();
+    last.map_or(0, |(_, count)| count)
+}
+
 /// Appends a number that is `written` like `-12`, `.5`, `6.02e23`, `inf` or `NaN`, perhaps between
 /// spaces. If it is not, appends nothing and returns false.
 #[inline]

@@ -11,7 +11,7 @@ use crate::parquet::profile::Seen;
 use crate::text::csv::Syntax;
 use crate::text::fault::excerpt;
 use crate::text::{json, lines};
-use crate::types::{Type, Types, given};
+use crate::types::{Type, Types, given, value};
 
 /// Objects and arrays below this many others stay JSON.
 const MAX_DEPTH: usize = 16;
@@ -87,6 +87,7 @@ impl Profiler {
                 }
                 (was, _) => {
                     shape.narrow(|types| types.fitting(&written));
+                    keep_spelling_of_key(&self.table, name, shape, &written);
                     if shape.breadth() == Breadth::Text {
                         self.causes.note(name, &written, was);
                     }
@@ -130,6 +131,7 @@ impl Profiler {
                     return;
                 }
                 observe_value(shape, written, 0, spare);
+                keep_spelling_of_key(table, name, shape, written);
                 let key = || table.keys.iter().find(|key| key.name == name);
                 // A key must read back as it was, so one that no narrower type holds is text, not
                 // JSON.
@@ -170,6 +172,18 @@ fn given_type(table: &Table, name: &str) -> Result<Option<ColumnType>, String> {
             twin.name, twin.column_type
         )),
         (given, _) => Ok(given),
+    }
+}
+
+/// Keeps the column `name` from being of doubles, if it is a key that would then not read back as the
+/// number that is `written`, by which it is sorted.
+#[inline]
+fn keep_spelling_of_key(table: &Table, name: &str, shape: &mut Shape, written: &[u8]) {
+    if matches!(shape, Shape::Scalar(types) if types.has(Type::Double))
+        && table.keys.iter().any(|key| key.name == name)
+        && value::is_other_spelling(written)
+    {
+        shape.narrow(|types| types.shared_with(Types::TEXT));
     }
 }
 

@@ -1,0 +1,86 @@
+//! A float that lies halfway between its two shortest decimals is printed as either.
+
+use crate::text_doubts::{cat, unsampled, world_with};
+use crate::world::World;
+
+/// One double, as most engines print it, as Rust does, and exactly.
+const EVEN: &str = "89.27029418945312";
+const UP: &str = "89.27029418945313";
+const EXACT: &str = "89.270294189453125";
+
+fn type_of(world: &World, output: &str, name: &str) -> String {
+    let mut schema = world.manifest(output).schema.into_iter();
+    schema.find(|it| it.name == name).unwrap().column_type
+}
+
+fn ids(world: &World, options: &str) -> Vec<u64> {
+    let id = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["id"].as_u64();
+    let rows = cat(world, options);
+    rows.lines().map(|line| id(line).unwrap()).collect()
+}
+
+#[test]
+fn either_spelling_of_a_double_is_stored_as_one() {
+    let csv = format!("id,x\n1,{EVEN}\n2,100.5\n3,9.5\n");
+    let json = format!("{{\"id\":1,\"x\":{EVEN}}}{{\"id\":2,\"x\":100.5}}{{\"id\":3,\"x\":9.5}}");
+    for text in [csv, json] {
+        let world = world_with(&[("in", &text)]);
+        world.run("sort in one --by id --to parquet").ok();
+        assert_eq!(type_of(&world, "one", "x"), "Float64");
+        world.run("sort one two --by x").ok();
+        assert_eq!(ids(&world, "two"), [3, 1, 2]);
+    }
+    let world = world_with(&[("in", "id,x\n1,89.27029418945311\n2,0.10000000000000001\n")]);
+    world.run("sort in out --by id --to parquet").ok();
+    assert_eq!(type_of(&world, "out", "x"), "Utf8");
+}
+
+#[test]
+fn both_spellings_of_a_key_sort_as_their_double() {
+    let text = format!("id,x\n1,{UP}\n2,{EVEN}\n3,{UP}\n4,9.5\n5,{EVEN}\n");
+    for option in ["", "--type x=double"] {
+        let world = world_with(&[("in", &text)]);
+        let sort = format!("sort in out --by x --to parquet {option}");
+        world.run(&sort).ok();
+        world.run(&sort).ok();
+        world.run("verify out --input in").ok();
+        assert_eq!(type_of(&world, "out", "x"), "Float64");
+        assert_eq!(ids(&world, "out"), [4, 1, 2, 3, 5]);
+    }
+}
+
+#[test]
+fn a_key_that_was_sorted_by_its_spelling_is_stored_as_that() {
+    let csv = |x| format!("id,x\n1,{x}\n");
+    let json = |x| format!("{{\"id\":1,\"x\":{x}}}");
+    for (late, others) in [(csv(EVEN), csv("9.5")), (json(EVEN), json("9.5"))] {
+        let world = unsampled("a", late.as_bytes(), &others);
+        world.run("sort in out --by x --to parquet").ok();
+        world.run("verify out --input in").ok();
+        assert_eq!(ids(&world, &format!("out --key {EVEN}")), [1]);
+    }
+}
+
+#[test]
+fn a_key_that_was_taken_for_a_double_is_not_rounded() {
+    let late = b"id,x\n2,0.10000000000000000001\n";
+    let world = unsampled("a", late, &format!("id,x\n1,{EVEN}\n"));
+    let sort = world.run("sort in out --by x --to parquet");
+    sort.fails(1, &["0.10000000000000000001", "--by x:number"]);
+    world.run("sort in told --by x:number --to parquet").ok();
+    world.run("verify told --input in").ok();
+}
+
+#[test]
+fn cat_finds_a_double_by_any_of_its_spellings() {
+    let text = format!("id,x\n1,9.5\n2,{UP}\n3,1.7672256001234568e18\n");
+    let world = world_with(&[("in", &text)]);
+    world.run("sort in out --by x --to parquet").ok();
+    for written in [EVEN, UP, EXACT] {
+        assert_eq!(ids(&world, &format!("out --key {written}")), [2]);
+        assert_eq!(ids(&world, &format!("out --through {written}")), [1, 2]);
+    }
+    assert_eq!(ids(&world, "out --key 1767225600123456768"), [3]);
+    assert_eq!(ids(&world, "out --from 1767225600123456801"), [0; 0]);
+    assert_eq!(ids(&world, "out --through 1e999"), [1, 2, 3]);
+}
