@@ -45,6 +45,13 @@ fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, S
     for (key, value) in keys.iter().zip(&values) {
         let column = schema.iter().find(|column| column.name == key.name);
         let column_type = column.map_or("", |column| &column.column_type);
+        let time = value
+            .as_deref()
+            .filter(|_| key.key_type == KeyType::Timestamp);
+        if let Some(nanoseconds) = time.and_then(far_instant) {
+            key::instant(nanoseconds, key.descending, &mut encoded);
+            continue;
+        }
         let shortest = (value.as_deref()).and_then(|it| shortest(column_type, it));
         let value = match (column_type, value.as_deref()) {
             (_, Some(digits))
@@ -72,6 +79,17 @@ fn shortest(column_type: &str, written: &str) -> Option<String> {
         _ => None,
     }?;
     key::is_rounding_of(value, written.as_bytes()).then_some(shortest)
+}
+
+/// The instant that is `written` with a year before 0 or after 9999, as Parquet's can be printed.
+fn far_instant(written: &str) -> Option<i128> {
+    /// The calendar repeats after 400 years.
+    const CYCLE_NANOS: i128 = 146_097 * 86_400_000_000_000;
+    let (year, rest) = written.split_at(written.get(1..)?.find('-')? + 1);
+    let year = (year.parse::<i32>().ok()).filter(|year| !(0..10_000).contains(year))?;
+    let near = format!("{}{rest}", 2000 + year.rem_euclid(400));
+    let cycles = i128::from(year.div_euclid(400)) - 2000 / 400;
+    Some(key::Timestamp::parse(near.as_bytes())?.nanoseconds + cycles * CYCLE_NANOS)
 }
 
 /// The values between commas, quoted as in CSV. One that is empty and has no quotes is null.
@@ -109,6 +127,22 @@ mod tests {
         }
         assert_eq!(shortest("Float32", "0.10000000149011612").unwrap(), "1e-1");
         assert_eq!(shortest("Float32", "16777217"), None);
+    }
+
+    #[test]
+    fn an_instant_of_any_year_is_found_as_it_is_printed() {
+        let keys = [Key {
+            name: "t".to_owned(),
+            key_type: KeyType::Timestamp,
+            descending: true,
+        }];
+        // DuckDB's infinities are the first two.
+        for micros in [-i64::MAX, i64::MAX, -63_000_000_000_000_000, 0] {
+            let mut encoded = Vec::new();
+            key::instant(i128::from(micros) * 1000, true, &mut encoded);
+            let printed = key::decode(&keys, &encoded).remove(0).unwrap();
+            assert_eq!(of_table(&keys, &[], &printed), Ok(encoded));
+        }
     }
 
     #[test]

@@ -23,3 +23,11 @@ fn two_quotes_that_a_database_wrote_between_tabs_are_a_value() {
     let text = "k\tq\n1\t\"\"\n2\tx\n";
     assert!(is_right(text, "--by q", text), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_row_may_equal_a_header_of_numbers() {
+    let world = world_with(&[("in", "0,1\n2,3\n0,1\n")]);
+    world.run("sort in out --by 1 --header");
+    assert!(!world.names("out/_manifest").is_empty(), "known issue");
+}
