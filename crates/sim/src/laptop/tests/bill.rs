@@ -39,6 +39,20 @@ async fn reported(job: &Arc<Tenant>) -> Usage {
     bill(job).await.usage
 }
 
+/// A sort that has run until its first workers have stored their records.
+async fn until_all_have_records<'a>(
+    job: &Tenant,
+    command: &'a Command,
+) -> impl Future<Output = Result<Sorted>> + use<'a> {
+    let mut sort = Box::pin(command.sort(false));
+    let is_record =
+        |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains("/attempts/"));
+    while job.log().iter().filter(|it| is_record(it)).count() < WORKERS as usize {
+        within(SECOND / 10, &mut sort).await;
+    }
+    sort
+}
+
 fn writes(usage: &Usage) -> f64 {
     (usage.requests.put + usage.requests.list) as f64
 }
@@ -321,17 +335,18 @@ fn workers_that_can_store_no_record_and_outlive_their_driver_are_billed() {
 fn a_worker_whose_last_look_is_held_up_leaves_its_figures() {
     run(async {
         let job = small_job("--scratch-buckets 0");
-        within(3 * SECOND, Command::new(&job).sort(false)).await;
+        let first = Command::new(&job);
+        drop(until_all_have_records(&job, &first).await);
         let calm = Faults::from(job.world.conditions());
-        let mut stalled = calm.clone();
-        stalled.store.stall = 1.0;
-        stalled.store.stall_time = 20 * SECOND;
-        stalled.store.fault_keys = ".outcome.json".to_owned();
-        job.world.set_faults(stalled);
+        let mut failing = calm.clone();
+        failing.store.internal_error = 1.0;
+        failing.store.fault_keys = ".outcome.json".to_owned();
+        job.world.set_faults(failing);
         sleep(20 * SECOND).await;
         job.world.set_faults(calm);
         job.world.settle().await;
         let (said, used) = (reported(&job).await.gb_seconds, used(&job).gb_seconds);
+        assert!(used > 19.0, "they were not held up: {used}");
         assert!((said - used).abs() <= TOLERANCE * used, "{said} of {used}");
     });
 }
@@ -426,12 +441,7 @@ fn stopping_at_the_limit_deletes_no_last_record_unread() {
         run(async {
             let job = job_of(bytes, WORKERS, OPTIONS);
             let first = Command::new(&job);
-            let mut sort = Box::pin(first.sort(false));
-            let is_record =
-                |it: &Event| matches!(it, Event::Stored { key, .. } if key.contains("/attempts/"));
-            while job.log().iter().filter(|it| is_record(it)).count() < WORKERS as usize {
-                within(SECOND / 10, &mut sort).await;
-            }
+            let sort = until_all_have_records(&job, &first).await;
             first.interrupt();
             sort.await.unwrap_err();
             sleep(Duration::from_millis(wait_ms)).await;
