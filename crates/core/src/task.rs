@@ -228,6 +228,20 @@ impl Work {
         self
     }
 
+    /// The same, with any input that it reads [in doubt](Selection::is_doubted).
+    #[must_use]
+    pub fn doubted(mut self) -> Self {
+        if let Self::Sort { splits, .. } | Self::Scan(ScanTask { splits, .. }) = &mut self {
+            splits.is_doubted = true;
+        }
+        self
+    }
+
+    /// Whether it is so.
+    pub fn is_doubted(&self) -> bool {
+        matches!(self, Self::Sort { splits, .. } | Self::Scan(ScanTask { splits, .. }) if splits.is_doubted)
+    }
+
     /// The profile that doing it takes.
     pub fn profile(&self) -> Option<&Profile> {
         match self {

@@ -1,6 +1,7 @@
 //! Files that change under a job. Intermediates are made again; anything else ends the job with no
 //! manifest.
 
+use aws_sdk_s3::types::ChecksumAlgorithm;
 use skysort_core::budget::Budget;
 use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header, Seal};
 use skysort_core::formats::index::Index;
@@ -9,7 +10,7 @@ use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
 use skysort_engine::{Client, Event, Settings, SortRequest};
 
-use crate::world::{PROGRAM, SMALL_CELLS, World};
+use crate::world::{DATA, PROGRAM, SMALL_CELLS, World};
 
 fn sort(passes: u8) -> String {
     format!("sort @in/ @out/ {SMALL_CELLS} --passes {passes} --file-size 500kB")
@@ -378,4 +379,42 @@ fn empty_parts_that_a_killed_worker_has_stored_are_not_made_again() {
         "{repeated} of {}",
         puts.len()
     );
+}
+
+/// Each file is too large to be read again where it lies, and one split holds them all.
+#[test]
+fn a_split_of_many_files_is_sorted_and_verified_although_downloads_are_often_misread() {
+    let world = World::cloud("");
+    let records = DATA.records(320_000);
+    for (number, file) in records.chunks(800_000).enumerate() {
+        world.put(&format!("in/{number:02}"), file);
+    }
+    world.set_faults("--flip-byte 30% --fault-keys in/");
+    let options = "--workers 1 --memory 128MiB";
+    world
+        .run(&format!("sort @in/ @out/ --format fixed {options}"))
+        .ok();
+    world.assert_result("out", &DATA.sorted(&records));
+    world
+        .run(&format!("verify @out/ --input @in/ {options}"))
+        .ok();
+}
+
+#[test]
+fn a_file_that_has_rotted_in_the_store_is_called_damaged() {
+    for options in ["", "--compress zstd"] {
+        let world = World::cloud("");
+        world.input(10_000);
+        world.run(&format!("sort @in/ @out/ {options}")).ok();
+        let part = world.names("out/part-").remove(0);
+        let (bytes, (s3, runtime)) = (world.get(&part), world.s3());
+        let put = s3.put_object().bucket("bucket").key(&part);
+        let put = put.checksum_algorithm(ChecksumAlgorithm::Crc32);
+        world.set_faults("--corrupt-object 100% --damage-keys part-");
+        runtime.block_on(put.body(bytes.into()).send()).unwrap();
+        world.set_faults("");
+        let kind = |line| world.run(line).fails(1, &[&part]).json()["error"]["kind"].clone();
+        assert_eq!(kind("verify @out/ --json"), "damaged");
+        assert_eq!(kind("sort @out/ @merged/ --json"), "input");
+    }
 }

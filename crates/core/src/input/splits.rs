@@ -125,6 +125,7 @@ impl Splits {
         };
         Selection {
             folder: folder.to_owned(),
+            is_doubted: false,
             chosen,
         }
     }
@@ -135,6 +136,10 @@ impl Splits {
 pub struct Selection {
     /// The folder that the pieces' paths are relative to.
     pub folder: String,
+    /// Whether an earlier try may have misread them. Then each stretch is read until two readings
+    /// agree, since a split of many pieces might otherwise never be read right.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_doubted: bool,
     chosen: Chosen,
 }
 
@@ -154,6 +159,7 @@ impl Selection {
     pub fn new(folder: String, pieces: Vec<Vec<Piece>>) -> Self {
         Self {
             folder,
+            is_doubted: false,
             chosen: Chosen::Pieces(pieces),
         }
     }

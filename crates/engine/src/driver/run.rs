@@ -1,11 +1,13 @@
 //! Running steps on workers.
 
+mod doubting;
 mod event_loop;
 mod outbound;
 mod reads;
 
 use std::collections::BTreeMap;
 
+use doubting::Doubting;
 use event_loop::EventLoop;
 pub(super) use outbound::Outbound;
 use skysort_core::commit::{Finding, Inspection, Receipt};
@@ -103,9 +105,9 @@ impl Client {
         run: Run<'a>,
         ledger: &mut Ledger,
     ) -> Result<Result<RunResults, Stop>> {
-        let workflow = run.workflow;
+        let mut workflow = Doubting::new(run.workflow);
         let run = Run {
-            workflow: &mut *workflow,
+            workflow: &mut workflow,
             ..run
         };
         let mut result = EventLoop::new(self, fleet, run, ledger).run().await;

@@ -6,7 +6,7 @@ use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
 use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
-use skysort_core::input::{Input, InputFile, Piece, Selection};
+use skysort_core::input::{Input, InputFile, Piece, Proof, Selection};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Summary, Ties, Totals};
@@ -64,6 +64,9 @@ impl Client {
             let (manifest, mut parts) = result?;
             for (part, listed) in parts.iter_mut().zip(&manifest.files) {
                 part.expand(&manifest, listed);
+                // Only this tells damage from a misread in a file that is not read slot by slot.
+                let crc32 = listed.crc32.filter(|_| part.zstd_bytes.is_some());
+                part.proof = crc32.map(|it| Proof::Crc32(it).into());
             }
             let fleet = fleet?;
             let layout = manifest.layout;

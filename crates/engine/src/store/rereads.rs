@@ -16,6 +16,11 @@ impl<T: PartialEq> Rereads<T> {
         Self(Vec::new())
     }
 
+    /// Whether `reading` has come before.
+    pub fn has(&self, reading: &T) -> bool {
+        self.0.contains(reading)
+    }
+
     /// Notes a `wrong` reading, and says whether another one could be right.
     pub fn may_mend(&mut self, wrong: T) -> bool {
         let same = 1 + self.0.iter().filter(|it| **it == wrong).count();

@@ -120,7 +120,7 @@ impl Check {
     /// Nothing if the file has no checksum, and TLS guards it.
     pub fn new(source: &Source, piece: &Piece, checksums: Checksums) -> Option<Self> {
         if let Some(&proof) = piece.proof.as_deref() {
-            return Some(Self::of_proof(piece, proof, checksums));
+            return Some(Self::of_proof(source, piece, proof, checksums));
         }
         // All the pieces of a file must use one kind, and those that trust the listing have not
         // asked the store.
@@ -151,12 +151,13 @@ impl Check {
         })
     }
 
-    fn of_proof(piece: &Piece, proof: Proof, checksums: Checksums) -> Self {
+    fn of_proof(source: &Source, piece: &Piece, proof: Proof, checksums: Checksums) -> Self {
         let kind = CrcKind::Crc32;
         let against = match (proof, checksums.crc) {
             _ if piece.range.start > 0 => Reference::FirstPiece,
+            // That takes no further read, but cannot tell a misread from damage.
             (Proof::Crc32(listed), Some(crc))
-                if crc.kind == kind && crc.value == u64::from(listed) =>
+                if !source.is_doubted && crc.kind == kind && crc.value == u64::from(listed) =>
             {
                 Reference::File(crc.value)
             }
@@ -179,7 +180,7 @@ impl Check {
     /// The piece's [residue](skysort_core::input::Evidence), or nothing if it is known to have been
     /// misread.
     pub async fn finish(self, source: &Source, piece: &Piece) -> Result<Option<u64>, StoreError> {
-        let read_again = |range| read_again(&source.origin, piece, self.kind, range, |_| {});
+        let read_again = |range| second_crc(source, piece, self.kind, range);
         let file_crc = match self.against {
             Reference::PieceAgain => {
                 let again = read_again(piece.range.clone()).await?;
@@ -252,6 +253,22 @@ async fn proven_crc(origin: &Origin, piece: &Piece, proof: Proof) -> Result<u64,
         _ => StoreError::Damaged(url.clone(), cause.to_owned()),
     };
     Err(rereads.blame(&url, damage))
+}
+
+/// The CRC of `range` to compare the first read with. If that was confirmed, so is this.
+async fn second_crc(
+    source: &Source,
+    piece: &Piece,
+    kind: CrcKind,
+    range: Range<u64>,
+) -> Result<u64, StoreError> {
+    let mut rereads = Rereads::none();
+    loop {
+        let crc = read_again(&source.origin, piece, kind, range.clone(), |_| {}).await?;
+        if !source.is_doubted || rereads.has(&crc) || !rereads.may_mend(crc) {
+            return Ok(crc);
+        }
+    }
 }
 
 /// The CRC of `range` of the file of `piece`, as another read gives it. `see` is shown its bytes.

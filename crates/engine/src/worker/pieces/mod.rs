@@ -188,7 +188,13 @@ fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
         },
     };
     let origin = Origin::new(&invocation.stores, folder).map_err(store_stop)?;
-    Ok(Arc::new(Source::new(origin, invocation.layout, waivers)))
+    let is_doubted = invocation.task.work.is_doubted();
+    Ok(Arc::new(Source::new(
+        origin,
+        invocation.layout,
+        waivers,
+        is_doubted,
+    )))
 }
 
 fn start(
@@ -336,7 +342,7 @@ async fn collect(
                 residues.resize(pieces.len(), 0);
                 for (piece, residue) in pieces.iter().zip(residues.drain(..)) {
                     if piece.is_whole() && residue != 0 {
-                        return Err(source.misread(piece));
+                        return Err(source.mismatch(piece));
                     }
                     evidence.add(piece, residue);
                 }

@@ -33,6 +33,8 @@ pub(super) struct Source {
     pub origin: Origin,
     layout: Layout,
     waivers: Waivers,
+    /// Whether each slot is read until two readings agree.
+    pub is_doubted: bool,
     /// The size of the parts of the last file that was found to have some. The next is likely to
     /// have the same.
     pub part_bytes: AtomicU64,
@@ -57,11 +59,12 @@ pub(super) struct Filled {
 }
 
 impl Source {
-    pub fn new(origin: Origin, layout: Layout, waivers: Waivers) -> Self {
+    pub fn new(origin: Origin, layout: Layout, waivers: Waivers, is_doubted: bool) -> Self {
         Self {
             origin,
             layout,
             waivers,
+            is_doubted,
             part_bytes: USUAL_PART_BYTES.into(),
             progress: Progress::new(),
             answered: CancellationToken::new(),
@@ -79,7 +82,18 @@ impl Source {
         Ok(Check::new(self, piece, checksums))
     }
 
-    pub fn misread(&self, piece: &Piece) -> Stop {
+    /// What it means that `piece` has failed its check.
+    pub fn mismatch(&self, piece: &Piece) -> Stop {
+        if self.is_doubted && piece.zstd_bytes.is_none() {
+            return Stop::Absent(format!(
+                "{} is damaged: it does not match the store's checksum of it, although its reads agree",
+                self.origin.url(&piece.path)
+            ));
+        }
+        self.misread(piece)
+    }
+
+    fn misread(&self, piece: &Piece) -> Stop {
         let url = self.origin.url(&piece.path);
         Stop::Retry(format!(
             "{url} does not match the store's checksum of it, or a second read"
@@ -132,7 +146,7 @@ async fn read_until_right(source: &Source, piece: &Piece, slots: &mut [Slot]) ->
         }
         let crcs = slots.iter().map(|slot| crc32fast::hash(&slot.buffer));
         if !rereads.may_mend(Vec::from_iter(crcs)) {
-            return Err(source.misread(piece));
+            return Err(source.mismatch(piece));
         }
         warn!(
             file = source.origin.url(&piece.path),
@@ -154,7 +168,10 @@ async fn serve_in_turn(source: &Source, piece: &Piece, mut slots: mpsc::Unbounde
             };
             reading.fill(&mut buffer).await?;
             if bytes_left == 0 {
-                return reading.finish().await?.ok_or_else(|| source.misread(piece));
+                return reading
+                    .finish()
+                    .await?
+                    .ok_or_else(|| source.mismatch(piece));
             }
             open = Some(reading);
             Ok(0)
@@ -204,6 +221,8 @@ struct PlainReading<'a> {
     reader: Reader,
     /// What is left of the bytes that were read first, to judge the file by.
     head: BytesMut,
+    /// Where in the file the next slot starts.
+    offset: u64,
     check: Option<Check>,
 }
 
@@ -233,6 +252,7 @@ impl<'a> PlainReading<'a> {
             piece,
             reader,
             head,
+            offset: piece.range.start,
             check,
         })
     }
@@ -245,10 +265,31 @@ impl<'a> PlainReading<'a> {
             self.reader.read_exact(step).await.map_err(input_stop)?;
             self.source.progress.add(step.len() as u64);
         }
+        if self.source.is_doubted && !buffer.is_empty() {
+            self.confirm(buffer).await?;
+        }
+        self.offset += buffer.len() as u64;
         if let Some(check) = &mut self.check {
             check.update(buffer);
         }
         Ok(())
+    }
+
+    /// Reads the slot that is in `buffer` again, until it holds what it has held before.
+    async fn confirm(&mut self, buffer: &mut [u8]) -> Result<(), Stop> {
+        let range = self.offset..self.offset + buffer.len() as u64;
+        let mut rereads = Rereads::none();
+        loop {
+            let crc = crc32fast::hash(buffer);
+            if rereads.has(&crc) {
+                return Ok(());
+            } else if !rereads.may_mend(crc) {
+                return Err(self.source.misread(self.piece));
+            }
+            let reader = self.source.origin.open(self.piece, range.clone()).await;
+            let mut reader = reader.map_err(input_stop)?;
+            reader.read_exact(buffer).await.map_err(input_stop)?;
+        }
     }
 
     async fn finish(self) -> Result<Option<u64>, Stop> {
