@@ -16,7 +16,7 @@ use skysort_core::commit::{Etags, Finding, Inspection, Receipt};
 use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{MANIFEST, Series};
+use skysort_core::names::{MANIFEST, Series, WORK};
 use skysort_core::report::Report;
 use skysort_core::safeguard::Safeguard;
 use tokio::time::{Instant, sleep, timeout};
@@ -402,8 +402,19 @@ pub(crate) fn receipts(report: &Report) -> impl Iterator<Item = (u32, Receipt)> 
 
 /// The parts that are in the store, by cell.
 async fn list(store: &Store, expected: &Expected) -> Result<BTreeMap<u32, Object>> {
-    let listed = store.cells(expected.job, Series::Parts, 0..expected.parts);
-    Ok(listed.await?.into_iter().collect())
+    let (job, cells) = (expected.job, 0..expected.parts);
+    let is_named =
+        |(cell, it): &(u32, Object)| it.path.starts_with(WORK) || it.path == expected.name(*cell);
+    let mut listed = store.cells(job, Series::Parts, cells.clone()).await?;
+    // A file with another extension, such as a part that someone has unpacked, is no part. It may
+    // have taken the place of one in that listing, which counts on one name for each cell.
+    if !listed.iter().all(is_named) {
+        listed = store.cells_of(job, Series::Blanks, cells).await?;
+        let all = store.objects(&Series::Parts.prefix(job)).await?.into_iter();
+        let numbered = all.filter_map(|it| Some((Series::Parts.cell(job, &it.path)?, it)));
+        listed.extend(numbered.filter(is_named));
+    }
+    Ok(listed.into_iter().collect())
 }
 
 /// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.

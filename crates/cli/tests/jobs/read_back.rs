@@ -193,3 +193,51 @@ fn nor_does_one_whose_write_is_held_up() {
     let faults = "--request-timeout 100% --fault-keys /part-";
     assert!(!is_written_over_once_mended(faults), "known issue");
 }
+
+/// Another worker may have read an earlier write, and its receipt would vouch for the last.
+#[test]
+fn a_worker_does_not_soon_give_up_on_a_part_that_it_has_written() {
+    let world = World::cloud("");
+    world.input(100);
+    world.set_faults("--corrupt-object 100% --damage-keys part-");
+    world.run(&sort()).fails(1, &["still damaged"]);
+    let is_kept_damaged = |it: &&Value| it["fault"] == "corrupt-object";
+    assert!(world.requests().iter().filter(is_kept_damaged).count() >= 100);
+}
+
+/// No worker has the time for all that it is given.
+#[test]
+fn parts_that_are_slow_to_read_are_all_read_in_rounds() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    let line = format!("sort @in/ @out/ {SMALL_CELLS} --passes 2 --file-size 70kB");
+    world.run_until_upload(&line, "outcome");
+    delete_all(&world, &["/attempts/"]);
+    world.restart_cloud_with("--timeout 15s");
+    world.set_faults("--stall 100% --stall-time 1s --fault-keys .dat");
+    let before = world.requests().len();
+    let line = line.replace("--workers 4", "--workers 1");
+    world.run(&format!("{line} --log log")).ok();
+    world.set_faults("");
+    let read = parts_of(&world.requests()[before..], "get");
+    assert!(world.names("out/part-").iter().all(|it| read.contains(it)));
+    let log = std::fs::read_to_string(world.path("log")).unwrap();
+    assert!(log.matches("workers read the parts").count() > 1);
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn a_file_with_another_extension_does_not_pass_for_a_part() {
+    for end in ["outcome", "_manifest"] {
+        let mut world = World::cloud("");
+        let expected = world.input(10_000);
+        world.run_until_upload(&sort(), end);
+        let parts = world.names("out/part-");
+        for part in [&parts[1], parts.last().unwrap()] {
+            world.copy(part, &part.replace(".dat", ".csv"));
+        }
+        world.delete(&parts[1]);
+        world.run(&sort()).ok();
+        world.assert_result("out", &expected);
+    }
+}

@@ -67,10 +67,14 @@ impl World {
 
     /// Ends all workers and faults, and keeps the objects.
     pub fn restart_cloud(&mut self) {
+        self.restart_cloud_with("");
+    }
+
+    pub fn restart_cloud_with(&mut self, options: &str) {
         let process = self.cloud.take().unwrap().process;
         process.signal(Signal::TERM);
         process.wait();
-        self.start_cloud("");
+        self.start_cloud(options);
         // The next driver would wait a minute for workers that could be frozen and not dead.
         for name in self.names("/attempts/") {
             self.reseal(&name, |record: &mut Report| record.phase = Phase::Ended);

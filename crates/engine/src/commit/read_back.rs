@@ -6,13 +6,14 @@ use tokio_util::sync::CancellationToken;
 use super::Result;
 use crate::store::{Condition, END, Head, Payload, Rereads, Store, StoreError, Written};
 
-/// How often a part is written again before it is left to the driver, which has it read.
-const MOST_REWRITES: u32 = 2;
+/// How often a part is written again before it is left to the driver. That is a last resort: another
+/// worker may have read an earlier write, whose receipt fits this one too.
+const MOST_REWRITES: u32 = 20;
 /// How much is read at a time.
 const READ_BYTES: u64 = 256 << 10;
 
 /// Reads the part `name`, whose write of `payload` has ended as `written` says, and writes it again
-/// if the store has not kept it whole. Gives its ETag if it was read back whole.
+/// if the store has not kept that write whole. Gives its ETag if it was read back whole.
 pub(crate) async fn read_back(
     store: &Store,
     name: &str,
@@ -23,6 +24,8 @@ pub(crate) async fn read_back(
     let store = store.aside();
     payload.abandon = CancellationToken::new();
     for rewrites in 0..=MOST_REWRITES {
+        // Two workers that both mended it would write over what the other has read.
+        let is_own = matches!(written, Written::Stored { .. });
         let etag = match written {
             Written::Stored { etag } => etag,
             // The worker that came first may have been killed before it could look.
@@ -37,7 +40,7 @@ pub(crate) async fn read_back(
             Err(StoreError::Missing(_) | StoreError::Changed(_)) => break,
             Err(error) => return Err(error),
         }
-        if rewrites == MOST_REWRITES {
+        if !is_own || rewrites == MOST_REWRITES {
             break;
         }
         let condition = Condition::Matches(etag);
@@ -88,4 +91,29 @@ async fn read_crc(store: &Store, name: &str, etag: &str) -> Result<u32> {
         crc.update(&buffer[..bytes]);
     }
     Ok(crc.finalize())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::store::Stores;
+
+    #[tokio::test]
+    async fn only_the_worker_that_has_stored_a_part_writes_it_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let location = folder.path().to_str().unwrap().parse().unwrap();
+        let store = Stores::local(Duration::from_secs(60), Box::new(drop)).open(&location);
+        let [damaged, sound] = [0, 1].map(|byte| Payload {
+            label: Some("label".to_owned()),
+            ..vec![byte].into()
+        });
+        let own = store.write("part", &damaged, &Condition::Absent).await;
+        for (written, byte) in [(Written::Conflict, 0), (own.unwrap(), 1)] {
+            let etag = read_back(&store, "part", sound.clone(), written).await;
+            assert_eq!(etag.unwrap().is_some(), byte == 1);
+            assert_eq!(std::fs::read(folder.path().join("part")).unwrap(), [byte]);
+        }
+    }
 }

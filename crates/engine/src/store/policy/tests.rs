@@ -9,7 +9,7 @@ use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
 use crate::store::scripted::{FOR_EVER, Fate, PATIENCE, SECOND, Scripted};
-use crate::store::{Condition, Fault, Store, StoreError, Written};
+use crate::store::{Condition, Fault, Payload, Store, StoreError, Written};
 
 async fn read(store: &Store, bytes: u8) -> Result<(), StoreError> {
     let reader = store.open("a", 0..bytes.into(), None).await?;
@@ -199,6 +199,18 @@ async fn a_silent_upload_gets_a_second_try_within_a_second() {
 async fn a_create_that_is_made_aside_leaves_no_second_try_on_its_way() {
     let (stores, store) = Scripted::new([], Fate::AnswersAfter(5 * SECOND)).client(0);
     create(&store.aside(), 10).await.unwrap();
+    assert_eq!(stores.usage().requests.put, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_the_mending_of_a_cell() {
+    let (stores, store) = Scripted::new([], Fate::AnswersAfter(3 * SECOND)).client(0);
+    let payload = Payload {
+        label: Some("label".to_owned()),
+        ..vec![0; 10].into()
+    };
+    let condition = Condition::Matches("etag".to_owned());
+    store.write("a", &payload, &condition).await.unwrap();
     assert_eq!(stores.usage().requests.put, 1);
 }
 

@@ -149,7 +149,8 @@ impl Policy {
         let may_hedge = match upload.condition {
             Condition::Any => false,
             Condition::Absent => self.hedges_creates,
-            Condition::Matches(_) => true,
+            // A cell that is mended can keep its ETag, so there the condition is no fence.
+            Condition::Matches(_) => upload.payload.label.is_none(),
         };
         tracing::debug!(url = url(), ?silence, may_hedge, "an upload is silent");
         let started = Instant::now();
