@@ -8,7 +8,7 @@ use aws_sdk_s3::types::{
 use rustix::process::Signal;
 use skysort_units as units;
 
-use crate::world::{SMALL_CELLS, World};
+use crate::world::{SMALL_CELLS, World, until};
 
 fn sort() -> String {
     format!("sort @in @out --passes 2 {SMALL_CELLS}")
@@ -177,4 +177,28 @@ fn a_rule_that_replicates_only_the_intermediates_is_noticed() {
     world.put("out/_work/.probe", b"");
     world.run("clean @out").ok();
     assert_eq!(world.names("out/_work/.probe"), [""; 0]);
+}
+
+/// One after the other, they would each take the patience in an outage.
+#[test]
+fn a_cancel_does_not_wait_for_old_sessions_to_go_before_it_cleans_up() {
+    let world = stopped_before_its_commit();
+    let session = world.names(".session-").remove(0);
+    world.edit(&session, |_| {});
+    world.set_faults("--failed-delete 100% --fault-keys .session-");
+    let cancel = world.start("cancel @out --patience 1h");
+    let has_failed = || (world.requests().iter()).any(|it| it["fault"] == "failed-delete");
+    until(|| has_failed() && world.names("out/part-").is_empty());
+    world.set_faults("");
+    cancel.wait().ok();
+}
+
+#[test]
+fn the_probe_of_an_interrupted_driver_does_not_stand_in_the_way() {
+    let world = versioned_cloud("");
+    let expected = world.input(10_000);
+    world.put("out/_work/.probe", b"");
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+    world.assert_tidy();
 }

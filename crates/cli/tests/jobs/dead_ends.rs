@@ -145,3 +145,16 @@ fn input_that_is_misread_for_a_while_does_not_end_a_job() {
     world.run(&line).ok();
     world.assert_result("out", &expected);
 }
+
+/// Whoever finds such a record and no manifest takes the job to have failed, and deletes its parts.
+#[test]
+fn a_commit_whose_record_is_kept_damaged_is_not_published() {
+    let world = World::cloud("");
+    let expected = world.input(10_000);
+    world.set_faults("--corrupt-object 100% --damage-keys outcome");
+    world.run(&sort()).fails(1, &["outcome.json", "--restart"]);
+    assert_eq!(world.names("_manifest"), [""; 0]);
+    world.set_faults("");
+    world.run(&format!("{} --restart", sort())).ok();
+    world.assert_result("out", &expected);
+}

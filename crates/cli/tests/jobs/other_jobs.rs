@@ -318,3 +318,71 @@ fn a_late_part_does_not_stay_beside_the_result_of_the_next_job() {
     world.run(&sort("out")).ok();
     assert!(world.names(late).is_empty(), "known issue");
 }
+
+/// A move takes the records and the manifest first, since their names come first.
+#[test]
+fn a_late_cancel_or_restart_leaves_a_result_that_is_being_moved() {
+    for line in ["cancel @out/", &format!("{} --restart", sort("out"))] {
+        let mut world = World::cloud("");
+        world.input(10_000);
+        world.run_until_upload(&sort("out"), "outcome.json");
+        let late = world.asleep_before(line, "outcome.json");
+        world.run(&sort("out")).ok();
+        let parts = world.names("out/part-");
+        delete_all(&world, "out/_");
+        let ran = late.wake();
+        assert_eq!(world.names("out/part-"), parts);
+        ran.fails(1, &["have been removed"]);
+    }
+}
+
+#[test]
+fn a_driver_that_wakes_leaves_the_manifest_of_a_result_that_is_being_moved() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let first = world.asleep_before(&sort("out"), "outcome.json");
+    world.run(&sort("out")).ok();
+    delete_all(&world, "out/part-");
+    delete_all(&world, "out/_job/");
+    first.wake().fails(1, &["have been removed"]);
+    assert_eq!(world.names("out/_manifest"), ["out/_manifest.json"]);
+}
+
+#[test]
+fn a_late_sort_begins_no_job_beside_a_result_that_has_lost_its_records() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let late = world.asleep_before(&sort("out"), "job.json");
+    world.run(&sort("out")).ok();
+    let parts = world.names("out/part-");
+    delete_all(&world, "out/_job/");
+    late.wake().fails(1, &["other files"]);
+    assert_eq!(world.names("out/part-"), parts);
+    assert_eq!(world.names("job.json"), [""; 0]);
+}
+
+#[test]
+fn a_late_restart_does_not_hide_a_job_that_has_begun_since() {
+    let mut world = World::cloud("");
+    let expected = world.input(10_000);
+    world.run_until_upload(&sort("out"), "outcome.json");
+    let late = world.asleep_before(&format!("{} --restart", sort("out")), "job.json");
+    delete_all(&world, "out/");
+    let next = world.asleep_before(&sort("out"), "outcome.json");
+    late.wake().fails(1, &["have been removed"]);
+    next.wake().ok();
+    world.run(&sort("out")).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn a_job_does_not_commit_beside_a_manifest_that_has_come_since_it_began() {
+    let world = World::cloud("");
+    world.input(10_000);
+    world.run(&sort("old")).ok();
+    let driver = world.asleep_before(&sort("out"), ".stage-");
+    copy_all(&world, "old/_manifest", "out/_manifest");
+    driver.wake().fails(1, &["other files", "_manifest.json"]);
+    world.run("cancel @out/").ok();
+    until(|| world.names("out/part-").is_empty());
+}

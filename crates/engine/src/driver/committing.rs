@@ -28,7 +28,7 @@ use self::tallying::DOWNLOAD_BYTES;
 use super::ending::Whole;
 use super::ledger::Ledger;
 use super::opening::OpenJob;
-use super::output::{Output, StoredJob, load};
+use super::output::{Output, StoredJob, load, not_empty};
 use super::run::Run;
 use super::stages::Stages;
 use super::workflow::Workflow;
@@ -215,7 +215,18 @@ impl<'a> Committer<'a> {
     async fn decide(&mut self) -> Result<Phase> {
         let (output, stored) = (self.output, self.stored);
         let started = Instant::now();
-        let (tally, ()) = tokio::try_join!(self.tally(None), output.confirm(stored))?;
+        let (tally, (), manifest) = tokio::try_join!(
+            self.tally(None),
+            output.confirm(stored),
+            output.manifest_file()
+        )?;
+        // A job that commits beside another's manifest could neither publish nor be cancelled.
+        if let Some(manifest) = manifest {
+            let outcome = self.standing().await?;
+            return outcome
+                .map(Phase::after)
+                .ok_or_else(|| not_empty(output, &manifest));
+        }
         let crc32 = match tally.finding {
             Finding::Sound { manifest_crc32, .. } => manifest_crc32,
             Finding::Damaged { cells, error } => {

@@ -340,7 +340,12 @@ impl Output {
             |name: &str| name.starts_with(&work) || Series::Parts.cell(job, name).is_some();
         let mut emptied = vec![work.clone()];
         // Whatever the outcome's record says, no part that a manifest lists is deleted.
-        if matches!(outcome, Outcome::Committed { .. }) || fate::is_published(&store, job).await? {
+        if matches!(outcome, Outcome::Committed { .. })
+            || fate::is_published(&store, job).await?
+            // A result that is being moved has lost its manifest, and before that its records.
+            || stored.record.is_ok()
+                && fate::record(&store, stored.generation, job).await? == fate::Record::Missing
+        {
             tokio::try_join!(store.tidy(&parts), store.tidy(MANIFEST))?;
         } else {
             deleted += store.delete_where(&parts, is_own).await?;
@@ -408,19 +413,18 @@ impl Output {
         }))
     }
 
-    /// [`confirm`](Self::confirm), for a job that may have stored a manifest. If OUTPUT was emptied
-    /// before that landed, it is deleted: it would pass for a result, and stand in the
-    /// way of the next job.
+    /// [`confirm`](Self::confirm), for a job that may have stored a manifest. If that stands in
+    /// the way of another job that has begun since OUTPUT was emptied, it is deleted.
+    /// With no such job it stays, since it may be the last of a result that is being moved.
     pub async fn confirm_or_withdraw(&self, stored: &StoredJob) -> Result<()> {
         let confirmed = self.confirm(stored).await;
-        if let Some(job) = stored.id().filter(|_| confirmed == Err(self.removed())) {
-            let (record, parts) = (stored.generation.job(), Series::Parts.prefix(job));
-            // The next job's record shows the emptying even if a late worker has stored a part.
-            let was_emptied = self.store.head(&record).await?.is_some()
-                || self.store.objects(&parts).await?.is_empty();
-            if was_emptied && fate::is_published(&self.store, job).await? {
-                self.store.delete(&[MANIFEST.to_owned()]).await?;
-            }
+        if let Some(job) = stored.id().filter(|_| confirmed == Err(self.removed()))
+            && fate::record(&self.store, stored.generation, job).await? == fate::Record::Foreign
+            // A job takes its lease only once it has found no other job's files.
+            && self.store.head(&stored.generation.lease()).await?.is_some()
+            && fate::is_published(&self.store, job).await?
+        {
+            self.store.delete(&[MANIFEST.to_owned()]).await?;
         }
         confirmed
     }

@@ -3,8 +3,8 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::Job;
-use skysort_core::input::{self, Files, Input, InputFile, Sample, Survey};
-use skysort_core::names::{Generation, JobId, MANIFEST};
+use skysort_core::input::{self, Files, Input, Sample, Survey};
+use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
@@ -255,6 +255,7 @@ impl Client {
         };
         let offered = job.id;
         open.output.check_store(&job).await?;
+        let previous = open.previous.clone();
         open.stored = match self.end_previous(open).await? {
             Some(committed) => committed,
             None => {
@@ -267,6 +268,9 @@ impl Client {
             }
         };
         open.is_new = open.stored.id() == Some(offered);
+        if open.is_new {
+            check_claim(&open.output, &open.stored, previous.as_ref()).await?;
+        }
         open.output = open.output.of(&open.stored);
         tracing::info!(job = %offered, won = open.is_new, "offered a new job");
         open.check_same(request, input)
@@ -444,8 +448,7 @@ async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
     while !latest.is_committed() {
         let stranger = match restart {
             true => output.stranger(&latest).await?,
-            false => (output.store.head(MANIFEST).await?)
-                .map(|head| InputFile::new(MANIFEST.to_owned(), head.bytes, head.etag)),
+            false => output.manifest_file().await?,
         };
         let Some(stranger) = stranger else { break };
         // It may be the work of a driver that has committed or restarted meanwhile.
@@ -456,4 +459,32 @@ async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
         latest = now;
     }
     Ok(Some(latest))
+}
+
+/// Takes back the record of a job that has just been `claimed`, unless `output` is still as
+/// [`occupant`] found it. The claim may have been held up while whole jobs came and went.
+async fn check_claim(
+    output: &Output,
+    claimed: &StoredJob,
+    previous: Option<&StoredJob>,
+) -> Result<()> {
+    let confirm = async {
+        Ok(match previous {
+            Some(previous) => output.confirm(previous).await,
+            None => Ok(()),
+        })
+    };
+    let refusal = match tokio::try_join!(confirm, output.stranger(claimed))? {
+        (Err(error), _) if error == output.removed() => error,
+        (Err(error), _) => return Err(error),
+        (_, Some(stranger)) => not_empty(output, &stranger),
+        (_, None) => return Ok(()),
+    };
+    // Another driver may have seen the job to its end, or replaced it, and made what was found.
+    if output.outcome(claimed).await?.is_some() {
+        return Ok(());
+    }
+    output.confirm(claimed).await?;
+    output.store.delete(&[claimed.generation.job()]).await?;
+    Err(refusal)
 }

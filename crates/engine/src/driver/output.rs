@@ -161,10 +161,16 @@ impl Output {
 
     /// Offers an `outcome` other than a commit, and returns the one that stands.
     pub async fn end(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
-        match tokio::try_join!(self.confirm(stored), self.outcome(stored))? {
-            ((), Some(standing)) => Ok(standing),
-            ((), None) => self.decide(stored, outcome).await,
+        let standing = match tokio::try_join!(self.confirm(stored), self.outcome(stored))? {
+            ((), Some(standing)) => standing,
+            ((), None) => self.decide(stored, outcome).await?,
+        };
+        // The write may have been held up until the job had committed, and its records and its
+        // manifest had been moved away.
+        if !matches!(standing, Outcome::Committed { .. }) {
+            self.confirm(stored).await?;
         }
+        Ok(standing)
     }
 
     /// Offers `outcome` for a job that has just been [confirmed](Self::confirm), and returns the
@@ -185,12 +191,12 @@ impl Output {
         }
         tracing::info!(outcome = ?decision.outcome, is_first, "offered the job's outcome");
         match decision.outcome {
-            outcome @ Outcome::Committed { .. } if is_first => Ok(outcome),
             // The write may have been held up until a commit's record had come and gone.
-            outcome if is_first => {
+            outcome @ (Outcome::Cancelled | Outcome::Failed(_)) if is_first => {
                 let judged = self.judge(Ok(Some(outcome.clone())), stored).await?;
                 Ok(judged.unwrap_or(outcome))
             }
+            // A commit is read back: whoever finds its record damaged takes the job to have failed.
             _ => self.outcome(stored).await?.ok_or_else(|| self.removed()),
         }
     }
@@ -214,6 +220,12 @@ impl Output {
     /// The manifest, whichever job's it is.
     pub async fn manifest(&self) -> Result<Option<Manifest>> {
         Ok(optional(fate::trusted_manifest(&self.store, "").await)?)
+    }
+
+    /// The same, unread.
+    pub async fn manifest_file(&self) -> Result<Option<InputFile>> {
+        let head = self.store.head(MANIFEST).await?;
+        Ok(head.map(|head| InputFile::new(MANIFEST.to_owned(), head.bytes, head.etag)))
     }
 
     /// The manifest, which must have `crc32`.
@@ -376,7 +388,8 @@ pub(super) fn files_of(job: &Job) -> JobFiles {
 /// job was never started.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_marker = file.bytes == 0 && (file.path.is_empty() || file.path.ends_with('/'));
-    let is_temporary = file.path.starts_with(&format!("{RECORDS}."));
+    let is_temporary =
+        file.path.starts_with(&format!("{RECORDS}.")) || file.path == probe::probe_name(WORK);
     is_marker || is_temporary || file.path == ".DS_Store" || is_list(&file.path)
 }
 

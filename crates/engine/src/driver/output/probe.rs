@@ -17,7 +17,7 @@ const LONGEST_WRITE: Duration = Duration::from_secs(5);
 /// An ETag that no object has.
 const NO_ETAG: &str = "\"00000000000000000000000000000001\"";
 
-fn probe_name(folder: &str) -> String {
+pub(super) fn probe_name(folder: &str) -> String {
     format!("{folder}.probe")
 }
 

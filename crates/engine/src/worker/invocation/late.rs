@@ -125,7 +125,8 @@ impl Invocation {
             // A result that is being moved has no records either, so their absence condemns no part.
             (None, Some(record)) => (false, record == fate::Record::Foreign),
             (Some(Outcome::Committed { .. }), _) => (true, false),
-            (Some(_), _) => (false, true),
+            // Nor does a cancel that has come too late, and found the place of the outcome free.
+            (Some(_), record) => (false, record.is_some_and(|it| it != fate::Record::Missing)),
         };
         if !(is_committed && context.is_committed) {
             self.report().stop = Some(Stop::Ended);

@@ -211,7 +211,8 @@ async fn a_late_worker_removes_its_writes_only_once_the_clean_up_has_begun() {
 /// A result that is being moved has lost its records and its manifest, but not yet its parts.
 #[tokio::test]
 async fn a_late_worker_deletes_no_part_for_the_lack_of_records() {
-    for outcome in [None, Some(Outcome::Cancelled)] {
+    let cancelled = Some(Outcome::Cancelled);
+    for (outcome, has_record) in [(None, false), (cancelled.clone(), false), (cancelled, true)] {
         let folder = tempfile::tempdir().unwrap();
         let output: Location = folder.path().to_str().unwrap().parse().unwrap();
         let (mut task, generation) = (task(allowance(1.0)), Generation(1));
@@ -230,13 +231,16 @@ async fn a_late_worker_deletes_no_part_for_the_lack_of_records() {
             if let Some(outcome) = &outcome {
                 put(&generation.outcome(), seal(outcome)).await;
             }
+            if has_record {
+                put(&generation.job(), vec![0]).await;
+            }
             Ok(())
         };
         let invocation = Invocation::new(task, Stores::local(SECOND, Box::new(drop)), &output);
         assert!(!invocation.had_ended().await);
         invocation.run(TIMEOUT, produce).await;
         let stays = written.map(|name| folder.path().join(name).exists());
-        assert_eq!(stays, [outcome.is_none(), false]);
+        assert_eq!(stays, [!has_record, false]);
     }
 }
 
