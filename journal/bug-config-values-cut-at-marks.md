@@ -7,8 +7,6 @@
 - **Fix:** A mark in a heading, within quotes or at the front of a value begins no comment, and values are handed to the SDK in a form that it
   leaves whole. Variables in paths are filled in. Two sections under one heading are joined, as in 0.3.0, and `aws_security_token` goes before
   `aws_session_token`, as in the CLI.
-- **What is left:** An `sso-session` whose name has a space is not found. The SDK takes only plain names, and finds the token by the name, so the
-  section cannot be renamed as a profile is.
+- **What is left:** Nothing. An `sso-session` whose name has a space [was mended later](bug-sso-session-name.md).
 - **Test:** Six cases of `test_requests_are_signed_as_the_aws_cli_signs_them` in `tests/interop/test_credentials.py`.
-  `test_the_name_of_a_single_sign_on_session_may_have_a_space` is expected to fail.
 - **Cost:** None.

@@ -8,7 +8,7 @@
 - **Fix:** Every answer that starts as XML must parse with `roxmltree`, or it counts as a cut body and is asked for again. A listing must also have as
   many keys as its `KeyCount`.
 - **Limits:** A store that leaves a key out of a whole answer that agrees with itself cannot be caught: S3 has no other way to ask what a folder
-  holds.
+  holds. `a_file_that_every_listing_omits_is_noticed` is expected to fail.
 - **Test:** `an_answer_whose_xml_ends_early_is_not_believed`, which cuts each kind of answer at every byte, and
   `a_listing_with_fewer_keys_than_it_counts_is_not_believed`, in `crates/engine/src/store/s3/tests.rs`.
 - **Cost:** Each XML answer is parsed twice (reasoned: a few milliseconds for a full page).

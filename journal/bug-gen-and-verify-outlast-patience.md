@@ -12,6 +12,7 @@
 
 **What is left.** While every slot is in use, probes wait until a worker has taken 1.6 times its expected time. If probes are answered and only one cell's workers keep vanishing, the
 command still waits for the timeout, since that is just how a long cell looks.
+`without_records_a_cell_whose_workers_all_vanish_ends_the_run_with_the_patience` is expected to fail.
 
 **Tests.** `without_records_workers_that_never_reply_end_the_run_with_the_patience` in the scheduler, and `gen_and_verify_end_if_no_worker_replies` in
 `crates/cli/tests/jobs/patience.rs`. `gen_waits_for_a_worker_that_takes_longer_than_the_patience` guards the other side.

@@ -18,4 +18,5 @@ again. Otherwise a network that drops every reply would add a minute to each spa
 - **A worker that is frozen after its last record, and whose reply cannot come,** leaves the same objects and messages as one that has ended. The same holds for any worker that is frozen for over 60 s.
 - **An invocation that the function service runs twice** starts with no request from the driver, so no rule of the driver can keep it within `--workers`. The second copy cannot safely leave at once either:
   it cannot know that the first is alive, or which of them the reply will come from. skysort itself never sends an invocation twice.
+  `invocations_that_are_run_twice_keep_to_the_limit_on_workers` is expected to fail.
 - **A killed driver's last invocations** are covered by its lease, which keeps its successor waiting until they should have records. One that is frozen before its first record is not counted.

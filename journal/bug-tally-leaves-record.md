@@ -14,6 +14,7 @@ it wrote only if the mark is there too.
 
 **What remains.** A worker that is killed between a late write and that look leaves the write for `clean`. Nothing can prevent that: S3 cannot make one
 object's creation depend on another's absence, a request that is on its way cannot be recalled, and no process is left to delete it. Such a part is in no manifest.
+`a_worker_that_is_killed_after_a_late_write_leaves_nothing` is expected to fail.
 
 **Test.** `a_late_worker_removes_its_writes_only_once_the_clean_up_has_begun`.
 

@@ -55,6 +55,31 @@ The verdicts are by reading, unless a line says that something was run.
 | The sweep's late jobs are in no test. | Left: they finish, and no promise is about speed. |
 | The sweep and some scenarios use no scratch buckets. | Left: their limits are those of one bucket. The family `scattered` and a third of the checker's trials have 16. |
 
+## A second check
+
+Another auditor (a model) read the first one's own changes to tests, and every removed or rewritten line of a test from da43cea to dcc6441. It ran none of them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `jobs/worker.rs`, `interop/test_worker_memory.py` (4e831dd) | The test on 32 MiB functions is back, and the real worker is metered. | Stricter. The first is the old test line for line, and the second fails if it finds no worker. |
+| `jobs/packed.rs` (46b138e) | Only uploads with the status 200 count as runs. | Fair. A run that is uploaded twice and refused with 412 no longer shows, but these tests are about which runs exist. |
+| `--quick`, `slow-workers-raise-flags`, `interop/test_deploy.py` (1a0287a) | Six more trials; the fault must strike; one more refusal. | Stricter. Seed 0 is still played, and the new turns pick the faults that are named above. |
+| `sim/src/history/judge.rs` (f071fed) | Workers of a job's other drivers count. | Stricter. Each command's own workers count as before. |
+| `sim/src/worker/mod.rs` (e424090) | A simulated table's summary has its part's CRC. | Fair. It changed the model after failures, but to what the real worker reports, and no rule or seed changed. |
+| The tests of 1090363, 29a67a1, 371f6d7 and 231723e | Only additions. | Stricter. |
+| The family `split`, the test of refusals, and tickets | Put back. | As strict. The family is drawn as in 6d93100, the test has its old assertion and one more, and no ticket is excused. |
+| `promises/judge.py`, written once | A second copy needs a failed request. | Stricter than at ddc4e97, but not the first rule of one write for a name: any injected fault on that name counts, even a slow answer. Fair, since homes allow copies. |
+| `jobs/undivided.rs` | Kills at every upload for a while, in place of half of them throughout. | Fair. It has over 20 deaths in a row every time, but never kills a merger. |
+| `jobs/read_back.rs` (d5166b1) | The second interrupted driver need not print "To resume". | Fair. That only sets the scene, in which the job may have committed. It must still exit 130, and the later assertions are the same. |
+| `jobs/upgrade.rs` (84d4c73) | A known issue became a plain test, and lost its look for a manifest. | Fair. The merge must exit 1 with the exact reason. |
+| `interop/test_deploy.py` (02d4e0e) | A deploy must also suspend versioning, and the next must do nothing. | Stricter. |
+| `store/copies/disks.rs` (96f905a) | The test's body became a helper, with a second fault. | Stricter. |
+| `engine/src/aws/ini.rs` (955107f) | The expected text has no spaces around `=`. | As strict. It has the same keys and values. |
+| `promises/scenarios/sanity.py` (eb096d3); dcc6441 | One more forgery; formatting. | Stricter; the same. |
+
+None is weaker. Of the claims below, these have been mended since: [escaped line breaks](bug-escaped-line-break-in-one-column.md),
+[huge keys](bug-named-memory-too-little.md) and [a failing `credential_process`](bug-failing-credential-process.md).
+
 ## Testers' scripts that do not pass
 
 | script | verdict |
@@ -87,5 +112,5 @@ A worker that keeps no record (`gen`, `verify`, and a sort's listing and probe) 
 cut connections let more than `--workers` run. Only its timeout bounds such a worker's life, and to wait for that would turn one cut into 15 minutes.
 `without_records_a_worker_whose_connection_is_cut_holds_its_slot` is expected to fail, and the simulator's judge counts a command's such workers as one.
 
-In one history of tables (5300000056, when it was found), a job was restarted from elsewhere. Its driver had not yet heard. It saw that the clean-up had deleted an
-adopted worker's record, gave that slot away, and for 0.15 s ran one worker too many for the cancelled job. It has no test: the seed stops failing with any change of timing.
+In one history of tables (5300000056, when it was found), a job was restarted from elsewhere, and its driver ran one worker too many for 0.15 s.
+That [has been mended since](bug-takeover-of-a-cancelled-job.md).

@@ -3,17 +3,19 @@
 The developers had listed these beside the bugs. Each was looked at again, to see whether it breaks a promise and whether it has a fix. Others of that list have their own files:
 [a wrong record size](bug-wrong-record-size.md), and [a dead name and the queue](bug-one-name-or-no-queue.md).
 
+An auditor (a model) that wrote none of this checked each row against the code and the docs, ran 0.4.0 where a row says "measured", and corrected six rows.
+
 | limit | verdict |
 | --- | --- |
 | The only run of 1 TB on 1,000 machines did not finish. | Untested still: it needs real machines, and none were to be had. Since then the stand-in keeps two copies, and two faults of large fleets are mended ([one](bug-stand-in-old-version-panics.md), [two](bug-stand-in-large-table-elections.md)). The README claims 300 GB and no more. |
-| The proof and `verify` cannot see the order of equal keys. | No fix within the formats: a record of the result does not say where it stood in the input. Stability is kept by the merge, and the one fault that was known to break it [is mended](bug-blocks-change-places.md). The tests compare with a stable sort, byte for byte. |
-| From one file to the next, `verify` compares 4 KiB of a key. | It breaks no promise, since the command's page says so. A wrong order there needs two keys that agree in 4 KiB and a fault of the merge as well; none is known. |
+| The proof and `verify` cannot see the order of equal keys. | It has fixes, which were not built. A record does not say where it stood in the input, so a check of the merge would have to sort the input again. A later change to a file needs only a CRC-32 in the manifest, which a table's files have and plain fixed-width ones lack. With two records of one key swapped in a committed local file, `verify --input`, `cat`, a repeated `sort` and a merge all exit 0; in CSV, `verify` fails (measured). Stability is kept by the merge, and the one fault that was known to break it [is mended](bug-blocks-change-places.md). The tests compare with a stable sort, byte for byte. |
+| From one file to the next, `verify` compares 4 KiB of a key. | The command's page says so. The proof before the commit compares less: the 256 bytes that the manifest keeps. A wrong order there needs two keys that agree so far and a fault of the merge as well; none is known. It has a fix, which was not built: to read both keys whole where those bytes are equal. |
 | `verify --input` chooses and reads files as the sort did. | No fix: it is the same program. So the faults of choosing were mended one by one, and tables are judged by other engines in `tests/interop/`. |
 | Whoever may invoke the function has its role's rights. | That is how Lambda works. A secret that a driver must show would be readable by the same people, from the function's settings. The role is confined to the deployed locations, and `docs/aws.md` warns of it. |
-| The scratch buckets' names can be foreseen. | `deploy` asks S3 to confirm each bucket's owner, and the role's grant has the condition `s3:ResourceAccount`. [AWS describes that key](https://aws.amazon.com/blogs/storage/limit-access-to-amazon-s3-buckets-owned-by-specific-aws-accounts/) for this very use. No test can apply a policy without AWS. If a bucket is deleted by hand and a stranger takes its name, workers are denied it and go on without it, but a driver with wide rights could store its ticket there. A ticket holds OUTPUT's name and no records. |
-| Phrases of the input stay in `_job/`. | They lie beside a result that holds all of the input, so only a cancelled job leaves anything that a reader of OUTPUT would not see anyway. No page promises otherwise. The manual now says so, where only the changelog did. |
+| The scratch buckets' names can be foreseen. | `deploy` asks S3 to confirm each bucket's owner, and the role's grant has the condition `s3:ResourceAccount`. [AWS describes that key](https://aws.amazon.com/blogs/storage/limit-access-to-amazon-s3-buckets-owned-by-specific-aws-accounts/) for this very use. No test can apply a policy without AWS. If a bucket is deleted by hand and a stranger takes its name, workers on Lambda are denied it. **The command's own requests name no owner.** With wide rights it could store its ticket there, which holds OUTPUT's name. And a resume with `--local` stores runs, which hold records, in the job's scratch buckets with the user's credentials (measured; the stand-in has no second account). It has a fix, which was not built: `x-amz-expected-bucket-owner` on requests to scratch buckets. |
+| Phrases of the input stay in `_job/`. | They mostly lie beside a result that holds all of the input. A cancelled or failed job leaves them with no result, and under `--unique` they can come from dropped records. No page promises otherwise, and the manual says that they stay. |
 | Checksums do not resist someone who can write to OUTPUT. | No fix: that person can write a manifest too. The checksum is valsort's on purpose. |
 | The stand-in's members do not encrypt what they send each other. | It is a test rig, and its page says so. Encryption would be a new feature. |
-| A job could not be resumed once scratch buckets had been removed. | The page was out of date: homes let it resume while one is left, and it makes again only what was lost. `a_job_resumes_on_the_buckets_that_are_left` in `crates/cli/tests/jobs/lost_bucket.rs` shows it. With none left it fails, and names the bucket (measured once). What has expired or been deleted must be made again by any design. |
-| Lines of `,,"` are read to the file's end for each boundary. | It costs time only, and the order is right. |
-| Keys of 100 kB limit the input, and a gzip file must fit one worker's time. | Each ends in an error that names the limit, with nothing committed. Gzip cannot be divided. |
+| A job could not be resumed once scratch buckets had been removed. | The page was out of date: homes let it resume while one is left, and it makes again only what was lost. `a_job_resumes_on_the_buckets_that_are_left` in `crates/cli/tests/jobs/lost_bucket.rs` shows it. With none left it fails and names a bucket, and it finishes once they have been made anew (measured). What has expired or been deleted must be made again by any design. |
+| Lines of `,,"` are read to the file's end for each boundary. | **It can stop a job,** if one worker cannot read the rest of the file within its time limit. With 32 MB of such lines, links of 2 MiB/s and a timeout of 10 s, no run was stored. After 226 s, under `--patience 30s`, the job gave up with "16 workers failed at the same piece of work", which does not name the file. With `,,x` it finished in 50 s (measured). Nothing wrong is committed. Locally it costs time: 11 s for 128 MB, where 2 s were planned (measured). |
+| Keys of 100 kB limit the input, and a gzip file must fit one worker's time. | Each ends in an error that names the limit, with nothing committed (measured). Gzip cannot be read from the middle. A worker could store its decoder's state for the next, which would be a new feature. |
