@@ -306,3 +306,27 @@ async fn a_head_tells_a_storm_of_refusals_from_one_home_that_refuses() {
     assert!(store.head(NAME).await.unwrap().is_none());
     assert!(started.elapsed() < 20 * SECOND, "{:?}", started.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_silent_head_in_a_storm_of_refusals_loses_no_object() {
+    for silent_s in 10..30 {
+        let folder = Folder::default();
+        let store = folder.client(8);
+        write(&store, b"run").await;
+        let (url, end) = (store.url(NAME), Instant::now() + (silent_s + 1) * SECOND);
+        let bucket = url.strip_suffix(NAME).unwrap().to_owned();
+        let mut others = (0..7).cycle();
+        folder.fail(move |it| {
+            let is_refused = it == url || others.next() == Some(6);
+            (is_refused && Instant::now() < end).then_some(Fault::Throttled)
+        });
+        let hang = async {
+            sleep(silent_s * SECOND).await;
+            folder.cloud.lock().unwrap().silent = bucket;
+            sleep(2 * SECOND).await;
+            folder.cloud.lock().unwrap().silent.clear();
+        };
+        let (head, ()) = tokio::join!(store.head(NAME), hang);
+        assert!(head.unwrap().is_some(), "silent after {silent_s} s");
+    }
+}

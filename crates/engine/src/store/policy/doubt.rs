@@ -42,8 +42,9 @@ pub(in crate::store) struct Doubt<'a> {
     /// The number of the home, if it is one of those of `name`.
     accused: usize,
     witness: usize,
-    /// How many times in a row the witness has answered, and since when.
-    case: Option<(u32, Instant)>,
+    /// How many times in a row the witness has answered, and since when the home has failed with no
+    /// sign of being busy.
+    case: Option<(u32, Option<Instant>)>,
 }
 
 impl<'a> Doubt<'a> {
@@ -84,10 +85,10 @@ impl<'a> Doubt<'a> {
         fault: &Fault,
         waited: &mut Duration,
     ) -> bool {
-        if matches!(fault, Fault::Throttled) {
-            // The time for which a home may have been busy is not held against it.
-            self.case = self.case.map(|(rounds, _)| (rounds, Instant::now()));
-        }
+        // The time for which a home may have been busy is not held against it, nor one slow try after that.
+        let is_busy = matches!(fault, Fault::Throttled);
+        let clock = |since: Option<Instant>| (!is_busy).then(|| since.unwrap_or_else(Instant::now));
+        self.case = self.case.map(|(rounds, since)| (rounds, clock(since)));
         match fault {
             Fault::Missing | Fault::Condition | Fault::Range | Fault::Unaffordable => return false,
             Fault::Throttled if !self.is_terse || *waited < TERSE_REFUSALS => return false,
@@ -106,11 +107,11 @@ impl<'a> Doubt<'a> {
         }
         // A longer time was a sleep of the laptop.
         let seconds = |since: Instant| since.elapsed().min(policy.time_limit()).as_secs() as u32;
-        let points = |(rounds, since)| rounds + seconds(since);
+        let points = |(rounds, since): (u32, Option<Instant>)| rounds + since.map_or(0, seconds);
         if self.case.map_or(0, points) >= self.proof as u32 {
             return true;
         }
-        let (rounds, since) = self.case.unwrap_or((0, Instant::now()));
+        let (rounds, since) = self.case.unwrap_or((0, clock(None)));
         self.case = (self.hear_witness(policy, waited).await).then_some((rounds + 1, since));
         false
     }
