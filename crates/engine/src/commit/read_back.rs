@@ -14,6 +14,7 @@ const READ_BYTES: u64 = 256 << 10;
 
 /// Reads the part `name`, whose write of `payload` has ended as `written` says, and writes it again
 /// if the store has not kept that write whole. Gives its ETag if it was read back whole.
+/// Once `payload` is abandoned its first write is left unread, as that of a killed worker is.
 pub(crate) async fn read_back(
     store: &Store,
     name: &str,
@@ -22,7 +23,7 @@ pub(crate) async fn read_back(
 ) -> Result<Option<String>> {
     // The read is no part of the work that the driver times, and none of the input.
     let store = store.aside();
-    payload.abandon = CancellationToken::new();
+    let mut abandon = std::mem::replace(&mut payload.abandon, CancellationToken::new());
     for rewrites in 0..=MOST_REWRITES {
         // Two workers that both mended it would write over what the other has read.
         let is_own = matches!(written, Written::Stored { .. });
@@ -34,7 +35,11 @@ pub(crate) async fn read_back(
                 _ => break,
             },
         };
-        match is_kept(&store, name, &etag, payload.crc32).await {
+        let read = is_kept(&store, name, &etag, payload.crc32);
+        let Some(is_kept) = std::mem::take(&mut abandon).run_until_cancelled(read).await else {
+            break;
+        };
+        match is_kept {
             Ok(true) => return Ok(Some(etag)),
             Ok(false) => tracing::warn!(name, "the store has not kept a part as it was written"),
             Err(StoreError::Missing(_) | StoreError::Changed(_)) => break,

@@ -71,6 +71,8 @@ pub struct Invocation {
     /// Cancelled once its sources are open.
     opened: CancellationToken,
     halted: CancellationToken,
+    /// Cancelled too, if that is because a driver has deleted its record.
+    revoked: CancellationToken,
     /// How many [`LEASE_TICK`]s have passed since its record was last stored.
     silent_ticks: AtomicU32,
     /// Its allowance, once it runs, if it has one.
@@ -102,6 +104,7 @@ impl Invocation {
             manifest: OnceCell::new(),
             opened: CancellationToken::new(),
             halted: CancellationToken::new(),
+            revoked: CancellationToken::new(),
             silent_ticks: AtomicU32::new(0),
             purse: None,
         }
@@ -342,7 +345,10 @@ impl Invocation {
                 biased;
                 renewal = holder.renew(&report) => match renewal {
                     Ok(Renewal::Held) => self.silent_ticks.store(0, Relaxed),
-                    Ok(Renewal::Revoked) => return self.halt(Stop::Yield),
+                    Ok(Renewal::Revoked) => {
+                        self.revoked.cancel();
+                        return self.halt(Stop::Yield);
+                    }
                     Err(_) => continue,
                 },
                 () = outlived => return,

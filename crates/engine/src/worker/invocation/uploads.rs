@@ -73,7 +73,12 @@ impl Invocation {
             let name = self.name(if is_blank { Series::Blanks } else { series }, number);
             // A local file would be read from memory, which shows nothing.
             let is_read_back = self.is_part(&name) && !self.output.is_local();
-            let copy = is_read_back.then(|| payload.clone());
+            let mut copy = is_read_back.then(|| payload.clone());
+            // An earlier write's receipt may fit a repair, so nobody else would read that.
+            let is_repair = self.task.replace || self.task.damaged.contains_key(&number);
+            if let Some(copy) = copy.as_mut().filter(|_| !is_repair) {
+                copy.abandon = self.revoked.clone();
+            }
             let written = self.write(&name, number, payload).await?;
             // Whoever got there first wrote the same bytes, so the cell is done either way.
             if !matches!(written, Written::Stored { .. }) {

@@ -351,6 +351,26 @@ fn a_worker_whose_last_look_is_held_up_leaves_its_figures() {
     });
 }
 
+/// One that has been replaced would otherwise go on to read its parts back, for nobody to see.
+#[test]
+fn the_bill_of_a_sort_that_has_replaced_slow_workers_is_true() {
+    for seed in 0..30 {
+        run(async {
+            let options = format!("--link 2MiB --memory 128MiB --slow 20% --seed {seed}");
+            let scenario = Scenario {
+                file_bytes: Some(4_000_000),
+                ..job_of(40_000_000, 10, &options).world.scenario.clone()
+            };
+            let job = Tenant::new(&World::new(scenario), 0, true);
+            let command = Command::new(&job);
+            let said = command.sort(false).await.unwrap().bill.usage.gb_seconds;
+            job.world.settle().await;
+            let share = said / used(&job).gb_seconds;
+            assert!((share - 1.0).abs() <= TOLERANCE, "{share}, seed {seed}");
+        });
+    }
+}
+
 /// Nothing in the store shows a worker before its first record, and the store's clock tells only
 /// whole seconds.
 #[test]

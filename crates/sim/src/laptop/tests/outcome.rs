@@ -10,7 +10,7 @@ use super::*;
 /// just before the commit.
 fn cancelled_job_stores_a_result() -> bool {
     let commit = run(async { time_to_store(&job(10e6), ".outcome.json").await });
-    (0..200).step_by(20).any(|early_ms| {
+    (0..600).step_by(5).any(|early_ms| {
         run(async {
             let job = job(10e6);
             let (sorter, canceller) = (Command::new(&job), Command::new(&job));
