@@ -183,3 +183,88 @@ fn is_quorum(voters: &[Standing], replicas: usize) -> bool {
     let current = voters.iter().filter(|voter| voter.is_current).count();
     current > replicas / 2 || voters.len() == replicas
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::BoxFuture, poll};
+    use http::{Request, Response};
+    use http_body_util::BodyExt;
+    use s3s::Body;
+    use tokio::{runtime::Builder, task::yield_now, time::advance};
+
+    use super::*;
+    use crate::{
+        fleet::{Fleet, Local, Peer, json},
+        messages::{Call, Errand},
+        options::Conditions,
+        store::{copies::Placement, journal::Place},
+    };
+
+    impl Electorate {
+        /// A group whose only replica is `voter`, in this process.
+        pub fn of_one(voter: &Arc<impl Local + 'static>) -> Self {
+            let me = Peer {
+                address: ([127, 0, 0, 1], 0).into(),
+                store: true,
+                launcher: false,
+            };
+            let fleet = Arc::new(Fleet::new(vec![me], 0, String::new(), false));
+            fleet.set_local(voter);
+            let placement = Placement::new(2, 2, 2, &Conditions::default());
+            Self {
+                copies: Arc::new(Copies::new(fleet, placement)),
+                replicas: vec![0],
+                warning: Once::new(),
+            }
+        }
+    }
+
+    impl Local for Replica {
+        fn serve(&self, _: Errand, request: Request<Body>) -> BoxFuture<'_, Response<Body>> {
+            let answer = async {
+                let call = BodyExt::collect(request.into_body())
+                    .await
+                    .unwrap()
+                    .to_bytes();
+                let standing = match serde_json::from_slice(&call).unwrap() {
+                    Call::Group(GroupCall::Vote { term, lease }) => self.vote(term, lease),
+                    _ => self.standing(),
+                };
+                Response::new(json(standing.unwrap()))
+            };
+            answer.boxed()
+        }
+    }
+
+    #[test]
+    fn a_candidate_asks_for_no_vote_until_its_table_is_built() {
+        let mut builder = Builder::new_current_thread();
+        builder.enable_time().start_paused(true);
+        let runtime = builder.max_blocking_threads(1).build().unwrap();
+        runtime.block_on(async {
+            let dir = tempfile::tempdir().unwrap();
+            let place = Place {
+                shard: 0,
+                shards: 1,
+                groups: 1,
+            };
+            let replica = Arc::new(Replica::open(dir.path().into(), place).unwrap());
+            let electorate = Electorate::of_one(&replica);
+            advance(LEASE).await;
+
+            // The table waits for the only thread, for longer than a lease lasts.
+            let (free, freed) = std::sync::mpsc::channel::<()>();
+            spawn_blocking(move || freed.recv());
+            let mut campaign = std::pin::pin!(electorate.campaign(&replica));
+            for _ in 0..100 {
+                assert!(poll!(&mut campaign).is_pending());
+                yield_now().await;
+            }
+            assert_eq!(replica.standing().unwrap().promised, Term::default());
+            advance(LEASE * 10).await;
+            drop(free);
+            let mandate = campaign.await.unwrap();
+            assert_eq!(mandate.lease_end, Instant::now() + USABLE_LEASE);
+        });
+    }
+}

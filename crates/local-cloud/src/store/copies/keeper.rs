@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt};
 use s3s::Body;
-use tokio::time::sleep;
+use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Copies, election::Electorate, leader::Leader, repair::Repair, replica::Replica};
 use crate::{
@@ -77,6 +77,7 @@ impl Keeper {
             }
             *self.leader.lock().unwrap() = None;
             eprintln!("this store no longer leads its group");
+            spawn_blocking(|| drop(leader));
         }
     }
 

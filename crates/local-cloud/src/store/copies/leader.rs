@@ -13,8 +13,9 @@ use std::{
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use tokio::{
+    runtime::{Handle, RuntimeFlavor},
     sync::watch,
-    task::{JoinSet, spawn_blocking},
+    task::{JoinSet, block_in_place, spawn_blocking},
     time::{Instant, sleep, timeout},
 };
 
@@ -37,7 +38,9 @@ pub const LATEST_ENTRY: Duration = Duration::from_secs(600);
 pub struct Leader {
     term: Term,
     lease_end: Mutex<Instant>,
-    state: Mutex<State>,
+    /// A large table is held for seconds. Requests that waited on their threads would leave none to renew
+    /// the lease.
+    state: tokio::sync::Mutex<State>,
     /// The run of each store whose audit began last. It changes only while `state` is locked.
     audited: Mutex<HashMap<usize, u64>>,
     changed: watch::Sender<()>,
@@ -71,7 +74,7 @@ impl Leader {
         Self {
             term: mandate.term,
             lease_end: Mutex::new(mandate.lease_end),
-            state: Mutex::new(State {
+            state: tokio::sync::Mutex::new(State {
                 table: mandate.table,
                 backlogs: vec![None; replicas],
                 replaced: Vec::new(),
@@ -113,7 +116,7 @@ impl Leader {
     }
 
     pub async fn stat(&self, name: &str, version: Option<&str>) -> Result<Option<Entry>> {
-        let (since, entry) = self.state.lock().unwrap().table.look_up(name, version);
+        let (since, entry) = self.state.lock().await.table.look_up(name, version);
         self.confirm(since).await?;
         Ok(entry)
     }
@@ -150,17 +153,26 @@ impl Leader {
     /// The blobs that an audit of this `run` of a store is to judge. From now on no entry is taken
     /// whose bytes went to another run.
     pub async fn begin_audit(&self, store: usize, run: u64) -> Result<HashSet<BlobId>> {
-        let blobs = self.decide(|table| {
+        let blobs = self.survey(|table| {
             self.audited.lock().unwrap().insert(store, run);
             table.entries().map(|(_, entry)| entry.blob).collect()
         });
         blobs.await
     }
 
+    /// The same as [`Self::decide`], for work on the whole table. Other tasks move to another thread.
+    pub async fn survey<T>(&self, act: impl FnOnce(&mut Table) -> T) -> Result<T> {
+        let act = |table: &mut Table| match Handle::current().runtime_flavor() {
+            RuntimeFlavor::MultiThread => block_in_place(|| act(table)),
+            _ => act(table),
+        };
+        self.decide(act).await
+    }
+
     /// Reads or changes the table, and waits until the outcome is settled.
     pub async fn decide<T>(&self, act: impl FnOnce(&mut Table) -> T) -> Result<T> {
         let (version, outcome) = {
-            let state = &mut *self.state.lock().unwrap();
+            let state = &mut *self.state.lock().await;
             let outcome = act(&mut state.table);
             let version = state.table.version;
             for (name, _) in state.table.unjournaled.drain(..) {
@@ -236,7 +248,7 @@ impl Leader {
                     // An empty update finds a replica that has restarted while nothing changed.
                     _ = timeout(RENEWAL_PERIOD * 2, changed.changed()).await;
                 }
-                self.state.lock().unwrap().backlogs[slot] = None;
+                self.state.lock().await.backlogs[slot] = None;
             }
             sleep(RENEWAL_PERIOD).await;
         }
@@ -245,7 +257,7 @@ impl Leader {
     fn compose(&self, slot: usize, run: u64, since: Option<u64>) -> Update {
         let State {
             table, backlogs, ..
-        } = &mut *self.state.lock().unwrap();
+        } = &mut *self.state.blocking_lock();
         let backlog = backlogs[slot].replace(HashSet::new());
         assert_eq!(backlog.is_some(), since.is_some());
         let current = |name: String| {
@@ -276,7 +288,7 @@ impl Leader {
             sleep(RENEWAL_PERIOD).await;
             let settled = self.progress.borrow().settled();
             let mut by_store = BTreeMap::<usize, Vec<BlobId>>::new();
-            for (_, entry) in (self.state.lock().unwrap().replaced)
+            for (_, entry) in (self.state.lock().await.replaced)
                 .extract_if(.., |(version, _)| settled >= Some(*version))
             {
                 for store in entry.holders {
@@ -292,18 +304,15 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Once, thread};
+    use std::thread;
 
     use futures::future::BoxFuture;
     use http::{Request, Response};
     use s3s::Body;
+    use tokio::runtime::{Builder, Runtime};
 
     use super::*;
-    use crate::{
-        fleet::{Fleet, Local, Peer},
-        options::Conditions,
-        store::copies::{Copies, Placement},
-    };
+    use crate::fleet::Local;
 
     /// The only replica, which grants whatever it is asked.
     struct Voter;
@@ -321,45 +330,64 @@ mod tests {
         }
     }
 
-    #[test]
-    fn the_lease_is_renewed_while_the_table_is_being_copied() {
-        let runtime = tokio::runtime::Runtime::new().unwrap();
-        let _context = runtime.enter();
-        let me = Peer {
-            address: ([127, 0, 0, 1], 0).into(),
-            store: true,
-            launcher: false,
-        };
-        let fleet = Arc::new(Fleet::new(vec![me], 0, String::new(), false));
-        let voter = Arc::new(Voter);
-        fleet.set_local(&voter);
-        let placement = Placement::new(2, 2, 2, &Conditions::default());
-        let electorate = Arc::new(Electorate {
-            copies: Arc::new(Copies::new(fleet, placement)),
-            replicas: vec![0],
-            warning: Once::new(),
-        });
-        let first_end = Instant::now() + Duration::from_secs(60);
+    fn one_thread() -> Runtime {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).enable_all().build().unwrap()
+    }
+
+    fn elect(voter: &Arc<Voter>, lease_end: Instant) -> (Arc<Leader>, Arc<Electorate>) {
         let mandate = Mandate {
             term: Term::default(),
             table: Table::default(),
-            lease_end: first_end,
+            lease_end,
         };
-        let leader = Arc::new(Leader::new(mandate, 1));
-        let is_renewed = || *leader.lease_end.lock().unwrap() != first_end;
+        (
+            Leader::new(mandate, 1).into(),
+            Electorate::of_one(voter).into(),
+        )
+    }
+
+    fn is_renewed_before(leader: &Leader, end: Instant) -> bool {
+        let is_renewed = || *leader.lease_end.lock().unwrap() != end;
+        while !is_renewed() && Instant::now() < end {
+            thread::sleep(RENEWAL_PERIOD);
+        }
+        is_renewed()
+    }
+
+    #[test]
+    fn the_lease_is_renewed_while_the_table_is_being_copied() {
+        let (runtime, voter) = (one_thread(), Arc::new(Voter));
+        let first_end = Instant::now() + Duration::from_secs(60);
+        let (leader, electorate) = elect(&voter, first_end);
 
         // To compose an update holds this, for as long as the table is large.
-        let table = leader.state.lock().unwrap();
+        let table = leader.state.try_lock().unwrap();
+        let asked = leader.clone();
+        runtime.spawn(async move { asked.stat("name", None).await });
         let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
         thread::scope(|scope| {
             let leading = futures::future::select(Box::pin(leader.lead(&electorate)), stopped);
             scope.spawn(|| drop(runtime.block_on(leading)));
-            while !is_renewed() && Instant::now() < first_end {
-                thread::sleep(RENEWAL_PERIOD);
-            }
-            let was_renewed = is_renewed();
+            let was_renewed = is_renewed_before(&leader, first_end);
             drop((table, stop));
             assert!(was_renewed);
         });
+    }
+
+    #[test]
+    fn so_it_is_while_the_table_is_being_surveyed() {
+        let (runtime, voter) = (one_thread(), Arc::new(Voter));
+        let first_end = Instant::now() + Duration::from_secs(60);
+        let (leader, electorate) = elect(&voter, first_end);
+        let surveying = runtime.spawn(async move {
+            tokio::spawn(leader.clone().renew(electorate));
+            let mut was_renewed = false;
+            let survey = leader.survey(|_| was_renewed = is_renewed_before(&leader, first_end));
+            // No replica is fed, so the outcome would never be settled.
+            _ = survey.now_or_never();
+            was_renewed
+        });
+        assert!(runtime.block_on(surveying).unwrap());
     }
 }

@@ -112,7 +112,7 @@ impl<'a> Repair<'a> {
         let earlier = self.leader.begin_audit(store, run).await?;
         let held: Vec<Held> = self.copies.ask(store, GroupCall::Inventory).await?;
         let sizes: HashMap<_, _> = held.iter().map(|held| (held.blob, held.bytes)).collect();
-        let orphans = self.leader.decide(|table| {
+        let orphans = self.leader.survey(|table| {
             // An entry may have moved into its history or out of it meanwhile, so it is known by its
             // blob.
             let wrong = table.entries().filter_map(|(name, entry)| {
@@ -161,7 +161,7 @@ impl<'a> Repair<'a> {
             )
         };
         let (mut lost, mut away): (Vec<_>, Vec<_>) =
-            (self.leader.decide(plan_all).await?.into_iter()).partition(|job| {
+            (self.leader.survey(plan_all).await?.into_iter()).partition(|job| {
                 job.entry.holders.len() < self.copies.placement.copies_of(&job.name)
             });
         if lost.is_empty() {
