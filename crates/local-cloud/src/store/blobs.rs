@@ -69,8 +69,21 @@ impl Disk {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        self.flush(0, work).await
+    }
+
+    /// The same, for work that waits until so many bytes are on the disk.
+    async fn flush<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let outcome = match (self.durable, self.has_copies) {
-            (true, true) => self.stalls.guard(|stalls| stalls.time(work)).await,
+            (true, true) => {
+                self.stalls
+                    .guard(move |it| it.time_flush(bytes, work))
+                    .await
+            }
             (true, false) => on_disk(work).await,
             (false, _) => work(),
         };
@@ -142,7 +155,7 @@ impl Blobs {
             }
         }
         let (folder, durable) = (self.folder.clone(), self.disk.durable);
-        let draft = self.disk.access(move || {
+        let draft = self.disk.flush(draft.bytes, move || {
             let draft = draft.append(&batch)?;
             check_room(&folder)?;
             if let Some(offset) = corrupt_at {
@@ -205,8 +218,9 @@ impl Blobs {
     /// Removes blobs in the background. Downloads that are under way run to their end.
     pub fn discard(&self, blobs: impl IntoIterator<Item = BlobId>) {
         let paths: Vec<_> = blobs.into_iter().map(|blob| self.path(blob)).collect();
-        if !paths.is_empty() {
-            // What cannot be removed now is swept at the next start.
+        // What cannot be removed now is swept at the next start, or by an audit. On a disk that hangs,
+        // each try would hold a thread, until none was left for a leader's work.
+        if !paths.is_empty() && self.check_stalls().is_ok() {
             tokio::task::spawn_blocking(|| {
                 paths
                     .into_iter()
@@ -385,5 +399,28 @@ mod tests {
             tokio::task::yield_now().await;
         }
         blobs.audit().await.unwrap();
+    }
+
+    #[test]
+    fn no_thread_is_sent_to_remove_a_blob_from_a_disk_that_hangs() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_time().start_paused(true);
+        let runtime = builder.max_blocking_threads(1).build().unwrap();
+        let _context = runtime.enter();
+        let dir = tempfile::tempdir().unwrap();
+        let blobs = Blobs::new(dir.path(), true, true, 1024).unwrap();
+        let blob = BlobId(rand::random());
+        File::create(blobs.path(blob)).unwrap();
+        let outlasts_discarding = || {
+            blobs.discard([blob]);
+            // The only thread takes this after any removal.
+            let path = blobs.path(blob);
+            (runtime.block_on(on_disk(move || path.try_exists()))).unwrap()
+        };
+        blobs.disk.stalls.time(|| {
+            runtime.block_on(tokio::time::advance(Duration::from_secs(60)));
+            assert!(outlasts_discarding());
+        });
+        assert!(!outlasts_discarding());
     }
 }

@@ -1,7 +1,7 @@
 //! Notices a disk that has stopped answering, so that it can be treated as one that has failed.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     io,
     sync::{
         Arc, Mutex,
@@ -14,37 +14,42 @@ use tokio::time::{Instant, sleep};
 
 use super::disk::on_disk;
 
-/// Far longer than a busy disk takes for one call.
+/// Far longer than a busy disk takes for one call, besides the time to flush what is ahead of it.
 const LONGEST_CALL: Duration = Duration::from_secs(15);
+const SLOWEST_BYTES_PER_SECOND: u64 = 10 << 20;
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The calls to one disk that are under way.
 #[derive(Default)]
 pub struct Stalls {
-    /// When each began, in that order.
-    under_way: Mutex<BTreeMap<u64, Instant>>,
+    /// When each is overdue, and its number.
+    under_way: Mutex<BTreeSet<(Instant, u64)>>,
     count: AtomicU64,
+    flushing_bytes: AtomicU64,
 }
 
 impl Stalls {
     /// Makes one short call to the disk, on this thread.
     pub fn time<T>(&self, call: impl FnOnce() -> T) -> T {
-        let number = self.count.fetch_add(1, Relaxed);
-        self.under_way
-            .lock()
-            .unwrap()
-            .insert(number, Instant::now());
+        self.time_flush(0, call)
+    }
+
+    /// The same, for a call that waits until so many bytes are on the disk.
+    pub fn time_flush<T>(&self, bytes: u64, call: impl FnOnce() -> T) -> T {
+        let backlog = self.flushing_bytes.fetch_add(bytes, Relaxed) + bytes;
+        let limit = LONGEST_CALL + Duration::from_secs(backlog / SLOWEST_BYTES_PER_SECOND);
+        let key = (Instant::now() + limit, self.count.fetch_add(1, Relaxed));
+        self.under_way.lock().unwrap().insert(key);
         let outcome = call();
-        self.under_way.lock().unwrap().remove(&number);
+        self.under_way.lock().unwrap().remove(&key);
+        self.flushing_bytes.fetch_sub(bytes, Relaxed);
         outcome
     }
 
     /// Fails for as long as a call is overdue.
     pub fn check(&self) -> io::Result<()> {
-        match self.under_way.lock().unwrap().first_key_value() {
-            Some((_, began)) if began.elapsed() >= LONGEST_CALL => {
-                Err(io::ErrorKind::TimedOut.into())
-            }
+        match self.under_way.lock().unwrap().first() {
+            Some((due, _)) if Instant::now() >= *due => Err(io::ErrorKind::TimedOut.into()),
             _ => Ok(()),
         }
     }
@@ -64,5 +69,27 @@ impl Stalls {
                 () = sleep(LOOK_PERIOD) => self.check()?,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_has_time_for_the_bytes_that_are_being_flushed_and_no_more() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().unwrap();
+        let _context = runtime.enter();
+        let stalls = Stalls::default();
+        let is_overdue_after = |seconds| {
+            runtime.block_on(tokio::time::advance(Duration::from_secs(seconds)));
+            stalls.check().is_err()
+        };
+        stalls.time_flush(1000 << 20, || {
+            assert!(!stalls.time(|| is_overdue_after(114)));
+            assert!(is_overdue_after(1));
+        });
+        stalls.time(|| assert!(!is_overdue_after(14) && is_overdue_after(1)));
     }
 }
