@@ -5,8 +5,7 @@
 - **Cause:** An index compared only counts of changes.
 - **Fix:** A shard draws a lineage while it is empty, and its index and witness keep that. On a mismatch it says so, answers 503 and asks
   again. `--declare-lost` empties nothing then, since the odd folder may be the index's.
-- **What is left:** A fleet whose folders 0.3.0 or earlier wrote has no lineage, and still compares counts alone. To draw one at
-  the upgrade would make a backup from before it foreign, even one that is up to date (reasoned).
-  `a_folder_of_another_fleet_is_not_served_if_an_earlier_version_wrote_both` shows this, and is expected to fail.
+- **What is left:** A fleet whose folders 0.3.0 or earlier wrote has no lineage
+  [until its first start here](bug-stand-in-upgraded-fleet-takes-strays.md).
 - **Test:** `a_folder_of_another_fleet_is_not_served_and_harms_no_other_store` in `crates/local-cloud/tests/store/copies/single.rs`.
 - **Cost:** Eight more bytes for each shard in the file `versions`.

@@ -140,7 +140,8 @@ pub struct Held {
 #[derive(Deserialize, Serialize)]
 pub struct Report {
     pub shard: usize,
-    /// Tells the shard's folder from one of another fleet. It is 0 in a folder from before 0.4.0.
+    /// Tells the shard's folder from one of another fleet. It is 0 if the index knew none when the folder
+    /// was declared lost.
     pub lineage: u64,
     pub since: Option<u64>,
     pub version: u64,
@@ -155,7 +156,7 @@ pub enum Verdict {
         acknowledged: u64,
         lineage: u64,
     },
-    /// The folders of the shard and of the index are of different fleets.
+    /// The folders of the shard and of the index are of different fleets, or may be.
     Foreign,
 }
 

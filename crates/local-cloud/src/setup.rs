@@ -37,7 +37,8 @@ pub(crate) struct Setup {
 impl Setup {
     pub fn fleet(&self) -> Fleet {
         // Members that would look for a name in different places must not understand each other.
-        let layout = format!("fleet {} {}", self.copies, self.stores_per_index);
+        let version = env!("CARGO_PKG_VERSION");
+        let layout = format!("fleet {version} {} {}", self.copies, self.stores_per_index);
         let token = self.secret.derive(&layout);
         Fleet::new(self.peers.clone(), self.me, token, self.copies > 1)
     }

@@ -163,9 +163,14 @@ impl Index {
                 .get_mut(shard)
                 .ok_or_else(|| Refusal::unavailable("The members' lists differ."))?;
             // An empty disk is of no fleet.
-            let is_comparable = version > 0 && progress.version > 0 && progress.lineage != 0;
+            let is_comparable =
+                ![version, progress.version, lineage, progress.lineage].contains(&0);
             match since {
                 _ if is_comparable && lineage != progress.lineage => return Ok(Verdict::Foreign),
+                // With no lineage to go by, this folder may be the odd one, and the shard must not be emptied.
+                _ if progress.lineage == 0 && (1..progress.version).contains(&version) => {
+                    return Ok(Verdict::Foreign);
+                }
                 _ if version < progress.version => {
                     return Ok(Verdict::Behind {
                         acknowledged: progress.version,

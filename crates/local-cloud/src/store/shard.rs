@@ -75,6 +75,8 @@ impl Shard {
         let (mut stamp, entries) = Journal::replay(&dir, place)?;
         if stamp.version == 0 {
             stamp.term.lineage = rand::random_range(1..=u64::MAX);
+        } else if stamp.term.lineage == 0 {
+            stamp.term.lineage = lineage_of(stamp.version, &entries);
         }
         let journal = Mutex::new(Journal::create(&dir, place, durable, stamp, &entries)?);
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
@@ -168,7 +170,8 @@ impl Shard {
                 Ok(Verdict::Foreign) => {
                     warning.call_once(|| {
                         eprintln!(
-                            "{} and the folder of the store that vouches for it are of different fleets: \
+                            "{} and the folder of the store that vouches for it are of different fleets, or \
+                             one is an old disk from before an upgrade: \
                              start the odd one on its own --dir, or on an empty one with --declare-lost",
                             self.dir.display()
                         )
@@ -277,4 +280,13 @@ impl Shard {
             .discard(old.entries().map(|(_, entry)| entry.blob));
         Ok(())
     }
+}
+
+/// A lineage for a folder that has none. Its blobs have random names, so only a copy of the folder gets
+/// the same, such as a backup that is up to date.
+fn lineage_of(version: u64, entries: &HashMap<String, Entry>) -> u64 {
+    let names = entries
+        .values()
+        .map(|it| u128::from_le_bytes(it.blob.0) as u64);
+    names.fold(version, u64::wrapping_add).max(1)
 }

@@ -203,6 +203,38 @@ async fn stop_without_lineage(rig: &mut Rig) {
 }
 
 #[tokio::test]
+async fn an_upgraded_fleet_refuses_an_old_folder_of_another_and_takes_its_own_backup() {
+    let mut other = Rig::start(2, "--copies 1").await;
+    let strays = other.front();
+    for number in 0..100 {
+        let key = format!("stray-{number}");
+        eventually(async || strays.put(&key, "").send().await.is_ok()).await;
+    }
+    stop_without_lineage(&mut other).await;
+    let mut rig = Rig::start(2, "--copies 1").await;
+    let bucket = rig.front();
+    let keys = bucket.fill(20).await;
+    stop_without_lineage(&mut rig).await;
+    rig.back_up(1);
+    rig.boot(1).await;
+    declare_lost(&mut rig, 0).await;
+    holds(&bucket, &keys).await;
+
+    rig.destroy(1).await;
+    fs::rename(other.dir(1), rig.dir(1)).unwrap();
+    rig.boot(1).await;
+    let answers = BTreeSet::from_iter(codes(&bucket, &keys).await);
+    assert!(answers.contains("ServiceUnavailable") && !answers.contains("NoSuchKey"));
+
+    rig.restore(1).await;
+    rig.boot(1).await;
+    holds(&bucket, &keys).await;
+    for key in &keys {
+        eventually(async || bucket.put(key, "newer").send().await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_folder_of_another_fleet_is_not_served_if_an_earlier_version_wrote_both() {
     let mut other = Rig::start(2, "--copies 1").await;
