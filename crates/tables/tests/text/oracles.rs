@@ -30,6 +30,11 @@ pub fn decode_everywhere(table: &Table, bytes: &[u8]) -> Result<Vec<OwnedRow>, S
 pub fn csv(body: &[u8]) {
     let table = table(Format::Csv, "c:text,a:text:desc");
     let rows = decode_everywhere(&table, &[b"a,b,c\n", body].concat());
+    // A line may start as a compressed file does, which is never UTF-8.
+    let is_joined = (rows.as_ref()).is_err_and(|it| it.contains("bytes that are compressed with"));
+    if is_joined && str::from_utf8(body).is_err() {
+        return;
+    }
     assert_eq!(rows.is_ok(), is_csv(body), "{rows:?}");
     for (found, payload) in rows.unwrap_or_default() {
         let mut builder = csv::ReaderBuilder::new();
