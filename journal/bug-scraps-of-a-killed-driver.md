@@ -5,5 +5,5 @@
 - **Cause:** Only the next job's driver deleted the probe, and nothing looked for temporary files among the records.
 - **Fix:** `clean` deletes both. It leaves a temporary file that is under 5 s old, which may be a live driver's.
 - **Wrong guess:** At first it listed `_job/.` in a bucket too. MinIO refuses that prefix, so `clean` always failed there, as two other testers found.
-- **Test:** `clean_deletes_what_a_killed_driver_was_writing` in `crates/cli/tests/jobs/evidence.rs`.
+- **Test:** `clean_deletes_what_a_killed_driver_was_writing` in `crates/cli/tests/jobs/evidence.rs`. It was seen to fail with the prefix that MinIO refuses.
 - **Cost:** One listing.
