@@ -10,7 +10,10 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use super::disk::on_disk;
 
@@ -18,14 +21,28 @@ use super::disk::on_disk;
 const LONGEST_CALL: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 10 << 20;
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// Half of the runtime's threads for blocking work. A disk that hangs keeps all that it is given, and a
+/// leader needs some for its updates.
+const MOST_THREADS: usize = 256;
 
 /// The calls to one disk that are under way.
-#[derive(Default)]
 pub struct Stalls {
     /// When each is overdue, and its number.
     under_way: Mutex<BTreeSet<(Instant, u64)>>,
     count: AtomicU64,
     flushing_bytes: AtomicU64,
+    threads: Arc<Semaphore>,
+}
+
+impl Default for Stalls {
+    fn default() -> Self {
+        Self {
+            under_way: Mutex::default(),
+            count: 0.into(),
+            flushing_bytes: 0.into(),
+            threads: Semaphore::new(MOST_THREADS).into(),
+        }
+    }
 }
 
 impl Stalls {
@@ -61,7 +78,14 @@ impl Stalls {
     ) -> io::Result<T> {
         self.check()?;
         let stalls = self.clone();
-        let mut work = std::pin::pin!(on_disk(move || work(&stalls)));
+        let mut work = std::pin::pin!(async {
+            let thread = self.threads.clone().acquire_owned().await;
+            on_disk(move || {
+                let _thread = thread;
+                work(&stalls)
+            })
+            .await
+        });
         loop {
             tokio::select! {
                 biased;
@@ -74,7 +98,34 @@ impl Stalls {
 
 #[cfg(test)]
 mod tests {
+    use futures::{future::join_all, poll};
+    use tokio::time::timeout;
+
     use super::*;
+
+    #[tokio::test]
+    async fn calls_that_hang_leave_threads_for_other_work() {
+        let (stalls, gate) = (
+            Arc::<Stalls>::default(),
+            Arc::new(tokio::sync::RwLock::new(())),
+        );
+        let closed = gate.write().await;
+        let call = |_| {
+            let gate = gate.clone();
+            tokio::task::unconstrained(stalls.guard(move |_| {
+                drop(gate.blocking_read());
+                Ok(())
+            }))
+        };
+        let mut calls = Vec::from_iter((0..1000).map(call).map(Box::pin));
+        for call in &mut calls {
+            assert!(poll!(call).is_pending());
+        }
+        let other = timeout(Duration::from_secs(60), on_disk(|| Ok(()))).await;
+        drop(closed);
+        assert!(other.is_ok());
+        assert!(join_all(calls).await.iter().all(Result::is_ok));
+    }
 
     #[test]
     fn a_call_has_time_for_the_bytes_that_are_being_flushed_and_no_more() {
