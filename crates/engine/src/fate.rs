@@ -31,7 +31,29 @@ pub(crate) async fn outcome(
 
 /// The record of an outcome that is called `name`, whichever job's it is.
 pub(crate) async fn decision(store: &Store, name: &str) -> Result<Option<Decision>> {
-    optional(store.fetch(name, 0..END, unseal).await)
+    let bytes = stored_bytes(store, name, |it| unseal::<Decision>(it).is_ok()).await?;
+    (bytes.map(|bytes| unseal(&bytes)).transpose())
+        .map_err(|damage| StoreError::Damaged(store.url(name), damage.to_string()))
+}
+
+/// The object called `name`, if there is one. Bytes that are not sound are read until they are, or
+/// until the readings agree, so that misreads do not pass for damage.
+async fn stored_bytes(
+    store: &Store,
+    name: &str,
+    is_sound: impl Fn(&[u8]) -> bool,
+) -> Result<Option<Vec<u8>>> {
+    let mut rereads = Rereads::none();
+    while let Some(bytes) = optional(store.fetch(name, 0..END, |it| Ok(it.to_vec())).await)? {
+        if is_sound(&bytes) {
+            return Ok(Some(bytes));
+        }
+        if !rereads.may_mend(crc32fast::hash(&bytes)) {
+            rereads.check_agreement(&store.url(name))?;
+            return Ok(Some(bytes));
+        }
+    }
+    Ok(None)
 }
 
 /// What is in the place of a job's record.
@@ -82,11 +104,20 @@ pub(crate) async fn checked_etags(
     read_if_sound(store, &generation.sweep(job)).await
 }
 
-/// Whether a manifest lists parts of `job`. Those may never be deleted.
+/// Whether a manifest lists parts of `job`.
 pub(crate) async fn is_published(store: &Store, job: JobId) -> Result<bool> {
-    let prefix = Series::Parts.prefix(job);
     let text = manifest_bytes(store).await?;
-    Ok(text.is_some_and(|text| String::from_utf8_lossy(&text).contains(&prefix)))
+    Ok(text.is_some_and(|text| names_parts(&text, job)))
+}
+
+/// Whether one does, or cannot be read. No part of `job` may then be deleted.
+pub(crate) async fn may_be_published(store: &Store, job: JobId) -> Result<bool> {
+    let text = manifest_bytes(store).await?;
+    Ok(text.is_some_and(|text| names_parts(&text, job) || Manifest::decode(&text).is_err()))
+}
+
+fn names_parts(manifest: &[u8], job: JobId) -> bool {
+    String::from_utf8_lossy(manifest).contains(&Series::Parts.prefix(job))
 }
 
 /// The manifest, whichever job's it is.
@@ -215,9 +246,5 @@ pub(crate) async fn latest_generation(store: &Store, folder: &str) -> Result<Opt
 
 /// The manifest as it is stored. Even one that is damaged shows whose parts it lists.
 pub(crate) async fn manifest_bytes(store: &Store) -> Result<Option<Vec<u8>>> {
-    let sound = |bytes: &[u8]| Manifest::decode(bytes).map(|_| bytes.to_vec());
-    optional(match store.fetch(MANIFEST, 0..END, sound).await {
-        Err(StoreError::Damaged(..)) => store.fetch(MANIFEST, 0..END, |it| Ok(it.to_vec())).await,
-        other => other,
-    })
+    stored_bytes(store, MANIFEST, |it| Manifest::decode(it).is_ok()).await
 }

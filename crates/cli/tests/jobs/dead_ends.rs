@@ -146,7 +146,7 @@ fn input_that_is_misread_for_a_while_does_not_end_a_job() {
     world.assert_result("out", &expected);
 }
 
-/// Whoever finds such a record and no manifest takes the job to have failed, and deletes its parts.
+/// Whoever finds such a record and no manifest takes the job to have failed.
 #[test]
 fn a_commit_whose_record_is_kept_damaged_is_not_published() {
     let world = World::cloud("");

@@ -2,6 +2,7 @@
 //! none.
 
 use aws_sdk_s3::types::{BucketVersioningStatus, VersioningConfiguration};
+use rustix::process::Signal;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 
@@ -385,4 +386,20 @@ fn a_job_does_not_commit_beside_a_manifest_that_has_come_since_it_began() {
     driver.wake().fails(1, &["other files", "_manifest.json"]);
     world.run("cancel @out/").ok();
     until(|| world.names("out/part-").is_empty());
+}
+
+#[test]
+fn a_claim_is_not_taken_back_from_another_driver_that_works_on_it() {
+    let world = World::cloud("");
+    let expected = world.input(10_000);
+    world.set_faults("--slow-ack 100% --stall-time 5s --fault-keys job.json");
+    let first = world.start(&sort("out"));
+    until(|| !world.names("job.json").is_empty());
+    first.signal(Signal::STOP);
+    let second = world.asleep_before(&sort("out"), "outcome.json");
+    world.put("out/README.txt", b"mine");
+    first.wake().ok();
+    second.wake().ok();
+    world.delete("out/README.txt");
+    world.assert_result("out", &expected);
 }

@@ -539,9 +539,13 @@ impl Running {
         self.wait()
     }
 
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
     #[track_caller]
     pub fn wait(mut self) -> Ran {
-        until(|| self.child.try_wait().unwrap().is_some());
+        until(|| self.has_ended());
         let [out, err] = [&mut self.out, &mut self.err].map(|file| {
             let mut bytes = Vec::new();
             file.rewind()

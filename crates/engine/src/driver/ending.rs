@@ -339,13 +339,7 @@ impl Output {
         let is_own =
             |name: &str| name.starts_with(&work) || Series::Parts.cell(job, name).is_some();
         let mut emptied = vec![work.clone()];
-        // Whatever the outcome's record says, no part that a manifest lists is deleted.
-        if matches!(outcome, Outcome::Committed { .. })
-            || fate::is_published(&store, job).await?
-            // A result that is being moved has lost its manifest, and before that its records.
-            || stored.record.is_ok()
-                && fate::record(&store, stored.generation, job).await? == fate::Record::Missing
-        {
+        if self.keeps_parts(stored, job, outcome).await? {
             tokio::try_join!(store.tidy(&parts), store.tidy(MANIFEST))?;
         } else {
             deleted += store.delete_where(&parts, is_own).await?;
@@ -354,6 +348,33 @@ impl Output {
         deleted += store.delete_hidden(&emptied, is_own).await?;
         tracing::info!(%job, deleted, "cleaned up");
         Ok(Swept { deleted, left })
+    }
+
+    /// Whether the parts of a `job` that has ended so are a result, or may be one.
+    async fn keeps_parts(&self, stored: &StoredJob, job: JobId, outcome: &Outcome) -> Result<bool> {
+        match outcome {
+            Outcome::Committed { .. } => return Ok(true),
+            // A record that cannot be read may be that of a commit whose manifest is on its way.
+            Outcome::Failed(failure) if failure.cause == Cause::Damage => {
+                match fate::outcome(&self.store, stored.generation, job).await {
+                    Err(error @ StoreError::Damaged(..)) => {
+                        let cause = format!("{error}; a sort with --restart deletes them");
+                        self.store
+                            .note_leftovers(&Series::Parts.prefix(job), &cause);
+                        return Ok(true);
+                    }
+                    Err(error) => return Err(error.into()),
+                    Ok(Some(Outcome::Cancelled | Outcome::Failed(_))) => {}
+                    Ok(_) => return Ok(true),
+                }
+            }
+            _ => {}
+        }
+        // Whatever the outcome's record says, no part that a manifest lists is deleted.
+        Ok(fate::may_be_published(&self.store, job).await?
+            // A result that is being moved has lost its manifest, and before that its records.
+            || stored.record.is_ok()
+                && fate::record(&self.store, stored.generation, job).await? == fate::Record::Missing)
     }
 
     /// [`finish`](Self::finish), for a command that has done its work even if intermediates stay.

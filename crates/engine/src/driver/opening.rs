@@ -2,7 +2,7 @@
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
-use skysort_core::formats::job::Job;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::{self, Files, Input, Sample, Survey};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
@@ -282,13 +282,13 @@ impl Client {
             return Ok(None);
         };
         let output = open.output.of(&previous);
-        let outcome = output.cancel(&previous).await?;
-        previous.outcome = Some(outcome.clone());
+        previous.outcome = Some(output.cancel(&previous).await?);
         if previous.is_committed() {
             return Ok(Some(previous));
         }
+        // It is given up even if its outcome cannot be read, or its parts would lie among the next job's.
         output
-            .abandon(&previous, &outcome, self.new_session_id())
+            .abandon(&previous, &Outcome::Cancelled, self.new_session_id())
             .await?;
         Ok(None)
     }
@@ -480,8 +480,11 @@ async fn check_claim(
         (_, Some(stranger)) => not_empty(output, &stranger),
         (_, None) => return Ok(()),
     };
-    // Another driver may have seen the job to its end, or replaced it, and made what was found.
-    if output.outcome(claimed).await?.is_some() {
+    // Another driver may be at work on the job, or have ended or replaced it, and made what was found.
+    let sessions = output.files_in_sessions(claimed.generation).await?;
+    if sessions.iter().any(|it| Some(it.job) == claimed.id())
+        || output.outcome(claimed).await?.is_some()
+    {
         return Ok(());
     }
     output.confirm(claimed).await?;

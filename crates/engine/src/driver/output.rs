@@ -338,15 +338,8 @@ impl Output {
     /// Where the files are of a job whose record is damaged: as a session says, or the record's
     /// label.
     async fn recover_files(&self, generation: Generation) -> Result<Option<JobFiles>> {
-        for file in self.store.list(&generation.sessions()).await? {
-            match self.read::<Session>(&file.path).await {
-                Ok(Session {
-                    files: files @ Some(_),
-                    ..
-                }) => return Ok(files),
-                Ok(_) | Err(StoreError::Damaged(..) | StoreError::Missing(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
+        if let Some(files) = self.files_in_sessions(generation).await?.into_iter().next() {
+            return Ok(Some(files));
         }
         let label = self
             .store
@@ -356,6 +349,19 @@ impl Output {
         let job = label.and_then(|label| serde_json::from_value(label.into()).ok());
         let scratch = Scratch::default();
         Ok(job.map(|job| JobFiles { job, scratch }))
+    }
+
+    /// The job that each driver of `generation` says it has worked on.
+    pub async fn files_in_sessions(&self, generation: Generation) -> Result<Vec<JobFiles>> {
+        let mut files = Vec::new();
+        for file in self.store.list(&generation.sessions()).await? {
+            match self.read::<Session>(&file.path).await {
+                Ok(session) => files.extend(session.files),
+                Err(StoreError::Damaged(..) | StoreError::Missing(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(files)
     }
 
     async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T, StoreError> {

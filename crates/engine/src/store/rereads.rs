@@ -32,11 +32,17 @@ impl<T: PartialEq> Rereads<T> {
     /// What is wrong with the object at `url`, once no reading can mend it. That is `damage` only if
     /// they agree, and otherwise the way to it, which may get better.
     pub fn blame(&self, url: &str, damage: StoreError) -> StoreError {
+        self.check_agreement(url).err().unwrap_or(damage)
+    }
+
+    /// Fails unless enough readings agree to show what is stored at `url`.
+    pub fn check_agreement(&self, url: &str) -> Result<(), StoreError> {
         let times = |reading| self.0.iter().filter(|it| *it == reading).count();
-        match self.0.iter().any(|it| times(it) >= SAME_READINGS) {
-            true => damage,
-            false => StoreError::Unavailable(format!("{url} differs from one read to the next")),
-        }
+        (self.0.iter().any(|it| times(it) >= SAME_READINGS))
+            .then_some(())
+            .ok_or_else(|| {
+                StoreError::Unavailable(format!("{url} differs from one read to the next"))
+            })
     }
 }
 

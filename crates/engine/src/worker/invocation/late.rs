@@ -145,7 +145,7 @@ impl Invocation {
             }
             true
         } else {
-            let is_published = fate::is_published(store, context.job);
+            let is_published = fate::may_be_published(store, context.job);
             has_parts && !(is_given_up && matches!(is_published.await, Ok(false)))
         };
         let mut late = Vec::from_iter(holder.map(|holder| holder.name().to_owned()));
