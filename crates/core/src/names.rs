@@ -205,6 +205,9 @@ pub struct Scratch {
     pub prefix: String,
     /// How many there are.
     pub count: u32,
+    /// The account that must own them. Anyone can take the name of a bucket that was deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
 }
 
 impl Scratch {

@@ -333,6 +333,7 @@ mod tests {
         static NONE: Scratch = Scratch {
             prefix: String::new(),
             count: 0,
+            owner: None,
         };
         Grant {
             partition,

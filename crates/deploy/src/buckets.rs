@@ -78,6 +78,7 @@ impl Buckets {
             _ => Scratch {
                 prefix: self.prefix.clone(),
                 count,
+                owner: None,
             },
         }
     }

@@ -168,6 +168,7 @@ impl Environment for Laptop {
             scratch: Scratch {
                 prefix: SCRATCH_PREFIX.to_owned(),
                 count: conditions.scratch_buckets,
+                owner: None,
             },
         })
     }

@@ -202,3 +202,26 @@ fn the_probe_of_an_interrupted_driver_does_not_stand_in_the_way() {
     world.assert_result("out", &expected);
     world.assert_tidy();
 }
+
+/// Workers on this machine have the user's credentials, which no role's policy narrows.
+#[test]
+fn every_request_to_a_scratch_bucket_names_its_owner() {
+    let world = World::cloud("--scratch-buckets 2");
+    let expected = world.input(10_000);
+    let driver = world.start_until_upload(&sort(), "/runs-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &["To resume"]);
+    world.set_faults("");
+    world.run(&format!("{} --local", sort())).ok();
+    world.run("jobs").ok();
+
+    let requests = world.requests();
+    let is_scratch = |it: &serde_json::Value| it["bucket"].as_str().unwrap().contains("scratch");
+    let is_run = |it: &serde_json::Value| it["key"].as_str().unwrap().contains("/runs-");
+    assert!((requests.iter()).any(|it| is_scratch(it) && is_run(it) && it["worker"].is_null()));
+    for request in &requests {
+        let owner = is_scratch(request).then_some("000000000000");
+        assert_eq!(request["expected_owner"].as_str(), owner, "{request}");
+    }
+    world.assert_result("out", &expected);
+}

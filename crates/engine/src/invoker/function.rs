@@ -91,7 +91,13 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
         ..Platform::lambda(concurrency as u32, memory_bytes, timeout_s.into())
     };
     tracing::debug!(function, ?platform, "looked up the function");
-    Ok((platform, offer.scratch))
+    // `deploy` makes the buckets in the function's account, which is the fifth field of its ARN.
+    let account = (settings.function_arn()).and_then(|arn| arn.split(':').nth(4));
+    let scratch = Scratch {
+        owner: (account.filter(|_| offer.scratch.count > 0)).map(str::to_owned),
+        ..offer.scratch
+    };
+    Ok((platform, scratch))
 }
 
 /// `name:alias` and `arn:…:function:name:alias`, without the alias.

@@ -41,6 +41,7 @@ impl Offer {
         let scratch = prefix.map(|prefix| Scratch {
             prefix: prefix.to_owned(),
             count: list(SCRATCH).count() as u32,
+            owner: None,
         });
         let scratch = scratch.filter(|scratch| scratch.buckets().eq(list(SCRATCH)));
         Self {
@@ -76,6 +77,7 @@ mod tests {
             scratch: Scratch {
                 prefix: "a-b".to_owned(),
                 count: 2,
+                owner: None,
             },
         };
         let variables = offer.variables();

@@ -82,6 +82,9 @@ pub trait Backend: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Has the store refuse each later request for this bucket, unless `account` owns it.
+    fn expect_owner(&self, _account: &str) {}
+
     /// See [`Store::is_protected`](super::Store::is_protected).
     fn is_protected(&self) -> bool {
         true

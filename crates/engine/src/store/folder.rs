@@ -52,7 +52,7 @@ impl Store {
             true => &Scratch::default(),
             false => scratch,
         };
-        let open = |bucket: String| Stripe::scratch(&self.stores, &bucket);
+        let open = |bucket: String| Stripe::scratch(&self.stores, scratch, &bucket);
         let own = self.stripes.own.clone();
         let spare = (scratch.count == 1).then(|| own.clone());
         let stripes = Stripes {
@@ -71,7 +71,9 @@ impl Store {
     /// The root of the first of the `scratch` buckets, by the same client.
     pub fn first_of(&self, scratch: &Scratch) -> Option<Self> {
         let bucket = scratch.buckets().next().filter(|_| !self.is_local())?;
-        Some(self.other(&Location::bucket(&bucket)))
+        let root = self.other(&Location::bucket(&bucket));
+        root.stripes.own.expect_owner_of(scratch);
+        Some(root)
     }
 
     /// Another `folder`, by the same client.

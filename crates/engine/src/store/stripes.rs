@@ -9,7 +9,7 @@ use std::slice;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use futures::future::BoxFuture;
-use skysort_core::names::{FLAGS, HOME_MARK};
+use skysort_core::names::{FLAGS, HOME_MARK, Scratch};
 
 use super::{Backend, Fault, Location, Stores};
 
@@ -38,10 +38,19 @@ impl Stripe {
         }
     }
 
-    pub fn scratch(stores: &Stores, bucket: &str) -> Self {
-        Self {
+    /// The root of `bucket`, which is one of `scratch`.
+    pub fn scratch(stores: &Stores, scratch: &Scratch, bucket: &str) -> Self {
+        let stripe = Self {
             is_scratch: true,
             ..Self::open(stores, &Location::bucket(bucket))
+        };
+        stripe.expect_owner_of(scratch);
+        stripe
+    }
+
+    pub fn expect_owner_of(&self, scratch: &Scratch) {
+        if let Some(account) = &scratch.owner {
+            self.backend.expect_owner(account);
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
     time::SystemTime,
 };
 
-use http::{header, request::Parts};
+use http::{HeaderName, header, request::Parts};
 use serde::Serialize;
 
 use super::address::bucket_and_key;
@@ -30,6 +30,8 @@ pub struct Record {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub if_none_match: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub expected_owner: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub etag: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<Vec<String>>,
@@ -51,6 +53,7 @@ impl Record {
             range: text(header::RANGE),
             if_match: text(header::IF_MATCH),
             if_none_match: text(header::IF_NONE_MATCH),
+            expected_owner: text(HeaderName::from_static("x-amz-expected-bucket-owner")),
             ..Self::default()
         }
     }

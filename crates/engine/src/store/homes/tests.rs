@@ -40,9 +40,12 @@ impl Folder {
             Arc::new(Self { cloud, prefix })
         };
         let stores = Stores::with_backends(open, PATIENCE, Box::new(drop), 0);
-        let prefix = "scratch".to_owned();
-        (stores.open(&"s3://bucket/".parse().unwrap()))
-            .with_scratch(JOB, &Scratch { prefix, count })
+        let scratch = Scratch {
+            prefix: "scratch".to_owned(),
+            count,
+            owner: None,
+        };
+        (stores.open(&"s3://bucket/".parse().unwrap())).with_scratch(JOB, &scratch)
     }
 
     fn fail(&self, failure: impl FnMut(&str) -> Option<Fault> + Send + 'static) {

@@ -28,6 +28,7 @@ impl S3 {
             .bucket(&self.bucket.name)
             .prefix(self.key(&query.prefix))
             .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
             // XML cannot carry every character that a key can.
             .encoding_type(EncodingType::Url)
             .optional_object_attributes(OptionalObjectAttributes::RestoreStatus)
@@ -79,6 +80,7 @@ impl S3 {
             .bucket(&self.bucket.name)
             .prefix(self.key(prefix))
             .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
             .encoding_type(EncodingType::Url)
             .set_key_marker(
                 after

@@ -16,7 +16,7 @@ mod write;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use async_trait::async_trait;
 use aws_sdk_s3::Client;
@@ -43,6 +43,8 @@ pub(super) struct Service {
 struct Bucket {
     name: String,
     address: OnceCell<Address>,
+    /// The account that every request names as its owner.
+    owner: OnceLock<String>,
     encryption: Encryption,
     /// Whether an answer has named a version. To ask would take a request, and a permission.
     is_versioned: AtomicBool,
@@ -92,6 +94,10 @@ impl S3 {
 
     fn name(&self, key: &str) -> Option<String> {
         key.strip_prefix(&self.prefix).map(str::to_owned)
+    }
+
+    fn owner(&self) -> Option<String> {
+        self.bucket.owner.get().cloned()
     }
 
     fn note_version(&self, id: Option<&str>) {
@@ -167,6 +173,10 @@ impl Backend for S3 {
     async fn delete_versions(&self, versions: &[Version]) -> Result<Vec<Version>, Fault> {
         self.delete_objects(versions, "s3:DeleteObjectVersion")
             .await
+    }
+
+    fn expect_owner(&self, account: &str) {
+        self.bucket.owner.get_or_init(|| account.to_owned());
     }
 
     fn is_protected(&self) -> bool {

@@ -80,6 +80,7 @@ impl S3 {
             .bucket(&self.bucket.name)
             .key(self.key(name))
             .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
             .checksum_mode(ChecksumMode::Enabled)
             .send()
             .await
@@ -135,6 +136,7 @@ impl S3 {
             .bucket(&self.bucket.name)
             .key(self.key(name))
             .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
             .object_attributes(ObjectAttributes::Etag)
             .object_attributes(ObjectAttributes::ObjectParts)
             .set_part_number_marker((after > 0).then(|| after.to_string()))

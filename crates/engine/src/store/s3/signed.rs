@@ -177,6 +177,9 @@ impl S3 {
             .uri(format!("{}/{key}", address.url))
             .header("user-agent", USER_AGENT)
             .header("x-amz-request-payer", "requester");
+        if let Some(account) = self.bucket.owner.get() {
+            request = request.header("x-amz-expected-bucket-owner", account);
+        }
         for (name, value) in headers {
             if let Some(value) = *value {
                 request = request.header(*name, value);

@@ -103,6 +103,7 @@ impl S3 {
             .delete_objects()
             .bucket(&self.bucket.name)
             .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
             .delete(objects.build().expect("objects are set"))
             .send()
             .await
