@@ -103,6 +103,7 @@ impl PartWriter {
                 Ok(())
             };
             divider.take_cell(merger, |key| self.first_column(key), skip)?;
+            check_seam(layout, &last_key, merger)?;
         }
         let mut uncounted_bytes = 0;
         for number in cells {
@@ -138,6 +139,10 @@ impl PartWriter {
                 part.take(key, payload, converted, is_dropped)
             };
             divider.take_cell(merger, |key| self.first_column(key), take)?;
+            if part.summary.totals.records > 0 {
+                last_key.clone_from(&part.summary.last_key);
+            }
+            check_seam(layout, &last_key, merger)?;
             self.outbox.send(self.finish(number, part)?)?;
         }
         Ok(())
@@ -206,6 +211,21 @@ impl PartWriter {
     }
 }
 
+/// Fails if the next record of `merger`, which starts a file, comes before `last_key`. The commit's
+/// proof has only the first [`KEY_BYTES`] of both keys, so it is here that they are compared whole.
+fn check_seam<S, B>(layout: &Layout, last_key: &[u8], merger: &mut Merger<S, B>) -> Result<(), Stop>
+where
+    S: Iterator<Item = Result<Block<B>, Stop>>,
+    B: AsRef<[u8]>,
+{
+    merger.take_while(None, |next| match layout.key(next) < last_key {
+        true => Err(Stop::Retry(
+            "two files of the result would be out of order".to_owned(),
+        )),
+        false => Ok(false),
+    })
+}
+
 impl Part {
     /// Accounts for the record that has `key` and `payload`, and unless it is dropped, writes it as
     /// it has been `converted`.
@@ -229,6 +249,74 @@ impl Part {
         match &mut self.sink {
             Sink::Records(file) => file.write(payload).map_err(io_stop),
             Sink::Table(encoder) => encoder.push(payload).map_err(table_stop),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use skysort_core::records::{Place, Row, RowEstimate};
+    use tokio::sync::mpsc;
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+
+    /// Writes `cells` of two, from a source of two blocks. Each has one row, whose key has one of
+    /// the `ends` after all that a manifest keeps.
+    fn write(ends: [u8; 2], cells: Range<u32>) -> Result<(), Stop> {
+        let rows = RowEstimate {
+            row_bytes: 300,
+            key_bytes: 257,
+            expansion_percent: 100,
+            whole_files: false,
+        };
+        let layout = Layout::Rows { rows };
+        let (uploads, _queue) = mpsc::unbounded_channel();
+        let writer = PartWriter {
+            layout,
+            table: None,
+            profile: None,
+            compression: Compression::None,
+            ties: Ties::default(),
+            reach: Reach::default(),
+            budget: Budget::new(layout, Budget::MIN_MEMORY_BYTES),
+            rows: 1,
+            pool: Pool::new(4096, 16),
+            outbox: Outbox {
+                uploads,
+                halted: CancellationToken::new(),
+                meter: Arc::default(),
+            },
+        };
+        let place = |object| Place { object, offset: 0 };
+        let blocks = ends.into_iter().zip(0..).map(|(end, object)| {
+            let key = &[&[b'x'; KEY_BYTES][..], &[end]].concat();
+            let mut records = Vec::new();
+            Row {
+                key,
+                payload: b"row",
+            }
+            .write(&mut records);
+            let place = place(object);
+            Ok(Block { place, records })
+        });
+        let point = |object| {
+            let place = place(object);
+            Some(Point { source: 0, place })
+        };
+        let cuts = &[point(0), point(1), None][cells.start as usize..=cells.end as usize];
+        writer.write_all(&mut Merger::new(layout, [blocks])?, cells, cuts)
+    }
+
+    #[test]
+    fn whole_keys_are_compared_from_one_file_to_the_next() {
+        for cells in [0..2, 0..1, 1..2] {
+            assert!(write([1, 2], cells.clone()).is_ok());
+            assert!(write([1, 1], cells.clone()).is_ok());
+            let error = write([2, 1], cells).unwrap_err();
+            assert!(error.to_string().contains("out of order"), "{error}");
         }
     }
 }
