@@ -90,7 +90,7 @@ class Dataset:
             if self.ties.keep_together:
                 equals = int((self._keys(self._rows()) == keys[-1]).all(axis=1).sum())
                 summary |= {"starts": first, "ends": last, "ending_bytes": equals * self.layout.record_size}
-        return file, summary | ({"crc32": zlib.crc32(stored)} if self.ties.flags or self.codec != "none" else {})
+        return file, summary | {"crc32": zlib.crc32(stored)}
 
     def _rows(self) -> Rows:
         joined = b"".join(self.files[name] for name in sorted(self.files, key=str.encode))

@@ -142,9 +142,7 @@ impl Parts {
                 }
             }
         };
-        let encodings = [Manifest::encode, Manifest::encode_unsealed].into_iter();
-        let mut encodings = encodings.map(|encode| encode(&manifest));
-        let Some(bytes) = encodings.find(|bytes| crc32fast::hash(bytes) == crc32) else {
+        let Some(bytes) = self.encode_as_committed(manifest, crc32) else {
             let error = "its files are not those that it committed to";
             return Ok(Finding::Disproved(error.to_owned()).into());
         };
@@ -159,6 +157,23 @@ impl Parts {
             published_at,
             ..tally
         })
+    }
+
+    /// The bytes of `manifest` that have `crc32`, as this version or an earlier one stores them.
+    fn encode_as_committed(&mut self, mut manifest: Manifest, crc32: u32) -> Option<Vec<u8>> {
+        let find = |manifest: &Manifest| {
+            let encodings = [Manifest::encode, Manifest::encode_unsealed].into_iter();
+            (encodings.map(|encode| encode(manifest))).find(|it| crc32fast::hash(it) == crc32)
+        };
+        let found = find(&manifest);
+        if found.is_some() || !self.expected.is_plain() {
+            return found;
+        }
+        // Versions before 0.5.0 listed no CRC-32 for a plain file.
+        manifest.files.iter_mut().for_each(|file| file.crc32 = None);
+        let bytes = find(&manifest)?;
+        (self.receipts.values_mut()).for_each(|receipt| receipt.summary.encoded = None);
+        Some(bytes)
     }
 
     /// The ETags of the files of `manifest`, if each has a receipt or can be read here, and is as
@@ -353,7 +368,10 @@ impl Parts {
                 (label.summary, label.seal.map(|seal| seal.crc32))
             }
             (Some(_), _) => return Ok(damaged(CHANGED)),
-            (None, Some(entry)) if is_plain => (entry.summary(), None),
+            (None, Some(entry)) if is_plain => match entry.crc32 {
+                Some(crc) => (entry.summary().of_plain_file(entry.bytes, crc), Some(crc)),
+                None => (entry.summary(), None),
+            },
             (None, _) if is_plain && self.takes_unlabelled => {
                 return Ok(inspector.summarize(name, head).await?.and_then(admit));
             }

@@ -151,3 +151,27 @@ fn the_python_in_the_manual_reads_all_records_and_a_range_of_keys() {
         format!("10000\n{with_prefix}\n")
     );
 }
+
+/// The count, the sum of the records' checksums and the order of the keys all stay as they were.
+#[test]
+fn records_of_one_key_that_have_changed_places_are_noticed() {
+    for world in World::both() {
+        let records = (0..1000).map(|number| format!("{:010}{number:090}", number % 5));
+        world.put("in/a.dat", String::from_iter(records).as_bytes());
+        for (out, options) in [("plain", ""), ("together", "--keep-together")] {
+            let sort = format!("sort @in/ @{out}/ {options}");
+            world.run(&sort).ok();
+            world.run(&format!("verify @{out}/ --input @in/")).ok();
+            let part = &world.names(&format!("{out}/part-"))[0];
+            world.edit(part, |file| file[..200].rotate_left(100));
+            for line in [
+                format!("verify @{out}/"),
+                format!("cat @{out}/"),
+                format!("sort @{out}/ @{out}-merged/"),
+                sort,
+            ] {
+                world.run(&line).fails(1, &[part]);
+            }
+        }
+    }
+}

@@ -87,7 +87,7 @@ pub struct File {
     /// Those in `last_key`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub last_values: Vec<Option<String>>,
-    /// The CRC-32 of its bytes, from format 2 on.
+    /// The CRC-32 of its bytes. In format 1, versions before 0.5.0 left it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crc32: Option<u32>,
 }

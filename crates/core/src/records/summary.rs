@@ -39,11 +39,12 @@ pub struct Summary {
     pub last_key: Vec<u8>,
     /// The number of the first record whose key is less than the one before it.
     pub disorder: Option<u64>,
-    /// The rest of what there is to say of a file that is not just its records, end to end.
+    /// The rest of what there is to say of a file. Before version 0.5.0 one that is just its
+    /// records, end to end, had none.
     pub encoded: Option<Box<Encoded>>,
 }
 
-/// A file of a table, or one that records were left out of.
+/// A file as it is stored, and the records that were left out of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Encoded {
     /// Its size.
@@ -118,6 +119,18 @@ impl Summary {
     pub fn clip(&mut self, key_bytes: usize) {
         self.first_key.truncate(key_bytes);
         self.last_key.truncate(key_bytes);
+    }
+
+    /// That of a file which is just these records, and has so many `bytes` with `crc32`.
+    #[must_use]
+    pub fn of_plain_file(mut self, bytes: u64, crc32: u32) -> Self {
+        self.encoded = Some(Box::new(Encoded {
+            bytes,
+            crc32,
+            taken: self.totals,
+            ..Encoded::default()
+        }));
+        self
     }
 
     /// The size of the file that it describes, whose records have `layout`.

@@ -141,7 +141,7 @@ impl<'a> Inspector<'a> {
             let (found, listed) = (head.bytes, file.bytes);
             return Ok(damaged(&format!("has {found} bytes, and not {listed}")));
         }
-        // The entry of a plain file has no CRC, but the label that fits the entry has.
+        // An earlier version's entry of a plain file has no CRC, but the label that fits the entry has.
         let label = label_of(&head).filter(|label| file.describes(&label.summary));
         let crc32 = file.crc32.or(label.and_then(|it| Some(it.seal?.crc32)));
         self.check(&file.path, &head, &file.summary(), crc32, proof)
@@ -183,7 +183,7 @@ impl<'a> Inspector<'a> {
             agrees
         };
         let reading = self.read_until(name, head, true, agrees).await?;
-        Ok(reading.map(|reading| reading.summary))
+        Ok(reading.map(|it| it.summary.of_plain_file(head.bytes, it.crc32)))
     }
 
     /// Reads an object until a reading `fits`, or the object is taken to be damaged.

@@ -244,9 +244,11 @@ pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFil
 /// Fails unless what was `found` in the files is what the `manifest` says, and each follows the one
 /// before.
 fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<()> {
+    // What a scan reads of compressed fixed-width records has been expanded.
+    let is_as_stored = manifest.compression.is_none();
     for (file, found) in manifest.files.iter().zip(found) {
         compare(store, file, found)?;
-        if let Some(encoded) = &found.encoded {
+        if let Some(encoded) = found.encoded.as_ref().filter(|_| is_as_stored) {
             compare_bytes(store, file, encoded.crc32)?;
         }
     }
@@ -277,9 +279,9 @@ fn compare_input(manifest: &Manifest, read: Totals) -> Result<()> {
     Err(ErrorKind::Damaged.error(format!("{what} {sorted}, but the input has {read}")))
 }
 
-/// Fails unless `crc32` is the one that the manifest has for the bytes of a file.
+/// Fails unless `crc32` is the one that the manifest has for the bytes of a file, if it has one.
 pub(super) fn compare_bytes(store: &Store, file: &File, crc32: u32) -> Result<()> {
-    match file.crc32 == Some(crc32) {
+    match file.crc32.is_none_or(|listed| listed == crc32) {
         true => Ok(()),
         false => Err(damaged(
             store,

@@ -42,11 +42,9 @@ pub(super) fn write_plain(
             "a cell has no records, which its plan rules out".to_owned(),
         ));
     }
-    Ok(labelled(
-        number,
-        summary,
-        Payload::new(chunks, crc.finalize()),
-    ))
+    let payload = Payload::new(chunks, crc.finalize());
+    let summary = summary.of_plain_file(payload.bytes(), payload.crc32);
+    Ok(labelled(number, summary, payload))
 }
 
 /// The cell `number` whose file is `payload`.

@@ -23,8 +23,8 @@ pub(super) struct Chunk {
     evidence: Evidence,
 }
 
-/// What some bytes are checked by: plain fixed-width records by their summary, and any others by
-/// their CRC-32.
+/// What some bytes are checked by: their CRC-32, and their summary if they are plain fixed-width
+/// records.
 #[derive(Default)]
 struct Evidence {
     summary: Summary,
@@ -34,13 +34,11 @@ struct Evidence {
 impl Chunk {
     fn new(layout: Option<Layout>, mut bytes: Vec<u8>) -> Self {
         let mut evidence = Evidence::default();
-        match layout {
-            Some(layout) => {
-                bytes.truncate(layout.floor(bytes.len() as u64) as usize);
-                evidence.summary.absorb(&layout, &bytes);
-            }
-            None => evidence.crc.update(&bytes),
+        if let Some(layout) = layout {
+            bytes.truncate(layout.floor(bytes.len() as u64) as usize);
+            evidence.summary.absorb(&layout, &bytes);
         }
+        evidence.crc.update(&bytes);
         Self { bytes, evidence }
     }
 
@@ -91,9 +89,11 @@ pub(super) async fn gather(
     file: &File,
     chunks: impl Stream<Item = Result<Chunk>> + Unpin,
 ) -> Result<Held> {
-    let check = |evidence: &Evidence| match layout.is_some() {
-        true => compare(store, file, &evidence.summary),
-        false => compare_bytes(store, file, evidence.crc.clone().finalize()),
+    let check = |evidence: &Evidence| {
+        if layout.is_some() {
+            compare(store, file, &evidence.summary)?;
+        }
+        compare_bytes(store, file, evidence.crc.clone().finalize())
     };
     let mut held = Held::new(store.url(&file.path));
     let mut evidence = Evidence::default();

@@ -81,9 +81,10 @@ fn summarize_records(
     chunks: &mut Chunks,
     outbox: &Outbox,
 ) -> Result<Summary, Stop> {
-    let mut summaries = BTreeMap::<u64, Summary>::new();
+    let mut summaries = BTreeMap::<u64, (Summary, crc32fast::Hasher)>::new();
     chunks.split(|offset, chunk| {
-        let summary = summaries.entry(offset).or_default();
+        let (summary, crc) = summaries.entry(offset).or_default();
+        crc.update(chunk);
         if unique {
             for record in layout.records(chunk) {
                 note_repeat(summary, layout.key(record));
@@ -96,13 +97,16 @@ fn summarize_records(
         Ok(())
     })?;
     let mut summary = Summary::default();
-    for next in summaries.values() {
+    let mut crc = crc32fast::Hasher::new();
+    for (next, next_crc) in summaries.values() {
+        crc.combine(next_crc);
         if unique {
             note_repeat(&mut summary, &next.first_key);
         }
         summary.append(next);
     }
-    Ok(summary)
+    let bytes = summary.file_bytes(layout);
+    Ok(summary.of_plain_file(bytes, crc.finalize()))
 }
 
 fn summarize_rows(
