@@ -11,6 +11,7 @@
   the three after them.
 - **Cost** (reasoned): A deploy that adds a location writes tags, and waits 2 s to see whether another has overwritten them. A given role's locations
   must now fit one policy of 10,240 characters. They take at most about 27 of the function's 50 tags. A location that is named only under `--dry-run`, or
-  only to an earlier version, is not remembered; the dry run says so.
+  only to an earlier version, is not remembered; the dry run says so, and
+  `test_a_later_policy_for_a_given_role_has_the_location_of_a_dry_run` is expected to fail.
 - **Wrong guesses:** Variables hold 4 KB in all, and changing them changes the function under running jobs. One tag for each location would need no wait,
   but would allow fewer than 50 locations.

@@ -684,8 +684,47 @@ def test_a_policy_for_a_given_role_is_whole_and_replaces_the_last(deploy, moto):
     assert (denied(said), writable(said)) == ([], {"data/*"})
 
 
+def writes_locations(exchange):
+    return b'"skysort-locations-' in exchange.body
+
+
+def deploy_untagged(deploy, moto):
+    """Leaves a function with a given role, as version 0.4.0 does."""
+    with refusing(moto, writes_locations) as url:
+        deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url})
+
+
+def test_nor_is_a_policy_printed_for_another_role_while_earlier_locations_are_unknown(deploy, moto):
+    deploy_untagged(deploy, moto)
+    done = deploy("--role", foreign_role(moto, "another"), "--output", "s3://data/")
+    assert "--replace" in done.stderr and "Statement" not in done.stdout
+
+
+def test_added_scratch_buckets_get_the_key_of_an_overtaking_deploy_while_locations_are_unknown(deploy, moto):
+    encrypted_bucket(moto, "secret", "first")
+    deploy_untagged(deploy, moto)
+    with overtaken(moto, "S3", lambda it: it.command == "PUT", lambda: deploy("--output", "s3://secret/")) as env:
+        deploy("--scratch-buckets", 4, env=env)
+    assert scratch_keys(moto) == {KEY + "first"}
+
+
+def test_a_first_deploy_that_stops_once_its_function_exists_has_left_its_locations(deploy, moto):
+    sent = []
+
+    def follows_creation(exchange):
+        sent.append(exchange.command == "POST" and exchange.path.rstrip("/").endswith("/functions"))
+        return any(sent[:-1])
+
+    line = ["--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL]
+    with refusing(moto, follows_creation) as url:
+        deploy(*line, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
+    assert "skysort" in contents(moto)
+    said = deploy(*line).stdout
+    assert "Statement" in said and writable(said) == {"data/sorted/*"}
+
+
 def test_no_policy_is_printed_while_earlier_locations_are_unknown(deploy, moto):
-    with refusing(moto, lambda exchange: "/tags/" in exchange.path) as url:
+    with refusing(moto, writes_locations) as url:
         untagging = moto | {"AWS_ENDPOINT_URL_LAMBDA": url}
         first = deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL, env=untagging)
         assert "cannot remember" in first.stderr and writable(first.stdout) == {"data/sorted/*"}
@@ -718,3 +757,52 @@ def test_fips_and_dual_stack_do_not_apply_to_another_endpoint(deploy, skysort, m
     env = moto | {"AWS_USE_FIPS_ENDPOINT": "true", "AWS_USE_DUALSTACK_ENDPOINT": "true"}
     deploy(*LOCATIONS, *SMALL, env=env)
     assert "there is no Lambda function absent" in skysort(env, "jobs", "--function", "absent", status=1).stderr
+
+
+@contextmanager
+def losing_a_reply(moto, service, is_lost):
+    """The variables with which the first request that `is_lost` is carried out, and gets no reply."""
+    lost = []
+
+    def answer(exchange):
+        if not lost and is_lost(exchange):
+            lost.append(exchange.path)
+            exchange.reply = lambda *_: setattr(exchange, "close_connection", True)
+        return exchange.forward(moto["AWS_ENDPOINT_URL"])
+
+    with serving(answer) as url:
+        yield moto | {f"AWS_ENDPOINT_URL_{service}": url}
+    assert lost
+
+
+def test_a_lost_reply_to_the_making_or_deleting_of_an_alias_stops_no_deploy(deploy, moto):
+    with losing_a_reply(moto, "LAMBDA", lambda it: it.command == "POST" and "/aliases" in it.path) as env:
+        deploy(*LOCATIONS, "--memory", "640MiB", "--scratch-buckets", 0, env=env)
+    assert set(sizes(moto)) == {"mib-384", "mib-512"}
+    with losing_a_reply(moto, "LAMBDA", lambda it: it.command == "DELETE" and "/aliases" in it.path) as env:
+        deploy("--memory", "512MiB", env=env)
+    assert set(sizes(moto)) == {"mib-384"}
+
+
+def test_a_lost_reply_to_the_deleting_of_a_bucket_stops_no_undeploy(deploy, skysort, moto):
+    deploy(*LOCATIONS, *SMALL)
+    with losing_a_reply(moto, "S3", lambda it: it.command == "DELETE") as env:
+        skysort(env, "undeploy")
+    assert (buckets(moto), contents(moto)) == (["data"], [])
+
+
+@known_issue
+def test_a_deploy_that_stops_before_it_withdraws_a_size_is_finished_by_its_repetition(deploy, moto):
+    deploy(*LOCATIONS, "--memory", "640MiB", "--scratch-buckets", 0)
+    line = ["--input", "s3://data/more/", "--memory", "512MiB"]
+    with refusing(moto, lambda it: it.command == "DELETE") as url:
+        deploy(*line, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
+    deploy(*line)
+    expect(set(sizes(moto)) == {"mib-384"})
+
+
+@known_issue
+def test_a_later_policy_for_a_given_role_has_the_location_of_a_dry_run(deploy, moto):
+    deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
+    assert "data/tried/*" in writable(deploy("--output", "s3://data/tried/", "--dry-run").stdout)
+    expect("data/tried/*" in writable(deploy("--output", "s3://data/later/").stdout))

@@ -221,11 +221,8 @@ impl Buckets {
             let Some(rule) = self.encryption(output).await? else {
                 continue;
             };
-            let default = rule.apply_server_side_encryption_by_default();
             match &kms {
-                _ if default.is_some_and(|it| it.sse_algorithm == ServerSideEncryption::Aes256) => {
-                    own_keys = Some(rule)
-                }
+                _ if !uses_kms(&rule) => own_keys = Some(rule),
                 Some((first, chosen)) if key_of(chosen) != key_of(&rule) => {
                     return Err(Error::MixedEncryption(
                         (*first).to_owned(),
@@ -236,6 +233,14 @@ impl Buckets {
             }
         }
         Ok(kms.map(|(_, rule)| rule).or(own_keys))
+    }
+
+    /// Fails if another deploy has given the scratch bucket `name` a KMS key.
+    pub async fn expect_no_kms(&self, name: &str) -> Result<(), Error> {
+        match self.encryption(name).await?.as_ref().is_some_and(uses_kms) {
+            true => Err(Error::Clash("the scratch buckets")),
+            false => Ok(()),
+        }
     }
 
     /// A new bucket is unversioned.
@@ -309,7 +314,11 @@ impl Buckets {
     /// S3 deletes only an empty bucket.
     pub async fn delete(&self, name: &str) -> Result<(), Error> {
         let request = self.s3.delete_bucket().bucket(name);
-        let delete = async || patiently("s3:DeleteBucket", || request.clone().send()).await;
+        let delete = async || match patiently("s3:DeleteBucket", || request.clone().send()).await {
+            // An earlier try deleted it.
+            Err(error) if error.code() == Some("NoSuchBucket") => Ok(()),
+            deleted => deleted.map(drop),
+        };
         self.empty(name, async || self.some_keys(name).await)
             .await?;
         match delete().await {
@@ -317,9 +326,9 @@ impl Buckets {
             Err(error) if error.code() == Some("BucketNotEmpty") => {
                 self.empty(name, async || self.some_versions(name).await)
                     .await?;
-                delete().await.map(drop)
+                delete().await
             }
-            deleted => deleted.map(drop),
+            deleted => deleted,
         }
     }
 
@@ -384,6 +393,11 @@ impl Buckets {
         let configuration = reply.and_then(|it| it.server_side_encryption_configuration);
         Ok(configuration.and_then(|it| it.rules.into_iter().next()))
     }
+}
+
+pub(crate) fn uses_kms(rule: &ServerSideEncryptionRule) -> bool {
+    let default = rule.apply_server_side_encryption_by_default();
+    default.is_none_or(|it| it.sse_algorithm != ServerSideEncryption::Aes256)
 }
 
 fn is_owners(tag: &Tag) -> bool {

@@ -14,6 +14,7 @@ use skysort_engine::invoker::offer::Offer;
 use crate::access::Grant;
 use crate::buckets::{self, Buckets};
 use crate::function::{Existing, Function, Settings};
+use crate::memo::Memo;
 use crate::package::Package;
 use crate::plan::Change;
 use crate::role::Role;
@@ -78,7 +79,7 @@ impl Deployer {
         let access = self
             .plan_role(&mut plan, request, deployed.as_ref(), &scratch)
             .await?;
-        // A function that is yet to be made cannot be tagged.
+        // A new function is made with its tags. The step that follows reports any refusal of them.
         let is_new = deployed.is_none();
         let is_early = |step: &mut Step| is_new && matches!(step.0, Change::Remember { .. });
         let tagging = plan.steps.pop_if(is_early);
@@ -172,11 +173,10 @@ impl Deployer {
         {
             earlier = own.policy.as_ref().map(Access::from_policy);
         }
-        let is_new_role = deployed.is_none() || left.is_some();
         let earlier = match earlier {
             _ if request.replace_access => Access::default(),
             Some(earlier) => earlier,
-            None if is_new_role => Access::default(),
+            None if deployed.is_none() => Access::default(),
             None => {
                 if !request.access.is_empty() {
                     plan.notes.push(Note::UnknownLocations);
@@ -289,6 +289,9 @@ impl Deployer {
         if scratch.count > 0 {
             encryption = self.buckets.encryption_for(&models).await?;
         }
+        if plan.policy.is_none() && !encryption.as_ref().is_some_and(buckets::uses_kms) {
+            plan.keyless_bucket = scratch.buckets().next();
+        }
         for name in scratch.buckets() {
             let bucket = existing.extract_if(.., |it| it.name == name).next();
             let is_ready = bucket.as_ref().is_some_and(|bucket| {
@@ -366,7 +369,13 @@ impl Deployer {
         match &deployed {
             None => {
                 let settings = settings.clone();
-                plan.add(Change::CreateFunction { worker, settings });
+                let memo = plan.remembered.as_ref();
+                let memo = memo.map_or_else(Memo::default, |it| Memo::default().holding(it));
+                plan.add(Change::CreateFunction {
+                    worker,
+                    memo,
+                    settings,
+                });
                 plan.steps.extend(tagging);
             }
             Some(function) if !worker.has_sha256(&function.code_sha256) => {
@@ -482,6 +491,9 @@ impl Deployer {
         if let Some(access) = &plan.remembered {
             self.function.expect_access(access).await?;
         }
+        if let Some(bucket) = &plan.keyless_bucket {
+            self.buckets.expect_no_kms(bucket).await?;
+        }
         self.function.expect_unchanged().await
     }
 
@@ -515,9 +527,13 @@ impl Deployer {
                     .await?;
             }
             Change::SuspendVersioning { name } => self.buckets.suspend_versioning(name).await?,
-            Change::CreateFunction { worker, settings } => {
+            Change::CreateFunction {
+                worker,
+                memo,
+                settings,
+            } => {
                 function
-                    .create(&worker.package().await?, role_arn, settings)
+                    .create(&worker.package().await?, role_arn, settings, memo)
                     .await?;
             }
             Change::UpdateCode { worker, settings } => {

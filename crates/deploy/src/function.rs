@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use aws_config::SdkConfig;
+use aws_sdk_lambda::operation::create_function::builders::CreateFunctionFluentBuilder;
 use aws_sdk_lambda::operation::get_function::GetFunctionOutput;
 use aws_sdk_lambda::primitives::Blob;
 use aws_sdk_lambda::types::{
@@ -253,6 +254,9 @@ impl Function {
             let function = self.read().await?;
             function.filter(|it| it.memo == *memo).ok_or(CLASH)
         };
+        if self.read().await?.is_some_and(|it| it.memo == *memo) {
+            return Ok(());
+        }
         let write = async || {
             let request = self.lambda.tag_resource().set_tags(Some(memo.tags()));
             let reply = request.resource(expect(earlier).await?.arn).send().await;
@@ -269,6 +273,7 @@ impl Function {
         package: &Package,
         role_arn: &str,
         settings: &Settings,
+        memo: &Memo,
     ) -> Result<(), Error> {
         let code = FunctionCode::builder().zip_file(Blob::new(package.zip.clone()));
         let request = self
@@ -285,7 +290,19 @@ impl Function {
             .environment(environment(settings.unfinished_variables()))
             .architectures(package.architecture.lambda_name().into())
             .code(code.build());
-        match patiently("lambda:CreateFunction", || request.clone().send()).await {
+        let create = async |tags: HashMap<String, String>| {
+            let add = |request: CreateFunctionFluentBuilder, (key, value)| request.tags(key, value);
+            let request = tags.into_iter().fold(request.clone(), add);
+            patiently("lambda:CreateFunction", || request.clone().send()).await
+        };
+        let created = match create(memo.tags()).await {
+            // An organisation may limit tags.
+            Err(Error::Denied { .. } | Error::Refused { .. }) if *memo != Memo::default() => {
+                create(HashMap::new()).await
+            }
+            created => created,
+        };
+        match created {
             Err(error) if error.code() == Some("ResourceConflictException") => return Err(CLASH),
             created => created?,
         };

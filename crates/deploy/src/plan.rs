@@ -42,6 +42,8 @@ pub struct Plan {
     pub(crate) is_scratch_optional: bool,
     /// The locations of a given role, which the function is to remember.
     pub(crate) remembered: Option<Access>,
+    /// A scratch bucket that is to have no KMS key, if neither a policy nor tags record the locations.
+    pub(crate) keyless_bucket: Option<String>,
     /// The function's role, where it exists already.
     pub(crate) role_arn: Option<String>,
 }
@@ -124,6 +126,8 @@ pub(crate) enum Change {
     },
     CreateFunction {
         worker: Source,
+        /// The locations of a given role.
+        memo: Memo,
         settings: Settings,
     },
     UpdateCode {
@@ -186,7 +190,9 @@ impl fmt::Display for Step {
             Change::SuspendVersioning { name } => {
                 write!(f, "suspend versioning in the scratch bucket {name}")
             }
-            Change::CreateFunction { worker, settings } => {
+            Change::CreateFunction {
+                worker, settings, ..
+            } => {
                 let mib = settings.memory_mib;
                 write!(f, "create the function, with {mib} MiB and {worker}")
             }

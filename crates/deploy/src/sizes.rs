@@ -68,10 +68,8 @@ impl Function {
             .delete_alias()
             .function_name(self.name())
             .name(alias(mib));
-        request
-            .send()
-            .await
-            .map_err(Error::of("lambda:DeleteAlias"))?;
+        let deleted = request.send().await;
+        if_exists(deleted.map_err(Error::of("lambda:DeleteAlias")))?;
         self.delete_version(&version).await
     }
 
@@ -87,10 +85,16 @@ impl Function {
                 .create_alias()
                 .function_name(self.name())
                 .name(alias(mib));
-            let created = request.function_version(version).send().await;
-            return created
-                .map(|_| None)
-                .map_err(Error::of("lambda:CreateAlias"));
+            let created = request.function_version(&version).send().await;
+            return match created.map_err(Error::of("lambda:CreateAlias")) {
+                // An earlier try may have made it.
+                Err(Error::Refused { .. })
+                    if self.version_of(mib).await?.as_ref() == Some(&version) =>
+                {
+                    Ok(None)
+                }
+                created => created.map(|_| None),
+            };
         };
         if earlier == version {
             return Ok(None);
