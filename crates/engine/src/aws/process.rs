@@ -109,17 +109,37 @@ fn parse(json: &[u8]) -> Result<Credentials, &'static str> {
     ))
 }
 
-/// ISO 8601, whose offset may be `Z`, `+01:00`, `+0100` or `+01`.
+/// ISO 8601, RFC 1123, or what `date -u` prints.
 fn time(text: &str) -> Option<SystemTime> {
-    let (date, clock) = text.split_once(['T', 't', ' '])?;
-    let mut clock = clock.replace(' ', "").to_uppercase().replace("UTC", "Z");
+    let http = match Vec::from_iter(text.split_whitespace())[..] {
+        [weekday, month, day, clock, "UTC" | "GMT", year] => {
+            format!("{weekday}, {day:0>2} {month} {year} {clock} GMT")
+        }
+        _ => text.to_owned(),
+    };
+    let time = DateTime::from_str(&http, Format::HttpDate).ok();
+    time.or_else(|| iso_time(text))?.try_into().ok()
+}
+
+/// The offset may be `Z`, `+01:00`, `+0100` or `+01`. Separators and seconds may be left out.
+fn iso_time(text: &str) -> Option<DateTime> {
+    let (date, clock) = text
+        .split_once(['T', 't', ' '])
+        .filter(|_| text.is_ascii())?;
+    let date = date.replace('-', "");
+    let date = format!("{}-{}-{}", date.get(..4)?, date.get(4..6)?, date.get(6..)?);
+    let clock = clock.replace(' ', "").to_uppercase().replace("UTC", "Z");
+    let (digits, rest) = clock.split_at(clock.find(['.', ',', '+', '-', 'Z'])?);
+    let digits = digits.replace(':', "");
+    let seconds = digits.get(4..).filter(|it| !it.is_empty()).unwrap_or("00");
+    let (hours, minutes) = (digits.get(..2)?, digits.get(2..4)?);
+    let mut clock = format!("{hours}:{minutes}:{seconds}{}", rest.replace(',', "."));
     match clock.rfind(['+', '-']).map(|sign| clock.len() - sign) {
         Some(3) => clock.push_str(":00"),
-        Some(5) if clock.is_ascii() => clock.insert(clock.len() - 2, ':'),
+        Some(5) => clock.insert(clock.len() - 2, ':'),
         _ => {}
     }
-    let time = DateTime::from_str(&format!("{date}T{clock}"), Format::DateTimeWithOffset);
-    time.ok()?.try_into().ok()
+    DateTime::from_str(&format!("{date}T{clock}"), Format::DateTimeWithOffset).ok()
 }
 
 #[cfg(test)]
@@ -146,5 +166,19 @@ mod tests {
             assert_eq!(time(&format!("1970-01-01{clock}")), Some(hour), "{clock}");
         }
         assert_eq!(time("1970-01-01T01:00:00"), None);
+    }
+
+    #[test]
+    fn an_expiry_may_have_other_common_forms() {
+        let hour = SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(3600);
+        for text in [
+            "19700101T010000Z",
+            "1970-01-01T01:00Z",
+            "1970-01-01T01:00:00,0+00:00",
+            "Thu, 01 Jan 1970 01:00:00 GMT",
+            "Thu Jan  1 01:00:00 UTC 1970",
+        ] {
+            assert_eq!(time(text), Some(hour), "{text}");
+        }
     }
 }
