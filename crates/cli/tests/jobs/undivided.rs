@@ -1,4 +1,4 @@
-//! A compressed file, which each worker must decode from its start.
+//! Files that cannot be divided, such as a compressed one, which a worker decodes from its start.
 
 use std::fmt::Write;
 
@@ -52,4 +52,15 @@ fn a_file_that_outlasts_its_workers_leaves_the_job_resumable() {
     world.restart_cloud();
     world.run(line).ok();
     assert!(world.run("cat @out/").ok().out == expected);
+}
+
+/// These lines are well formed both inside quotes and outside, so only the file's end shows where a
+/// record starts. At this link no worker gets there.
+#[test]
+fn a_file_whose_splits_cannot_be_found_in_time_is_named() {
+    let world = World::cloud("--memory 64MiB --timeout 6s --link 16MiB --concurrency 2");
+    let text = "a,b,c\n".to_owned() + &",,\"\n".repeat(16 << 20);
+    world.put("in/a.csv", text.as_bytes());
+    let ran = world.run("sort @in/ @out/ --by a --worker-link 16MiB");
+    ran.fails(1, &["in/a.csv", "time limit"]);
 }

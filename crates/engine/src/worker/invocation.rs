@@ -265,6 +265,7 @@ impl Invocation {
             let halfway = self.meter.undivided();
             sleep(half).await;
             let file = halfway.filter(|file| self.meter.undivided().as_ref() == Some(file));
+            let file = file.or_else(|| self.meter.far_searches().first().cloned());
             let is_held_up = self.stores.traffic().held_up > half / 2;
             self.halt(match file {
                 None => Stop::Yield,

@@ -52,6 +52,8 @@ pub(super) struct Meter {
     opened: Notify,
     /// The file that is being decoded, if no other worker could take a part of what is left.
     undivided: Mutex<Option<String>>,
+    /// The file of each search for a split's end that has gone far, and goes on.
+    far_searches: Mutex<Vec<String>>,
     notices: Mutex<BTreeSet<String>>,
 }
 
@@ -114,6 +116,11 @@ impl Meter {
     pub fn undivided(&self) -> Option<String> {
         let undivided = self.undivided.lock();
         undivided.unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn far_searches(&self) -> MutexGuard<'_, Vec<String>> {
+        let searches = self.far_searches.lock();
+        searches.unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn notices(&self) -> MutexGuard<'_, BTreeSet<String>> {

@@ -3,19 +3,28 @@
 //! Each split is aligned while the one before it is downloaded. So a worker waits only for its
 //! first, and a fleet's looks at the files are spread over the pass.
 
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use skysort_core::input::Piece;
 use skysort_core::table::Table;
 use skysort_core::task::Stop;
-use skysort_tables::File;
+use skysort_tables::{File, MAX_RECORD_BYTES};
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 use super::file::StoredFile;
 use crate::worker::invocation::compute;
+use crate::worker::outbox::{Meter, Outbox};
 use crate::worker::pieces::Origin;
 use crate::worker::stop::table_stop;
+
+/// A search for a split's end that asks for more than this may go on to the end of the file.
+const FAR_BYTES: u64 = 2 * MAX_RECORD_BYTES as u64;
 
 /// An aligned piece, and its file.
 #[derive(Clone)]
@@ -28,15 +37,19 @@ pub(super) struct Stretch {
 pub(super) struct Aligner {
     table: Table,
     origin: Origin,
+    meter: Arc<Meter>,
+    halted: CancellationToken,
     /// The last piece of the split before: where it was planned to end, and what it became.
     last: Option<(u64, Stretch)>,
 }
 
 impl Aligner {
-    pub fn new(table: Table, origin: Origin) -> Self {
+    pub fn new(table: Table, origin: Origin, outbox: &Outbox) -> Self {
         Self {
             table,
             origin,
+            meter: outbox.meter.clone(),
+            halted: outbox.halted.clone(),
             last: None,
         }
     }
@@ -84,7 +97,7 @@ impl Aligner {
             .map(|(_, last)| last);
         let file: Arc<dyn File> = match before {
             Some(before) => before.file.clone(),
-            None => Arc::new(StoredFile::new(&self.origin, &piece)),
+            None => Arc::new(StoredFile::new(&self.origin, &piece, &self.halted)),
         };
         let start = async {
             match before {
@@ -101,7 +114,58 @@ impl Aligner {
         if !(1..file.bytes()).contains(&offset) {
             return Ok(offset);
         }
-        let (table, file) = (self.table.clone(), file.clone());
+        let table = self.table.clone();
+        let file: Arc<dyn File> = Arc::new(Search {
+            file: file.clone(),
+            meter: self.meter.clone(),
+            asked_bytes: AtomicU64::new(0),
+        });
         compute(move || skysort_tables::align(&table, &file, offset).map_err(table_stop)).await
+    }
+}
+
+/// A file as one search reads it. CSV can be well formed both inside quotes and outside up to its
+/// end. No other worker could take a part of such a search, so the meter is told of it.
+struct Search {
+    file: Arc<dyn File>,
+    meter: Arc<Meter>,
+    asked_bytes: AtomicU64,
+}
+
+impl File for Search {
+    fn name(&self) -> &str {
+        self.file.name()
+    }
+
+    fn path(&self) -> &str {
+        self.file.path()
+    }
+
+    fn bytes(&self) -> u64 {
+        self.file.bytes()
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = range.end - range.start;
+        let before = self.asked_bytes.fetch_add(bytes, Relaxed);
+        if (before..before + bytes).contains(&FAR_BYTES) {
+            self.meter.far_searches().push(self.name().to_owned());
+        }
+        self.file.read(range)
+    }
+
+    fn read_unchecked(&self, range: Range<u64>) -> io::Result<Bytes> {
+        self.file.read_unchecked(range)
+    }
+}
+
+impl Drop for Search {
+    fn drop(&mut self) {
+        let mut searches = self.meter.far_searches();
+        if self.asked_bytes.load(Relaxed) > FAR_BYTES
+            && let Some(at) = searches.iter().position(|name| name == self.name())
+        {
+            searches.remove(at);
+        }
     }
 }

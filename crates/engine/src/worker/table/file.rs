@@ -6,7 +6,9 @@ use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
 use skysort_core::input::Piece;
+use skysort_core::task::Stop;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
 use crate::store::StoreError;
 use crate::worker::pieces::Origin;
@@ -23,19 +25,22 @@ pub(super) struct StoredFile {
     url: String,
     table_path: String,
     runtime: Handle,
+    halted: CancellationToken,
     head: Mutex<Bytes>,
     tail: Mutex<Bytes>,
 }
 
 impl StoredFile {
-    /// It must be made on the I/O thread, which then serves its reads.
-    pub fn new(origin: &Origin, piece: &Piece) -> Self {
+    /// It must be made on the I/O thread, which then serves its reads. They fail once the work is
+    /// `halted`, since a computing thread would otherwise read on into the next invocation.
+    pub fn new(origin: &Origin, piece: &Piece, halted: &CancellationToken) -> Self {
         Self {
             origin: origin.clone(),
             piece: piece.clone(),
             url: origin.url(&piece.path),
             table_path: piece.table_path().into_owned(),
             runtime: Handle::current(),
+            halted: halted.clone(),
             head: Mutex::default(),
             tail: Mutex::default(),
         }
@@ -46,13 +51,17 @@ impl StoredFile {
             return Ok(Bytes::new());
         }
         let (origin, piece) = (self.origin.clone(), self.piece.clone());
-        let read = self.runtime.spawn(async move {
+        let read = async move {
             match twice {
                 true => origin.read_twice(&piece, range).await,
                 false => origin.read(&piece, range).await,
             }
-        });
-        match futures::executor::block_on(read)? {
+        };
+        let read = self
+            .runtime
+            .spawn(self.halted.clone().run_until_cancelled_owned(read));
+        let read = futures::executor::block_on(read)?;
+        match read.ok_or_else(|| io::Error::other(Stop::Yield))? {
             Ok(bytes) => Ok(bytes.into()),
             // Reads that differ do not show that the file is damaged.
             Err(error @ StoreError::Damaged(..)) => Err(io::Error::other(store_stop(error))),

@@ -58,7 +58,8 @@ impl TableReader {
         let planned = pieces::resolve(invocation, selection).await?;
         let (to_download, mut aligned) = mpsc::channel(1);
         let (to_decoder, splits) = mpsc::unbounded_channel();
-        let aligning = Aligner::new(table.clone(), origin).feed(planned, to_download, to_decoder);
+        let aligner = Aligner::new(table.clone(), origin, outbox);
+        let aligning = aligner.feed(planned, to_download, to_decoder);
         let aligning = AbortOnDropHandle::new(tokio::spawn(aligning));
         let aligned = stream::poll_fn(move |context| aligned.poll_recv(context)).boxed();
         let (downloading, chunks) =
