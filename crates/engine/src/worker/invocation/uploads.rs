@@ -75,7 +75,8 @@ impl Invocation {
             let is_read_back = self.is_part(&name) && !self.output.is_local();
             let mut copy = is_read_back.then(|| payload.clone());
             // An earlier write's receipt may fit a repair, so nobody else would read that.
-            let is_repair = self.task.replace || self.task.damaged.contains_key(&number);
+            let is_mended = self.task.damaged.contains_key(&number);
+            let is_repair = self.task.replace || is_mended;
             if let Some(copy) = copy.as_mut().filter(|_| !is_repair) {
                 copy.abandon = self.revoked.clone();
             }
@@ -85,10 +86,11 @@ impl Invocation {
                 beaten_in = Some(series);
             }
             etag = match (copy, written) {
-                (Some(payload), written) => (read_back(&self.output, &name, payload, written)
-                    .await)
-                    .map_err(store_stop)?
-                    .unwrap_or_default(),
+                (Some(payload), written) => {
+                    (read_back(&self.output, &name, payload, written, is_mended).await)
+                        .map_err(store_stop)?
+                        .unwrap_or_default()
+                }
                 (None, Written::Stored { etag }) => etag,
                 (None, _) => String::new(),
             };
