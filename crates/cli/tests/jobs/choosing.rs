@@ -345,3 +345,25 @@ fn nothing_beside_a_named_file_has_to_be_readable() {
     link(&world, "in/loop", "in/loop");
     assert_eq!(rows(&world, "in/a.csv"), ["1"]);
 }
+
+#[test]
+fn a_star_of_a_shell_takes_no_hidden_copy_of_a_partition() {
+    let world = World::local();
+    for folder in [
+        "dt=1",
+        "_backup_dt=1",
+        "_backup_dt=2",
+        "_SCRATCH0.1234/dt=1",
+    ] {
+        world.put(&format!("t/{folder}/a.csv"), b"k\n1\n");
+    }
+    for input in ["t/_backup_dt=1 t/dt=1", "t/_backup_dt=1/a.csv t/dt=1/a.csv"] {
+        assert_refused(&world, input, &["t/_backup_dt=1/", "by itself"]);
+    }
+    for input in ["t/_SCRATCH0.1234 t/dt=1", "t/_SCRATCH0.1234/dt=1 t/dt=1"] {
+        assert_refused(&world, input, &["t/_SCRATCH0.1234", "no data"]);
+    }
+    assert_eq!(rows(&world, "t/_backup_dt=1 t/_backup_dt=2").len(), 2);
+    world.run("sort t/_backup_dt=1 alone --by k").ok();
+    assert_eq!(rows(&world, "alone t/dt=1").len(), 2);
+}

@@ -157,3 +157,30 @@ fn the_log_above_many_files_is_sought_with_the_users_rights_and_not_a_workers() 
     }
     world.run("sort @t/dt=1/sorted/ @small/ @out/ --by id").ok();
 }
+
+#[test]
+fn a_numbered_folder_is_sorted_though_a_later_one_lies_beside_it() {
+    let world = World::local();
+    for number in [2026001, 2026002] {
+        world.put(&format!("t/base_{number}/prices.csv"), b"id\n1\n");
+        world.put(&format!("hive/base_{number}/000000_0"), b"id\n1\n");
+    }
+    world.run("sort t/base_2026001 a --by id").ok();
+    world.run("sort t/base_2026001/prices.csv b --by id").ok();
+    let sort = world.run("sort hive/base_2026001 c --by id");
+    sort.fails(1, &["Hive's transactions"]);
+}
+
+#[test]
+fn named_files_of_hudi_are_recognised_without_its_log() {
+    for world in World::both() {
+        for name in ["f1-0_0-1-1_20260101000000000.csv", "export.csv"] {
+            world.put(&format!("p/{name}"), b"id\n1\n");
+        }
+        let sort = "sort @p/f1-0_0-1-1_20260101000000000.csv --by id";
+        world.run(&format!("{sort} @a/")).ok();
+        world.put("p/.hoodie_partition_metadata", b"partitionDepth=1\n");
+        world.run(&format!("{sort} @b/")).fails(1, &["Hudi"]);
+        world.run("sort @p/export.csv @c/ --by id").ok();
+    }
+}

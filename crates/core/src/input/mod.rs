@@ -54,7 +54,8 @@ use serde::{Deserialize, Serialize};
 pub use splits::{Input, Selection, Splits};
 pub use survey::{Finding, Sample, Survey, SurveyTask};
 pub use table_log::{
-    LOG_FOLDERS, TableLogs, check_hive_neighbours, check_hive_targets, hive_folder, is_log_folder,
+    HUDI_PARTITION, LOG_FOLDERS, TableLogs, check_hive_neighbours, check_hive_targets,
+    is_log_folder, may_be_hudis, sure_hive_folder,
 };
 pub use waivers::Waivers;
 pub use writers::{UNLOAD_HEAD_BYTES, is_bookkeeping, is_unload_manifest, may_be_unload_manifest};

@@ -11,7 +11,7 @@ use super::{InputFile, Refusal};
 const DELTA: &str = "_delta_log/";
 const HUDI: &str = ".hoodie/";
 /// Hudi keeps a file whose name starts so in each partition.
-const HUDI_PARTITION: &str = ".hoodie_partition_metadata";
+pub const HUDI_PARTITION: &str = ".hoodie_partition_metadata";
 const ICEBERG: &str = "metadata/";
 const SPARK: &str = "_spark_metadata/";
 
@@ -99,8 +99,9 @@ pub fn check_hive_neighbours(url: &str, beside: &[String]) -> Result<(), Refusal
 
 /// The refusal of the table that has the folder of transactions at `url`.
 fn hive_table(url: &str) -> Refusal {
+    let folder = split_name(url.trim_end_matches('/')).0;
     Refusal::LoggedTable {
-        folder: split_name(url.trim_end_matches('/')).0.to_owned(),
+        folder: if folder.is_empty() { "./" } else { folder }.to_owned(),
         format: "Hive's transactions".to_owned(),
         log: url.to_owned(),
     }
@@ -109,9 +110,22 @@ fn hive_table(url: &str) -> Refusal {
 /// The folder of Hive's transactions that the file at `path` is in: `base_0000007`,
 /// `delta_0000008_0000009` or `delete_delta_…`. An id of more than seven digits may be a date, and
 /// counts only if the file is named as Hive's are.
-pub fn hive_folder(path: &str) -> Option<&str> {
+fn hive_folder(path: &str) -> Option<&str> {
     let is_id = |id: &&str| id.len() == 7 || is_hives(split_name(path).1);
     folders(path).find(|folder| write_ids(folder).is_some_and(|ids| ids.iter().all(is_id)))
+}
+
+/// The same, if that folder is so like Hive's that a later one beside it may have changed its rows.
+/// A number with no leading zero may be anybody's.
+pub fn sure_hive_folder(path: &str) -> Option<&str> {
+    let is_padded = |ids: Vec<&str>| ids[0].starts_with('0');
+    hive_folder(path)
+        .filter(|it| is_hives(split_name(path).1) || write_ids(it).is_some_and(is_padded))
+}
+
+/// Whether `name` has the three fields of Hudi's files: a group, a writer and a commit.
+pub fn may_be_hudis(name: &str) -> bool {
+    name.split('_').count() >= 3
 }
 
 /// The ids in the name of `folder`, if it is named as one of Hive's transactions.

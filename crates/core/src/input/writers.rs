@@ -1,9 +1,12 @@
 //! Recognising what writers leave beside their data, which would pass for rows.
 
+use std::collections::BTreeMap;
+
 use super::databricks::{COMMITTED, STARTED};
 use super::file::{folders, split_name};
 use super::{InputFile, Refusal};
 use crate::names::{MANIFEST, RECORDS};
+use crate::table::is_same_name;
 
 /// Where Hadoop and Spark keep what a job has not committed.
 const TEMPORARY: &str = "_temporary";
@@ -11,7 +14,7 @@ const TEMPORARY: &str = "_temporary";
 /// How many of a file's first bytes show whether it is [Redshift's](is_unload_manifest).
 pub const UNLOAD_HEAD_BYTES: u64 = 256;
 
-/// Whether skysort, Hadoop, Spark or Impala keeps records or uncommitted files under `name`. In a
+/// Whether skysort, Hadoop, Spark, Hive or Impala keeps records or uncommitted files under `name`. In a
 /// folder they are hidden, but a shell's `*` names them.
 pub fn is_bookkeeping(name: &str) -> bool {
     let names = [MANIFEST, "_SUCCESS", "_metadata", "_common_metadata"];
@@ -28,7 +31,7 @@ fn is_staging(name: &str) -> bool {
         "_delta_log",
         "_impala_insert_staging",
     ];
-    let starts = ["_tmp.", "_task_tmp.", "__magic"];
+    let starts = ["_tmp.", "_task_tmp.", "__magic", "_SCRATCH0.", "_DYN0."];
     names.contains(&name) || starts.iter().any(|start| name.starts_with(start))
 }
 
@@ -45,6 +48,33 @@ pub(super) fn check_unstaged(root: &str, files: &[InputFile]) -> Result<(), Refu
         };
         if let Some(folder) = folders(&url).find(is_staged) {
             return Err(Refusal::Bookkeeping(folder.to_owned()));
+        }
+    }
+    Ok(())
+}
+
+/// Refuses `files` if a folder `_name=value/` right in their `root` lies beside a partition that has
+/// no such column, as `_backup_dt=1/` beside `dt=1/`. A shell's `*` names both.
+pub(super) fn check_unhidden(root: &str, files: &[InputFile]) -> Result<(), Refusal> {
+    let in_partitions = || {
+        let raw = files.iter().filter(|it| it.bytes > 0 && it.proof.is_none());
+        raw.filter_map(|file| {
+            let folder = file.path.split_once('/')?.0;
+            Some((folder.split_once('=')?.0, folder, &file.path))
+        })
+    };
+    let hidden = in_partitions().filter(|(name, ..)| name.starts_with('_'));
+    for (name, folder) in BTreeMap::from_iter(hidden.map(|(name, folder, _)| (name, folder))) {
+        let has_column = |path: &str| {
+            let mut columns = split_name(path)
+                .0
+                .split('/')
+                .filter_map(|it| it.split_once('='));
+            columns.any(|(other, _)| is_same_name(other, name))
+        };
+        if let Some((_, beside, _)) = in_partitions().find(|(.., path)| !has_column(path)) {
+            let [folder, beside] = [folder, beside].map(|it| format!("{root}{it}/"));
+            return Err(Refusal::MayBeCopy { folder, beside });
         }
     }
     Ok(())

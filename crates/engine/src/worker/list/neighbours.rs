@@ -1,10 +1,11 @@
-//! Looking beside the input for signs that Databricks or Hive has replaced some of it.
+//! Looking beside the input for signs that Databricks, Hudi or Hive has replaced some of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::{
-    Changes, InputFile, Piece, Roster, Transactions, check_hive_neighbours, hive_folder,
+    Changes, HUDI_PARTITION, InputFile, Piece, Roster, TableLogs, Transactions,
+    check_hive_neighbours, may_be_hudis, sure_hive_folder,
 };
 use tracing::info;
 
@@ -34,11 +35,9 @@ pub(super) async fn check_transactions(
     checks.try_collect().await
 }
 
-/// The same for `files` whose own folders have not been listed.
-pub(super) async fn check_databricks(
-    stores: &Stores,
-    files: &[Location],
-) -> Result<(), SurveyError> {
+/// The same for `files` whose own folders have not been listed, which are also refused in a
+/// partition of Hudi.
+pub(super) async fn check_markers(stores: &Stores, files: &[Location]) -> Result<(), SurveyError> {
     let mut folders = BTreeMap::<_, (Store, BTreeSet<_>)>::new();
     for (folder, name) in files.iter().filter_map(Location::as_file) {
         let entry = folders.entry(folder.to_string());
@@ -49,7 +48,13 @@ pub(super) async fn check_databricks(
         .map(|(store, names)| async move {
             // A local listing with a prefix fails for any link that leads nowhere.
             let prefix = if store.is_local() { "" } else { "_" };
-            let hidden = entries(&store, prefix).await?.objects;
+            let mut hidden = entries(&store, prefix).await?.objects;
+            if names.iter().any(|it| may_be_hudis(it)) {
+                if !store.is_local() {
+                    hidden.extend(entries(&store, HUDI_PARTITION).await?.objects);
+                }
+                TableLogs::find(store.url(""), hidden.iter().map(|it| &*it.path)).check("")?;
+            }
             let hidden: Vec<_> = hidden.into_iter().map(InputFile::from).collect();
             let roster = Roster {
                 folder: store.url(""),
@@ -70,7 +75,10 @@ pub(super) async fn check_databricks(
 /// Refuses the files at `urls` if one is in a folder of Hive's transactions that has later ones
 /// beside it.
 pub(super) async fn check_hive(stores: &Stores, urls: Vec<String>) -> Result<(), SurveyError> {
-    let folders: BTreeSet<_> = urls.iter().filter_map(|url| hive_folder(url)).collect();
+    let folders: BTreeSet<_> = urls
+        .iter()
+        .filter_map(|url| sure_hive_folder(url))
+        .collect();
     for folder in folders {
         if let Some(table) = folder.parse().ok().as_ref().and_then(Location::parent) {
             let beside = entries(&stores.open(&table), "").await?.folders;

@@ -139,7 +139,7 @@ impl Inputs {
         let urls = firsts.chain(targets.iter().map(Location::to_string));
         neighbours::check_hive(stores, urls.collect()).await?;
         apart.extend(targets);
-        neighbours::check_databricks(stores, &apart).await?;
+        neighbours::check_markers(stores, &apart).await?;
         let shares = (rosters.iter().zip(&self.locations))
             .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
