@@ -7,5 +7,5 @@
 - **Fix:** Either fits a column of doubles. A key that is known to be of doubles sorts as its double. `cat` takes any rounding of a float that reads back as it for that float, and any other number as itself.
   Manifests hold keys, so their encoding stays.
 - **Tests:** `crates/cli/tests/jobs/floats.rs`, and `a_single_is_found_by_its_spellings_and_by_no_other_number` in `crates/cli/src/cat/key.rs`.
-- **Cost** (reasoned): Such a value is formatted three times more. A key's column is known only after the first pass has sorted by it, so the plan gives a key `--type COLUMN=double` if its sample has
-  such a value, and a later one that no double holds fails the job. If the first comes after the sample, the key is sorted exactly and stored as strings, and a later sort of it asks for a type.
+- **Cost** (reasoned): Such a value is formatted three times more. A key's column is known only after the first pass has sorted by it, so the plan takes a key for doubles if its sample has
+  such a value, and a [later one that would make it text](bug-guessed-double-changes-values.md) fails the job. If the first comes after the sample, the key is sorted exactly and stored as strings, and a later sort of it asks for a type.

@@ -71,11 +71,11 @@ fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, S
 
 /// The decimal that a float of this `column_type` is sorted as, if `written` spells that float.
 fn shortest(column_type: &str, written: &str) -> Option<String> {
+    let single = |it: f32| (it.into(), format!("{it:e}"));
     let (value, shortest) = match column_type {
         "Float64" => (written.trim().parse().ok()).map(|it: f64| (it, format!("{it:e}"))),
-        "Float32" | "Float16" => {
-            (written.trim().parse().ok()).map(|it: f32| (it.into(), format!("{it:e}")))
-        }
+        "Float32" => written.trim().parse().ok().map(single),
+        "Float16" => (written.trim().parse().ok()).map(|it: half::f16| single(it.into())),
         _ => None,
     }?;
     key::is_rounding_of(value, written.as_bytes()).then_some(shortest)
@@ -143,6 +143,15 @@ mod tests {
             let printed = key::decode(&keys, &encoded).remove(0).unwrap();
             assert_eq!(of_table(&keys, &[], &printed), Ok(encoded));
         }
+    }
+
+    #[test]
+    fn a_half_is_found_by_its_spellings_and_by_no_other_number() {
+        for written in ["0.1", "0.099975586", "0.0999755859375"] {
+            assert_eq!(shortest("Float16", written).unwrap(), "9.9975586e-2");
+        }
+        assert_eq!(shortest("Float16", "2049"), None);
+        assert_eq!(shortest("Float16", "70000"), None);
     }
 
     #[test]

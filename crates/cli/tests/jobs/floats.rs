@@ -36,16 +36,19 @@ fn either_spelling_of_a_double_is_stored_as_one() {
 }
 
 #[test]
-fn both_spellings_of_a_key_sort_as_their_double() {
+fn both_spellings_of_a_key_are_one_double_only_if_the_user_says_so() {
     let text = format!("id,x\n1,{UP}\n2,{EVEN}\n3,{UP}\n4,9.5\n5,{EVEN}\n");
-    for option in ["", "--type x=double"] {
+    for (option, stored, order) in [
+        ("--type x=double", "Float64", [4, 1, 2, 3, 5]),
+        ("", "Utf8", [4, 2, 5, 1, 3]),
+    ] {
         let world = world_with(&[("in", &text)]);
         let sort = format!("sort in out --by x --to parquet {option}");
         world.run(&sort).ok();
         world.run(&sort).ok();
         world.run("verify out --input in").ok();
-        assert_eq!(type_of(&world, "out", "x"), "Float64");
-        assert_eq!(ids(&world, "out"), [4, 1, 2, 3, 5]);
+        assert_eq!(type_of(&world, "out", "x"), stored);
+        assert_eq!(ids(&world, "out"), order);
     }
 }
 
@@ -83,4 +86,67 @@ fn cat_finds_a_double_by_any_of_its_spellings() {
     assert_eq!(ids(&world, "out --key 1767225600123456768"), [3]);
     assert_eq!(ids(&world, "out --from 1767225600123456801"), [0; 0]);
     assert_eq!(ids(&world, "out --through 1e999"), [1, 2, 3]);
+}
+
+#[test]
+fn a_key_with_one_spelling_is_stored_as_doubles() {
+    let csv = format!("id,x\n1,{EVEN}\n2,9.5\n3,\n4,0.5000076293945312\n");
+    let json = format!("{{\"id\":1,\"x\":{EVEN}}}{{\"id\":2,\"x\":9.5}}{{\"id\":3}}");
+    for text in [csv, json] {
+        let world = world_with(&[("in", &text)]);
+        world.run("sort in out --by x --to parquet").ok();
+        world.run("sort in out --by x --to parquet").ok();
+        world.run("verify out --input in").ok();
+        assert_eq!(type_of(&world, "out", "x"), "Float64");
+        assert_eq!(ids(&world, &format!("out --key {EVEN}")), [1]);
+    }
+}
+
+#[test]
+fn a_key_that_was_taken_for_a_double_changes_no_late_value() {
+    let csv = |x: &str| format!("id,x\n1,{x}\n");
+    let json = |x: &str| format!("{{\"id\":1,\"x\":{x}}}\n");
+    let cases = ["007", "+44", "4.1000000000", UP].map(|late| (csv(late), csv(EVEN)));
+    let more = ["\"007\"", UP].map(|late| (json(late), json(EVEN)));
+    for (late, others) in cases.into_iter().chain(more) {
+        let world = unsampled("a", late.as_bytes(), &others);
+        let sort = world.run("sort in out --by x --to parquet");
+        sort.fails(1, &["--by x:number"]);
+        world.run("sort in told --by x:number --to parquet").ok();
+        world.run("verify told --input in").ok();
+    }
+}
+
+#[test]
+fn two_numbers_do_not_become_one_double() {
+    let [low, high] = ["12", "13"].map(|cents| format!("id,x\n1,70368744177664.{cents}\n"));
+    let together = format!("{low}2,70368744177664.13\n");
+    for world in [
+        world_with(&[("in", &together)]),
+        unsampled("a", low.as_bytes(), &high),
+    ] {
+        world.run("sort in out --by id --to parquet").ok();
+        let rows = cat(&world, "out");
+        assert!(rows.contains("664.12") && rows.contains("664.13"), "{rows}");
+    }
+    // Every writer rounds the second of these up, so it goes with either spelling of the first.
+    for first in [low, high] {
+        let world = world_with(&[("in", &format!("{first}2,70368744177664.38\n"))]);
+        world.run("sort in out --by id --to parquet").ok();
+        assert_eq!(type_of(&world, "out", "x"), "Float64");
+    }
+}
+
+#[test]
+fn a_late_value_that_does_not_fit_is_named_with_its_line() {
+    let padding = "x".repeat(100);
+    for (usual, late, options, advice) in [
+        ("2026-01-01", "soon", "--by id --type x=date", "x=date"),
+        (EVEN, "0.10000000000000001", "--by x", "--by x:number"),
+    ] {
+        let rows = format!("1,{usual},{padding}\n").repeat(40_000);
+        let world = world_with(&[("in", &format!("id,x,pad\n{rows}2,{late},x\n"))]);
+        let sort = world.run(&format!("sort in out --to parquet --workers 2 {options}"));
+        sort.fails(1, &["line 40002", late, advice]);
+    }
 }

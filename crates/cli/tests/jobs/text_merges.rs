@@ -341,3 +341,34 @@ fn a_week_whose_key_is_all_null_joins_one_that_has_text() {
         assert_eq!(sort(&world, "one two", "both", "--by c"), words + &nulls);
     }
 }
+
+#[test]
+fn a_result_with_no_rows_lists_the_types_of_parquet() {
+    let world = world_with(&[("in/a", "id,name\n")]);
+    sort(&world, "in", "one", "--by id");
+    sort(&world, "one", "two", "--by id --to parquet --type id=int64");
+    let schema = world.manifest("two").schema;
+    let types = Vec::from_iter(schema.iter().map(|it| &it.column_type));
+    assert_eq!(types, ["Int64", "Utf8"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn parquet_with_no_rows_keeps_its_columns_when_it_is_sorted_again() {
+    let world = world_with(&[("in/a", "id,name\n")]);
+    sort(&world, "in", "one", "--by id --to parquet");
+    sort(&world, "one", "two", "--by id");
+    assert_eq!(world.manifest("two").schema.len(), 2, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_week_whose_key_is_all_null_joins_one_that_has_numbers() {
+    let world = world_with(&[("a/a", "id,c\n1,\n"), ("b/a", "id,c\n2,5\n")]);
+    sort(&world, "a", "one", "--by c --to parquet");
+    sort(&world, "a", "told", "--by c --to parquet --type c=int64");
+    sort(&world, "b", "two", "--by c --to parquet");
+    sort(&world, "told two", "sound", "--by c");
+    world.run("sort one two both --by c");
+    assert!(!world.names("both/_manifest").is_empty(), "known issue");
+}

@@ -274,10 +274,18 @@ fn a_key_of_durations_is_refused() {
         &["2 days, 1:00:00", "10 days, 0:00:00"],
         &["P10DT0H0M0S", "P2DT5H0M0S"],
         &["PT9S", "PT10S"],
+        &["P2D", "P10D"],
+        &["1m 30s", "10m 10s", "-1d -2h -500ms"],
+        &["45s", "1m30s", "2m0.5s", "1h10m0s"],
     ] {
         assert_refused("a", &column(values), "--by v", &["duration", "--by v:text"]);
     }
-    for values in [&["03:00:00", "11:00:00"], &["+01:00", "-05:00"]] {
+    for values in [
+        &["03:00:00", "11:00:00"],
+        &["+01:00", "-05:00"],
+        &["10d3d", "2s4h"],
+        &["P10", "P2"],
+    ] {
         assert_eq!(sorted("a", &column(values), "--by v"), column(values));
     }
 }
@@ -295,4 +303,15 @@ fn a_key_that_a_result_found_to_be_text_is_not_guessed_from_its_start() {
     world.run("sort in one --by k:text").ok();
     world.run("sort one two --by k").ok();
     assert_eq!(cat(&world, "two"), "k\n9\n10\n");
+}
+
+#[test]
+fn a_key_that_a_result_found_to_be_text_is_not_refused_for_its_start() {
+    let padding = "x".repeat(10_000);
+    let rows = |n| format!("{n} Broadway,{padding}\nFlat {n} A,x\nFlat {n} B,x\n");
+    let rows: String = (1..400).map(rows).collect();
+    let world = world_with(&[("in", &format!("k,v\n{rows}"))]);
+    world.run("sort in one --by k --file-size 100MiB").ok();
+    world.run("sort one two --by k --unique").ok();
+    assert!(cat(&world, "two") == cat(&world, "one"));
 }

@@ -181,6 +181,9 @@ pub struct Guesses {
     /// The names of the keys whose types were guessed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub key_types: Vec<String>,
+    /// Those of them that are sorted as doubles, and so must be stored as doubles.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub doubles: Vec<String>,
     /// Whether fields are taken to have no quoting only because the sample showed none.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_quoting: bool,

@@ -195,6 +195,9 @@ pub fn merge_profiles(table: &Table, profiles: &[&Profile]) -> Result<Profile, E
             _ => return Err(mixed().into()),
         }
     }
+    if let Some(Seen::Fields(fields)) = &merged {
+        from_text::check_doubles(table, fields).map_err(of_input)?;
+    }
     let merged = merged.map(|seen| match seen {
         Seen::Fields(mut fields) => match fields.settle_twins(&table.keys) {
             Some(names) => Seen::Renamed { fields, names },

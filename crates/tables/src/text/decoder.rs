@@ -170,6 +170,8 @@ impl Decoder {
     /// may have misplaced the ends of the part.
     pub(super) fn diagnose(&mut self, file: &dyn File, offset: u64, what: String) -> Error {
         if offset <= MAX_DIAGNOSED_BYTES {
+            // What the fault has ruled out would be held against the first row.
+            self.take_profile();
             // A misplaced end is misplaced because of a fault in the next record or two.
             let end = file.bytes().min(offset + 4 * MAX_RECORD_BYTES as u64);
             let again = BufReader::with_capacity(

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skysort_core::table::{ColumnType, Format, GivenType, Key, KeyRequest, KeyType, Table, key};
+use skysort_core::table::{Format, Key, KeyRequest, KeyType, Table, key};
 
 use super::csv::header::repeats_header;
 use super::fault::excerpt;
@@ -289,14 +289,17 @@ pub fn guess_types(
             && table.output == Format::Parquet
             && listing.folders.get(&name).is_none()
         {
-            take_for_doubles(table, *index);
+            // Workers must know that from the start, to sort each value as it will be stored.
+            table.guesses.doubles.push(name.clone());
         }
         table.guesses.key_types.push(name);
     }
     for (index, column) in &columns {
-        column.check(&table.keys, *index)?;
+        let name = &table.keys[*index].name;
+        if !was_found_text(listing, name) {
+            column.check(&table.keys, *index)?;
+        }
         if let Some(Sighting { place, written, .. }) = column.stray() {
-            let name = &table.keys[*index].name;
             table.guesses.notes.push(format!(
                 "{place}: {written} makes `{name}` sort as text, in which 10 comes before 9"
             ));
@@ -314,19 +317,6 @@ fn was_found_text(listing: &Listing, name: &str) -> bool {
         let is_text = |key: &Key| key.name == name && key.key_type == KeyType::Text;
         table.keys.iter().any(is_text) && table.guesses.key_types.iter().any(|it| it == name)
     })
-}
-
-/// Gives the key of `table` at `index` the type of doubles. Workers must know that from the start,
-/// to sort both spellings of a double as one.
-fn take_for_doubles(table: &mut Table, index: usize) {
-    let name = table.keys[index].name.clone();
-    let by = by_with(&table.keys, index, KeyType::Number);
-    table.guesses.notes.push(format!(
-        "`{name}` has doubles as programs print them, so it gets --type {name}=double. To keep every \
-         digit instead, pass {by}"
-    ));
-    let column_type = ColumnType::Double;
-    table.types.push(GivenType { name, column_type });
 }
 
 /// Refuses to sort the one of `keys` at `index` as text just because the values of its `folder` are

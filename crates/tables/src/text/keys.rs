@@ -58,12 +58,12 @@ impl<'a> Value<'a> {
                 key::null(out);
                 true
             }
-            (Self::Nested, _) | (Self::String(_), Rule::NoStrings) => false,
+            (Self::Nested, _) | (Self::String(_), Rule::NoStrings | Rule::GuessedDouble) => false,
             (Self::Untyped(text) | Self::String(text), Rule::Micros) => {
                 let time = given::timestamp(ColumnType::TimestampMicros, text);
                 (time.map(|time| key::instant(time.nanoseconds, key.descending, out))).is_some()
             }
-            (Self::Untyped(text) | Self::String(text), Rule::Double)
+            (Self::Untyped(text) | Self::String(text), Rule::Double | Rule::GuessedDouble)
                 if value::is_other_spelling(text) =>
             {
                 let double = value::double(text.trim_ascii());
@@ -84,6 +84,8 @@ enum Rule {
     Micros,
     /// Its column is of doubles, which likewise keep no spelling.
     Double,
+    /// Both [`Double`](Self::Double) and [`NoStrings`](Self::NoStrings).
+    GuessedDouble,
 }
 
 /// Makes the rows of one table.
@@ -102,6 +104,7 @@ impl RowMaker {
     pub fn new(table: &Table) -> Self {
         let rule = |key: &Key| match (key.key_type, table.given_type(&key.name)) {
             (_, Some(ColumnType::Double)) => Rule::Double,
+            _ if table.guesses.doubles.contains(&key.name) => Rule::GuessedDouble,
             (KeyType::Number, _) if table.guesses.key_types.contains(&key.name) => Rule::NoStrings,
             (_, Some(ColumnType::TimestampMicros)) => Rule::Micros,
             _ => Rule::None,

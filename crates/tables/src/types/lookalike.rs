@@ -69,7 +69,7 @@ pub fn quantity(text: &[u8]) -> Option<Quantity> {
     })
 }
 
-/// Whether `text` is a duration as databases, Python or ISO 8601 write it, other than a plain time.
+/// Whether `text` is a duration as databases, Python, Go or ISO 8601 write it, other than a plain time.
 pub fn is_duration(text: &[u8]) -> bool {
     const UNITS: [&str; 4] = ["year", "mon", "month", "day"];
     let Ok(text) = str::from_utf8(text) else {
@@ -77,10 +77,15 @@ pub fn is_duration(text: &[u8]) -> bool {
     };
     if let Some(rest) = text.trim_start_matches('-').strip_prefix('P') {
         let has_time = rest.starts_with('T') || rest.contains("DT");
+        let is_days = (rest.strip_suffix('D')).is_some_and(|days| days.parse::<u32>().is_ok());
         let is_part = |c: char| c.is_ascii_digit() || "DTHMS.-".contains(c);
-        return has_time
-            && rest.chars().all(is_part)
-            && matches!(rest.as_bytes(), [.., b'0'..=b'9', b'H' | b'M' | b'S']);
+        return is_days
+            || has_time
+                && rest.chars().all(is_part)
+                && matches!(rest.as_bytes(), [.., b'0'..=b'9', b'H' | b'M' | b'S']);
+    }
+    if has_falling_units(text) {
+        return true;
     }
     let is_time = |time: &str| {
         let time = time.trim_start_matches(['-', '+']);
@@ -94,6 +99,20 @@ pub fn is_duration(text: &[u8]) -> bool {
     (!pairs.is_empty() || text.starts_with('-'))
         && pairs.iter().all(is_count)
         && time.iter().all(|time| is_time(time))
+}
+
+/// Whether `text` is like `1m30s` or `2d 5h`: several counts, each of a shorter unit than the last.
+fn has_falling_units(text: &str) -> bool {
+    let mut units = ["d", "h", "m", "s", "ms", "µs", "us", "ns"].into_iter();
+    let is_part = |part: &str| {
+        let unit = part.trim_start_matches(|c: char| !c.is_alphabetic());
+        let count = &part[..part.len() - unit.len()];
+        count.trim_start().parse::<f64>().is_ok() && units.any(|it| it == unit)
+    };
+    let chars = Vec::from_iter(text.chars());
+    let parts = chars.chunk_by(|a, b| !a.is_alphabetic() || b.is_alphabetic());
+    let parts = Vec::from_iter(parts.map(String::from_iter));
+    parts.len() > 1 && parts.iter().map(String::as_str).all(is_part)
 }
 
 /// `text` without the currencies and signs that may stand around a number.

@@ -58,7 +58,7 @@ const STORED: [Type; 10] = [
 ///
 /// A double does not keep `4.1` and `4.10` apart. So a column of text can be one only if it spells
 /// each number in one way: all fractions are padded with zeros to the same least number of places,
-/// and whole numbers either all have a point or all lack one.
+/// whole numbers either all have a point or all lack one, and all [ties](value::Tie) go one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Types(u64);
 
@@ -90,7 +90,7 @@ impl Types {
     pub const NONE: Self = Self(0);
     pub const TEXT: Self = Self::of(&[Text]);
     /// Those that a column may be stored as.
-    pub const OF_COLUMN: Self = Self(Self::of(&STORED).0 | Self::SPELLINGS.0);
+    pub const OF_COLUMN: Self = Self(Self::of(&STORED).0 | Self::SPELLINGS.0 | Self::TIES.0);
     /// Those that a key may be ordered as.
     pub const OF_KEY: Self = Self::of(&[Numeral, Instant, Text]);
     pub const TIMES: Self = Self::of(&[Date, LocalMicros, LocalNanos, UtcMicros, UtcNanos]);
@@ -103,6 +103,9 @@ impl Types {
     const WHOLE_WITH_POINT: Self = Self(1 << 31);
     const WHOLES: Self = Self(Self::WHOLE_WITHOUT_POINT.0 | Self::WHOLE_WITH_POINT.0);
     const SPELLINGS: Self = Self(Self::PADDINGS.0 | Self::WHOLES.0);
+    const TIES_EVEN: Self = Self(1 << 28);
+    const TIES_UP: Self = Self(1 << 29);
+    const TIES: Self = Self(Self::TIES_EVEN.0 | Self::TIES_UP.0);
 
     pub const fn of(types: &[Type]) -> Self {
         match types {
@@ -162,10 +165,11 @@ impl Types {
     #[inline]
     pub fn shared_with(self, others: Self) -> Self {
         let shared = self & others;
-        if shared.has(Double) && shared.meets(Self::PADDINGS) && shared.meets(Self::WHOLES) {
+        let ways = [Self::PADDINGS, Self::WHOLES, Self::TIES];
+        if shared.has(Double) && ways.into_iter().all(|ways| shared.meets(ways)) {
             return shared;
         }
-        Self(shared.0 & !(Self::of(&[Double]) | Self::SPELLINGS).0)
+        Self(shared.0 & !(Self::of(&[Double]) | Self::SPELLINGS | Self::TIES).0)
     }
 
     /// Those of these that fit a field that is `written` so. Text always does.
@@ -201,9 +205,14 @@ impl Types {
         let integer = value::integer(written);
         let is_short = integer.is_some_and(|value| value.abs() <= 1 << f64::MANTISSA_DIGITS);
         let double = if is_short {
-            Self::of(&[Double]) | Self::PADDINGS | Self::WHOLE_WITHOUT_POINT
+            Self::of(&[Double]) | Self::PADDINGS | Self::WHOLE_WITHOUT_POINT | Self::TIES
         } else if self.has(Double) && value::is_exact_double(written) {
-            Self::of(&[Double]) | spellings(written)
+            let ties = match value::tie(written) {
+                Some(value::Tie::Even) => Self::TIES_EVEN,
+                Some(value::Tie::Up) => Self::TIES_UP,
+                None => Self::TIES,
+            };
+            Self::of(&[Double]) | spellings(written) | ties
         } else {
             Self::NONE
         };

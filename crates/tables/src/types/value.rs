@@ -75,17 +75,40 @@ pub fn reads_back(value: f64, written: &[u8]) -> bool {
         && (!is_long || written.iter().any(|byte| b"eE".contains(byte)) || equals(&exact))
 }
 
-/// Whether a double lies halfway between two shortest decimals, of which `written` is the one that
-/// its key is not.
+/// Which of its two shortest decimals a double that lies halfway between them is written as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tie {
+    /// The lower, which ends with an even digit. Most engines print it.
+    Even,
+    /// The higher, which ends with an odd one. Its key is that.
+    Up,
+}
+
+/// The one that is `written`, if writers differ on that double.
+#[inline]
+pub fn tie(written: &[u8]) -> Option<Tie> {
+    /// With more binary places than this has, a double has over 18 digits, and is not halfway.
+    const FINEST: f64 = (1 << 25) as f64;
+    if written.len() <= f64::DIGITS as usize {
+        return None;
+    }
+    let value = double(written.trim_ascii()).filter(|it| (it * FINEST).fract() == 0.0)?;
+    let shortest = format!("{value:e}");
+    let digits = key::significant_digits(shortest.as_bytes());
+    let even = format!("{value:.*e}", digits.checked_sub(1)?);
+    if even == shortest || even.parse() != Ok(value) || key::significant_digits(written) != digits {
+        return None;
+    }
+    Some(match key::is_rounding_of(value, written) {
+        true => Tie::Even,
+        false => Tie::Up,
+    })
+}
+
+/// Whether `written` is the spelling of such a double that its key is not.
 #[inline]
 pub fn is_other_spelling(written: &[u8]) -> bool {
-    let is_tie = |value: f64| {
-        let shortest = format!("{value:e}");
-        key::significant_digits(shortest.as_bytes()) == key::significant_digits(written)
-            && key::is_rounding_of(value, written)
-            && !key::is_rounding_of(value, shortest.as_bytes())
-    };
-    written.len() > f64::DIGITS as usize && double(written.trim_ascii()).is_some_and(is_tie)
+    tie(written) == Some(Tie::Even)
 }
 
 /// The number that is `written` in any form, times 10^`scale`, if that is a whole one.

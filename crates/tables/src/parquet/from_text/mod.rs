@@ -19,7 +19,7 @@ use self::shape::Shape;
 pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
-use crate::text::lines;
+use crate::text::{by_with, lines};
 use crate::types::Types;
 
 /// Each leaf costs a writer memory whether or not it has values.
@@ -70,6 +70,28 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
         return Err(Fault::Refused(too_many_columns()));
     }
     Ok(schema)
+}
+
+/// Refuses `fields` if a key of `table` that is sorted as doubles cannot be stored as those.
+pub(super) fn check_doubles(table: &Table, fields: &Fields) -> Result<()> {
+    for (name, shape) in &fields.0 {
+        if table.guesses.doubles.contains(name) && !shape.may_be_double() {
+            let what = "numbers that are written in two ways";
+            return Err(Fault::Refused(no_doubles(table, name, what)));
+        }
+    }
+    Ok(())
+}
+
+/// The fault of the key `name`, which is sorted as doubles and has `what`.
+#[cold]
+fn no_doubles(table: &Table, name: &str, what: &str) -> String {
+    let index = table.keys.iter().position(|key| key.name == name);
+    let by = by_with(&table.keys, index.expect("it is a key"), KeyType::Number);
+    format!(
+        "`{name}` was taken for doubles, but it has {what}, which doubles would not keep as written. \
+         To keep every digit, pass {by}. For doubles, pass --type '{name}=double'"
+    )
 }
 
 fn no_common_unit(name: &str) -> String {

@@ -6,7 +6,7 @@ use skysort_core::table::{ColumnType, Format, KeyType, Profile, Table, is_same_n
 
 use super::causes::Causes;
 use super::shape::{Breadth, Fields, MAX_STRUCT_FIELDS, Shape, position};
-use super::{MAX_LEAVES, add_named, least_fields, no_common_unit, too_many_columns};
+use super::{MAX_LEAVES, add_named, least_fields, no_common_unit, no_doubles, too_many_columns};
 use crate::parquet::profile::Seen;
 use crate::text::csv::Syntax;
 use crate::text::fault::excerpt;
@@ -87,7 +87,7 @@ impl Profiler {
                 }
                 (was, _) => {
                     shape.narrow(|types| types.fitting(&written));
-                    keep_spelling_of_key(&self.table, name, shape, &written);
+                    keep_order_of_key(&self.table, name, shape, &written)?;
                     if shape.breadth() == Breadth::Text {
                         self.causes.note(name, &written, was);
                     }
@@ -131,7 +131,9 @@ impl Profiler {
                     return;
                 }
                 observe_value(shape, written, 0, spare);
-                keep_spelling_of_key(table, name, shape, written);
+                if misfit.is_ok() {
+                    misfit = keep_order_of_key(table, name, shape, written);
+                }
                 let key = || table.keys.iter().find(|key| key.name == name);
                 // A key must read back as it was, so one that no narrower type holds is text, not
                 // JSON.
@@ -175,16 +177,26 @@ fn given_type(table: &Table, name: &str) -> Result<Option<ColumnType>, String> {
     }
 }
 
-/// Keeps the column `name` from being of doubles, if it is a key that would then not read back as the
-/// number that is `written`, by which it is sorted.
+/// Makes sure that the column `name`, if it is a key, reads back as the number by which the `written`
+/// value is sorted.
 #[inline]
-fn keep_spelling_of_key(table: &Table, name: &str, shape: &mut Shape, written: &[u8]) {
-    if matches!(shape, Shape::Scalar(types) if types.has(Type::Double))
+fn keep_order_of_key(
+    table: &Table,
+    name: &str,
+    shape: &mut Shape,
+    written: &[u8],
+) -> Result<(), String> {
+    if table.guesses.doubles.iter().any(|it| it == name) {
+        if !shape.may_be_double() {
+            return Err(no_doubles(table, name, &excerpt(written)));
+        }
+    } else if matches!(shape, Shape::Scalar(types) if types.has(Type::Double))
         && table.keys.iter().any(|key| key.name == name)
         && value::is_other_spelling(written)
     {
         shape.narrow(|types| types.shared_with(Types::TEXT));
     }
+    Ok(())
 }
 
 /// The fault of a record with `what` in it.

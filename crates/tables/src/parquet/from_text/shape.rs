@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use skysort_core::table::ColumnType;
 
 use super::scalar::Scalar;
+use crate::types::Type::Double;
 use crate::types::{Types, given};
 
 /// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same
@@ -73,6 +74,11 @@ impl Shape {
             Self::Scalar(Types::NONE) => Breadth::Json,
             _ => Breadth::Narrow,
         }
+    }
+
+    /// Whether doubles keep all its values, and keep them apart.
+    pub(super) fn may_be_double(&self) -> bool {
+        *self == Self::Null || matches!(self, Self::Scalar(types) if types.has(Double))
     }
 
     /// Becomes a single value of those `types` that it was so far, of which `narrow` may drop more.
