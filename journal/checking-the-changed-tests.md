@@ -8,7 +8,7 @@ The verdicts are by reading, unless a line says that something was run.
 | test | change | verdict |
 | --- | --- | --- |
 | `sim/tests/histories.rs`, a store that ignores If-None-Match | It had to do harm in one history. Now it must do none in 1,000. | Fair: such a store is now refused. The next line keeps the proof that the judge sees that harm. |
-| `sim/tests/safeguards.rs`, `so_is_the_outcome` | It looks for "a job ended twice", in place of "a committed part is missing". | A little weaker: that restates the safeguard, and shows no loss to a user. It still fails if the outcome is not conditional. |
+| `sim/tests/safeguards.rs`, `so_is_the_outcome` | It looks for "a job ended twice", in place of "a committed part is missing". | A little weaker by itself: that restates the safeguard. Since 0.4.0, `a_cancelled_job_stays_so_only_because_its_outcome_is_created_once` shows a harm to a user again: without the safeguard, a cancelled job stores a result. No test shows the missing part. |
 | `sim/src/history/{judge,play}.rs` | A remade cell was excused in whole histories. Now only where its own home was dead, or it is a run after a misread. | Stricter. |
 | `sim/src/worker/source.rs` | A simulated merger rejects a misread run. | Fair: the engine's does so by the seal, and `damage.rs` tests that. The family `split` rests on this model. |
 | `promises/judge.py`, written once | A second copy needs a failed request for its name. | Stricter. |
@@ -29,7 +29,7 @@ The verdicts are by reading, unless a line says that something was run.
 | `tables/tests/text/inference.rs` | The JSON string `"1,234"` is no longer text. | Fair: it is now refused, and `text_doubts.rs` tests that for amounts. |
 | `tables/tests/text/oracles.rs` | A later byte order mark, and an empty line after an escaped one, are not sound CSV. | Fair: both are now refused, with tests. |
 | `tables/tests/text/{limits,sorting}.rs`, `parquet/job.rs`, `local-cloud/tests/store/*`, `engine/src/**/tests.rs` | Messages, helpers and signatures. | As strict. |
-| `sim/tests/scheduling.rs`, `links_stay_busy…` | Its floor has one more pass, for reading parts back. One repeat is allowed in the last of three passes, where none was. | The floor is fair. The repeat is **weaker**, and was allowed after the test had failed. It is left, since it is about speed on a calm cloud, and is bounded at one. |
+| `sim/tests/scheduling.rs`, `links_stay_busy…` | Its floor has one more pass, for reading parts back. In 0.4.0, one repeat was allowed in the last of three passes, where none had been. | The floor is fair. The repeat was **weaker. Restored:** [the scheduler was mended](bug-needless-theft.md), and only the floor now differs from ddc4e97. |
 | `core/tests/core/plans.rs` | A backed-up first pass is shown at 2 GB, in place of 10 GB. | Fair: the plan for 10 GB changed with the read-back, and all four cases remain. |
 | `sim/src/store/folder.rs` | Half of the lost parts survive their writer's read-back. | Fair: otherwise no loss would reach the commit. |
 | `sim/src/laptop/tests/bill.rs`, `promises/meter.py` | Cancelled jobs are held to 10% in place of 20%. A driver's unanswered requests are excused only in a stall. | Stricter. |
@@ -113,4 +113,47 @@ cut connections let more than `--workers` run. Only its timeout bounds such a wo
 `without_records_a_worker_whose_connection_is_cut_holds_its_slot` is expected to fail, and the simulator's judge counts a command's such workers as one.
 
 In one history of tables (5300000056, when it was found), a job was restarted from elsewhere, and its driver ran one worker too many for 0.15 s.
-That [has been mended since](bug-takeover-of-a-cancelled-job.md).
+That [has been mended since](bug-takeover-of-a-cancelled-job.md). The seed is not pinned, since any change of timing draws its faults anew.
+`a_driver_that_takes_over_a_job_as_it_is_cancelled_starts_no_worker` plays that race at ten moments, with `cancel` in place of `--restart`, and allows no worker too many.
+
+## Changes since 0.4.0
+
+A third auditor (a model) that wrote none of them read every removed or rewritten line of a test since dcc6441. It ran no test.
+No seed changed, nor any judge or model of the simulator or the checker.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `tables/tests/text/oracles.rs`, `csv` | A body that is not UTF-8 may be refused for compressed bytes. | **A little weaker:** the oracle takes the reader's word, and does not look for the signature itself. The refusal is meant, and `text_may_mention_a_signature_and_a_field_may_hold_one` has two sound cases. |
+| `sim/tests/scheduling.rs`, `links_stay_busy…` | No repeat is allowed. | Stricter. |
+| `sim/src/laptop/tests/bill.rs`, `stopping_at_the_limit…` | 5% in place of 12.5%, and two more sizes of job. | Stricter. The first size and all its moments are still played. |
+| `tables/tests/text/sorting.rs`, `a_result_is_what_a_stable_sort_gives` | A file that Spark could have written must be refused, and is then sorted with `--quote standard`. | Fair: the data are the same, the test works out by itself which files those are, and no other may be refused. |
+| `jobs/text_doubts.rs`, `a_guess_of_quoting_drops_and_joins_no_rows` | Its clear file has `"a#b"` for `"a,b"`. | Fair: the old file is now refused, and gives the old rows with `--quote standard` (measured). `text_signs.rs` tests that refusal. |
+| `jobs/floats.rs`, `both_spellings_of_a_key…` | With no `--type`, a column that has both spellings stays text. | Fair: to join them was [a bug](bug-two-numbers-become-one-double.md). Both cases are exact, and a key with one spelling must still be of doubles. |
+| `jobs/memory.rs`, `a_large_note_fits_an_invocation_or_ends_the_job` | Deleted. | Fair: the 10 MB note that had to fail must now sort, verify and merge. |
+| `engine/src/invoker/lambda.rs` | A 413 no longer has to end the job. | Fair: that was [the bug](bug-passing-faults-end-a-job.md), and the answer for each size of task is exact. |
+| `engine/src/worker/invocation/tests.rs`, `a_late_worker_deletes_no_part…` | With a cancel and no record of the job, the part must stay. | Fair: that is the fix, and a third case has the old assertion. |
+| `interop/test_deploy.py`, a function with another timeout | The write of tags is let through. | Fair: every other change is still refused. |
+| `interop/test_deploy.py`, policies for a given role | The locations of the whole policy are checked, in place of the words around it. | Stricter. |
+| Expected failures that became plain tests, in `known_issues_{input,text}.rs`, `parquet/known_issues.rs`, `memory.rs`, `test_deploy.py` and `test_credentials.py` | Each case is in a test that must pass, with the same input or the same kind. | Stricter: where a refusal or a right result would do, one of them is now required. The header's case has a harder successor that is expected to fail, and so has that of 0.3.0. |
+| `promises/data.py` | Every file's summary has a CRC-32. | As strict: that is what the program now stores. |
+| `store/copies/leader.rs` | The lease is renewed with one thread, beside a waiting request. | Stricter. |
+| `jobs/{upgrade,lake_tables,text_signs}.rs`, `parquet/notes.rs` | More versions and cases. | Stricter. |
+| `jobs/world.rs`, `scheduler/tests.rs`, `store/copies/disks.rs`, `parquet/support.rs` and other unit tests | Helpers and signatures. | As strict. |
+
+### Claims about what remains
+
+| claim | verdict |
+| --- | --- |
+| [A header of unusual words](bug-header-of-only-text.md) cannot be told from a row. | True of the bytes, and it is sorted as a row with exit 0 (measured). But **a fix exists:** to ask for `--header` or `--no-header` whenever keys are numbers and all columns are text. It was declined for what it would refuse, so this is a choice and no proof. |
+| [A database's `""`](bug-two-quotes-between-tabs.md) cannot be told from DuckDB's. | The same: true of the bytes, and a refusal was declined because it would stop common files. |
+| [A row that equals a header of numbers](bug-row-equals-header.md) must be refused. | Agreed that it is ambiguous, and nothing is committed (measured). No option lets such a file through, though one could. |
+| [Delta's files with no log in sight](bug-log-out-of-sight.md) look like a sound folder. | Agreed. Hudi's files that were named one by one did not (measured), and [have been mended since](bug-star-takes-hudi-partition.md). |
+| [A result of 0.3.0 that was sorted again](bug-old-result-joins-folder-values.md) cannot show its folders' spellings. | Agreed. With the first result, `4.10` beside `4.1` is refused with and without its records, and so is `012` beside `12` (measured). |
+| [A repair's write that is held up](bug-late-repair-overwrites-a-part.md) cannot be stopped. | Agreed, while a part keeps its name and its ETag: the store has no other condition for a write. A real attempt narrowed it. |
+| [`--restart` must delete the parts](bug-misread-outcome-deletes-parts.md) of a job whose outcome cannot be read. | **Not shown.** It must get past that outcome, but it could refuse while the job's lease is being renewed, which would leave only a driver that sleeps. Or it could refuse until the user has deleted the parts. Neither was tried. It is rightly a known issue. |
+| [A late manifest or part](bug-late-empty-manifest.md) can stay in an emptied OUTPUT. | Agreed: a write that is on its way cannot be called back, and no wrong result follows from either. |
+| [A worker with no record yet](bug-worker-unknown-to-the-next-driver.md) is unknown to the next driver. | **It has two fixes,** which were declined for their cost in time, by reasoning alone. Agreed that neither makes the limit hard. No data is at risk. |
+| [A freeze after a worker's last request](bug-short-freeze-before-the-reply.md) cannot be billed. | Agreed, once its reply has no reader. |
+| [A stray folder at an upgraded fleet's first start](bug-stand-in-upgraded-fleet-takes-strays.md) looks like a sound one. | Agreed: the index has only a count. The case with [several copies](bug-stand-in-stray-folder-at-an-upgrade.md) has no test. |
+| [A star's `_backup_v=1/` beside plain files](bug-star-takes-hidden-partition.md) cannot be told from a request for it; [named files](bug-named-files-skip-their-markers.md) are sorted if their folder may not be listed. | Agreed. Both can give rows that were not meant, with exit 0. |
+| [Many large zstd files under misreads](bug-misreads-stop-a-large-split.md), [longer keys after a stop](bug-named-memory-too-little.md), and [a stopped deploy's alias](bug-lost-reply-ends-a-deploy.md). | Agreed that each ends in an explicit error or an unused alias. None is shown to have no fix. |
