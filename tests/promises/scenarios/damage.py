@@ -165,7 +165,7 @@ def worker_misreports_a_result_file(trial: Trial) -> None:
     job = trial.staged_job()
 
     def misreport(exchange: Exchange) -> None:
-        summary = re.search(rb'"(\d+)-([0-9a-f]+)-([0-9a-f]{20})-([0-9a-f]{20})"', exchange.reply)
+        summary = re.search(rb'"(\d+)-([0-9a-f]+)-([0-9a-f]{20})-([0-9a-f]{20})(?=[+"])', exchange.reply)
         if invoking(exchange) and summary and not trial.struck["misreport"]:
             fields = list(summary.groups())
             field, wrong = ((0, b"%d" % (int(fields[0]) - 1)), (1, b"1" + fields[1]), (3, b"f" * 20))[trial.seed % 3]
@@ -173,7 +173,7 @@ def worker_misreports_a_result_file(trial: Trial) -> None:
                 # No later file would contradict this key, so nothing short of reading the file could.
                 field, wrong = 1, b"1" + fields[1]
             fields[field] = wrong
-            exchange.reply = exchange.reply.replace(summary[0], b'"%s"' % b"-".join(fields), 1)
+            exchange.reply = exchange.reply.replace(summary[0], b'"%s' % b"-".join(fields), 1)
             trial.struck["misreport"] += 1
 
     job.record.damaged = True
