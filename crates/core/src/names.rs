@@ -266,6 +266,15 @@ impl StageId {
 impl Series {
     /// What the names of its objects start with.
     pub fn prefix(self, job: JobId) -> String {
+        self.prefix_in(&job)
+    }
+
+    /// The name of the intermediate of `cell`, with `*` for the job, as an error gives it.
+    pub fn pattern(self, cell: u32) -> String {
+        format!("{}{cell:08}", self.prefix_in(&'*'))
+    }
+
+    fn prefix_in(self, job: &dyn fmt::Display) -> String {
         let folder =
             |what, GroupId { pass, number }| format!("{WORK}{job}/{what}-{pass}-{number}/");
         match self {

@@ -213,7 +213,8 @@ impl Scheduler<'_> {
         self.speeds
             .on_report(ticket, &self.board.steps()[span.step], &span, report);
         for &(series, cell) in &report.lost {
-            let verdict = self.repair(series, cell, started, "it cannot be read");
+            let error = format!("{} cannot be read", series.pattern(cell));
+            let verdict = self.repair(series, cell, started, &error);
             self.stop_on(verdict.map(drop));
         }
         self.mark_done(span.step, &report.done, has_replaced);

@@ -156,6 +156,18 @@ fn a_final_record_counts_as_a_reply() {
 }
 
 #[test]
+fn an_intermediate_that_an_audit_finds_lost_is_named() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(0.1);
+    let mut report = ended(0..0, None);
+    report.lost.insert((crate::names::Series::Runs(0), 3));
+    rig.reply(0, Reply::Reported(report.into()));
+    rig.run(1.0);
+    let error = "_work/*/runs-0/00000003 cannot be read".to_owned();
+    assert_eq!(rig.verdict, Some(Err(Stop::Halt(error))));
+}
+
+#[test]
 fn a_worker_that_alone_raises_its_flag_is_stopped_once() {
     let mut rig = Rig::new(640, 64);
     rig.flagged.push(Ticket::from(5));
