@@ -3,11 +3,13 @@
 //! Someone may empty OUTPUT under a job, and start another there that has the same generation. So
 //! no record is taken for a job's own by its name alone.
 
+use serde::de::DeserializeOwned;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::commit::Etags;
 use skysort_core::formats::job::{Decision, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
+use skysort_core::formats::session::Session;
 use skysort_core::names::{Generation, JobId, MANIFEST, RECORDS, Series};
 
 use crate::commit::{check_manifest, read_if_sound};
@@ -31,8 +33,13 @@ pub(crate) async fn outcome(
 
 /// The record of an outcome that is called `name`, whichever job's it is.
 pub(crate) async fn decision(store: &Store, name: &str) -> Result<Option<Decision>> {
-    let bytes = stored_bytes(store, name, |it| unseal::<Decision>(it).is_ok()).await?;
-    (bytes.map(|bytes| unseal(&bytes)).transpose())
+    optional(sealed(store, name).await)
+}
+
+/// The record called `name`, whose damage ends a job, and so must not be a matter of misreads.
+pub(crate) async fn sealed<T: DeserializeOwned>(store: &Store, name: &str) -> Result<T> {
+    let bytes = stored_bytes(store, name, |it| unseal::<T>(it).is_ok()).await?;
+    unseal(&bytes.ok_or_else(|| StoreError::Missing(store.url(name)))?)
         .map_err(|damage| StoreError::Damaged(store.url(name), damage.to_string()))
 }
 
@@ -197,6 +204,16 @@ pub(crate) async fn may_have_empty_result(
                 Err(StoreError::Damaged(..)) => Ok(false),
                 own => own.map(|_| true),
             };
+        }
+    }
+    // A driver notes when it has seen the job's own manifest stored.
+    let sessions = format!("{folder}{}", generation.sessions());
+    for file in store.list(&sessions).await? {
+        if let Some(session) = read_if_sound::<Session>(store, &file.path).await?
+            && session.committed_s.is_some()
+            && session.files.is_some_and(|it| it.job == job.id)
+        {
+            return Ok(true);
         }
     }
     Ok(false)

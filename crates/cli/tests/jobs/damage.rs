@@ -418,3 +418,14 @@ fn a_file_that_has_rotted_in_the_store_is_called_damaged() {
         assert_eq!(kind("sort @out/ @merged/ --json"), "input");
     }
 }
+
+/// Two misreads of so small a file are often alike.
+#[test]
+fn a_small_file_that_is_always_misread_is_not_called_damaged() {
+    let world = World::cloud("");
+    world.put("in/a", &DATA.records(1));
+    world.set_faults("--flip-byte 100% --fault-keys in/");
+    let ran = world.run("sort @in/ @out/ --format fixed --workers 2");
+    let ran = ran.fails(1, &["in/"]);
+    assert!(!ran.err.contains("is damaged"), "{}", ran.err);
+}

@@ -158,3 +158,45 @@ fn a_commit_whose_record_is_kept_damaged_is_not_published() {
     world.run(&format!("{} --restart", sort())).ok();
     world.assert_result("out", &expected);
 }
+
+#[test]
+fn a_refused_sort_does_not_make_a_result_again_that_was_moved_away() {
+    let world = World::local();
+    world.input(10_000);
+    world.run(&sort()).ok();
+    delete_all(&world, &["out/part-", "out/_manifest"]);
+    world.put("in/b", &DATA.records(7));
+    let before = world.snapshot();
+    for option in ["", "--restart"] {
+        let line = format!("{} {option}", sort());
+        world.run(&line).fails(1, &["different job"]);
+        assert_eq!(world.snapshot(), before);
+    }
+}
+
+#[test]
+fn an_outcome_that_the_store_loses_is_written_again() {
+    let world = World::cloud("");
+    let expected = world.input(10_000);
+    world.set_faults("--lose-object 100% --damage-keys outcome");
+    let words = ["outcome.json", "does not keep"];
+    world.run(&sort()).fails(1, &words);
+    let requests = world.requests();
+    let lost = requests.iter().filter(|it| it["fault"] == "lose-object");
+    assert!(lost.count() > 1);
+    assert_eq!(world.names("_manifest"), [""; 0]);
+    world.set_faults("");
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn misreads_of_a_stage_do_not_end_a_committed_job() {
+    let (world, expected) = job_with_a_lost_part(false);
+    world.set_faults("--flip-byte 100% --fault-keys .stage-");
+    world.run(&sort()).fails(1, &[".stage-"]);
+    assert_eq!(world.names(".loss-"), [""; 0]);
+    world.set_faults("");
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+}

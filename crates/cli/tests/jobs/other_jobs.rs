@@ -296,8 +296,25 @@ fn an_empty_result_of_a_table_outlives_the_loss_of_its_records() {
     delete_all(&world, ".outcome.");
     world.run(line).ok();
     world.run("verify out").ok();
+    delete_all(&world, ".sweep-");
+    world.run("verify out").ok();
+    world.run(line).ok();
     delete_all(&world, "out/_job/");
     world.run("verify out").ok();
+}
+
+/// That is also how a job looks that has just begun, under the late manifest of another.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job() {
+    let world = World::local();
+    world.put("in/a.csv", b"k,n\n");
+    world.run("sort in out --header --by k").ok();
+    for record in [".outcome.", ".sweep-", ".session-"] {
+        delete_all(&world, record);
+    }
+    let ran = world.run("verify out");
+    assert!(!ran.err.contains("lists no files"), "known issue");
 }
 
 #[test]

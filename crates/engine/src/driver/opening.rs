@@ -193,9 +193,13 @@ impl Client {
         let inputs = self.record_of(request).inputs;
         let is_meant =
             request.restart || is_own && job.request.as_ref().is_some_and(|it| it.inputs == inputs);
-        if !is_meant
-            || (!is_own || output.is_swept(&stored).await?)
-                && manage::result(&output, &stored).await?.is_some()
+        if !is_meant {
+            return Ok(None);
+        }
+        // A job that has cleaned up is finished, even if its result has been moved away.
+        let is_swept = output.is_swept(&stored).await?;
+        if is_swept && output.is_clean(job.id).await?
+            || (!is_own || is_swept) && manage::result(&output, &stored).await?.is_some()
         {
             return Ok(None);
         }

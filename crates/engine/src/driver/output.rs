@@ -22,6 +22,8 @@ use crate::store::{Condition, END, Payload, Store, StoreError, optional};
 /// So few intermediates are listed all at once, since a listing of each step would ask every
 /// scratch bucket again.
 const FEW_CELLS: u32 = 2000;
+/// How often an outcome is written to a store that loses it.
+const MOST_OFFERS: u32 = 10;
 
 /// A job's OUTPUT.
 #[derive(Clone)]
@@ -176,12 +178,26 @@ impl Output {
     /// Offers `outcome` for a job that has just been [confirmed](Self::confirm), and returns the
     /// one that stands.
     pub async fn decide(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
+        for _ in 0..MOST_OFFERS {
+            match self.offer(stored, outcome.clone()).await? {
+                Some(standing) => return Ok(standing),
+                // The store has lost the record, unless OUTPUT has been emptied.
+                None if stored.record.is_ok() => self.confirm(stored).await?,
+                None => return Err(self.removed()),
+            }
+        }
+        let url = self.store.url(&stored.generation.outcome());
+        Err(ErrorKind::Outage.error(format!("the store accepts {url}, but does not keep it")))
+    }
+
+    /// One try at that. Gives nothing if the record is gone when it is read back.
+    async fn offer(&self, stored: &StoredJob, outcome: Outcome) -> Result<Option<Outcome>> {
         let (generation, job) = (stored.generation, stored.id());
         let decision = Decision { job, outcome };
         let mut is_first = self.create(&generation.outcome(), None, &decision).await?;
         if !is_first && let Some(job) = job {
             match self.outcome(stored).await? {
-                Some(standing) => return Ok(standing),
+                Some(standing) => return Ok(Some(standing)),
                 None => self.confirm(stored).await?,
             }
             // The usual name holds the outcome of another job, unless it has just been deleted.
@@ -194,10 +210,10 @@ impl Output {
             // The write may have been held up until a commit's record had come and gone.
             outcome @ (Outcome::Cancelled | Outcome::Failed(_)) if is_first => {
                 let judged = self.judge(Ok(Some(outcome.clone())), stored).await?;
-                Ok(judged.unwrap_or(outcome))
+                Ok(judged.or(Some(outcome)))
             }
             // A commit is read back: whoever finds its record damaged takes the job to have failed.
-            _ => self.outcome(stored).await?.ok_or_else(|| self.removed()),
+            _ => self.outcome(stored).await,
         }
     }
 

@@ -20,6 +20,7 @@ use skysort_core::task::{Stop, Work};
 
 use super::workflow::{Change, Workflow};
 use crate::columns::{self, Columns, Unread};
+use crate::fate;
 use crate::store::{Condition, END, Store, StoreError, optional};
 use crate::worker::store_stop;
 
@@ -82,7 +83,7 @@ impl<'a> Stages<'a> {
         let reads = records
             .iter()
             .filter(|it| self.generation.stage_of(self.job.id, &it.path).is_some())
-            .map(|record| self.store.fetch(&record.path, 0..END, unseal));
+            .map(|record| fate::sealed(&self.store, &record.path));
         let mut stages: Vec<Stage> = try_join_all(reads).await?;
         stages.sort_by_key(|stage| stage.id);
         for stage in stages {

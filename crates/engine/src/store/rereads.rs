@@ -23,10 +23,21 @@ impl<T: PartialEq> Rereads<T> {
 
     /// Notes a `wrong` reading, and says whether another one could be right.
     pub fn may_mend(&mut self, wrong: T) -> bool {
-        let same = 1 + self.0.iter().filter(|it| **it == wrong).count();
+        let same = 1 + self.times(&wrong);
         self.0.push(wrong);
         let reads = self.0.len();
         reads < READS_OF_DAMAGE as usize || (same < SAME_READINGS && reads < MOST_READINGS)
+    }
+
+    /// Whether four in five of the readings are alike. Fewer can be by chance, if the bytes are few.
+    pub fn mostly_agree(&self) -> bool {
+        self.0
+            .iter()
+            .any(|it| 5 * self.times(it) >= 4 * self.0.len())
+    }
+
+    fn times(&self, reading: &T) -> usize {
+        self.0.iter().filter(|it| *it == reading).count()
     }
 
     /// What is wrong with the object at `url`, once no reading can mend it. That is `damage` only if
@@ -37,8 +48,7 @@ impl<T: PartialEq> Rereads<T> {
 
     /// Fails unless enough readings agree to show what is stored at `url`.
     pub fn check_agreement(&self, url: &str) -> Result<(), StoreError> {
-        let times = |reading| self.0.iter().filter(|it| *it == reading).count();
-        (self.0.iter().any(|it| times(it) >= SAME_READINGS))
+        (self.0.iter().any(|it| self.times(it) >= SAME_READINGS))
             .then_some(())
             .ok_or_else(|| {
                 StoreError::Unavailable(format!("{url} differs from one read to the next"))

@@ -146,7 +146,10 @@ async fn read_until_right(source: &Source, piece: &Piece, slots: &mut [Slot]) ->
         }
         let crcs = slots.iter().map(|slot| crc32fast::hash(&slot.buffer));
         if !rereads.may_mend(Vec::from_iter(crcs)) {
-            return Err(source.mismatch(piece));
+            return Err(match rereads.mostly_agree() {
+                true => source.mismatch(piece),
+                false => source.misread(piece),
+            });
         }
         warn!(
             file = source.origin.url(&piece.path),
