@@ -8,7 +8,7 @@
 - **Fix:** A worker that stops ends those reads. A search that has asked for more than 4 MiB counts as work on a file that cannot be divided, as a gzip file does. The job ends after as few tries,
   names the file, and says to split it into smaller ones. The search itself is no faster, so such a file is still limited to what a worker can read twice.
   The same job now ends after 37 s (measured). That is three of the function's time limits, whatever the patience.
-- **Test:** `undivided::a_file_whose_splits_cannot_be_found_in_time_is_named`.
+- **Test:** `undivided::a_file_whose_splits_cannot_be_found_in_time_is_named`. `such_a_file_stops_its_job_within_the_patience` is expected to fail.
 - **Cost** (reasoned): None for other text, whose searches end within about 2 MiB.
 - **Wrong guesses:** Counting every search would have blamed a sound file for a store that stalls. The first try at the fix left the threads reading, so later
   searches never got far, and the job took as long as before (measured).

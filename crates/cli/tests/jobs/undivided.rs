@@ -56,11 +56,24 @@ fn a_file_that_outlasts_its_workers_leaves_the_job_resumable() {
 
 /// These lines are well formed both inside quotes and outside, so only the file's end shows where a
 /// record starts. At this link no worker gets there.
-#[test]
-fn a_file_whose_splits_cannot_be_found_in_time_is_named() {
+fn world_with_no_splits_in_reach() -> (World, &'static str) {
     let world = World::cloud("--memory 64MiB --timeout 6s --link 16MiB --concurrency 2");
     let text = "a,b,c\n".to_owned() + &",,\"\n".repeat(16 << 20);
     world.put("in/a.csv", text.as_bytes());
-    let ran = world.run("sort @in/ @out/ --by a --worker-link 16MiB");
-    ran.fails(1, &["in/a.csv", "time limit"]);
+    (world, "sort @in/ @out/ --by a --worker-link 16MiB")
+}
+
+#[test]
+fn a_file_whose_splits_cannot_be_found_in_time_is_named() {
+    let (world, line) = world_with_no_splits_in_reach();
+    world.run(line).fails(1, &["in/a.csv", "time limit"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn such_a_file_stops_its_job_within_the_patience() {
+    let (world, line) = world_with_no_splits_in_reach();
+    let started = std::time::Instant::now();
+    world.run(&format!("{line} --patience 3s")).fails(1, &[]);
+    assert!(started.elapsed().as_secs() < 8, "known issue");
 }
