@@ -4,35 +4,45 @@ What was tried, what failed and why. A page tells of its own day: [the docs](../
 
 ## Bugs
 
-Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All are of 0.4.0, and some were made and mended within it.
+Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 or 0.5.0 unless the page says otherwise, and some were made by those fixes.
 
 ### Choosing and reading the input
 
 - [Text with a control character was sorted as fixed-width records](bug-control-separated-text-as-records.md)
 - [An answer whose XML ended early was taken for all of it](bug-cut-xml.md)
 - [Files that Databricks had replaced were sorted as rows](bug-databricks-replaced-files.md)
+- [A shell's `t/*/*` took staged files](bug-deeper-star-takes-staged-files.md)
 - [A store that ignored If-Match could pass off another version of the input](bug-etag-not-compared.md)
 - [Files that the patterns left out stopped a sort](bug-excluded-files-stop-a-sort.md)
 - [One small gzip file made every plain file indivisible](bug-gzip-makes-plain-files-whole.md)
 - [Hive's transactions went unnoticed behind links, and with long ids](bug-hive-behind-links.md)
 - [A late file's error offered only `--restart`](bug-late-file-advice.md)
+- [A link to a part was not read as its manifest says](bug-link-to-a-part-guessed.md)
 - [A link to a damaged part was merged](bug-link-to-a-part-unchecked.md)
 - [A part that was itself a link went unchecked](bug-linked-back-part-unchecked.md)
 - [A file with two names was sorted twice](bug-linked-file-sorted-twice.md)
 - [A report's own name, and links, still led new files into the input](bug-links-lead-logs-into-the-input.md)
 - [A local file that was rewritten in mid-sort committed as a mix](bug-local-rewrite-unnoticed.md)
+- [A table whose log was out of sight was sorted with its replaced rows](bug-log-out-of-sight.md)
 - [Logs and reports were written into the input](bug-logs-written-into-the-input.md)
+- [A hidden `_backup_v=1/` with no partition beside it was sorted](bug-lone-hidden-folder.md)
 - [A merge took a damaged or overwritten part of an earlier result](bug-merge-takes-damaged-part.md)
 - [Misreads stopped a file with a large row group](bug-misread-in-large-row-group.md)
 - [Ten misreads in a row passed for damage in the store](bug-misreads-called-damage.md)
+- [Frequent misreads stopped a job, and a rotten file was blamed on the workers](bug-misreads-stop-a-large-split.md)
 - [Input that was deleted in mid-job had the kind `setup`](bug-missing-input-called-setup.md)
+- [Replaced files were sorted if they were named as INPUTs](bug-named-files-skip-their-markers.md)
+- [A numbered folder was taken for Hive's](bug-numbered-folder-taken-for-hive.md)
 - [An empty object `raw` hid all of `raw/`](bug-object-hides-folder.md)
 - [OUTPUT could lie behind a link in an INPUT](bug-output-behind-link.md)
 - [Partitions lost their rows, or their column](bug-partitions-lost.md)
 - [A pattern hid a broken or unfinished result](bug-pattern-hides-broken-result.md)
 - [Patterns did not match as in a shell](bug-patterns-drop-files.md)
 - [A shell's `*` made rows of skysort's records, and named parts skipped their manifest](bug-shell-star-names-records.md)
+- [A small sound file that was always misread was called damaged](bug-sound-input-called-damaged.md)
 - [Hidden copies of a partition were sorted as rows](bug-staging-folders-become-rows.md)
+- [A shell's `t/*` took a hidden copy of a partition](bug-star-takes-hidden-partition.md)
+- [A shell's `p/*` sorted a partition of Hudi with its replaced rows](bug-star-takes-hudi-partition.md)
 - [A tar of fixed-width records was sorted with its headers and padding](bug-tar-sorted-as-records.md)
 - [A misread of input without a CRC was committed](bug-unchecked-misread.md)
 - [Replaced and uncommitted files of other tools were sorted](bug-unnoticed-tables.md)
@@ -44,7 +54,11 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [`--format lines` committed compressed bytes as lines](bug-binary-files-as-lines.md)
 - [Blank lines that were rows, or the ends of rows, were dropped](bug-blank-lines-dropped.md)
 - [A result that was converted later joined folder values](bug-converted-result-joins-folders.md)
+- [Backslashes that Spark had doubled stayed doubled](bug-doubled-backslashes.md)
+- [Durations were sorted as text](bug-durations-sort-as-text.md)
 - [`--unique` dropped `c=/` for the null partition](bug-empty-folder-dropped-for-null.md)
+- [A table's result with no rows could not be sorted again](bug-empty-result-as-input.md)
+- [An escaped line break tore a row of one column](bug-escaped-line-break-in-one-column.md)
 - [A result without a header could not be sorted by the number of its folder column](bug-folder-column-has-no-number.md)
 - [A folder's value was respelt to join a result's integers](bug-folder-value-respelt.md)
 - [`--unique` dropped the rows of one folder for another's](bug-folders-equal-under-unique.md)
@@ -52,6 +66,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A guessed quoting of TSV still dropped and joined rows](bug-guessed-quoting-drops-rows.md)
 - [A guessed quoting joined, tore or dropped rows](bug-guessed-quoting.md)
 - [A wrong separator was guessed](bug-guessed-separator.md)
+- [A header was a row if files had one row each, or a stray word stood below it](bug-header-in-files-of-one-row.md)
+- [A header above columns of text was sorted as a row](bug-header-of-only-text.md)
 - [A later header with a year in it was a row](bug-header-with-years.md)
 - [JSON members `ID` and `id` beside a folder `id=` panicked a worker](bug-json-key-beside-a-folder.md)
 - [A misspelt JSON key was accepted if the sample had no whole record](bug-json-key-unchecked.md)
@@ -60,25 +76,44 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Latin-1 text was refused as zlib, ORC or Brotli](bug-latin-1-taken-for-binary.md)
 - [A merge guessed how an earlier result was written](bug-merge-guesses-a-result.md)
 - [A merge made one value of two folders, and sorted their numbers as text](bug-merge-joins-folder-values.md)
+- [Durations of Polars and Go were still sorted as text](bug-more-durations-sort-as-text.md)
 - [Numbers and dates were sorted as text, with no word](bug-numbers-sort-as-text.md)
+- [Numbers with a unit were sorted as text](bug-numbers-with-a-unit.md)
+- [A folder's `4.1` joined the `4.10` of a result of 0.3.0](bug-old-result-joins-folder-values.md)
+- [A result was refused by the `--by` that made it](bug-own-result-refused-for-units.md)
+- [A result's key was guessed again from its sorted start](bug-result-key-guessed-again.md)
+- [A row that equals a header of numbers stops the job](bug-row-equals-header.md)
+- [CSV lines of `,,"` held a job far beyond its patience, and no file was named](bug-search-for-a-split-outlasts-workers.md)
+- [A tiny Arrow file, and gzip after text, were sorted as lines](bug-small-binary-files-as-lines.md)
 - [The record of another split's columns was believed](bug-swapped-columns-record.md)
 - [A line above a header was left out with no note, if its worker died](bug-title-note-lost.md)
+- [A database's `""` between tabs turned quoting on](bug-two-quotes-between-tabs.md)
 - [CSV with a Windows folder before a blank line was refused, whatever the options](bug-windows-path-refused.md)
 
 ### Parquet
 
+- [`cat --key` refused a timestamp that `cat` had printed](bug-cat-far-years.md)
+- [`cat --key` missed a float of 16 bits](bug-cat-misses-half-floats.md)
 - [`cat` wrote other values than a Parquet result held, and missed keys](bug-cat-parquet-values.md)
 - [`--type x=date` moved a value with an offset to another day](bug-date-with-offset.md)
 - [Files that stored one decimal in two ways were refused](bug-decimal-stored-two-ways.md)
 - [`--format parquet` panicked on an input with no bytes](bug-empty-input-as-parquet.md)
+- [A Parquet result with no rows listed the type `text`](bug-empty-result-lists-text.md)
+- [A folder's value could not join floats of 32 bits](bug-folder-beside-32-bit-floats.md)
 - [Spark 2 and Spark 3 files were refused for the calendar of their folders](bug-folder-date-has-a-calendar.md)
 - [Folders' values were refused, changed or merged in Parquet](bug-folder-values-beside-parquet.md)
+- [A key that was guessed to be of doubles changed late values](bug-guessed-double-changes-values.md)
 - [`--type x=json` took half of a surrogate pair from CSV](bug-half-pair-as-json.md)
+- [A late value that did not fit its type was blamed on nanoseconds](bug-late-misfit-blamed-on-nanoseconds.md)
 - [The manifest garbled keys that are bytes or UUIDs](bug-manifest-binary-keys.md)
 - [One NaN hid a file's rows from DataFusion](bug-nan-hides-rows.md)
+- [A week whose text key was all null could not be merged](bug-null-key-blocks-a-merge.md)
 - [Parquet's notes were dropped, or put on other files' rows](bug-parquet-notes.md)
+- [A result with no note of Spark's refused files of Spark 2](bug-plain-result-refuses-spark-2.md)
 - [A result of Spark 2 files refused later dates](bug-results-dates-have-a-calendar.md)
 - [`--to parquet` rounded whole numbers to doubles](bug-rounded-whole-numbers.md)
+- [Two numbers became one double](bug-two-numbers-become-one-double.md)
+- [Doubles that other engines printed became strings, and `cat` missed them](bug-two-spellings-of-a-double.md)
 - [`--type` missed a JSON member in another case](bug-type-misses-a-member.md)
 - [VARIANT columns that were shredded differently gave an unreadable result](bug-variant-shredding.md)
 - [After `--to parquet`, `verify --input` said that another input matched](bug-verify-forces-types.md)
@@ -90,28 +125,46 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A flipped bit in an index's length failed a job for good](bug-flipped-index-length.md)
 - [`--keep-together` divided small values](bug-keep-together-divides.md)
 - [A large split gave up under kills](bug-large-split-gives-up.md)
+- [Workers seldom lived to the end of a long split](bug-long-split-dies-at-its-records.md)
 - [A misread run was merged after its cuts had been placed](bug-misread-runs.md)
 - [In a storm of refusals, a stored run was taken for lost](bug-refused-heads-lose-a-run.md)
 - [A resumed job made finished cells again](bug-resume-remakes-cells.md)
+- [In a storm of refusals, one slow HEAD had a stored run taken for lost](bug-slow-head-in-a-storm-loses-a-run.md)
 - [A slow store failed a job on compressed files for good](bug-slow-store-fails-job.md)
 
 ### The commit, and clearing up
 
 - [A changed part was committed when its evidence was lacking](bug-changed-part-commits.md)
+- [A driver that woke deleted the record of a job that another was running](bug-claim-taken-from-a-running-job.md)
 - [`clean` deleted what could have mended a lost part](bug-clean-makes-loss-final.md)
 - [The clean-up deleted other programs' files, and missed one of its own](bug-clean-up-by-prefix.md)
 - [A job that lost a part just before its clean-up could never end](bug-commit-without-its-mark.md)
+- [A committed job that had lost a part could not end once its input had changed](bug-committed-job-with-changed-input.md)
 - [Ending a copy of a job wiped the original, and a downloaded one panicked](bug-copy-wipes-original.md)
+- [`clean` deleted the parts of a sort that exited 0, if the record of its commit was damaged](bug-damaged-outcome-of-a-commit.md)
+- [A table's empty result was called damaged once its outcome and its mark were gone](bug-empty-result-needs-its-records.md)
 - [Two ended jobs could not be cleared, and nothing said why](bug-ended-jobs-that-stay.md)
+- [Records of one key could change places in a fixed-width result unnoticed](bug-equal-keys-swapped-in-a-result.md)
 - [A label with a flipped bit was believed](bug-flipped-label.md)
 - [After OUTPUT was emptied, two jobs shared one outcome](bug-jobs-share-an-outcome.md)
 - [A late `cancel` deleted a committed result](bug-late-cancel-deletes-result.md)
+- [Late commands deleted a moved result's files, or began a job beside it](bug-late-commands-harm-a-result.md)
+- [A late manifest with no files passed for the next job's result](bug-late-empty-manifest.md)
+- [A late repair wrote over a part that had been checked and committed](bug-late-repair-overwrites-a-part.md)
 - [A late worker deleted parts of a result that was being moved](bug-late-worker-deletes-moved-result.md)
 - [Pruning old versions undeleted an earlier job's records](bug-latest-version-deleted.md)
 - [`cancel` of a local job failed beside running workers, and on a full disk](bug-local-cancel-fails.md)
+- [Nothing compared more than 256 bytes of a key between two files](bug-long-keys-between-files.md)
+- [An outcome that the store lost stopped the sort with a false reason](bug-lost-outcome-stops-a-sort.md)
 - [One flipped bit in the manifest made `cat` answer wrongly](bug-manifest-unchecked.md)
 - [A merge believed an earlier version's manifest that had a flipped bit](bug-merge-believes-old-manifest.md)
+- [A misread outcome let `clean`, `cancel` and the driver delete a result](bug-misread-outcome-deletes-parts.md)
+- [Misreads of a stage's record made a committed job count as failed](bug-misread-stage-ends-a-job.md)
+- [A file with another extension passed for a part](bug-other-extension-passes-for-a-part.md)
 - [A part that the store kept damaged was committed](bug-part-kept-damaged.md)
+- [Another tool's partial download was taken for a stage](bug-partial-download-taken-for-a-stage.md)
+- [An interrupted probe blocked its OUTPUT](bug-probe-blocks-output.md)
+- [A refused `sort` first ran the whole old job again](bug-refused-sort-redoes-a-job.md)
 - [`--restart` accepted other files, and another manifest](bug-restart-beside-other-files.md)
 - [`clean` left a killed driver's probe and temporary files](bug-scraps-of-a-killed-driver.md)
 - [On a slow link, the workers never got through the parts that had no receipt](bug-slow-reading-of-parts.md)
@@ -135,6 +188,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Parquet files with many schemas stalled the driver, or could never be sorted on Lambda](bug-many-schemas.md)
 - [Errors about memory named values that did not work](bug-memory-advice.md)
 - [A job took 8 passes, where the limits said 6](bug-more-than-six-passes.md)
+- [With huge keys, the `--memory` that an error named was too little for a later merge](bug-named-memory-too-little.md)
+- [Parquet with notes of over 4.5 MB failed on Lambda after its first pass](bug-note-too-large-for-lambda.md)
 - [A table was accepted with 50 to 58 MiB, and then failed as bad input](bug-small-memory-table.md)
 - [Long spans passed a worker's memory, or Lambda's limit on replies](bug-spans-without-a-bound.md)
 - [A job of many files could never commit, because its tally ran out of memory](bug-tally-memory.md)
@@ -150,9 +205,13 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A full quota was waited for far beyond `--patience`](bug-full-quota-outlasts-patience.md)
 - [`gen` and `verify` waited 15 minutes for workers that would never reply](bug-gen-and-verify-outlast-patience.md)
 - [An interrupted `gen` could not always be completed](bug-gen-is-not-completed.md)
+- [Workers that started after the patience had run out prolonged it](bug-late-workers-prolong-the-patience.md)
 - [`deploy` put a lifecycle rule of the older form beside its own](bug-lifecycle-rules-of-two-forms.md)
 - [A job that was finished with `--local` left its ticket](bug-local-resume-leaves-ticket.md)
+- [A job that kept losing an intermediate did not always name it](bug-lost-intermediate-not-named.md)
 - [A job whose replies were all lost waited two minutes for them](bug-lost-replies-waited-for-twice.md)
+- [An idle slot took cells that their worker made all the same](bug-needless-theft.md)
+- [A 413, or a time of misreads, failed a job for good](bug-passing-faults-end-a-job.md)
 - [Random refusals of reads sank a job](bug-random-refusals-sink-a-job.md)
 - [`sort --restart --json` said `resumable: true`](bug-restart-called-resumable.md)
 - [A resume reported an outage because an earlier driver's workers were silent](bug-resume-gives-up-on-silent-workers.md)
@@ -176,10 +235,14 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [One hung upload of the session lost the bill](bug-hung-save-loses-the-bill.md)
 - [Stopping at the cost limit deleted last records unread](bug-last-records-deleted-at-the-limit.md)
 - [Forecasts and simulations left out the read-back](bug-read-back-not-counted.md)
+- [A slow worker that had been replaced read its parts back, unbilled](bug-replaced-worker-reads-on.md)
 - [Running a job again at its `--max-cost` passed the limit](bug-reruns-pass-max-cost.md)
+- [A short freeze after a worker's last record was not billed](bug-short-freeze-before-the-reply.md)
 - [The bill lacked silent workers, and did not say when it was a guess](bug-silent-workers-unbilled.md)
 - [More workers ran than `--workers`](bug-slot-freed-before-reply.md)
 - [A slow or stalled laptop link made the bill over twice the truth](bug-slow-link-inflates-the-bill.md)
+- [A driver that took over a job as it was cancelled ran too many workers](bug-takeover-of-a-cancelled-job.md)
+- [A worker that the next driver did not know of worked on beside its workers](bug-worker-unknown-to-the-next-driver.md)
 
 ### Deploying, credentials and connections
 
@@ -187,12 +250,20 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [`deploy` called an exposed scratch bucket up to date, and `undeploy` could not delete a versioned one](bug-changed-scratch-bucket.md)
 - [Config files that the AWS CLI takes were refused or misread](bug-config-values-cut-at-marks.md)
 - [A job's creator that had slept started workers beside its successor](bug-creator-leads-beside-successor.md)
+- [A shell ran the `credential_process`, so skysort could act as another identity than the AWS CLI](bug-credential-process-through-a-shell.md)
 - [A cut answer from IAM withdrew every earlier location](bug-cut-policy-taken-for-none.md)
 - [`AWS_DEFAULT_PROFILE` was ignored](bug-default-profile-ignored.md)
 - [A deleted output bucket failed every later `deploy`](bug-deleted-bucket-blocks-deploy.md)
 - [`deploy` deleted the tags and lifecycle rules that others had given a scratch bucket](bug-deploy-drops-bucket-tags.md)
+- [A failing STS stalled a job whose keys were still good](bug-early-refresh-stalls-a-job.md)
+- [A `credential_process` that failed for a second stopped the job](bug-failing-credential-process.md)
+- [FIPS and dual-stack settings missed the requests for credentials](bug-fips-not-for-credentials.md)
+- [Five forms of a `credential_process`'s `Expiration` stopped every command](bug-forms-of-an-expiry.md)
 - [With `--role`, adding an output took the KMS key off the scratch buckets](bug-given-role-drops-scratch-key.md)
+- [With a given role, an added output made an earlier input writable](bug-given-role-forgets-locations.md)
 - [The policy for a given role left an input writable, or lacked the scratch buckets' key](bug-given-role-policy-incomplete.md)
+- [Three gaps in what a given role's function remembers](bug-given-role-without-tags.md)
+- [A lost reply ended `deploy` or `undeploy` with an error](bug-lost-reply-ends-a-deploy.md)
 - [Object Lock on MinIO was reported as an outage](bug-object-lock-called-outage.md)
 - [Under Object Lock, clearing up brought a cancelled job's parts back](bug-object-lock-undeletes-parts.md)
 - [One KMS key was refused as two](bug-one-key-called-two.md)
@@ -200,14 +271,17 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A profile's endpoint did not reach STS](bug-profile-endpoint-lost-for-sts.md)
 - [A proxy whose password had `^`, `|`, `{` or `\` was passed over in silence](bug-proxy-password-bypasses-proxy.md)
 - [Proxy settings were misread, and a password was sent in the clear](bug-proxy-settings.md)
+- [Two deploys at once left scratch buckets without the output's KMS key](bug-racing-deploys-leave-scratch-without-key.md)
 - [Seconds with no network stopped a job whose credentials needed refreshing](bug-refresh-without-a-network.md)
 - [A rule that replicated only the intermediates was missed](bug-replicated-intermediates.md)
 - [`retry_mode = legacy` made the program panic](bug-retry-settings-panic.md)
 - [`undeploy --function Skysort` deleted the role of `skysort`](bug-role-in-another-case.md)
 - [`undeploy` left every scratch bucket after a missing one](bug-scratch-buckets-past-a-gap.md)
 - [Scratch buckets moved to a KMS key that the role could not use](bug-scratch-key-not-granted.md)
+- [Requests to scratch buckets named no owner](bug-scratch-owner-not-named.md)
 - [A store's self-signed certificate was refused though it was the CA bundle](bug-self-signed-store-refused.md)
 - [A silent Lambda or STS held a command for a quarter of an hour](bug-silent-lambda-or-sts.md)
+- [An `sso-session` whose name has a space was not found](bug-sso-session-name.md)
 - [Two deploys at once lost a location](bug-two-deploys-lose-a-location.md)
 - [Of two deploys at once, one undid the other's settings, or failed](bug-two-deploys-undo-settings.md)
 - [With `--role`, `undeploy` could leave the scratch buckets for good](bug-undeploy-with-a-given-role.md)
@@ -219,20 +293,30 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 - [Audits vouched for an emptied store that still counted as a holder](bug-stand-in-audit-misses-copies.md)
 - [Once its terminal was closed, a fleet never elected a leader again](bug-stand-in-closed-terminal.md)
+- [CreateBucket took versioning and Object Lock off a bucket whose record was lost](bug-stand-in-create-unlocks-a-bucket.md)
 - [The stand-in destroyed versions, locked ones too](bug-stand-in-destroys-versions.md)
 - [After an empty file the AWS CLI stalled, or reported an upload that was not stored](bug-stand-in-empty-upload.md)
+- [One failed disk made objects unreadable, though sound copies existed](bug-stand-in-failed-disk-hides-copies.md)
 - [The objects of a store whose disk failed while it ran were never copied again](bug-stand-in-failed-disk-not-copied.md)
 - [A folder from another fleet erased every acknowledged write of its group](bug-stand-in-folder-of-another-fleet.md)
 - [A full disk could not be freed, and a failed one was not routed around](bug-stand-in-full-or-failed-disk.md)
 - [One full store stopped a fleet's repairs](bug-stand-in-full-store-stops-repair.md)
+- [Uploads to a disk that had just hung took every thread of a store](bug-stand-in-hung-disk-takes-every-thread.md)
+- [One disk that hung made a fleet's requests hang, and stopped its repairs](bug-stand-in-hung-disk.md)
 - [The stand-in said 200 to locks and checks that it does not serve](bug-stand-in-ignores-locks.md)
 - [With a large table, a group that lost its leader never got a lasting one](bug-stand-in-large-table-elections.md)
+- [A launcher whose list was in another order denied stored keys, and misplaced new ones](bug-stand-in-list-in-another-order.md)
 - [One old version and one lost store made every leader of a group panic](bug-stand-in-old-version-panics.md)
 - [With one copy, a folder of another fleet was served in silence](bug-stand-in-one-copy-foreign-folder.md)
 - [With one copy, an empty or old disk could go unnoticed](bug-stand-in-one-copy-old-disks.md)
+- [With a large table and clients that kept asking, a new leader lost its lease](bug-stand-in-requests-starve-the-lease.md)
 - [A fleet with more launchers than `--scale-up` passed it](bug-stand-in-scale-up.md)
 - [Of two bucket settings that were put together, the stand-in lost one](bug-stand-in-settings-race.md)
+- [A long sync passed for a hung disk, and a hung disk could use up a store's threads](bug-stand-in-slow-sync-taken-for-a-hang.md)
+- [At an upgrade, a folder of another fleet of 0.3.0 still erased its group](bug-stand-in-stray-folder-at-an-upgrade.md)
+- [With a very large table, elections still never ended](bug-stand-in-table-built-under-the-lease.md)
 - [The stand-in took operations that it does not serve for a plain PUT or DELETE](bug-stand-in-unserved-operations.md)
+- [With one copy, a fleet from before 0.4.0 never learned to refuse another fleet's folder](bug-stand-in-upgraded-fleet-takes-strays.md)
 - [With one copy, an upload for a frozen or cut-off store got no reply](bug-stand-in-upload-hangs.md)
 - [An upload that was under way when versioning was enabled destroyed the object](bug-stand-in-upload-outlasts-settings.md)
 - [A listing of versions left out one that existed throughout](bug-stand-in-version-listing.md)
