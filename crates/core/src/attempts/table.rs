@@ -162,6 +162,11 @@ impl Table {
         self.open[&ticket].is_unanswered()
     }
 
+    /// Whether the worker of `ticket` had no news when it was last checked, and writes over nothing.
+    pub fn is_dormant(&self, ticket: Ticket) -> bool {
+        (self.open.get(&ticket)).is_some_and(|it| it.missed > it.heard && !it.replace)
+    }
+
     /// The attempts whose workers may be running.
     pub fn open_tickets(&self) -> impl Iterator<Item = Ticket> {
         self.open.keys().copied()

@@ -370,11 +370,15 @@ impl Recorder {
     }
 
     /// Starts to save the session, unless a save is still waiting for the one before it.
-    pub fn save(&self, table: &mut Table) {
-        if let Some(room) = (self.job.as_ref()).and_then(|job| job.writer.drafts.try_reserve().ok())
-        {
-            room.send(self.draft(table, ATTEMPTS_PER_PAGE));
-        }
+    /// The receiver is told if the save succeeds.
+    pub fn save(&self, table: &mut Table) -> Option<oneshot::Receiver<()>> {
+        let room = self.job.as_ref()?.writer.drafts.try_reserve().ok()?;
+        let (pending, saved) = oneshot::channel();
+        room.send(Draft {
+            pending: Some(pending),
+            ..self.draft(table, ATTEMPTS_PER_PAGE)
+        });
+        Some(saved)
     }
 
     /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that

@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
+use futures::future::join_all;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::names::Series;
-use skysort_core::report::{MAX_NOTICES, Phase, Report};
+use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::scheduler::{Action, Assignment, Config, Limit, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task, Work};
 use skysort_core::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
+use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep, timeout_at};
 
@@ -46,6 +48,8 @@ pub(super) struct EventLoop<'a, 'l> {
     answers: JoinSet<Answer>,
     /// Deletions and the like, which nothing waits for. What stays is deleted when the job ends.
     chores: JoinSet<()>,
+    /// The records that are to be deleted after the next save of the session.
+    revoked: Vec<String>,
     damaged_etags: BTreeMap<u32, String>,
     results: RunResults,
     /// The workers' notices that have been shown, and the first that has not.
@@ -135,6 +139,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             invocations: BTreeMap::new(),
             answers: JoinSet::new(),
             chores: JoinSet::new(),
+            revoked: Vec::new(),
             damaged_etags: run.damaged_etags,
             results: RunResults::default(),
             notices: BTreeSet::new(),
@@ -193,7 +198,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 Action::Probe(assignment) => drop(self.send(assignment, Work::Probe)),
                 Action::Check(ticket) => self.check(ticket),
                 Action::ListFlags(first) => self.list_flags(first),
-                Action::Revoke(ticket) => self.delete(vec![ticket.record(self.context.job)]),
+                Action::Revoke(ticket) => self.revoke(ticket),
                 Action::Forget(ticket) => self.forget(ticket),
                 Action::Peek { ticket, span } => self.peek(ticket, span),
                 Action::Complete(step) => self.workflow.handle_complete(step),
@@ -243,18 +248,44 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let (reads, name) = (self.reads.clone(), ticket.record(self.context.job));
         self.answers.spawn(async move {
             let record = reads.record_unless_ending(&name).await;
-            if record.as_ref().is_none_or(|it| it.phase != Phase::Ended) {
-                drop(reads.output.delete(&[name]).await);
-            }
+            reads.delete_unless_ended(name, record.as_ref()).await;
             Answer::Stopped(ticket, record.map(Box::new))
         });
     }
 
-    fn checkpoint(&mut self) {
-        self.scheduler.with_table(|table| {
-            self.recorder.save(table);
-            self.recorder.look_around(table);
+    /// Stops a worker by deleting its record. One that may be frozen can outlast this driver, and
+    /// until a stored session lists it, only that record would show it to the next.
+    fn revoke(&mut self, ticket: Ticket) {
+        let name = ticket.record(self.context.job);
+        match self.scheduler.table().is_dormant(ticket) {
+            true => self.revoked.push(name),
+            false => self.delete(vec![name]),
+        }
+    }
+
+    /// If the session is not `saved`, such workers are stopped when they are next heard of.
+    fn delete_revoked(&mut self, saved: oneshot::Receiver<()>) {
+        let (reads, names) = (self.reads.clone(), take(&mut self.revoked));
+        self.chores.spawn(async move {
+            if saved.await.is_ok() {
+                let stop = async |name: String| {
+                    let record = reads.record(&name).await;
+                    reads.delete_unless_ended(name, record.as_ref()).await;
+                };
+                join_all(Vec::from_iter(names.into_iter().map(stop))).await;
+            }
         });
+    }
+
+    fn checkpoint(&mut self) {
+        let saved = self.scheduler.with_table(|table| {
+            let saved = self.recorder.save(table);
+            self.recorder.look_around(table);
+            saved
+        });
+        if let Some(saved) = saved.filter(|_| !self.revoked.is_empty()) {
+            self.delete_revoked(saved);
+        }
         // Without a reply to wait for, nothing else would tell that the job has been cancelled.
         if !self.scheduler.expects_reply()
             && let Some(generation) = self.context.undecided_generation()

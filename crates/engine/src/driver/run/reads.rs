@@ -51,6 +51,13 @@ impl Reads {
         record
     }
 
+    /// Stops the worker whose `record` this is. A last record stays, since it may be all that shows its cost.
+    pub async fn delete_unless_ended(&self, name: String, record: Option<&Report>) {
+        if record.is_none_or(|it| it.phase != Phase::Ended) {
+            drop(self.output.delete(&[name]).await);
+        }
+    }
+
     /// Whether the `job` of `generation` has an outcome.
     pub async fn has_ended(&self, generation: Generation, job: JobId) -> bool {
         let read = async { fate::outcome(&self.output, generation, job).await.ok()? };

@@ -96,3 +96,51 @@ fn workers_that_have_no_record_yet_count_against_the_next_drivers_limit() {
         assert!(most <= WORKERS, "known issue: {most} workers ran at once");
     }
 }
+
+/// A job whose first workers all freeze, once its driver has had the time to replace them and has been
+/// killed. If `saves_hang`, that driver has stored no session.
+async fn job_with_frozen_workers(saves_hang: bool) -> Arc<Tenant> {
+    // A driver draws the same session in the same world.
+    let rehearsal = job(10e6);
+    within(3 * SECOND, Command::new(&rehearsal).sort(false)).await;
+    let session = rehearsal.log().into_iter().find_map(|event| match event {
+        Event::Stored { key, .. } if key.contains(".session-") && !key.contains("lease") => {
+            Some(key)
+        }
+        _ => None,
+    });
+    let session = session.unwrap();
+
+    let job = job(10e6);
+    let calm = Faults::from(job.world.conditions());
+    let mut faults = calm.clone();
+    (faults.functions.pause, faults.functions.pause_for) = (1.0, 50 * SECOND);
+    faults.store.stall = f64::from(saves_hang);
+    faults.store.stall_time = 3600 * SECOND;
+    faults.store.fault_keys = session.rsplit_once('/').unwrap().1.to_owned();
+    job.world.set_faults(faults);
+    within(30 * SECOND, Command::new(&job).sort(false)).await;
+    job.world.set_faults(calm);
+    let is_save = |it: &Event| matches!(it, Event::Stored { key, .. } if *key == session);
+    assert_eq!(job.log().iter().any(is_save), !saves_hang);
+    job
+}
+
+#[test]
+fn frozen_workers_that_a_killed_driver_has_replaced_count_against_the_next_drivers_limit() {
+    for saves_hang in [false, true] {
+        let most = run(async {
+            let job = job_with_frozen_workers(saves_hang).await;
+            Command::new(&job).sort(false).await.unwrap();
+            most_workers(&job)
+        });
+        assert_eq!(most, WORKERS, "saves hang: {saves_hang}");
+    }
+}
+
+#[test]
+fn frozen_workers_are_stopped_once_a_session_lists_them() {
+    let log = run(async { job_with_frozen_workers(false).await.log() });
+    let is_stop = |it: &&Event| matches!(it, Event::Deleted { key } if key.contains("/attempts/"));
+    assert_eq!(log.iter().filter(is_stop).count(), WORKERS as usize);
+}
