@@ -118,11 +118,12 @@ That [has been mended since](bug-takeover-of-a-cancelled-job.md). The seed is no
 
 ## Changes since 0.4.0
 
-A third auditor (a model) that wrote none of them read every removed or rewritten line of a test since dcc6441. It ran no test.
-No seed changed, nor any judge or model of the simulator or the checker.
+A third auditor (a model) that wrote none of them read every removed or rewritten line of a test since dcc6441. It ran only the scenario in the first row.
+No seed changed, nor any judge or model of the simulator. So a simulated plain file's summary still has no CRC-32, though the real one now has.
 
 | test | change | verdict |
 | --- | --- | --- |
+| `promises/scenarios/damage.py`, `worker-misreports-a-result-file` | None, but a plain file's summary got a CRC-32, and the scenario's pattern no longer matched. | **Weaker. Restored,** by this auditor. Its fault struck in 0 of 6 trials, which `--quick` does not notice. With the pattern mended, 2 of 6 committed a manifest with a wrong checksum, since the same change had opened a gap in the proof. With a fix of the proof, all 6 pass (measured). |
 | `tables/tests/text/oracles.rs`, `csv` | A body that is not UTF-8 may be refused for compressed bytes. | **A little weaker:** the oracle takes the reader's word, and does not look for the signature itself. The refusal is meant, and `text_may_mention_a_signature_and_a_field_may_hold_one` has two sound cases. |
 | `sim/tests/scheduling.rs`, `links_stay_busy…` | No repeat is allowed. | Stricter. |
 | `sim/src/laptop/tests/bill.rs`, `stopping_at_the_limit…` | 5% in place of 12.5%, and two more sizes of job. | Stricter. The first size and all its moments are still played. |
@@ -138,7 +139,7 @@ No seed changed, nor any judge or model of the simulator or the checker.
 | `promises/data.py` | Every file's summary has a CRC-32. | As strict: that is what the program now stores. |
 | `store/copies/leader.rs` | The lease is renewed with one thread, beside a waiting request. | Stricter. |
 | `jobs/{upgrade,lake_tables,text_signs}.rs`, `parquet/notes.rs` | More versions and cases. | Stricter. |
-| `jobs/world.rs`, `scheduler/tests.rs`, `store/copies/disks.rs`, `parquet/support.rs` and other unit tests | Helpers and signatures. | As strict. |
+| `jobs/{world,undivided}.rs`, `scheduler/tests.rs`, `store/copies/disks.rs`, `parquet/support.rs` and other unit tests | Helpers and signatures. | As strict. |
 
 ### Claims about what remains
 
@@ -153,6 +154,7 @@ No seed changed, nor any judge or model of the simulator or the checker.
 | [`--restart` must delete the parts](bug-misread-outcome-deletes-parts.md) of a job whose outcome cannot be read. | **Not shown.** It must get past that outcome, but it could refuse while the job's lease is being renewed, which would leave only a driver that sleeps. Or it could refuse until the user has deleted the parts. Neither was tried. It is rightly a known issue. |
 | [A late manifest or part](bug-late-empty-manifest.md) can stay in an emptied OUTPUT. | Agreed: a write that is on its way cannot be called back, and no wrong result follows from either. |
 | [A worker with no record yet](bug-worker-unknown-to-the-next-driver.md) is unknown to the next driver. | **It has two fixes,** which were declined for their cost in time, by reasoning alone. Agreed that neither makes the limit hard. No data is at risk. |
+| [A table's empty result with only its job's record](bug-empty-result-needs-its-records.md) must be refused. | Agreed: it looks like a new job under a late manifest, and a refusal is the safe side. |
 | [A freeze after a worker's last request](bug-short-freeze-before-the-reply.md) cannot be billed. | Agreed, once its reply has no reader. |
 | [A stray folder at an upgraded fleet's first start](bug-stand-in-upgraded-fleet-takes-strays.md) looks like a sound one. | Agreed: the index has only a count. The case with [several copies](bug-stand-in-stray-folder-at-an-upgrade.md) has no test. |
 | [A star's `_backup_v=1/` beside plain files](bug-star-takes-hidden-partition.md) cannot be told from a request for it; [named files](bug-named-files-skip-their-markers.md) are sorted if their folder may not be listed. | Agreed. Both can give rows that were not meant, with exit 0. |
