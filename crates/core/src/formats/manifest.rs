@@ -158,8 +158,11 @@ impl Expected {
         let kept: Totals = parts.iter().map(|part| part.totals).sum();
         let dropped: Totals = encoded().map(|encoded| encoded.dropped).sum();
         let dropped_nulls = encoded().fold(0, |sum, it| it.dropped_nulls.saturating_add(sum));
+        // A table's rows are summed in another form when they are taken.
+        let adds_up =
+            || !self.layout.is_fixed() || [kept, dropped].into_iter().sum::<Totals>() == taken;
         Damage::unless(
-            kept.records.checked_add(dropped.records) == Some(taken.records),
+            kept.records.checked_add(dropped.records) == Some(taken.records) && adds_up(),
             "the records that were kept and dropped are not those that were read",
         )?;
         Damage::unless(

@@ -99,3 +99,15 @@ fn a_manifest_that_disagrees_with_itself_does_not_open() {
         );
     }
 }
+
+/// The manifest lists the one, and the input is compared with the other.
+#[test]
+fn a_files_checksum_must_be_that_of_the_records_that_were_taken_for_it() {
+    let records = samples::records();
+    let mut part = summary(&records).of_plain_file(1200, 0);
+    let expected = Expected::new(&samples::job(), 1, Some(samples::totals()));
+    expected.prove(vec![part.clone()]).unwrap();
+    part.totals.checksum = summary(&records[100..]).totals.checksum;
+    let refusal = expected.prove(vec![part]).unwrap_err().to_string();
+    assert!(refusal.contains("not those that were read"), "{refusal}");
+}
