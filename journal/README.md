@@ -212,6 +212,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A job whose replies were all lost waited two minutes for them](bug-lost-replies-waited-for-twice.md)
 - [An idle slot took cells that their worker made all the same](bug-needless-theft.md)
 - [A 413, or a time of misreads, failed a job for good](bug-passing-faults-end-a-job.md)
+- [The proof did not check the checksum that the manifest lists for a fixed-width file](bug-proof-misses-a-files-checksum.md)
 - [Random refusals of reads sank a job](bug-random-refusals-sink-a-job.md)
 - [`sort --restart --json` said `resumable: true`](bug-restart-called-resumable.md)
 - [A resume reported an outage because an earlier driver's workers were silent](bug-resume-gives-up-on-silent-workers.md)
@@ -235,6 +236,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [One hung upload of the session lost the bill](bug-hung-save-loses-the-bill.md)
 - [Stopping at the cost limit deleted last records unread](bug-last-records-deleted-at-the-limit.md)
 - [Forecasts and simulations left out the read-back](bug-read-back-not-counted.md)
+- [A driver deleted the only trace of a frozen worker, and its successor passed `--workers`](bug-replaced-worker-hidden-from-the-next-driver.md)
 - [A slow worker that had been replaced read its parts back, unbilled](bug-replaced-worker-reads-on.md)
 - [Running a job again at its `--max-cost` passed the limit](bug-reruns-pass-max-cost.md)
 - [A short freeze after a worker's last record was not billed](bug-short-freeze-before-the-reply.md)
