@@ -124,7 +124,7 @@ No seed changed, nor any judge or model of the simulator. So a simulated plain f
 | test | change | verdict |
 | --- | --- | --- |
 | `promises/scenarios/damage.py`, `worker-misreports-a-result-file` | None, but a plain file's summary got a CRC-32, and the scenario's pattern no longer matched. | **Weaker. Restored,** by this auditor. Its fault struck in 0 of 6 trials, which `--quick` does not notice. With the pattern mended, 2 of 6 committed a manifest with a wrong checksum, since the same change had opened a gap in the proof. With a fix of the proof, all 6 pass (measured). |
-| `tables/tests/text/oracles.rs`, `csv` | A body that is not UTF-8 may be refused for compressed bytes. | **A little weaker:** the oracle takes the reader's word, and does not look for the signature itself. The refusal is meant, and `text_may_mention_a_signature_and_a_field_may_hold_one` has two sound cases. |
+| `tables/tests/text/oracles.rs`, `csv` | A body that is not UTF-8 may be refused for compressed bytes. | **A little weaker:** the oracle takes the reader's word, and does not look for the signature itself. The refusal is meant, and `text_may_mention_a_signature_and_a_field_may_hold_one` has two sound cases. The oracle has since been made to look for the signature, by someone else, which nobody has checked. |
 | `sim/tests/scheduling.rs`, `links_stay_busy…` | No repeat is allowed. | Stricter. |
 | `sim/src/laptop/tests/bill.rs`, `stopping_at_the_limit…` | 5% in place of 12.5%, and two more sizes of job. | Stricter. The first size and all its moments are still played. |
 | `tables/tests/text/sorting.rs`, `a_result_is_what_a_stable_sort_gives` | A file that Spark could have written must be refused, and is then sorted with `--quote standard`. | Fair: the data are the same, the test works out by itself which files those are, and no other may be refused. |

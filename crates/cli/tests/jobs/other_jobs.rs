@@ -420,3 +420,21 @@ fn a_claim_is_not_taken_back_from_another_driver_that_works_on_it() {
     world.delete("out/README.txt");
     world.assert_result("out", &expected);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_from_one_that_begins_while_the_deletion_is_held_up() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let first = world.asleep_before(&sort("out"), "job.json");
+    world.put("out/README.txt", b"mine");
+    world.set_faults("--failed-delete 100% --fault-keys job.json");
+    first.signal(Signal::CONT);
+    until(|| (world.requests().iter()).any(|it| it["fault"] == "failed-delete"));
+    first.signal(Signal::STOP);
+    world.delete("out/README.txt");
+    let second = world.asleep_before(&sort("out"), ".stage-");
+    first.wake().fails(1, &["other files"]);
+    second.wake();
+    assert!(!world.names("out/_manifest").is_empty(), "known issue");
+}

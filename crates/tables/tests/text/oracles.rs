@@ -32,7 +32,17 @@ pub fn csv(body: &[u8]) {
     let rows = decode_everywhere(&table, &[b"a,b,c\n", body].concat());
     // A line may start as a compressed file does, which is never UTF-8.
     let is_joined = (rows.as_ref()).is_err_and(|it| it.contains("bytes that are compressed with"));
-    if is_joined && str::from_utf8(body).is_err() {
+    if is_joined {
+        let signatures: [&[u8]; 5] = [
+            b"\x1f\x8b\x08",
+            b"\x28\xb5\x2f\xfd",
+            b"\xfd7zXZ\0",
+            b"BZh",
+            b"\x04\x22\x4d\x18",
+        ];
+        let is_signed = |line: &[u8]| signatures.iter().any(|it| line.starts_with(it));
+        let mut lines = body.split(|&byte| byte == b'\n');
+        assert!(lines.any(|line| is_signed(line) && str::from_utf8(line).is_err()));
         return;
     }
     assert_eq!(rows.is_ok(), is_csv(body), "{rows:?}");
