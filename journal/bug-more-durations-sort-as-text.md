@@ -6,3 +6,11 @@
 - **Fix:** They have both. The units of a chain must get shorter, so a code such as `10d3d` is text.
 - **Test:** `a_key_of_durations_is_refused` in `crates/cli/tests/jobs/text_signs.rs`.
 - **Cost** (reasoned): A key that mostly has codes such as `P85D` needs `:text`.
+
+## So were Python's
+
+- **Found by:** an independent tester (a model).
+- **How it showed** (measured): Values of `str(timedelta)` within 36 hours came out as 0 h, 35 h, 11 h, 3 h, with exit 0.
+- **Cause:** Durations among times were refused only if every hour had two digits, and Python writes `9:30:00`.
+- **Fix:** Such times count too. The same test has them.
+- **Left,** with an expected failure in the same file: `P10W`, `P10Y1M`, `10h5min`, `10w 1d` and `10 hours 1 minute` sort as text.

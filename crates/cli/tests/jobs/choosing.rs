@@ -367,3 +367,32 @@ fn a_star_of_a_shell_takes_no_hidden_copy_of_a_partition() {
     world.run("sort t/_backup_dt=1 alone --by k").ok();
     assert_eq!(rows(&world, "alone t/dt=1").len(), 2);
 }
+
+#[test]
+fn a_deeper_star_takes_no_hidden_copy_of_an_inner_partition() {
+    let world = World::local();
+    for folder in ["y=1/dt=1", "y=1/_backup_dt=1", "y=2/dt=1"] {
+        world.put(&format!("t/{folder}/a.csv"), b"k\n1\n");
+    }
+    for input in [
+        "t/y=1/_backup_dt=1 t/y=1/dt=1 t/y=2/dt=1",
+        "t/y=1/_backup_dt=1/a.csv t/y=1/dt=1/a.csv t/y=2/dt=1/a.csv",
+    ] {
+        assert_refused(&world, input, &["t/y=1/_backup_dt=1/", "t/y=1/dt=1/"]);
+    }
+    for folder in ["y=1/_h=1", "y=1/_h=2", "y=2/_h=1"] {
+        world.put(&format!("u/{folder}/a.csv"), b"k\n1\n");
+    }
+    assert_eq!(rows(&world, "u/y=1/_h=1 u/y=1/_h=2 u/y=2/_h=1").len(), 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_star_of_a_shell_takes_no_hidden_copy_beside_plain_files() {
+    let world = World::local();
+    for name in ["t/a.csv", "t/_backup_v=1/a.csv"] {
+        world.put(name, b"k\n1\n");
+    }
+    world.run("sort t/_backup_v=1 t/a.csv out --by k");
+    assert!(world.names("out/_manifest").is_empty(), "known issue");
+}

@@ -150,3 +150,23 @@ fn a_late_value_that_does_not_fit_is_named_with_its_line() {
         sort.fails(1, &["line 40002", late, advice]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_key_that_was_taken_for_a_double_is_converted_despite_a_late_value() {
+    let others = format!("id,x\n1,{EVEN}\n2,4.0\n");
+    let world = unsampled("a", b"id,x\n3,3\n", &others);
+    world.run("sort in told --by x:number --to parquet").ok();
+    world.run("sort in out --by x --to parquet");
+    assert!(!world.names("out/_manifest").is_empty(), "known issue");
+}
+
+#[test]
+fn a_lone_file_is_not_said_to_disagree_with_others() {
+    let padding = "x".repeat(100);
+    let [first, last] = ["4.0", "3"].map(|x| format!("1,{x},{padding}\n"));
+    let middle = format!("1,{EVEN},{padding}\n").repeat(200_000);
+    let world = world_with(&[("in.csv", &format!("id,x,pad\n{first}{middle}{last}"))]);
+    let sort = world.run("sort in.csv out --by x --to parquet --workers 4");
+    sort.fails(1, &["in.csv: `x` was taken for doubles", "--by x:number"]);
+}

@@ -274,6 +274,7 @@ fn a_key_of_durations_is_refused() {
         &["2 days, 1:00:00", "10 days, 0:00:00"],
         &["P10DT0H0M0S", "P2DT5H0M0S"],
         &["PT9S", "PT10S"],
+        &["9:30:00", "3:00:00", "11:00:00", "1 day, 2:00:00"],
         &["P2D", "P10D"],
         &["1m 30s", "10m 10s", "-1d -2h -500ms"],
         &["45s", "1m30s", "2m0.5s", "1h10m0s"],
@@ -312,6 +313,53 @@ fn a_key_that_a_result_found_to_be_text_is_not_refused_for_its_start() {
     let rows: String = (1..400).map(rows).collect();
     let world = world_with(&[("in", &format!("k,v\n{rows}"))]);
     world.run("sort in one --by k --file-size 100MiB").ok();
+    world.put("new", b"k,v\nFlat 1 C,x\n7 Broadway,x\n");
+    world.run("sort one new both --by k").ok();
     world.run("sort one two --by k --unique").ok();
     assert!(cat(&world, "two") == cat(&world, "one"));
+}
+
+#[test]
+fn a_result_that_found_text_does_not_vouch_for_other_keys() {
+    for (old, new) in [
+        ("09:30", "9:45,1\n10:15"),
+        ("NULL", "03/04/2026,1\n12/25/2025"),
+        ("N/A", "9,1\n10"),
+        ("N/A", "9 kg,1\n10 kg"),
+    ] {
+        let [old, new] = [old, new].map(|keys| format!("k,v\n{keys},1\n"));
+        let world = world_with(&[("old", &old), ("new", &new)]);
+        world.run("sort old one --by k").ok();
+        let sort = world.run("sort one new both --by k");
+        sort.fails(1, &["--by k:text"]);
+        world.run("sort new two --by k:text").ok();
+        let sort = world.run("sort one two both --by k");
+        sort.fails(1, &["--by k:text"]);
+    }
+}
+
+#[test]
+fn a_result_whose_key_is_all_null_does_not_make_text_of_numbers() {
+    let world = world_with(&[("old", "k,v\n,1\n"), ("new", "k,v\n10,1\n9,1\n")]);
+    world.run("sort old one --by k").ok();
+    world.run("sort one new both --by k").ok();
+    assert_eq!(cat(&world, "both"), "k,v\n9,1\n10,1\n,1\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_key_of_durations_in_weeks_or_words_is_refused() {
+    let is_sorted = |values: [&str; 2]| {
+        let world = world_with(&[("in", &format!("k,v\n{},1\n{},1\n", values[0], values[1]))]);
+        world.run("sort in out --by k");
+        !world.names("out/_manifest").is_empty()
+    };
+    let cases = [
+        ["P2W", "P10W"],
+        ["P2Y1M", "P10Y1M"],
+        ["2h5min", "10h5min"],
+        ["2w 1d", "10w 1d"],
+        ["2 hours 1 minute", "10 hours 1 minute"],
+    ];
+    assert!(!cases.into_iter().any(is_sorted), "known issue");
 }

@@ -53,31 +53,34 @@ pub(super) fn check_unstaged(root: &str, files: &[InputFile]) -> Result<(), Refu
     Ok(())
 }
 
-/// Refuses `files` if a folder `_name=value/` right in their `root` lies beside a partition that has
+/// Refuses `files` if a folder `_name=value/` below their `root` lies beside a partition that has
 /// no such column, as `_backup_dt=1/` beside `dt=1/`. A shell's `*` names both.
 pub(super) fn check_unhidden(root: &str, files: &[InputFile]) -> Result<(), Refusal> {
-    let in_partitions = || {
-        let raw = files.iter().filter(|it| it.bytes > 0 && it.proof.is_none());
-        raw.filter_map(|file| {
-            let folder = file.path.split_once('/')?.0;
-            Some((folder.split_once('=')?.0, folder, &file.path))
-        })
-    };
-    let hidden = in_partitions().filter(|(name, ..)| name.starts_with('_'));
-    for (name, folder) in BTreeMap::from_iter(hidden.map(|(name, folder, _)| (name, folder))) {
-        let has_column = |path: &str| {
-            let mut columns = split_name(path)
-                .0
-                .split('/')
-                .filter_map(|it| it.split_once('='));
-            columns.any(|(other, _)| is_same_name(other, name))
-        };
-        if let Some((_, beside, _)) = in_partitions().find(|(.., path)| !has_column(path)) {
-            let [folder, beside] = [folder, beside].map(|it| format!("{root}{it}/"));
-            return Err(Refusal::MayBeCopy { folder, beside });
+    let raw = files.iter().filter(|it| it.bytes > 0 && it.proof.is_none());
+    let paths = raw.map(|file| file.path.as_str());
+    let mut hidden = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (parent, name, folder) in paths.clone().flat_map(partitions) {
+        if name.starts_with('_') {
+            hidden.entry(parent).or_default().insert(name, folder);
+        }
+    }
+    for path in paths {
+        for (parent, _, beside) in partitions(path) {
+            let lacks = |name| !partitions(path).any(|(_, other, _)| is_same_name(other, name));
+            let mut neighbours = hidden.get(parent).into_iter().flatten();
+            if let Some((_, folder)) = neighbours.find(|(name, _)| lacks(name)) {
+                let [folder, beside] = [folder, beside].map(|it| format!("{root}{it}"));
+                return Err(Refusal::MayBeCopy { folder, beside });
+            }
         }
     }
     Ok(())
+}
+
+/// For each folder `name=value/` in `path`: the path of its parent, that name, and its own path.
+fn partitions(path: &str) -> impl Iterator<Item = (&str, &str, &str)> {
+    let pairs = folders(path).zip(folders(path).skip(1));
+    pairs.filter_map(|(parent, own)| Some((parent, own[parent.len()..].split_once('=')?.0, own)))
 }
 
 /// Whether `file` is named as the manifest that Redshift's UNLOAD writes beside its files.

@@ -137,12 +137,14 @@ pub fn merge_files(
         return Ok((profiles, sum));
     }
     let (mut telling, mut sum) = (Vec::new(), merge_profiles(table, &[])?);
+    let first = profiles.first().map(|it| it.file.clone());
     for next in profiles {
         let merged = merge_profiles(table, &[&sum, &next.profile]).map_err(|error| {
-            Error::Input(format!(
-                "{} disagrees with the files before it: {error}",
-                next.file
-            ))
+            let file = &next.file;
+            Error::Input(match first.as_ref() == Some(file) {
+                true => format!("{file}: {error}"),
+                false => format!("{file} disagrees with the files before it: {error}"),
+            })
         })?;
         if merged != sum {
             sum = merged;

@@ -11,6 +11,7 @@ use super::head::Head;
 use super::keys::{Value, by_with};
 use super::scanner::Record;
 use crate::folders::Folder;
+use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::Typed;
 use crate::types::lookalike::{self, Clock};
 use crate::types::{Type, Types, value};
@@ -131,6 +132,9 @@ struct Column {
     whole_digits: BTreeSet<usize>,
     /// Whether no value is left that has not been seen.
     is_complete: bool,
+    /// Whether the values being added start a file of a result that found them to be text. Sorted
+    /// text starts with digits, so that `1 Broadway` there is no sign of quantities.
+    is_sorted_text: bool,
 }
 
 impl Column {
@@ -144,6 +148,7 @@ impl Column {
             is_spaced: false,
             whole_digits: BTreeSet::new(),
             is_complete,
+            is_sorted_text: false,
         }
     }
 
@@ -166,7 +171,10 @@ impl Column {
                 self.whole_digits.insert(quantity.whole_digits);
             }
         }
-        if let Some(kind) = Kind::of(value, may_be_header) {
+        if let Some(mut kind) = Kind::of(value, may_be_header) {
+            if kind == Kind::Quantity && self.is_sorted_text && !self.is_complete {
+                kind = Kind::Text;
+            }
             let first = || Sighting {
                 place: place(),
                 written: excerpt(written),
@@ -199,8 +207,8 @@ impl Column {
         let telling = all - count(Kind::Placeholder);
         let has_text = has(Kind::Text) || has(Kind::Quantity) || has(Kind::QuotedNumber);
         let quantities = count(Kind::Quantity);
-        let numbers =
-            quantities + count(Kind::Number) + count(Kind::LikeNumber) + count(Kind::Time);
+        let times = count(Kind::Time) + count(Kind::LikeTime);
+        let numbers = quantities + count(Kind::Number) + count(Kind::LikeNumber) + times;
         let may_be_labels = self.whole_digits.len() < 2 || !self.is_spaced && has(Kind::Text);
         let kind = if (self.has_unit || !may_be_labels)
             && (2 * quantities > telling || quantities > 0 && numbers == telling)
@@ -257,6 +265,10 @@ pub fn guess_types(
     let mut columns: Vec<_> = open.map(|at| (at, Column::new(is_complete))).collect();
     let is_numbered = (table.dialect.as_ref()).is_some_and(|dialect| dialect.header.is_none());
     for head in heads {
+        for (index, column) in &mut columns {
+            let mut results = found_text(listing, &table.keys[*index].name);
+            column.is_sorted_text = results.any(|it| job_of(head.path) == Some(&it.job));
+        }
         observe(table, head, is_numbered && header.is_none(), &mut columns)?;
     }
     let mut strings = Vec::new();
@@ -279,7 +291,7 @@ pub fn guess_types(
         {
             strings.push((*index, folder));
         }
-        if was_found_text(listing, &name) {
+        if found_text(listing, &name).next().is_some() {
             column.types = Types::TEXT;
         }
         table.keys[*index].key_type = column.types.key_type();
@@ -296,7 +308,8 @@ pub fn guess_types(
     }
     for (index, column) in &columns {
         let name = &table.keys[*index].name;
-        if !was_found_text(listing, name) {
+        let is_one_result = !listing.has_new_files && listing.results.len() == 1;
+        if !is_one_result || found_text(listing, name).next().is_none() {
             column.check(&table.keys, *index)?;
         }
         if let Some(Sighting { place, written, .. }) = column.stray() {
@@ -310,10 +323,10 @@ pub fn guess_types(
         .try_for_each(|(index, folder)| check_folder_strings(&table.keys, index, &folder))
 }
 
-/// Whether a result in `listing` guessed that its key `name` is text. Then a value of it is, though
+/// The results in `listing` that guessed that their key `name` is text. Then a value of it is, though
 /// in sorted order that may come after all the numbers.
-fn was_found_text(listing: &Listing, name: &str) -> bool {
-    listing.results.iter().map(|it| &it.table).any(|table| {
+fn found_text<'a>(listing: &'a Listing, name: &'a str) -> impl Iterator<Item = &'a Earlier> {
+    listing.results.iter().filter(move |Earlier { table, .. }| {
         let is_text = |key: &Key| key.name == name && key.key_type == KeyType::Text;
         table.keys.iter().any(is_text) && table.guesses.key_types.iter().any(|it| it == name)
     })
