@@ -6,6 +6,7 @@
 - **Fix:** A repair reads the part just before it writes, and leaves a sound one. Of the workers that made a part, only the one that stored it writes it again. That one goes on until it has read it back whole, up to 20 times, and none of its writes is hedged. Measured: 3 of 3 of those jobs are right.
 - **Two holes in that fix,** which a third tester (a model) found: A repair that was told to stop gave up a write whose reply was lost, and never read it; that came with the fix. And a worker whose rewrite the store lost left the part to a driver that had gone. Now a repair's write is never abandoned, and a rewrite that is lost is made again. `a_worker_that_is_told_to_stop_sees_its_repair_through` and `a_lost_write_is_made_again_only_if_it_took_the_place_of_a_part` were seen to fail without that. Measured: with lost replies too, 10 of 10 jobs are right, where the tester had 7 of 10.
 - **What remains:** A write that is held up on its way until after the commit still lands. It has the right bytes, so it harms only if the store damages it too and its worker does not live to read it. The tester's script does just that, and still shows it. `nor_does_one_whose_write_is_held_up` is expected to fail.
+- **What the rewrite costs:** A fourth tester (a model) emptied OUTPUT while a rewrite was being read back, and the part came back. That is one more way to the known issue of late parts in an emptied OUTPUT. The fix stays, since without it a committed part could be lost.
 - **Ways not taken:** A conditional delete before the write: if that is late, it loses the part for certain. A new name for each repair: the committed manifest fixes the names. A multipart upload would change the ETag once, but a second repair brings an earlier one back.
 - **Test:** `a_late_repair_does_not_write_over_a_part_that_has_been_mended` and `a_worker_does_not_soon_give_up_on_a_part_that_it_has_written` in `crates/cli/tests/jobs/read_back.rs`, `only_the_worker_that_has_stored_a_part_writes_it_again` in `crates/engine/src/commit/read_back.rs`, and `nor_does_the_mending_of_a_cell` in `crates/engine/src/store/policy/tests.rs`. Each was seen to fail with a part of the fix taken out.
 - **Cost:** Reasoned: one more read of a part that is repaired, and a repair whose upload stalls waits for its time limit.

@@ -164,13 +164,19 @@ fn a_refused_sort_does_not_make_a_result_again_that_was_moved_away() {
     let world = World::local();
     world.input(10_000);
     world.run(&sort()).ok();
+    let job: Job = unseal(&world.get("out/_job/000001.job.json")).unwrap();
     delete_all(&world, &["out/part-", "out/_manifest"]);
     world.put("in/b", &DATA.records(7));
-    let before = world.snapshot();
-    for option in ["", "--restart"] {
-        let line = format!("{} {option}", sort());
-        world.run(&line).fails(1, &["different job"]);
-        assert_eq!(world.snapshot(), before);
+    for has_leftovers in [false, true] {
+        if has_leftovers {
+            world.put(&format!("out/{}runs-0/00000000", job.id.work_folder()), b"");
+        }
+        let before = world.snapshot();
+        for option in ["", "--restart"] {
+            let line = format!("{} {option}", sort());
+            world.run(&line).fails(1, &["different job"]);
+            assert_eq!(world.snapshot(), before);
+        }
     }
 }
 

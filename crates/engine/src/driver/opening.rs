@@ -196,9 +196,10 @@ impl Client {
         if !is_meant {
             return Ok(None);
         }
-        // A job that has cleaned up is finished, even if its result has been moved away.
+        // A job that has cleaned up is finished. So is one that had begun to, and so had stored its
+        // manifest, if that has been moved away since.
         let is_swept = output.is_swept(&stored).await?;
-        if is_swept && output.is_clean(job.id).await?
+        if is_swept && (output.manifest_file().await?.is_none() || output.is_clean(job.id).await?)
             || (!is_own || is_swept) && manage::result(&output, &stored).await?.is_some()
         {
             return Ok(None);
