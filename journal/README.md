@@ -199,6 +199,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A blank line hid rows that guessed quotes joined](bug-blank-line-hides-joined-rows.md)
 - [A damaged stage was called resumable](bug-damaged-stage-resumable.md)
 - [Invocations went into a dead connection after a change of network](bug-dead-lambda-connection.md)
+- [The docs promised that `--declare-lost` empties a disk from before an upgrade](bug-declare-lost-and-a-disk-from-before-an-upgrade.md)
 - [What an earlier release left was misreported](bug-earlier-versions-work-misreported.md)
 - [A cell's failures were held against its repair](bug-failures-outlive-a-cell.md)
 - [A full disk or a closed terminal behind the output made commands panic](bug-full-output-stream.md)
@@ -270,6 +271,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Under Object Lock, clearing up brought a cancelled job's parts back](bug-object-lock-undeletes-parts.md)
 - [One KMS key was refused as two](bug-one-key-called-two.md)
 - [skysort could act as another identity than the AWS CLI](bug-other-credentials-than-the-cli.md)
+- [A return to skysort's own role forgot an input](bug-own-role-forgets-an-input.md)
 - [A profile's endpoint did not reach STS](bug-profile-endpoint-lost-for-sts.md)
 - [A proxy whose password had `^`, `|`, `{` or `\` was passed over in silence](bug-proxy-password-bypasses-proxy.md)
 - [Proxy settings were misread, and a password was sent in the clear](bug-proxy-settings.md)
