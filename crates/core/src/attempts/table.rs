@@ -68,6 +68,8 @@ pub struct Table {
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
     pub(super) peers: Peers,
+    /// Whether one of this command's runs has got past work that a worker failed at.
+    pub(crate) has_recovered: bool,
 }
 
 impl Table {
@@ -90,6 +92,7 @@ impl Table {
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             limit: None,
             peers: Peers::default(),
+            has_recovered: false,
         }
     }
 

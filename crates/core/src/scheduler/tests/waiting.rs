@@ -184,3 +184,39 @@ fn a_cell_that_has_outlasted_the_guess_gets_its_records_less_often() {
     let periods = Vec::from_iter(rig.invoked.iter().map(|it| it.lease_period.as_secs()));
     assert_eq!(periods, [0, 4]);
 }
+
+/// The reading of a result's parts is a run of its own, and may be a single long cell.
+#[test]
+fn deaths_have_all_the_patience_if_an_earlier_run_got_past_one() {
+    let kill = |rig: &mut Rig| {
+        let before = rig.invoked.len();
+        let (ticket, reply) = (
+            rig.invoked[before - 1].ticket,
+            Reply::Died("killed".to_owned()),
+        );
+        rig.scheduler.handle_reply(rig.now, ticket, reply);
+        while rig.verdict.is_none() && rig.invoked.len() == before {
+            rig.run(0.1);
+        }
+    };
+    for has_died in [false, true] {
+        let mut first = Rig::new(1, 1);
+        first.run(0.1);
+        if has_died {
+            kill(&mut first);
+        }
+        let ticket = first.invoked.last().unwrap().ticket;
+        let reply = Reply::Reported(ended(0..1, None).into());
+        first.scheduler.handle_reply(first.now, ticket, reply);
+        first.run(1.0);
+        assert_eq!(first.verdict, Some(Ok(())));
+
+        let mut next = Rig::with_table(first.scheduler.table.clone(), 1, 1);
+        next.now = first.now;
+        next.run(0.1);
+        for _ in 0..TUNING.most_failures {
+            kill(&mut next);
+        }
+        assert_eq!(next.verdict.is_none(), has_died, "{:?}", next.verdict);
+    }
+}
