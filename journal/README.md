@@ -147,6 +147,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Records of one key could change places in a fixed-width result unnoticed](bug-equal-keys-swapped-in-a-result.md)
 - [A label with a flipped bit was believed](bug-flipped-label.md)
 - [After OUTPUT was emptied, two jobs shared one outcome](bug-jobs-share-an-outcome.md)
+- [Where many workers were killed, a job stopped as its parts were being read](bug-kills-stop-the-reading-of-parts.md)
 - [A late `cancel` deleted a committed result](bug-late-cancel-deletes-result.md)
 - [Late commands deleted a moved result's files, or began a job beside it](bug-late-commands-harm-a-result.md)
 - [A late manifest with no files passed for the next job's result](bug-late-empty-manifest.md)

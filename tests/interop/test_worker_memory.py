@@ -6,12 +6,14 @@ The stand-in charges only so much for a program, since it usually runs a larger 
 import contextlib
 import json
 import os
+import random
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from support import client, running
+from support import KnownIssueError, client, expect, running
 
 MEBIBYTE = 1 << 20
 
@@ -49,3 +51,21 @@ def test_the_real_worker_sorts_and_verifies_within_its_memory(
         skysort(env, "verify", "s3://job/out/", "--input", "s3://job/in/")
         assert max(peaks(cloud)) <= mebibytes * MEBIBYTE
     assert "out-of-memory" not in log.read_text()
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a race, which about one sort in 25 meets")
+def test_hung_uploads_cost_no_warm_worker_its_memory(skysort, isolated, tmp_path):
+    log = tmp_path / "invocations"
+    command = [os.environ["SKYSORT"], "local-cloud", "--dir", tmp_path / "cloud", "--bucket", "job"]
+    command += ["--memory", "40MiB", "--latency", "5ms", "--link", "40MiB", "--scratch-buckets", "0"]
+    command += ["--hang-upload", "20%", "--fault-keys", "merged-", "--invocation-log", log]
+    with running(command, isolated, stdout=subprocess.PIPE) as cloud:
+        env = isolated | json.loads(cloud.stdout.readline())["env"]
+        client("s3", env).put_object(Bucket="job", Key="in/a", Body=random.Random(1).randbytes(50_000_000))
+        deadline = time.monotonic() + 40
+        while (now := time.monotonic()) < deadline:
+            options = ["--record-size", "1000", "--workers", "4", "--passes", "3"]
+            try:
+                skysort(env, "sort", "s3://job/in/", f"s3://job/{now}/", *options)
+            finally:
+                expect("out-of-memory" not in log.read_text())
