@@ -9,3 +9,7 @@
 - **Test:** `test_a_return_to_the_own_role_keeps_an_input_that_was_added_meanwhile` in `tests/interop/test_deploy.py`.
 - **Cost:** Once a function has these tags, a change of locations needs `lambda:TagResource` with the own role too. A location that
   0.4.0 or earlier then adds to the policy is not in the tags, and must be named again (both reasoned).
+
+**That fix has been undone, and the bug is open.** Another tester (a model) showed that it was worse. Since the tags outranked the policy, a denied `deploy --role` left tags by which
+the next plain `deploy` made a whole bucket writable, and a location that 0.4.0 had revoked came back. Tags that hold a digest of the policy which they continue have not been tried.
+The test is expected to fail.

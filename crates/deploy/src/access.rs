@@ -1,7 +1,7 @@
 //! What the workers may read and write, and the IAM policy that says so.
 //!
-//! Until a role is given, the policy of the one that is kept here is the only record of earlier
-//! deployments' locations, so it can be read back as well as written.
+//! The policy of a role that is kept here is the only record of earlier deployments' locations, so it
+//! can be read back as well as written.
 
 use std::collections::BTreeSet;
 use std::fmt;

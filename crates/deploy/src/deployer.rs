@@ -132,20 +132,13 @@ impl Deployer {
 
         let existing = described?;
         let policy = existing.as_ref().and_then(|role| role.policy.as_ref());
-        // Tags go on from where the policy stopped when a role was given, so they come first.
-        let memo = deployed.map(|it| it.memo.clone()).unwrap_or_default();
-        let tagged = memo.access();
-        let earlier = tagged.clone().or_else(|| policy.map(Access::from_policy));
-        let earlier = (earlier.filter(|_| !request.replace_access)).unwrap_or_default();
+        let earlier = policy.filter(|_| !request.replace_access);
+        let earlier = earlier.map(Access::from_policy).unwrap_or_default();
         let access = self.extend(plan, earlier, request, scratch).await?;
         if access.outputs.is_empty() {
             return Err(Error::NoOutput);
         }
         let document = access.policy(&grant)?;
-        // Before the policy, so that a deploy that stops between the two leaves the tags ahead.
-        if tagged.is_some() {
-            plan.remember(&access, memo);
-        }
         if existing.is_none() {
             plan.add(Change::CreateRole {
                 name: self.role.name().to_owned(),
@@ -175,8 +168,7 @@ impl Deployer {
         let left = deployed.filter(|it| Some(&it.role_arn) != plan.role_arn.as_ref());
         let mut earlier = memo.access();
         // Whoever gives a role may well have no right to look at the one that it follows.
-        if earlier.is_none()
-            && left.is_some_and(|it| self.role.has_arn(&it.role_arn))
+        if left.is_some_and(|it| self.role.has_arn(&it.role_arn))
             && let Ok(Some(own)) = self.role.describe().await
         {
             earlier = own.policy.as_ref().map(Access::from_policy);
@@ -196,7 +188,13 @@ impl Deployer {
         if access.outputs.is_empty() {
             return (request.access.is_empty().then_some(access)).ok_or(Error::NoOutput);
         }
-        plan.remember(&access, memo);
+        if memo.access().as_ref() != Some(&access) {
+            plan.add(Change::Remember {
+                access: access.clone(),
+                earlier: memo,
+            });
+        }
+        plan.remembered = Some(access.clone());
         let scratch_key = self.scratch_key(grant.scratch).await;
         access.kms_keys.extend(scratch_key);
         plan.policy = Some(Policy::Needed(access.policy(grant)?));

@@ -40,7 +40,7 @@ pub struct Plan {
     pub notes: Vec<Note>,
     /// Whether its scratch buckets are only the default.
     pub(crate) is_scratch_optional: bool,
-    /// The locations that the function is to remember, if it has or has had a given role.
+    /// The locations of a given role, which the function is to remember.
     pub(crate) remembered: Option<Access>,
     /// A scratch bucket that is to have no KMS key, if neither a policy nor tags record the locations.
     pub(crate) keyless_bucket: Option<String>,
@@ -156,15 +156,6 @@ pub(crate) enum Change {
 impl Plan {
     pub(crate) fn add(&mut self, change: Change) {
         self.steps.push(Step(change));
-    }
-
-    /// Has the function's tags, which are now `earlier`, hold `access`.
-    pub(crate) fn remember(&mut self, access: &Access, earlier: Memo) {
-        if earlier.access().as_ref() != Some(access) {
-            let access = access.clone();
-            self.add(Change::Remember { access, earlier });
-        }
-        self.remembered = Some(access.clone());
     }
 
     /// What `error`, met in making the scratch buckets, means for the deploy.

@@ -68,8 +68,6 @@ pub struct Table {
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
     pub(super) peers: Peers,
-    /// Whether one of this command's runs has got past work that a worker failed at.
-    pub(crate) has_recovered: bool,
 }
 
 impl Table {
@@ -92,7 +90,6 @@ impl Table {
             accounts: BTreeMap::from([(session, Account::new(prices))]),
             limit: None,
             peers: Peers::default(),
-            has_recovered: false,
         }
     }
 

@@ -195,7 +195,6 @@ impl<'t> Scheduler<'t> {
             has_faults: false,
             outlook: Vec::new(),
         };
-        scheduler.patience.has_recovered = scheduler.table.has_recovered;
         scheduler.concurrency.begin(scheduler.now);
         scheduler.admission.begin(scheduler.now);
         scheduler.adopt(scheduler.table.open.keys().copied().collect());
@@ -232,7 +231,6 @@ impl<'t> Scheduler<'t> {
             return Some(Action::Complete(step));
         }
         if self.board.is_complete() && self.outlook.is_empty() {
-            self.table.has_recovered = self.patience.has_recovered;
             return Some(Action::Finish(Ok(())));
         }
         if let Some(action) = self.actions.pop_front() {

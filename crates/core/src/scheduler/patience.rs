@@ -27,7 +27,7 @@ pub(super) struct Patience {
     /// The most spills that each split has been seen to have.
     spills: BTreeMap<(StepId, u32), u32>,
     /// Whether work that a worker failed at has since got further.
-    pub has_recovered: bool,
+    has_recovered: bool,
 }
 
 #[derive(Debug, Default)]
