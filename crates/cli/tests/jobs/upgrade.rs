@@ -12,7 +12,7 @@ use skysort_core::table::{Format, Quote};
 use crate::world::{DATA, World, fixture};
 
 /// They wrote records of formats 1 to 4.
-const VERSIONS: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const VERSIONS: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
 fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
@@ -122,7 +122,7 @@ fn status_gives_the_figures_that_the_jobs_own_version_gave() {
 
 #[test]
 fn a_compressed_result_opens_and_merges() {
-    for version in ["0.3.0", "0.4.0"] {
+    for version in ["0.3.0", "0.4.0", "0.5.0"] {
         let (world, expected) = world_with(version, "zstd");
         assert!(world.run("cat @out/").ok().out == expected);
         world.run("verify @out/ --input @in/").ok();
@@ -149,6 +149,9 @@ fn a_table_opens_and_merges() {
         ("0.4.0/csv", csv),
         ("0.4.0/parquet", json),
         ("0.4.0/folders", folders),
+        ("0.5.0/csv", csv),
+        ("0.5.0/parquet", json),
+        ("0.5.0/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();
