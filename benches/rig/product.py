@@ -40,7 +40,7 @@ class Skysort:
     @contextmanager
     def cloud(self, options: str) -> Iterator["Skysort"]:
         """A client of a new stand-in cloud, which has the bucket `bench`."""
-        where = ["--dir", self.scratch / "objects", "--invocation-log", self.scratch / "invocations.jsonl"]
+        where = ["--no-sync", "--dir", self.scratch / "objects", "--invocation-log", self.scratch / "invocations.jsonl"]
         command = [str(self.binary), "local-cloud", "--bucket", "bench", *map(str, where), *options.split()]
         with subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE) as server:
             try:

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import select
 import socket
 import subprocess
@@ -130,3 +131,19 @@ def test_a_fleet_that_cannot_print_still_elects_a_leader(isolated, tmp_path):
         s3 = client("s3", env, config=patient)
         s3.put_object(Bucket="skysort-scratch-0", Key="key", Body=b"kept")
         assert s3.get_object(Bucket="skysort-scratch-0", Key="key")["Body"].read() == b"kept"
+
+
+def test_one_machine_acknowledges_a_write_only_once_it_is_on_the_disk(isolated, tmp_path):
+    trace, objects = tmp_path / "trace", tmp_path / "cloud"
+    tracer = ["strace", "-f", "-y", "-qq", "-e", "trace=fsync,fdatasync,write,writev,sendto", "-o", trace]
+    command = [os.environ["SKYSORT"], "local-cloud", "--dir", objects, "--bucket", "kept"]
+    with running([*tracer, *command], isolated, stdout=subprocess.PIPE) as cloud:
+        s3 = client("s3", isolated | json.loads(cloud.stdout.readline())["env"])
+        s3.put_object(Bucket="kept", Key="key", Body=b"a mark in the trace")
+        # The first answer is in the trace by the time of the second.
+        s3.head_object(Bucket="kept", Key="key")
+    before_answer, answer, _ = trace.read_text().partition("a mark in the trace")[2].partition("HTTP/1.1 200")
+    assert answer
+    (blob,) = (path for path in (objects / "blobs").iterdir() if path.read_bytes() == b"a mark in the trace")
+    synced = re.findall(r"sync\(\d+<([^>]*)>", before_answer)
+    assert synced[:3] == [str(blob), str(blob.parent), str(objects / "journal.jsonl")]

@@ -35,7 +35,7 @@ class Cloud:
         self._requests, self._invocations = Log(folder / "requests.jsonl"), Log(folder / "invocations.jsonl")
         given = options.split()
         arguments = [word for pair in DEFAULTS.items() if pair[0] not in given for word in pair] + given
-        arguments += ["--dir", str(folder / "objects"), "--seed", str(seed)]
+        arguments += ["--no-sync", "--dir", str(folder / "objects"), "--seed", str(seed)]
         arguments += ["--request-log", str(self._requests.path), "--invocation-log", str(self._invocations.path)]
         if programs.product != programs.stand_in:
             arguments += ["--other-version", "100%", "--other-worker", str(programs.product)]

@@ -12,7 +12,7 @@ use tokio::process::Command;
 use crate::{human, interrupt};
 
 const CLOUD: &str =
-    "--bucket demo --concurrency 8 --memory 64MiB --link 40MiB --kill 15% --slow 5%";
+    "--no-sync --bucket demo --concurrency 8 --memory 64MiB --link 40MiB --kill 15% --slow 5%";
 const INPUT: &str = "s3://demo/raw/";
 const OUTPUT: &str = "s3://demo/sorted/";
 const SIZE: &str = "600MB";

@@ -52,7 +52,7 @@ impl Cloud {
         let (setup, listener) = listen(options)?;
         let options = &setup.options;
         let in_dir = || format!("cannot keep objects in {}", options.dir.display());
-        let durable = options.fleet.is_some();
+        let durable = !options.no_sync;
         let chunk_bytes = clients::buffer_bytes(&options.conditions);
         let blobs = Blobs::new(&options.dir, durable, setup.copies > 1, chunk_bytes);
         let blobs = Arc::new(blobs.with_context(in_dir)?);

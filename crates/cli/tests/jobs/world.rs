@@ -106,7 +106,7 @@ impl World {
         };
         let logs = "--request-log requests --invocation-log invocations";
         let line = format!(
-            "local-cloud --dir cloud --bucket {BUCKET} {logs} {limits} {scratch} {options}"
+            "local-cloud --no-sync --dir cloud --bucket {BUCKET} {logs} {limits} {scratch} {options}"
         );
         let mut process = Running::start(self.command(&line), Stdio::piped());
         let ready = BufReader::new(process.child.stdout.as_mut().unwrap())

@@ -24,6 +24,9 @@ pub struct Options {
     /// Folder that holds the objects
     #[arg(long)]
     pub dir: PathBuf,
+    /// Do not wait for the disk: for objects that need not outlast a power cut
+    #[arg(long, conflicts_with = "fleet")]
+    pub no_sync: bool,
     /// Address that serves S3 and Lambda
     #[arg(long, default_value = "127.0.0.1:0", value_name = "ADDRESS")]
     pub listen: SocketAddr,

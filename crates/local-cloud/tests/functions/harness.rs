@@ -56,6 +56,7 @@ impl Rig {
         let dir = TempDir::new().unwrap();
         let (objects, log) = (dir.path().join("objects"), dir.path().join("log"));
         let fixed = [
+            "--no-sync",
             "--latency",
             "0ms",
             "--dir",

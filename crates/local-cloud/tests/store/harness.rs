@@ -30,6 +30,7 @@ pub async fn start(dir: &Path, arguments: &str) -> anyhow::Result<Cloud> {
         .chain(arguments.split_whitespace());
     let options = Options {
         dir: dir.into(),
+        no_sync: !arguments.clone().any(|word| word == "--fleet"),
         request_log: Some(dir.join("log")),
         ..from_arguments(arguments)?
     };
