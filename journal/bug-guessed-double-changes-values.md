@@ -6,5 +6,5 @@
 - **Fix:** The guess is among the guesses (`doubles`), and the column is inferred like any other. If it turns out not to be of doubles, in one split or when splits are added up, the job fails and names `:number`.
 - **Test:** `a_key_that_was_taken_for_a_double_changes_no_late_value` in `crates/cli/tests/jobs/floats.rs`.
 - **Cost** (reasoned): 0.4.0 stored such a column of CSV as strings. Now it needs `:number` for that, since rows are already sorted as doubles when the value is met.
-- **Left,** with an expected failure in the same file: a second independent tester (a model) met that cost with sound input from one writer, such as a late `3` among `4.0`. A fix would have to sort again from the start.
+- A second independent tester (a model) met that cost with sound input, which took [another fix](bug-late-whole-number-among-doubles.md).
   The error also said that a lone file "disagrees with the files before it". It no longer does (`a_lone_file_is_not_said_to_disagree_with_others`).

@@ -106,7 +106,7 @@ fn a_key_with_one_spelling_is_stored_as_doubles() {
 fn a_key_that_was_taken_for_a_double_changes_no_late_value() {
     let csv = |x: &str| format!("id,x\n1,{x}\n");
     let json = |x: &str| format!("{{\"id\":1,\"x\":{x}}}\n");
-    let cases = ["007", "+44", "4.1000000000", UP].map(|late| (csv(late), csv(EVEN)));
+    let cases = ["007", "+44", "12E3", UP].map(|late| (csv(late), csv(EVEN)));
     let more = ["\"007\"", UP].map(|late| (json(late), json(EVEN)));
     for (late, others) in cases.into_iter().chain(more) {
         let world = unsampled("a", late.as_bytes(), &others);
@@ -152,20 +152,21 @@ fn a_late_value_that_does_not_fit_is_named_with_its_line() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_key_that_was_taken_for_a_double_is_converted_despite_a_late_value() {
+fn a_key_that_was_taken_for_a_double_takes_a_late_one_however_it_is_padded() {
     let others = format!("id,x\n1,{EVEN}\n2,4.0\n");
-    let world = unsampled("a", b"id,x\n3,3\n", &others);
-    world.run("sort in told --by x:number --to parquet").ok();
-    world.run("sort in out --by x --to parquet");
-    assert!(!world.names("out/_manifest").is_empty(), "known issue");
+    let world = unsampled("a", b"id,x\n3,3\n4,4.1000000000\n5,2.50\n", &others);
+    world.run("sort in out --by x --to parquet").ok();
+    world.run("verify out --input in").ok();
+    assert_eq!(type_of(&world, "out", "x"), "Float64");
+    assert_eq!(ids(&world, "out --through 3"), [5, 3]);
+    assert_eq!(cat(&world, "out --key 4.1"), "{\"id\":4,\"x\":4.1}\n");
 }
 
 #[test]
 fn a_lone_file_is_not_said_to_disagree_with_others() {
     let padding = "x".repeat(100);
-    let [first, last] = ["4.0", "3"].map(|x| format!("1,{x},{padding}\n"));
-    let middle = format!("1,{EVEN},{padding}\n").repeat(200_000);
+    let [first, last] = [EVEN, UP].map(|x| format!("1,{x},{padding}\n"));
+    let middle = format!("1,9.5,{padding}\n").repeat(200_000);
     let world = world_with(&[("in.csv", &format!("id,x,pad\n{first}{middle}{last}"))]);
     let sort = world.run("sort in.csv out --by x --to parquet --workers 4");
     sort.fails(1, &["in.csv: `x` was taken for doubles", "--by x:number"]);

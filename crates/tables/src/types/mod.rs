@@ -185,6 +185,16 @@ impl Types {
         self.shared_with(fits)
     }
 
+    /// Those of these that fit a field that is `written` so in a column that is known to be of
+    /// doubles. There `4.1` and `4.10` are one number, but `007` may still be a code.
+    pub fn fitting_double(self, written: &[u8]) -> Self {
+        let any = |written: &[u8]| match spellings(written) {
+            Self::NONE => Self::NONE,
+            _ => Self::SPELLINGS,
+        };
+        self.shared_with(self.fitting_bare(written, any) | Self::TEXT)
+    }
+
     /// Those of these that fit a JSON string with this `text`, which is never a number.
     #[inline]
     pub fn fitting_string(self, text: &[u8]) -> Self {

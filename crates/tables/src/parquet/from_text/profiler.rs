@@ -86,7 +86,10 @@ impl Profiler {
                     observe_given(&self.table, name, *given, types, &written)?;
                 }
                 (was, _) => {
-                    shape.narrow(|types| types.fitting(&written));
+                    shape.narrow(|types| match self.table.guesses.doubles.contains(name) {
+                        true => types.fitting_double(&written),
+                        false => types.fitting(&written),
+                    });
                     keep_order_of_key(&self.table, name, shape, &written)?;
                     if shape.breadth() == Breadth::Text {
                         self.causes.note(name, &written, was);
