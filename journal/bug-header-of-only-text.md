@@ -9,7 +9,15 @@
 - **Wrong guess** (measured): One usual name was enough, which refused the row `Ivy,Riga,order`. Now half the words must be such names, unless all start in one case.
 - **Cost** (reasoned): A file without a header whose first row has such a sign by chance needs `--no-header`. For one trait of one column, in rows of random order, that chance is at most 1 in 9, and falls with the rows.
 
-## What is left
+## What is left, and why no fix exists
 
-`Obst,Farbe` above `Apfel,Rot` is a header, and `Birne,Gelb` above it is a row. Only the meaning of the words differs, so any rule treats both alike. To refuse both
-would stop every list of words or names, though numbered keys are how a user says that there is no header. So they decide. `a_header_whose_words_are_like_its_values_is_no_row` shows it.
+These two calls of pandas write the same 21 bytes, `Obst,Farbe\nApfel,Rot\n` (measured):
+
+| call | `--by 1` must give |
+| --- | --- |
+| `DataFrame({"Obst": ["Apfel"], "Farbe": ["Rot"]}).to_csv(index=False)` | one row, below its header |
+| `DataFrame([["Obst", "Farbe"], ["Apfel", "Rot"]]).to_csv(index=False, header=False)` | two rows, `Apfel` first |
+
+One command on the same bytes has one outcome. The second file is used as documented, since numbered keys are how a user says that there is no header, and it sorts rightly today.
+An [auditor](checking-the-changed-tests.md) noted that both could be refused. That would stop the second, and with it every list of words or names, to catch a command that says the wrong thing of the first.
+So there is no fix that keeps clear input working with no new option. `a_header_whose_words_are_like_its_values_is_no_row` is expected to fail.

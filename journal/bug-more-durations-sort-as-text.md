@@ -13,4 +13,4 @@
 - **How it showed** (measured): Values of `str(timedelta)` within 36 hours came out as 0 h, 35 h, 11 h, 3 h, with exit 0.
 - **Cause:** Durations among times were refused only if every hour had two digits, and Python writes `9:30:00`.
 - **Fix:** Such times count too. The same test has them.
-- **Left,** with an expected failure in the same file: `P10W`, `P10Y1M`, `10h5min`, `10w 1d` and `10 hours 1 minute` sort as text.
+- `P10W`, `10h5min` and their like took [another fix](bug-durations-in-weeks-or-words.md).

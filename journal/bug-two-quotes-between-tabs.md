@@ -8,7 +8,23 @@
 - **Tests:** `two_quotes_between_tabs_do_not_explain_quotes_around_a_comma` and `two_quotes_beside_a_databases_null_may_be_a_value` in `crates/cli/tests/jobs/text_signs.rs`.
 - **Cost** (reasoned): Polars's TSV with `null_value="\\N"` and an empty string in such a column needs `--quote standard`.
 
-## What is left
+## Quotes around only some `#`
 
-For an empty string, DuckDB and Polars write by default the very bytes that a database writes for a value of two quotes, and DuckDB writes `"#1 fan"` for `#1 fan` (measured). No reader can tell those
-files apart, and a refusal would stop all their TSV that has an empty string in a key. `two_quotes_that_a_database_wrote_between_tabs_are_a_value` shows it.
+- **Found by:** a developer (a model), who looked for what could still be told after an [auditor's](checking-the-changed-tests.md) objection.
+- **How it showed** (measured): Beside `""` and a bare `#2`, the value `"#1"` was ordered without its quotes.
+- **Cause:** The same. DuckDB quotes every field that has a `#`, and pandas and Polars quote none for it (measured), so no one writer makes that file.
+- **Fix:** If the sample has a bare `#`, quotes around one are a doubt.
+- **Test:** `two_quotes_between_tabs_do_not_explain_quotes_around_only_some_hashes` in the same file.
+- **Cost** (reasoned): Files of DuckDB and of Polars in one input need `--quote standard` if both have a `#` and one is in a key or a Parquet value.
+
+## What is left, and why no fix exists
+
+These two writers give the same bytes, `k\tq\n1\t""\n2\t"#1"\n3\t!\n` (measured):
+
+| writer | its values of `q` | `--by q` must give the rows |
+| --- | --- | --- |
+| DuckDB's `COPY … (DELIMITER '\t')` | the empty string, `#1`, `!` | 3, 2, 1 |
+| one that never quotes, as databases do; here Polars with `quote_style="never"` | `""`, `"#1"`, `!` | 3, 1, 2 |
+
+One command on the same bytes has one outcome. The first file is DuckDB's default, and sorts rightly today. A refusal of both would stop every TSV of DuckDB or Polars that has an empty string in a key,
+or in any column under `--to parquet`. So there is no fix that keeps those working with no new option. `two_quotes_that_a_database_wrote_between_tabs_are_a_value` is expected to fail.

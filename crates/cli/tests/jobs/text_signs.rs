@@ -226,6 +226,36 @@ fn two_quotes_beside_a_databases_null_may_be_a_value() {
     assert_eq!(sorted("a", text, "--by k"), text);
 }
 
+#[test]
+fn two_quotes_between_tabs_do_not_explain_quotes_around_only_some_hashes() {
+    let text = "k\tq\n\"#1\"\t\"\"\n#2\tx\n";
+    assert_refused("a", text, "--by k", &QUOTE_OPTIONS);
+    assert_eq!(sorted("a", text, "--by k --quote none"), text);
+    let world = unsampled("a", b"k\tq\n\"#1\"\tx\n", "k\tq\n#2\t\"\"\n");
+    world.run("sort in out --by k").fails(1, &QUOTE_OPTIONS);
+    let duckdb = "k\tq\n!\tx\n\"#1\"\t\"\"\n\"#2\"\tx\n";
+    let polars = "k\tq\n#1\t\"\"\n\"#2\ta\"\tx\n\"#3 \"\"b\"\"\"\tx\n";
+    for text in [duckdb, polars] {
+        assert_eq!(sorted("a", text, "--by k"), text);
+    }
+}
+
+#[test]
+fn a_row_of_bare_numbers_does_not_repeat_a_header_in_quotes() {
+    let text = "\"0\",\"1\"\n2,3\n0,1\n";
+    let world = world_with(&[("in", text)]);
+    world.run("sort in one --by 1 --header").ok();
+    world.run("sort one two --by 0").ok();
+    assert_eq!(cat(&world, "two"), "\"0\",\"1\"\n0,1\n2,3\n");
+    for joined in [
+        "\"0\",\"1\"\n2,3\n\"0\",\"1\"\n",
+        "0,1\n2,3\n\"0\",\"1\"\n",
+        "\"0\",\"b\"\n2,3\n0,b\n",
+    ] {
+        assert_refused("a", joined, "--by 0", &["the header is repeated"]);
+    }
+}
+
 fn column(values: &[&str]) -> String {
     let rows: String = values.iter().map(|it| format!("1;{it}\n")).collect();
     format!("k;v\n{rows}")
@@ -347,19 +377,75 @@ fn a_result_whose_key_is_all_null_does_not_make_text_of_numbers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_key_of_durations_in_weeks_or_words_is_refused() {
-    let is_sorted = |values: [&str; 2]| {
-        let world = world_with(&[("in", &format!("k,v\n{},1\n{},1\n", values[0], values[1]))]);
-        world.run("sort in out --by k");
-        !world.names("out/_manifest").is_empty()
-    };
-    let cases = [
+    for values in [
         ["P2W", "P10W"],
         ["P2Y1M", "P10Y1M"],
+        ["P1Y2M3DT4H", "P1Y10M3DT0,5S"],
         ["2h5min", "10h5min"],
         ["2w 1d", "10w 1d"],
+        ["2w", "10w"],
+        ["2y3m", "10y3m"],
         ["2 hours 1 minute", "10 hours 1 minute"],
-    ];
-    assert!(!cases.into_iter().any(is_sorted), "known issue");
+        ["2 Hrs, 1 Min", "10 Hrs, 1 Min"],
+        ["1 week and 2 days", "1 week and 10 days"],
+        ["1 hour", "1 minute"],
+        ["2 hours ago", "10 hours ago"],
+    ] {
+        assert_refused(
+            "a",
+            &column(&values),
+            "--by v",
+            &["duration", "--by v:text"],
+        );
+    }
+}
+
+#[test]
+fn a_stray_word_does_not_hide_durations() {
+    for values in [
+        &[
+            "9:30:00",
+            "11:00:00",
+            "23:00:00",
+            "1 day, 2:00:00",
+            "unknown",
+        ][..],
+        &["9:30:00", "11:00:00", "23:00:00", "unknown"],
+        &["03:00:00", "-01:00:00", "11:00:00", "unknown", "open"],
+        &["P2D", "P10D", "never", "never", "never"],
+    ] {
+        assert_refused("a", &column(values), "--by v", &["--by v:text"]);
+    }
+}
+
+#[test]
+fn text_that_only_resembles_durations_needs_no_option() {
+    for values in [
+        &["03:00:00", "11:00:00", "unknown"][..],
+        &["A7", "P2W", "Q9X"],
+        &["P2D", "never", "never"],
+        &["P", "PM", "PT"],
+        &["P1D2Y", "P1H", "P2DT"],
+        &["3M", "7D"],
+        &["1 Second Avenue", "10 Day Street"],
+        &["28 Days Later", "48 Hrs", "Alien", "Heat"],
+    ] {
+        assert_eq!(sorted("a", &column(values), "--by v"), column(values));
+    }
+}
+
+#[test]
+fn a_duration_after_a_sample_of_plain_times_is_refused() {
+    let others = column(&["03:00:00", "11:00:00"]);
+    for late in ["1 day 02:00:00", "-01:00:00", "100:00:00", "9:30:00"] {
+        let world = unsampled("a", column(&[late]).as_bytes(), &others);
+        let sort = world.run("sort in out --by v");
+        sort.fails(1, &["line 2", late, "--by v:text"]);
+        world.run("sort in told --by v:text").ok();
+    }
+    let late = column(&["", "unknown", "23:59:59.5", "48:00:00"]);
+    let world = unsampled("a", late.as_bytes(), &others);
+    world.run("sort in out --by v").ok();
+    world.run("verify out --input in").ok();
 }

@@ -155,6 +155,9 @@ pub struct Table {
     /// The types that the user gave columns of a Parquet result, which are spelt as in the input.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub types: Vec<GivenType>,
+    /// The columns of the input, if that is a Parquet result with no rows, and so with no files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub columns_of_no_rows: Vec<Column>,
     /// What a sample suggested, and the user did not say.
     #[serde(default, skip_serializing_if = "Guesses::is_empty")]
     pub guesses: Box<Guesses>,
@@ -184,6 +187,9 @@ pub struct Guesses {
     /// Those of them that are sorted as doubles, and so must be stored as doubles.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub doubles: Vec<String>,
+    /// Those of them that are times like `09:30:00`, which are in order as text.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub times: Vec<String>,
     /// Whether fields are taken to have no quoting only because the sample showed none.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_quoting: bool,
@@ -196,6 +202,9 @@ pub struct Guesses {
     /// Whether only an empty string showed that `quoting`. Its writers leave a comma bare.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub quoting_of_empty_text: bool,
+    /// Whether the sample had a `#` outside quotes, so that its writer needs none for that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub bare_hash: bool,
     /// Whether a backslash between quotes is taken for itself, though the sample did not show that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_escapes: bool,
@@ -367,6 +376,7 @@ impl Table {
             output: format,
             compression: Compression::None,
             types: Vec::new(),
+            columns_of_no_rows: Vec::new(),
             guesses: Box::default(),
             is_result: false,
         }
@@ -382,6 +392,7 @@ impl Table {
                 no_folder_columns: self.no_folder_columns,
                 folder_values: self.folder_values.clone(),
                 parts: self.parts.clone(),
+                columns_of_no_rows: self.columns_of_no_rows.clone(),
                 ..other.clone()
             }
     }

@@ -113,6 +113,8 @@ struct Sighting {
     written: String,
     /// How many values of its kind there are.
     count: usize,
+    /// Whether they are all the same.
+    are_alike: bool,
 }
 
 /// What the values of one key have shown.
@@ -124,6 +126,8 @@ struct Column {
     /// Whether one is a double in the [other](value::is_other_spelling) of its two spellings.
     has_other_spelling: bool,
     seen: BTreeMap<Kind, Sighting>,
+    /// Whether one is a duration.
+    has_duration: bool,
     /// Whether a quantity had a sure unit.
     has_unit: bool,
     /// Whether one had a space. Without, they may be codes like the text beside them.
@@ -144,6 +148,7 @@ impl Column {
             stored: Types::OF_COLUMN,
             has_other_spelling: false,
             seen: BTreeMap::new(),
+            has_duration: false,
             has_unit: false,
             is_spaced: false,
             whole_digits: BTreeSet::new(),
@@ -164,7 +169,7 @@ impl Column {
         self.stored = value.fitting(self.stored);
         if let Value::Untyped(text) | Value::String(text) = value {
             self.has_other_spelling = self.has_other_spelling || value::is_other_spelling(text);
-            self.has_unit |= lookalike::is_duration(text.trim_ascii());
+            self.has_duration |= lookalike::is_duration(text.trim_ascii());
             if let Some(quantity) = lookalike::quantity(text.trim_ascii()) {
                 self.has_unit |= quantity.has_unit;
                 self.is_spaced |= quantity.is_spaced;
@@ -179,8 +184,11 @@ impl Column {
                 place: place(),
                 written: excerpt(written),
                 count: 0,
+                are_alike: true,
             };
-            self.seen.entry(kind).or_insert_with(first).count += 1;
+            let seen = self.seen.entry(kind).or_insert_with(first);
+            seen.count += 1;
+            seen.are_alike = seen.are_alike && seen.written == excerpt(written);
         }
     }
 
@@ -210,8 +218,12 @@ impl Column {
         let times = count(Kind::Time) + count(Kind::LikeTime);
         let numbers = quantities + count(Kind::Number) + count(Kind::LikeNumber) + times;
         let may_be_labels = self.whole_digits.len() < 2 || !self.is_spaced && has(Kind::Text);
-        let kind = if (self.has_unit || !may_be_labels)
+        // One word, such as `never`, may stand for a null in any number of rows.
+        let stray = self.seen.get(&Kind::Text).filter(|seen| seen.are_alike);
+        let are_most = |some: usize| 2 * some > telling - stray.map_or(0, |it| it.count - 1);
+        let kind = if (self.has_duration || self.has_unit || !may_be_labels)
             && (2 * quantities > telling || quantities > 0 && numbers == telling)
+            || self.has_duration && quantities > 0 && are_most(quantities + times)
         {
             Kind::Quantity
         } else if has_numbers != has_dates && !has_text {
@@ -220,6 +232,8 @@ impl Column {
             let doubt = "may stand for a null, and the sample has no other values to show the \
                          type. Write a null as an empty field, or in JSON as null";
             return Some((self.seen.get(&Kind::Placeholder)?, doubt));
+        } else if has(Kind::LikeTime) && are_most(times) {
+            Kind::LikeTime
         } else {
             let lookalikes = [Kind::LikeNumber, Kind::LikeDate, Kind::LikeTime].into_iter();
             let are_most = 2 * lookalikes.clone().map(count).sum::<usize>() > telling;
@@ -237,6 +251,14 @@ impl Column {
         Err(Error::Input(format!(
             "{place}: `{name}` is {written}, which {doubt}, or sort the column as text with {by}"
         )))
+    }
+
+    /// Whether most values are times that are in order as text.
+    fn is_of_times(&self) -> bool {
+        let counts = || self.seen.iter().map(|(&kind, seen)| (kind, seen.count));
+        let telling = counts().filter(|&(kind, _)| kind != Kind::Placeholder);
+        let telling: usize = telling.map(|(_, count)| count).sum();
+        counts().any(|(kind, count)| kind == Kind::Time && 2 * count > telling)
     }
 
     /// The first value that makes text of a column whose values mostly read as something else.
@@ -303,6 +325,9 @@ pub fn guess_types(
         {
             // Workers must know that from the start, to sort each value as it will be stored.
             table.guesses.doubles.push(name.clone());
+        }
+        if column.is_of_times() && !column.is_complete {
+            table.guesses.times.push(name.clone());
         }
         table.guesses.key_types.push(name);
     }

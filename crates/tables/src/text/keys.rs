@@ -12,6 +12,7 @@ use super::json::unescape;
 use super::scanner::Record;
 use super::source::BOM;
 use crate::listing::job_of;
+use crate::types::lookalike::{self, Clock};
 use crate::types::{Type, Types, given, value};
 
 /// The value of a key in one record.
@@ -47,6 +48,16 @@ impl<'a> Value<'a> {
             Self::Untyped(text) => types.fitting(text),
             Self::String(text) => types.fitting_string(text),
         }
+    }
+
+    /// Whether it is a time or a duration that as text is out of order among times like `09:30:00`.
+    fn is_disorderly(&self) -> bool {
+        let (Self::Untyped(text) | Self::String(text)) = self else {
+            return false;
+        };
+        let text = text.trim_ascii();
+        lookalike::clock(text)
+            .map_or_else(|| lookalike::is_duration(text), |it| it != Clock::Orderly)
     }
 
     /// Appends it as `key`, which is read by this `rule`. If it is not of that type, appends nothing
@@ -86,6 +97,8 @@ enum Rule {
     Double,
     /// Both [`Double`](Self::Double) and [`NoStrings`](Self::NoStrings).
     GuessedDouble,
+    /// It was guessed to be of times that are in order as text.
+    Times,
 }
 
 /// Makes the rows of one table.
@@ -105,6 +118,7 @@ impl RowMaker {
         let rule = |key: &Key| match (key.key_type, table.given_type(&key.name)) {
             (_, Some(ColumnType::Double)) => Rule::Double,
             _ if table.guesses.doubles.contains(&key.name) => Rule::GuessedDouble,
+            _ if table.guesses.times.contains(&key.name) => Rule::Times,
             (KeyType::Number, _) if table.guesses.key_types.contains(&key.name) => Rule::NoStrings,
             (_, Some(ColumnType::TimestampMicros)) => Rule::Micros,
             _ => Rule::None,
@@ -159,6 +173,9 @@ impl RowMaker {
         self.key.clear();
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
             let value = Value::new(written, &self.table, key.key_type);
+            if matches!(self.rules[index], Rule::Times) && !self.is_part && value.is_disorderly() {
+                return Err(Stop::fault(record.start(), self.disorder(index, written)));
+            }
             if !value.encode(key, self.rules[index], &mut self.key) {
                 return Err(Stop::fault(record.start(), self.misfit(index, written)));
             }
@@ -172,6 +189,18 @@ impl RowMaker {
             key: &self.key,
             payload,
         })
+    }
+
+    /// Why the value that is `written` cannot be among the times of the key with this `index`.
+    #[cold]
+    fn disorder(&self, index: usize, written: &[u8]) -> String {
+        format!(
+            "`{}` is {}, which as text would be out of order among times like 09:30:00. Put a number \
+             of seconds in a column of its own, or sort the column as text with {}",
+            self.table.keys[index].name,
+            excerpt(written),
+            by_with(&self.table.keys, index, KeyType::Text)
+        )
     }
 
     /// Why the value that is `written` cannot be the key with this `index`.

@@ -54,7 +54,7 @@ pub struct Quantity {
 /// What `text` is, if it is a number and then a unit, or a space and any one word.
 pub fn quantity(text: &[u8]) -> Option<Quantity> {
     const UNITS: &str = "mg g kg t lb lbs oz nm µm mm cm m km in ft mi ml l L m2 m² m3 m³ ns us µs ms \
-        s sec secs seconds min mins minutes h hr hrs hours d day days weeks months years B kB KB MB GB TB \
+        s sec secs seconds min mins minutes h hr hrs hours d day days w weeks months y years B kB KB MB GB TB \
         PB KiB MiB GiB TiB Ki Mi Gi Ti bytes k K M G T bn Hz kHz MHz GHz kbps Mbps Gbps W kW MW Wh kWh \
         MWh V mA mAh ° °C °F km/h m/s mph px pt pcs kcal";
     let text = str::from_utf8(text).ok()?;
@@ -69,50 +69,61 @@ pub fn quantity(text: &[u8]) -> Option<Quantity> {
     })
 }
 
-/// Whether `text` is a duration as databases, Python, Go or ISO 8601 write it, other than a plain time.
+/// Whether `text` is a duration as programs or people write it, other than a plain time.
 pub fn is_duration(text: &[u8]) -> bool {
-    const UNITS: [&str; 4] = ["year", "mon", "month", "day"];
+    const UNITS: [&str; 10] = [
+        "y yr yrs year years",
+        "m mo mos mon mons month months",
+        "w wk wks week weeks",
+        "d day days",
+        "h hr hrs hour hours",
+        "m min mins minute minutes",
+        "s sec secs second seconds",
+        "ms msec millisecond milliseconds",
+        "µs us usec microsecond microseconds",
+        "ns nsec nanosecond nanoseconds",
+    ];
     let Ok(text) = str::from_utf8(text) else {
         return false;
     };
     if let Some(rest) = text.trim_start_matches('-').strip_prefix('P') {
-        let has_time = rest.starts_with('T') || rest.contains("DT");
-        let is_days = (rest.strip_suffix('D')).is_some_and(|days| days.parse::<u32>().is_ok());
-        let is_part = |c: char| c.is_ascii_digit() || "DTHMS.-".contains(c);
-        return is_days
-            || has_time
-                && rest.chars().all(is_part)
-                && matches!(rest.as_bytes(), [.., b'0'..=b'9', b'H' | b'M' | b'S']);
-    }
-    if has_falling_units(text) {
-        return true;
+        let rest = rest.replace(',', ".");
+        let has = |part, units| falling_units(part, units).is_some();
+        let (of_date, of_time) = (&["y", "m", "w", "d"], &["h", "m", "s"]);
+        return match rest.split_once('T') {
+            Some((date, time)) => (date.is_empty() || has(date, of_date)) && has(time, of_time),
+            None => has(&rest, of_date),
+        };
     }
     let is_time = |time: &str| {
         let time = time.trim_start_matches(['-', '+']);
         time.matches(':').count() == 2 && clock(time.as_bytes()).is_some()
     };
-    let words: Vec<&str> = text.split(' ').collect();
-    let (pairs, time) = words.as_chunks();
-    let is_count = |[count, unit]: &[&str; 2]| {
-        count.parse::<i64>().is_ok() && UNITS.contains(&unit.trim_end_matches([',', 's']))
+    let counts = match text.rsplit_once(' ') {
+        Some((counts, last)) if last == "ago" || is_time(last) => counts,
+        _ if text.starts_with('-') && is_time(text) => return true,
+        _ => text,
     };
-    (!pairs.is_empty() || text.starts_with('-'))
-        && pairs.iter().all(is_count)
-        && time.iter().all(|time| is_time(time))
+    let counts = counts.replace(" and ", " ").replace(',', "");
+    // Alone, `3d` and `10US` may be codes.
+    let is_word = |unit: &String| unit.len() > 1 && unit.contains(char::is_lowercase);
+    falling_units(&counts, &UNITS).is_some_and(|units| units.len() > 1 || is_word(&units[0]))
 }
 
-/// Whether `text` is like `1m30s` or `2d 5h`: several counts, each of a shorter unit than the last.
-fn has_falling_units(text: &str) -> bool {
-    let mut units = ["d", "h", "m", "s", "ms", "µs", "us", "ns"].into_iter();
-    let is_part = |part: &str| {
-        let unit = part.trim_start_matches(|c: char| !c.is_alphabetic());
-        let count = &part[..part.len() - unit.len()];
-        count.trim_start().parse::<f64>().is_ok() && units.any(|it| it == unit)
+/// The units of `text`, if it is like `1m30s` or `2 days 5 hours`: counts, each of a later one of
+/// `units` than the last. Each of those lists its spellings.
+fn falling_units(text: &str, units: &[&str]) -> Option<Vec<String>> {
+    let mut units = units.iter();
+    let unit_of = |part: &[char]| {
+        let part = String::from_iter(part);
+        let (count, unit) = part.split_at(part.find(char::is_alphabetic)?);
+        let is_it = |names: &&str| names.split(' ').any(|it| it.eq_ignore_ascii_case(unit));
+        (count.trim().parse::<f64>().is_ok() && units.any(is_it)).then(|| unit.to_owned())
     };
     let chars = Vec::from_iter(text.chars());
     let parts = chars.chunk_by(|a, b| !a.is_alphabetic() || b.is_alphabetic());
-    let parts = Vec::from_iter(parts.map(String::from_iter));
-    parts.len() > 1 && parts.iter().map(String::as_str).all(is_part)
+    let found: Vec<_> = parts.map(unit_of).collect::<Option<_>>()?;
+    Some(found).filter(|found| !found.is_empty())
 }
 
 /// `text` without the currencies and signs that may stand around a number.

@@ -7,6 +7,7 @@ use crate::text::fault::{Stop, excerpt};
 use crate::text::lines::without_ending;
 use crate::text::scanner::MAX_REST_BYTES;
 use crate::text::source::BOM;
+use crate::types::value;
 
 /// How many lines that are not blank are searched for a header. Reports seldom put ten above it.
 const SEARCHED_LINES: usize = 64;
@@ -60,7 +61,8 @@ impl<'a> Candidate<'a> {
 }
 
 /// Whether `record` has the header's names, as it does in files that were joined, however they are
-/// quoted or spelt in case. In a single column, it may as well be a value.
+/// quoted or spelt in case. In a single column, it may as well be a value. So may bare numbers, if
+/// the header has them in quotes.
 #[inline]
 pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
     let Some((dialect, syntax)) = table.dialect.as_ref().zip(Syntax::of(table)) else {
@@ -85,6 +87,15 @@ pub fn repeats_header(table: &Table, record: &[u8]) -> bool {
                 .trim_ascii()
                 .eq_ignore_ascii_case(name.as_bytes())
         })
+        && !is_row_of_numbers(dialect, syntax, record)
+}
+
+/// Whether `record` has only bare numbers, and the header of `dialect` starts with a quote.
+#[cold]
+fn is_row_of_numbers(dialect: &Dialect, syntax: Syntax, record: &[u8]) -> bool {
+    let is_number = |field: Field<'_>| !field.is_quoted && value::integer(&field.text).is_some();
+    (dialect.header.as_ref()).is_some_and(|header| header.starts_with('"'))
+        && syntax.fields(record).all(is_number)
 }
 
 /// Where the first lines of `text` from `next` that are not blank start.

@@ -13,8 +13,6 @@ use crate::text::scanner::Record;
 
 /// What pandas, DuckDB, Polars or a spreadsheet quotes a field for, beside its separator.
 const SPECIAL: &[u8] = b"\"\r\n#,";
-/// The same without spreadsheets, which write an empty string bare.
-const SPECIAL_BESIDE_EMPTY_TEXT: &[u8] = b"\"\r\n#";
 
 /// Gives `table`, which has no quoting so far, the quoting that its `heads` show.
 pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
@@ -28,16 +26,18 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
         return;
     };
     let (mut has_doubled_quote, mut has_empty_text, mut has_null) = (false, false, false);
-    let (mut records, mut with_quotes) = (0, 0);
+    let (mut records, mut with_quotes, mut has_bare_hash) = (0, 0, false);
     // For each column, whether it has a value in quotes, and whether it has one without.
     let mut columns = vec![(false, false); *widths(table).end()];
     let fits_quoted = fits(&quoted, heads, |record| {
         records += 1;
         let mut fields = syntax.fields(record);
-        with_quotes += usize::from(fields.any(|it| is_needlessly_quoted(syntax, &it, SPECIAL)));
+        let is_special = |byte: &u8| SPECIAL.contains(byte);
+        with_quotes += usize::from(fields.any(|it| is_needlessly_quoted(syntax, &it, is_special)));
         for field in syntax.fields(record) {
             has_doubled_quote |= field.text.contains(&b'"');
             has_empty_text |= field.is_quoted && field.text.is_empty();
+            has_bare_hash |= !field.is_quoted && field.text.contains(&b'#');
             has_null |= !field.is_quoted && *field.text == *br"\N";
         }
         for (field, (has_quoted, has_bare)) in syntax.fields(record).zip(&mut columns) {
@@ -58,6 +58,7 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
         *table = quoted;
         table.guesses.quoting = fits_plain && !quotes_all_text;
         table.guesses.quoting_of_empty_text = table.guesses.quoting && !has_doubled_quote;
+        table.guesses.bare_hash = table.guesses.quoting && has_bare_hash;
         // In one column, every line break in quotes would be a doubt.
         let is_sure = quotes_most_rows && *widths(table).start() == 1;
         table.guesses.quoting_of_all_text = fits_plain && quotes_all_text && !is_sure;
@@ -111,14 +112,17 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
         excerpt(&field.text)
     } else if table.guesses.assume_quotes() {
         let joins_rows = is_several_rows(table, syntax, record);
-        let special = match table.guesses.quoting_of_empty_text {
-            true => SPECIAL_BESIDE_EMPTY_TEXT,
-            false => SPECIAL,
+        // Spreadsheets write an empty string bare, and DuckDB quotes every `#`.
+        let is_ruled_out = |byte: &u8| match byte {
+            b',' => table.guesses.quoting_of_empty_text,
+            b'#' => table.guesses.bare_hash,
+            _ => false,
         };
+        let is_special = |byte: &u8| SPECIAL.contains(byte) && !is_ruled_out(byte);
         let (field, _) = fields.find(|(field, name)| {
             table.guesses.quoting
                 && is_parsed(table, name)
-                && is_needlessly_quoted(syntax, field, special)
+                && is_needlessly_quoted(syntax, field, is_special)
                 || joins_rows && field.text.contains(&b'\n')
         })?;
         excerpt(&[b"\"", &field.text[..], b"\""].concat())
@@ -150,10 +154,14 @@ fn is_read_otherwise(syntax: Syntax, quote: Quote, record: &[u8]) -> bool {
     values(Quote::None).any(|value| value.starts_with(b"\""))
 }
 
-/// Whether `field` is in quotes, though it has neither the separator nor a `special` byte.
-fn is_needlessly_quoted(syntax: Syntax, field: &Field<'_>, special: &[u8]) -> bool {
-    let is_special = |byte: &u8| *byte == syntax.separator || special.contains(byte);
-    field.is_quoted && !field.text.is_empty() && !field.text.iter().any(is_special)
+/// Whether `field` is in quotes, though it has neither the separator nor a byte that `is_special`.
+fn is_needlessly_quoted(
+    syntax: Syntax,
+    field: &Field<'_>,
+    is_special: impl Fn(&u8) -> bool,
+) -> bool {
+    let needs_quotes = |byte: &u8| *byte == syntax.separator || is_special(byte);
+    field.is_quoted && !field.text.is_empty() && !field.text.iter().any(needs_quotes)
 }
 
 /// Whether each line of `record` is blank, or has enough fields for a row of `table`.
