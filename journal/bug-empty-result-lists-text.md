@@ -6,4 +6,4 @@
 - **Fix:** They come from the profile of no rows.
 - **Test:** `a_result_with_no_rows_lists_the_types_of_parquet` in `crates/cli/tests/jobs/text_merges.rs`.
 - **Cost** (reasoned): None.
-- **Left,** with expected failures in the same file: an empty Parquet result that is sorted again lists no columns, and a column of only nulls is stored as strings, so it cannot be merged with numbers.
+- It showed two more bugs: [columns that were lost](bug-empty-result-loses-columns.md), and [results that could not be merged](bug-results-with-different-types.md).

@@ -45,6 +45,9 @@ impl Columns {
 
 /// The columns that the manifest of `table` lists, given its rows' `profile` if it has one.
 pub(crate) fn schema(table: &Table, profile: Option<&Profile>) -> Result<Vec<Column>, String> {
+    if !table.columns_of_no_rows.is_empty() {
+        return Ok(table.columns_of_no_rows.clone());
+    }
     let no_rows = Profile::default();
     let is_converted = table.output == Format::Parquet && table.dialect.is_some();
     if let Some(profile) = profile.or(is_converted.then_some(&no_rows)) {

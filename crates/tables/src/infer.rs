@@ -141,6 +141,10 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
         output,
         compression: request.compression.unwrap_or(compression),
         types: request.types.clone(),
+        columns_of_no_rows: match own.output {
+            Format::Parquet => manifest.schema.clone(),
+            _ => Vec::new(),
+        },
         is_result: false,
         ..own
     };

@@ -353,22 +353,57 @@ fn a_result_with_no_rows_lists_the_types_of_parquet() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn parquet_with_no_rows_keeps_its_columns_when_it_is_sorted_again() {
     let world = world_with(&[("in/a", "id,name\n")]);
-    sort(&world, "in", "one", "--by id --to parquet");
+    sort(&world, "in", "one", "--by id --to parquet --type id=int64");
     sort(&world, "one", "two", "--by id");
-    assert_eq!(world.manifest("two").schema.len(), 2, "known issue");
+    sort(&world, "one", "two", "--by id");
+    sort(&world, "two", "three", "--by name");
+    let schema = world.manifest("one").schema;
+    assert_eq!(schema.len(), 2);
+    assert_eq!(world.manifest("two").schema, schema);
+    assert_eq!(world.manifest("three").schema, schema);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_week_whose_key_is_all_null_joins_one_that_has_numbers() {
-    let world = world_with(&[("a/a", "id,c\n1,\n"), ("b/a", "id,c\n2,5\n")]);
-    sort(&world, "a", "one", "--by c --to parquet");
-    sort(&world, "a", "told", "--by c --to parquet --type c=int64");
-    sort(&world, "b", "two", "--by c --to parquet");
-    sort(&world, "told two", "sound", "--by c");
-    world.run("sort one two both --by c");
-    assert!(!world.names("both/_manifest").is_empty(), "known issue");
+fn results_whose_types_differ_are_refused_with_a_type_that_merges_them() {
+    for (one, two, by, given) in [
+        ("", "5", "c", "int64"),
+        ("", "true", "id", "boolean"),
+        ("5", "5.5", "c", "double"),
+        ("2026-01-05", "2026-01-05T09:30:00", "c", "timestamp"),
+        ("true", "5", "id", "text"),
+    ] {
+        let [one, two] = [one, two].map(|value| format!("id,c\n1,{value}\n"));
+        let world = world_with(&[("a", &one), ("b", &two)]);
+        let convert = format!("--by {by} --to parquet");
+        let printed = sort(&world, "a", "one", &convert);
+        sort(&world, "b", "two", &convert);
+        let option = format!("--type 'c={given}'");
+        let merge = world.run(&format!("sort one two refused --by {by}"));
+        merge.fails(1, &["`c`", "one/part-", "two/part-", &option]);
+        assert!(world.names("refused/_manifest").is_empty());
+
+        // The first week's text is gone, so its result is printed.
+        world.put("printed", printed.as_bytes());
+        let told = format!("{convert} --type c={given}");
+        sort(&world, "printed", "three", &told);
+        sort(&world, "b", "four", &told);
+        let both = sort(&world, "three four", "both", &format!("--by {by}"));
+        assert_eq!(both.lines().count(), 2);
+    }
+}
+
+#[test]
+fn a_result_beside_one_of_instants_is_refused_with_a_sort_that_joins_them() {
+    for one in ["", "2026-01-05"] {
+        let one = format!("id,c\n1,{one}\n");
+        let world = world_with(&[("a", &one), ("b", "id,c\n2,2026-01-05T09:30:00Z\n")]);
+        sort(&world, "a", "one", "--by id --to parquet");
+        sort(&world, "b", "two", "--by id --to parquet");
+        let merge = world.run("sort one two refused --by id");
+        merge.fails(1, &["in one job with --type 'c=timestamp'"]);
+        let options = "--by id --to parquet --type c=timestamp";
+        assert_eq!(sort(&world, "a b", "both", options).lines().count(), 2);
+    }
 }

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use parquet::basic::{LogicalType, Repetition};
+use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::schema::types::{Type, TypePtr};
-use skysort_core::table::is_same_name;
+use skysort_core::table::{ColumnType, is_same_name};
 
 use super::cell::ID_BYTES;
 use super::fault::{Fault, Result};
@@ -15,6 +15,7 @@ use super::layouts::Layouts;
 use super::meaning::{Meaning, describe, logical};
 use super::notes::{Notes, are_alike};
 use super::schema::{Schema, physical, repetition, stored_bytes};
+use crate::listing::job_of;
 
 /// What some files add up to. Each costs time once, and little room.
 #[derive(Default)]
@@ -54,11 +55,13 @@ impl Union {
     fn blame(&self, file: &str, root: &Type, fault: Fault) -> Fault {
         let named = self.files.iter().find_map(|(earlier, id)| {
             let theirs = self.layouts.schema(id).ok()?.descriptor.root_schema_ptr();
-            Some(
-                unite(&theirs, root, Place::ROOT)
-                    .err()?
-                    .between(earlier, file),
-            )
+            let fault = unite(&theirs, root, Place::ROOT).err()?;
+            let has_result = job_of(earlier).or(job_of(file)).is_some();
+            let fault = match way_on(&theirs, root).filter(|_| has_result) {
+                Some(advice) => Fault::Refused(format!("{fault}. {advice}")),
+                None => fault,
+            };
+            Some(fault.between(earlier, file))
         });
         named.unwrap_or_else(|| fault.between("earlier files", file))
     }
@@ -99,6 +102,50 @@ pub(super) fn disagreement(column: &str, a: impl Display, b: impl Display) -> Fa
     Fault::Refused(format!(
         "column `{column}` is `{a}` in one file and `{b}` in another. Sort the two kinds of file \
          separately, or rewrite one to match the other"
+    ))
+}
+
+/// How to merge results with the roots `a` and `b`, if converting text gave a column two types.
+fn way_on(a: &Type, b: &Type) -> Option<String> {
+    let both = |ours: &TypePtr| {
+        let theirs = b.get_fields().iter().find(|it| it.name() == ours.name())?;
+        let place = Place {
+            path: ours.name(),
+            parents: [Some(a), Some(b)],
+        };
+        (unite(ours, theirs, place).is_err()).then(|| [ours.clone(), theirs.clone()])
+    };
+    let [ours, theirs] = a.get_fields().iter().find_map(both)?;
+    let name = ours.name().replace('\'', r"'\''");
+    let given = |field: &Type| match (Meaning::of(field), physical(field)) {
+        (_, Some(Physical::BOOLEAN)) => ColumnType::Boolean,
+        (Meaning::Signed { scale: 0, .. }, _) => ColumnType::Int64,
+        (Meaning::Float { .. }, _) => ColumnType::Double,
+        (Meaning::Date, _) => ColumnType::Date,
+        (Meaning::Timestamp { .. }, _) => ColumnType::Timestamp,
+        _ => ColumnType::Text,
+    };
+    let shared = {
+        use ColumnType::{Date, Double, Int64, Text, Timestamp};
+        match (given(&ours), given(&theirs)) {
+            (Text, other) | (other, Text) => other,
+            (Int64 | Double, Int64 | Double) => Double,
+            (Date | Timestamp, Date | Timestamp) => Timestamp,
+            _ => Text,
+        }
+    };
+    // Only its values give a column of timestamps a zone.
+    let how = match is_utc(&ours) || is_utc(&theirs) {
+        true => "sort all that text in one job",
+        false => "convert both again",
+    };
+    let fallback = match shared {
+        ColumnType::Text => "",
+        _ => ", or with text if a value does not fit that",
+    };
+    Some(format!(
+        "If they were converted from text, {how} with --type '{name}={shared}'{fallback}. \
+         Where the text is gone, `skysort cat` prints a result as JSON Lines"
     ))
 }
 
@@ -225,10 +272,12 @@ fn named_twice(fields: &[TypePtr]) -> Option<&TypePtr> {
     fields.iter().find(|field| !names.insert(field.name()))
 }
 
+fn is_utc(field: &Type) -> bool {
+    matches!(logical(field), Some(LogicalType::Timestamp(t)) if t.is_adjusted_to_u_t_c)
+}
+
 /// Whichever of two fields can hold the other's values too. At least one is a leaf.
 fn wider<'a>(a: &'a Type, b: &'a Type) -> Option<&'a Type> {
-    let is_utc =
-        |field| matches!(logical(field), Some(LogicalType::Timestamp(t)) if t.is_adjusted_to_u_t_c);
     match (Meaning::of(a), Meaning::of(b)) {
         (_, Meaning::Null) | (Meaning::Int96, Meaning::Timestamp { .. }) => Some(a),
         (Meaning::Null, _) | (Meaning::Timestamp { .. }, Meaning::Int96) => Some(b),

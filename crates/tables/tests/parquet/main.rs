@@ -6,7 +6,6 @@ mod folders;
 mod from_text;
 mod job;
 mod keys;
-mod known_issues;
 mod memory;
 mod notes;
 mod printing;
