@@ -3,7 +3,7 @@
 - **Found by:** an independent tester (a model), as a lead.
 - **How it showed** (measured): `_backup_dt=1/` or HCatalog's `_SCRATCH0.1234/` beside `dt=1/` doubled rows, with exit 0.
 - **Cause:** [Such folders](bug-lone-hidden-folder.md) were doubted only within one INPUT, and HCatalog's names were unknown.
-- **Fix:** Across INPUTs, a folder `_name=value/` is refused beside a partition that lacks its column. `_SCRATCH0.*` and `_DYN0.*` count as staged. Beside plain files it is still taken: that is how a user asks for it, and a star cannot be told from that.
+- **Fix:** Across INPUTs, a folder `_name=value/` is refused beside a partition that lacks its column. `_SCRATCH0.*` and `_DYN0.*` count as staged.
 - **Test:** `a_star_of_a_shell_takes_no_hidden_copy_of_a_partition` in `crates/cli/tests/jobs/choosing.rs`.
 - **Cost** (reasoned): To sort both on purpose takes two jobs.
 
@@ -14,4 +14,4 @@
 - **Cause:** Only the first folder below the INPUTs' common root was looked at.
 - **Fix:** Neighbours are compared at every depth.
 - **Test:** `a_deeper_star_takes_no_hidden_copy_of_an_inner_partition` in the same file.
-- **Left,** with an expected failure there: such a folder that is named beside plain files.
+- Other hidden folders are the subject of [a later fix](bug-star-takes-hidden-folder.md).

@@ -304,7 +304,8 @@ fn a_folder_that_may_be_hidden_is_neither_sorted_nor_skipped_in_silence() {
         world.put(&format!("in/{hidden}a.csv"), b"k\n1\n");
         assert_refused(&world, "in", &[own, hidden, "--exclude", "INPUTs"]);
         assert_eq!(rows(&world, &format!("--exclude {hidden}* in")).len(), 1);
-        assert_eq!(rows(&world, &format!("in/{own} in/{hidden}")).len(), 2);
+        world.run(&format!("sort in/{hidden} alone --by k")).ok();
+        assert_eq!(rows(&world, &format!("in/{own} alone")).len(), 2);
     }
 }
 
@@ -386,13 +387,70 @@ fn a_deeper_star_takes_no_hidden_copy_of_an_inner_partition() {
     assert_eq!(rows(&world, "u/y=1/_h=1 u/y=1/_h=2 u/y=2/_h=1").len(), 3);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_star_of_a_shell_takes_no_hidden_copy_beside_plain_files() {
+/// A world with a row in each of these `files`.
+fn world_of(files: &str) -> World {
     let world = World::local();
-    for name in ["t/a.csv", "t/_backup_v=1/a.csv"] {
+    for name in files.split(' ') {
         world.put(name, b"k\n1\n");
     }
-    world.run("sort t/_backup_v=1 t/a.csv out --by k");
-    assert!(world.names("out/_manifest").is_empty(), "known issue");
+    world
+}
+
+#[test]
+fn a_star_of_a_shell_takes_no_hidden_folder_beside_other_input() {
+    for (files, input, folder) in [
+        ("t/a.csv t/_v=1/a.csv", "t/_v=1 t/a.csv", "t/_v=1/"),
+        ("a.csv _old/a.csv", "_old a.csv", "/_old/"),
+        ("t/_d=1/a.csv t/_old/a.csv", "t/_d=1/ t/_old/", "t/_old/"),
+        (
+            "t/y=1/dt=1/a.csv t/y=1/_old/dt=1/a.csv t/y=2/dt=1/a.csv",
+            "t/y=1/_old t/y=1/dt=1 t/y=2/dt=1",
+            "t/y=1/_old/",
+        ),
+        (
+            "t/dt=1/a.csv t/_old/b.csv t/docs/read.me",
+            "t/_old/b.csv t/dt=1/a.csv",
+            "t/_old/",
+        ),
+        (
+            "t/a.csv t/_old/dt=1/a.csv",
+            "t/_old/dt=1/a.csv t/a.csv",
+            "t/_old/",
+        ),
+    ] {
+        let world = world_of(files);
+        assert_refused(&world, input, &[folder, "`*`", "by itself"]);
+        assert_eq!(rows(&world, folder.trim_start_matches('/')).len(), 1);
+    }
+}
+
+#[test]
+fn neither_a_link_nor_a_result_beside_it_hides_that_star() {
+    let world = world_of("t/a/a.csv t/_old/a.csv u/a.csv");
+    link(&world, "t/b", "u");
+    world.run("sort t/a t/out --by k").ok();
+    assert_refused(&world, "t/_old t/a t/b", &["t/_old/", "`*`"]);
+}
+
+#[test]
+fn a_hidden_folder_that_no_star_has_named_is_sorted() {
+    for (files, input) in [
+        ("t/a/a.csv t/_b/a.csv t/c/a.csv", "t/_b t/a"),
+        ("t/a/a.csv t/.b/a.csv", "t/.b t/a"),
+        ("t/_a/a.csv t/_b/a.csv", "t/_a t/_b"),
+        ("t/a.csv t/_b/c/a.csv", "t/_b/c t/a.csv"),
+        ("t/_b/a.csv u/a/a.csv", "t/_b u/a"),
+        ("_b/w1/a.csv _b/w2/a.csv a/w1/a.csv", "_b/w2 a/w1"),
+        ("t/_d=1/a.csv t/x/_d=2/a.csv", "t/_d=1 t/x"),
+    ] {
+        assert_eq!(rows(&world_of(files), input).len(), 2, "{input}");
+    }
+    let world = world_of("_d=1/a.csv _d=2/a.csv");
+    world.run("sort _d=1 week1 --by k").ok();
+    assert_eq!(rows(&world, "_d=2 week1").len(), 2);
+    let world = World::cloud("");
+    for name in ["t/a/a.csv", "t/_b/a.csv"] {
+        world.put(name, b"k\n1\n");
+    }
+    assert_eq!(rows(&world, "@t/_b/ @t/a/").len(), 2);
 }

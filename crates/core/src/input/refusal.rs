@@ -46,13 +46,17 @@ pub enum Refusal {
     )]
     Copying(String),
     #[error(
-        "{folder} may be hidden or a partition, since {beside} is in no partition of that name; leave it out with --exclude, or to sort it too, name it and the others as separate INPUTs"
+        "{folder} may be hidden or a partition, since {beside} is in no partition of that name; leave it out with --exclude, or to sort it too, sort it by itself first and name that result and the others as separate INPUTs"
     )]
     MayBeHidden { folder: String, beside: String },
     #[error(
         "{folder} may be a hidden copy, since {beside} is a partition of another name; leave it out of the INPUTs, or sort it by itself first and name that result in its place"
     )]
     MayBeCopy { folder: String, beside: String },
+    #[error(
+        "{folder} is hidden, and a shell's `*` may have named it along with {beside}; leave it out of the INPUTs, or to sort it too, rename it, or sort it by itself first and name that result in its place"
+    )]
+    MayBeStarred { folder: String, beside: String },
     #[error("{0} is the manifest of Redshift's UNLOAD, and no data; leave it out with --exclude")]
     UnloadManifest(String),
     #[error("{file} cannot be read: {cause}")]

@@ -13,6 +13,7 @@ mod parents;
 mod roster;
 mod sample;
 mod settle;
+mod stars;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -101,7 +102,6 @@ impl Examined {
         let Some((mut roster, shares)) = inputs.roster(stores, layout, capacity).await? else {
             return Ok(None);
         };
-        roster.check_names()?;
         check_readable(&roster.folder, &roster.files)?;
         let origin = Origin::new(stores, &roster.folder)?;
         if origin.is_local() {

@@ -11,7 +11,7 @@ use skysort_core::records::Layout;
 use skysort_core::table;
 
 use super::names::{Capacity, Listed, list_all};
-use super::{SurveyError, earlier, links, named, neighbours, parents};
+use super::{SurveyError, earlier, links, named, neighbours, parents, stars};
 use crate::store::{Location, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// A manifest can take many megabytes, so only a few are held at once.
@@ -143,7 +143,11 @@ impl Inputs {
         let shares = (rosters.iter().zip(&self.locations))
             .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
+        let starred = stars::check(&self.locations, &rosters);
         let mut roster = Roster::join(rosters)?;
+        // These know more of a folder, if they refuse it.
+        roster.check_names()?;
+        starred?;
         roster.results.append(&mut results);
         Ok(Some((roster, shares)))
     }
