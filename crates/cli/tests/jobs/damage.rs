@@ -400,6 +400,21 @@ fn a_split_of_many_files_is_sorted_and_verified_although_downloads_are_often_mis
         .ok();
 }
 
+/// Each file is too large to be put right in memory, and few tries would read them all right.
+#[test]
+fn many_large_files_of_zstd_are_merged_although_downloads_are_often_misread() {
+    let world = World::cloud("");
+    let records = DATA.records(600_000);
+    world.put("in/a", &records);
+    let sort = "sort @in/ @old/ --format fixed --compress zstd --file-size 3MB";
+    world.run(sort).ok();
+    assert!(world.manifest("old").files.len() >= 15);
+    world.set_faults("--flip-byte 30% --fault-keys old/part-");
+    let merge = "sort @old/ @out/ --format fixed --compress none --workers 1 --memory 128MiB";
+    world.run(merge).ok();
+    world.assert_result("out", &DATA.sorted(&records));
+}
+
 #[test]
 fn a_file_that_has_rotted_in_the_store_is_called_damaged() {
     for options in ["", "--compress zstd"] {

@@ -184,6 +184,25 @@ fn the_first_memory_that_huge_keys_ask_for_finishes_their_job() {
     assert_eq!(answer["records"], 300_150, "{answer}");
 }
 
+/// No worker has seen the last frame when the one before it stops the job.
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_first_memory_that_is_asked_for_covers_input_that_has_not_been_read() {
+    let world = World::local();
+    let frame = |(lines, window_log)| {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(window_log).unwrap();
+        encoder.write_all(&b"line\n".repeat(lines)).unwrap();
+        encoder.finish().unwrap()
+    };
+    let frames = [(1_000_000, 17), (1, 25), (1, 27)].map(frame);
+    world.put("in/a.txt.zst", &frames.concat());
+    let line = "sort in out --format lines --workers 1 --json --memory";
+    let enough = named(world.run(&format!("{line} 64MiB")), "--memory");
+    let answer = world.run(&format!("{line} {enough}")).json();
+    assert!(answer["error"]["kind"] != "limit", "known issue: {answer}");
+}
+
 #[test]
 fn thousands_of_columns_ask_for_the_memory_that_they_need() {
     let text: String = (0..12_000)

@@ -36,7 +36,8 @@ impl<T: PartialEq> Rereads<T> {
             .any(|it| 5 * self.times(it) >= 4 * self.0.len())
     }
 
-    fn times(&self, reading: &T) -> usize {
+    /// How often `reading` has come.
+    pub fn times(&self, reading: &T) -> usize {
         self.0.iter().filter(|it| *it == reading).count()
     }
 

@@ -27,6 +27,8 @@ pub enum Fate {
     Trickles(Duration),
     /// So does each byte here, but parts of it arrive below the body all the while.
     TricklesSealed(Duration),
+    /// Each byte of a download is one too great.
+    Misread,
 }
 
 #[derive(Default)]
@@ -67,7 +69,7 @@ impl Scripted {
             *next = (*next).max(Instant::now() - SECOND) + *interval;
         }
         match fate {
-            Fate::Served => {}
+            Fate::Served | Fate::Misread => {}
             Fate::Fails(fault) => return Err(fault()),
             Fate::AnswersAfter(time) => sleep(time).await,
             Fate::Trickles(time) | Fate::TricklesSealed(time) => return Ok(time),
@@ -97,9 +99,10 @@ impl Body for Trickle {
 #[async_trait]
 impl Backend for Scripted {
     async fn get(&self, _: &str, range: Range<u64>, _: Option<&str>) -> Result<Download, Fault> {
+        let is_misread = matches!(self.next.lock().unwrap().front(), Some(Fate::Misread));
         let gap = self.answer().await?;
         let due = Instant::now() + gap;
-        let offset = range.start;
+        let offset = range.start + u64::from(is_misread);
         let download = Download::new(range.end, Trickle { offset, gap, due });
         if matches!(self.rest, Fate::TricklesSealed(_)) {
             let arrivals = download.arrivals.clone();

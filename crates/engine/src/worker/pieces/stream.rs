@@ -1,6 +1,8 @@
 //! Reading one piece of a file into the slots that it is given.
 
 mod compressed;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -27,6 +29,9 @@ const STEP_BYTES: usize = 128 << 10;
 /// A first piece of this size asks for all of its file, which brings the checksum, and hangs up at
 /// its own end. That saves the fleet a read, and wastes about 300 kB that were on their way.
 const HANG_UP_BYTES: u64 = 4 << 20;
+
+/// Two misreads of fewer bytes may well be alike, so it takes four readings to confirm them.
+const SHORT_BYTES: usize = 16 << 10;
 
 /// What all the streams of a download share.
 pub(super) struct Source {
@@ -80,6 +85,25 @@ impl Source {
                 .map_err(|refusal| Stop::Halt(refusal.to_string()))?;
         }
         Ok(Check::new(self, piece, checksums))
+    }
+
+    /// Reads the bytes at `offset` in the file of `piece`, which are in `buffer`, again until it
+    /// holds what it has held before.
+    async fn confirm(&self, piece: &Piece, offset: u64, buffer: &mut [u8]) -> Result<(), Stop> {
+        let range = offset..offset + buffer.len() as u64;
+        let enough = if buffer.len() < SHORT_BYTES { 3 } else { 1 };
+        let mut rereads = Rereads::none();
+        loop {
+            let crc = crc32fast::hash(buffer);
+            if rereads.times(&crc) >= enough {
+                return Ok(());
+            } else if !rereads.may_mend(crc) {
+                return Err(self.misread(piece));
+            }
+            let reader = self.origin.open(piece, range.clone()).await;
+            let mut reader = reader.map_err(input_stop)?;
+            reader.read_exact(buffer).await.map_err(input_stop)?;
+        }
     }
 
     /// What it means that `piece` has failed its check.
@@ -269,30 +293,13 @@ impl<'a> PlainReading<'a> {
             self.source.progress.add(step.len() as u64);
         }
         if self.source.is_doubted && !buffer.is_empty() {
-            self.confirm(buffer).await?;
+            self.source.confirm(self.piece, self.offset, buffer).await?;
         }
         self.offset += buffer.len() as u64;
         if let Some(check) = &mut self.check {
             check.update(buffer);
         }
         Ok(())
-    }
-
-    /// Reads the slot that is in `buffer` again, until it holds what it has held before.
-    async fn confirm(&mut self, buffer: &mut [u8]) -> Result<(), Stop> {
-        let range = self.offset..self.offset + buffer.len() as u64;
-        let mut rereads = Rereads::none();
-        loop {
-            let crc = crc32fast::hash(buffer);
-            if rereads.has(&crc) {
-                return Ok(());
-            } else if !rereads.may_mend(crc) {
-                return Err(self.source.misread(self.piece));
-            }
-            let reader = self.source.origin.open(self.piece, range.clone()).await;
-            let mut reader = reader.map_err(input_stop)?;
-            reader.read_exact(buffer).await.map_err(input_stop)?;
-        }
     }
 
     async fn finish(self) -> Result<Option<u64>, Stop> {

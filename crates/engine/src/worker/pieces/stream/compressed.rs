@@ -21,6 +21,8 @@ pub(super) struct Reading<'a> {
     /// All of its file, as the store has it.
     stored: Piece,
     reader: Reader,
+    /// A second read of the same bytes, if they are in doubt.
+    twin: Option<Reader>,
     check: Option<Check>,
     /// Stored bytes, of which those in `unread` have not been expanded.
     buffer: Vec<u8>,
@@ -37,7 +39,12 @@ impl<'a> Reading<'a> {
     pub async fn open(source: &'a Source, piece: &'a Piece, stored: Piece) -> Result<Self, Stop> {
         let reader = source.origin.open(&stored, 0..END).await;
         let reader = reader.map_err(input_stop)?;
+        let twin = match source.is_doubted {
+            true => Some(source.origin.open(&stored, 0..END).await),
+            false => None,
+        };
         let mut reading = Self {
+            twin: twin.transpose().map_err(input_stop)?,
             check: source.check(&stored, Checksums::of_reader(&reader))?,
             source,
             piece,
@@ -124,9 +131,18 @@ impl<'a> Reading<'a> {
 
     /// Puts the next stored bytes in the buffer, and says whether there were any.
     async fn download(&mut self) -> Result<bool, Stop> {
-        self.unread = 0..self.reader.remaining().min(STEP_BYTES as u64) as usize;
+        let left = self.reader.remaining();
+        self.unread = 0..left.min(STEP_BYTES as u64) as usize;
         let bytes = &mut self.buffer[self.unread.clone()];
         self.reader.read_exact(bytes).await.map_err(input_stop)?;
+        if let Some(twin) = &mut self.twin {
+            let first = crc32fast::hash(bytes);
+            twin.read_exact(bytes).await.map_err(input_stop)?;
+            if first != crc32fast::hash(bytes) {
+                let offset = self.stored.file_bytes.saturating_sub(left);
+                self.source.confirm(&self.stored, offset, bytes).await?;
+            }
+        }
         if let Some(check) = &mut self.check {
             check.update(bytes);
         }
