@@ -5,7 +5,6 @@
   The job died, and no command could use or clean that OUTPUT.
 - **Cause:** Only an outcome kept the claim from being taken back.
 - **Fix:** So does a session of that job.
-- **What remains:** Another tester (a model) held up the deletion itself, and began a job meanwhile. That job dies, and its files must be deleted by hand; no result is lost.
-  To cancel the claim in place of deleting it would leave a cancelled job's records over a sound result, and was not tried. `nor_from_one_that_begins_while_the_deletion_is_held_up` is expected to fail.
+- **What was left:** Another tester (a model) [held up the deletion itself](bug-late-take-back-stops-a-job.md).
 - **Test:** `a_claim_is_not_taken_back_from_another_driver_that_works_on_it` in `crates/cli/tests/jobs/other_jobs.rs`, seen to fail without the fix. The tester's script passes.
 - **Cost:** Reasoned: one listing, and only when a claim is in doubt.

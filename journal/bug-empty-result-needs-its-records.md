@@ -4,7 +4,6 @@
 - **How it showed:** `verify`, `cat` and `sort` exited 1, and `status` said that the job was unfinished.
 - **Cause:** Only those two records could show that a manifest with no files was the job's own.
 - **Fix:** So does a session of the job that has seen its manifest stored.
-- **What remains:** If the sessions are gone too, and only the job's record stays, the result is still refused: a job that has just begun under another's late manifest looks the same,
-  and to accept that would be a wrong answer. Deleting the rest of `_job/` makes it readable. `an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job` is expected to fail.
+- **What was left:** With the sessions gone too, the result was still refused, until [its manifest named its job](bug-empty-manifest-names-no-job.md).
 - **Test:** `an_empty_result_of_a_table_outlives_the_loss_of_its_records` in `crates/cli/tests/jobs/other_jobs.rs`, seen to fail without the fix.
 - **Cost:** Reasoned: a listing and a read of each session, only when both records are missing.

@@ -8,7 +8,6 @@
 - **Fix:** An outcome or a manifest counts as damaged only if its readings agree; otherwise the command stops, and can be run again. Parts are deleted only if
   the outcome that condemns them can be read, and no manifest is there that names them or cannot be read.
 - **Wrong guess:** That to tell misreads from damage would do. A path that garbles alike every time cannot be told from damage, so the deletion needed its own rule.
-- **What remains:** `--restart` must get past an outcome that stays damaged, so it still deletes that job's parts. If the record rots, or is always misread alike, just while
-  its driver stores the manifest, and that deletion is held up, the result is lost. `so_does_a_restart_if_the_job_commits_meanwhile` is expected to fail.
+- **What was left:** `--restart` [still deleted such a job's parts](bug-restart-deletes-a-commit.md).
 - **Tests:** `crates/cli/tests/jobs/misread_records.rs`. Its three other tests were seen to fail without the fix, and the tester's three scripts pass.
-- **Cost:** Reasoned: one more read when a job has failed its proof. The parts of a job whose outcome is damaged stay until a `--restart`, as `clean` says.
+- **Cost:** Reasoned: one more read when a job has failed its proof. The parts of a job whose outcome is damaged stay, as `clean` says.

@@ -165,7 +165,10 @@ impl Parts {
             let encodings = [Manifest::encode, Manifest::encode_unsealed].into_iter();
             (encodings.map(|encode| encode(manifest))).find(|it| crc32fast::hash(it) == crc32)
         };
-        let found = find(&manifest);
+        let mut found = find(&manifest);
+        if found.is_none() && manifest.job.take().is_some() {
+            found = find(&manifest);
+        }
         if found.is_some() || !self.expected.is_plain() {
             return found;
         }

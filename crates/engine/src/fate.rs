@@ -141,8 +141,9 @@ pub(crate) async fn trusted_manifest(store: &Store, folder: &str) -> Result<Mani
     let mut last = None;
     loop {
         let (manifest, is_sealed) = store.fetch(&name, 0..END, parse).await?;
-        if manifest.files.is_empty() && is_left_over(store, folder).await? {
-            let cause = "it lists no files, and is not the result of the job that is there now";
+        if manifest.files.is_empty() && is_left_over(store, folder, &manifest).await? {
+            let cause = "it lists no files, and is not the result of the job that is there now; \
+                         delete either the manifest or the records in _job/";
             return Err(StoreError::Damaged(store.url(&name), cause.to_owned()));
         }
         if is_sealed || last.as_ref() == Some(&manifest) {
@@ -161,16 +162,16 @@ pub(crate) async fn trusted_manifest(store: &Store, folder: &str) -> Result<Mani
     }
 }
 
-/// Whether a manifest that lists no files, and so names no job, cannot be that of the job in
-/// `folder`. An earlier job may have stored it after the folder was emptied.
-async fn is_left_over(store: &Store, folder: &str) -> Result<bool> {
+/// Whether a `manifest` that lists no files cannot be that of the job in `folder`. An earlier job
+/// may have stored it after the folder was emptied.
+async fn is_left_over(store: &Store, folder: &str, manifest: &Manifest) -> Result<bool> {
     let look = async {
         let Some(generation) = latest_generation(store, folder).await? else {
             return Ok(false);
         };
         let name = format!("{folder}{}", generation.job());
         let job = store.fetch(&name, 0..END, unseal).await?;
-        Ok(!may_have_empty_result(store, folder, generation, &job).await?)
+        Ok(!may_have_empty_result(store, folder, generation, &job, manifest).await?)
     };
     match look.await {
         Err(error @ StoreError::Unavailable(_)) => Err(error),
@@ -179,19 +180,23 @@ async fn is_left_over(store: &Store, folder: &str) -> Result<bool> {
     }
 }
 
-/// Whether the manifest in `folder`, which lists no files, may be that of `job`.
+/// Whether the `manifest` in `folder`, which lists no files, may be that of `job`.
 pub(crate) async fn may_have_empty_result(
     store: &Store,
     folder: &str,
     generation: Generation,
     job: &Job,
+    manifest: &Manifest,
 ) -> Result<bool> {
+    if manifest.job.is_some() || job.engine == ENGINE_VERSION {
+        return Ok(manifest.job == Some(job.id));
+    }
     if job.bytes() == 0 || job.table.is_none() {
         return Ok(job.bytes() == 0);
     }
-    // A table can have bytes and no rows. Earlier versions left no mark.
+    // A table can have bytes and no rows. Versions before 0.5.0 left no mark.
     let mark = format!("{folder}{}", generation.sweep(job.id));
-    if job.engine != ENGINE_VERSION || store.head(&mark).await?.is_some() {
+    if job.engine != "0.5.0" || store.head(&mark).await?.is_some() {
         return Ok(true);
     }
     for name in [generation.outcome(), generation.spare_outcome(job.id)] {

@@ -155,8 +155,14 @@ fn a_commit_whose_record_is_kept_damaged_is_not_published() {
     world.run(&sort()).fails(1, &["outcome.json", "--restart"]);
     assert_eq!(world.names("_manifest"), [""; 0]);
     world.set_faults("");
-    world.run(&format!("{} --restart", sort())).ok();
+    let (restart, before) = (format!("{} --restart", sort()), world.names("out/part-"));
+    let words = ["may have committed", "delete s3://", "/out/part-"];
+    world.run(&restart).fails(1, &words);
+    assert_eq!(world.names("out/part-"), before);
+    delete_all(&world, &["out/part-"]);
+    world.run(&restart).ok();
     world.assert_result("out", &expected);
+    world.run("clean @out/").ok();
 }
 
 #[test]

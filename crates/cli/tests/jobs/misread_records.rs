@@ -34,10 +34,8 @@ fn clean_and_cancel_keep_the_parts_of_a_job_whose_outcome_cannot_be_read() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn so_does_a_restart_if_the_job_commits_meanwhile() {
-    let line = format!("{} --restart", sort());
-    assert!(result_outlives(&line), "known issue");
+    assert!(result_outlives(&format!("{} --restart", sort())));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use aws_sdk_s3::types::{BucketVersioningStatus, VersioningConfiguration};
 use rustix::process::Signal;
-use skysort_core::formats::job::Job;
+use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::sealed::{seal, unseal};
 
 use crate::world::{DATA, SMALL_CELLS, World, until};
@@ -303,18 +303,65 @@ fn an_empty_result_of_a_table_outlives_the_loss_of_its_records() {
     world.run("verify out").ok();
 }
 
-/// That is also how a job looks that has just begun, under the late manifest of another.
-#[test]
-#[should_panic(expected = "known issue")]
-fn an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job() {
+const EMPTY_SORT: &str = "sort in out --header --by k";
+
+fn empty_result_of_a_table() -> World {
     let world = World::local();
     world.put("in/a.csv", b"k,n\n");
-    world.run("sort in out --header --by k").ok();
+    world.run(EMPTY_SORT).ok();
+    world
+}
+
+#[test]
+fn an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job() {
+    let world = empty_result_of_a_table();
     for record in [".outcome.", ".sweep-", ".session-"] {
         delete_all(&world, record);
     }
-    let ran = world.run("verify out");
-    assert!(!ran.err.contains("lists no files"), "known issue");
+    for line in ["verify out", "cat out", "sort out again --by k", EMPTY_SORT] {
+        world.run(line).ok();
+    }
+    let status = world.run("status out --json").json();
+    assert_eq!(status["state"], "committed");
+}
+
+/// Makes the empty result in `out` one of 0.5.0, whose manifest names no job, and gives that.
+fn as_of_the_version_before(world: &World) -> Vec<u8> {
+    let mut manifest = world.manifest("out");
+    manifest.job = None;
+    let manifest = manifest.encode();
+    let manifest_crc32 = crc32fast::hash(&manifest);
+    let outcome = seal(&Outcome::Committed { manifest_crc32 });
+    world.put("out/_job/000001.outcome.json", &outcome);
+    world.edit("out/_job/000001.job.json", |record| {
+        let mut job: Job = unseal(record).unwrap();
+        job.engine = "0.5.0".to_owned();
+        *record = seal(&job);
+    });
+    world.put("out/_manifest.json", &manifest);
+    manifest
+}
+
+#[test]
+fn an_empty_manifest_that_names_no_job_needs_a_record_to_vouch_for_it() {
+    let world = empty_result_of_a_table();
+    as_of_the_version_before(&world);
+    for record in [".sweep-", ".outcome.", ".session-"] {
+        world.run("verify out").ok();
+        delete_all(&world, record);
+    }
+    world.run("verify out").fails(1, &["lists no files"]);
+}
+
+#[test]
+fn an_empty_manifest_is_stored_as_the_version_before_committed_it() {
+    let world = World::local();
+    world.put("in/a", b"");
+    world.run("sort in out").ok();
+    let manifest = as_of_the_version_before(&world);
+    world.delete("out/_manifest.json");
+    world.run("clean out").ok();
+    assert_eq!(world.get("out/_manifest.json"), manifest);
 }
 
 #[test]
@@ -421,20 +468,37 @@ fn a_claim_is_not_taken_back_from_another_driver_that_works_on_it() {
     world.assert_result("out", &expected);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn nor_from_one_that_begins_while_the_deletion_is_held_up() {
+/// Has a sort meet `file` just after its claim, and holds up any deletion of the claim until `file`
+/// is gone and a second sort is under way. Says whether that one commits.
+fn sort_outlives_a_refused_claim(file: &str) -> bool {
     let world = World::cloud("");
     world.input(10_000);
-    let first = world.asleep_before(&sort("out"), "job.json");
-    world.put("out/README.txt", b"mine");
+    let mut first = world.asleep_before(&sort("out"), "job.json");
+    world.put(file, b"part-0123456789ab-00000000.dat");
     world.set_faults("--failed-delete 100% --fault-keys job.json");
     first.signal(Signal::CONT);
-    until(|| (world.requests().iter()).any(|it| it["fault"] == "failed-delete"));
-    first.signal(Signal::STOP);
-    world.delete("out/README.txt");
+    let is_held = || (world.requests().iter()).any(|it| it["fault"] == "failed-delete");
+    until(|| is_held() || first.has_ended());
+    let is_held = is_held();
+    if is_held {
+        first.signal(Signal::STOP);
+    }
+    world.delete(file);
     let second = world.asleep_before(&sort("out"), ".stage-");
-    first.wake().fails(1, &["other files"]);
+    let first = if is_held { first.wake() } else { first.wait() };
+    first.fails(1, &["other files"]);
     second.wake();
-    assert!(!world.names("out/_manifest").is_empty(), "known issue");
+    !world.names("out/_manifest").is_empty()
+}
+
+#[test]
+fn nor_from_one_that_begins_while_the_deletion_is_held_up() {
+    assert!(sort_outlives_a_refused_claim("out/README.txt"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_if_the_claim_had_met_a_result_that_is_gone_by_then() {
+    let outlives = sort_outlives_a_refused_claim("out/_manifest.json");
+    assert!(outlives, "known issue");
 }

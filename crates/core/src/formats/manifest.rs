@@ -60,6 +60,9 @@ pub struct Manifest {
     pub dropped_nulls: Option<u64>,
     /// Files beside the input that hold bytes but were not sorted.
     pub skipped: Vec<String>,
+    /// The job that made it, if there are no files to name that. Versions before 0.6.0 left it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<JobId>,
     /// The files, in order.
     pub files: Vec<File>,
 }
@@ -196,6 +199,7 @@ impl Expected {
             dropped: self.ties.unique.then_some(dropped),
             dropped_nulls: (dropped_nulls > 0).then_some(dropped_nulls),
             skipped: self.skipped.clone(),
+            job: files.is_empty().then_some(self.job),
             files,
         };
         manifest.check().map(|()| manifest)

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::attempts::Table;
 use skysort_core::commit::{Etags, Finding};
-use skysort_core::formats::job::{Cause, Job, Outcome};
+use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::JobFiles;
@@ -352,29 +352,61 @@ impl Output {
 
     /// Whether the parts of a `job` that has ended so are a result, or may be one.
     async fn keeps_parts(&self, stored: &StoredJob, job: JobId, outcome: &Outcome) -> Result<bool> {
-        match outcome {
-            Outcome::Committed { .. } => return Ok(true),
-            // A record that cannot be read may be that of a commit whose manifest is on its way.
-            Outcome::Failed(failure) if failure.cause == Cause::Damage => {
-                match fate::outcome(&self.store, stored.generation, job).await {
-                    Err(error @ StoreError::Damaged(..)) => {
-                        let cause = format!("{error}; a sort with --restart deletes them");
-                        self.store
-                            .note_leftovers(&Series::Parts.prefix(job), &cause);
-                        return Ok(true);
-                    }
-                    Err(error) => return Err(error.into()),
-                    Ok(Some(Outcome::Cancelled | Outcome::Failed(_))) => {}
-                    Ok(_) => return Ok(true),
-                }
+        if matches!(outcome, Outcome::Committed { .. }) {
+            return Ok(true);
+        }
+        if let Some(doubt) = self.doubt(stored, outcome).await? {
+            let parts = Series::Parts.prefix(job);
+            if !self.store.list(&parts).await?.is_empty() {
+                let cause = format!("{doubt}, so they may be a result");
+                self.store.note_leftovers(&parts, &cause);
             }
-            _ => {}
+            return Ok(true);
         }
         // Whatever the outcome's record says, no part that a manifest lists is deleted.
         Ok(fate::may_be_published(&self.store, job).await?
             // A result that is being moved has lost its manifest, and before that its records.
             || stored.record.is_ok()
                 && fate::record(&self.store, stored.generation, job).await? == fate::Record::Missing)
+    }
+
+    /// Why the job may be a commit whose manifest is on its way, although it was found to have
+    /// failed. That is also how a job is judged whose `outcome` cannot be read.
+    async fn doubt<'a>(&self, stored: &StoredJob, outcome: &'a Outcome) -> Result<Option<&'a str>> {
+        let (
+            Some(job),
+            Outcome::Failed(Failure {
+                cause: Cause::Damage,
+                error,
+            }),
+        ) = (stored.id(), outcome)
+        else {
+            return Ok(None);
+        };
+        match fate::outcome(&self.store, stored.generation, job).await {
+            Ok(Some(Outcome::Cancelled | Outcome::Failed(_))) => Ok(None),
+            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(error)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Fails if no other job may follow one that has this `outcome`, since its parts could neither be
+    /// deleted nor lie among the next job's.
+    pub async fn check_replaceable(&self, stored: &StoredJob, outcome: &Outcome) -> Result<()> {
+        let Some((job, doubt)) = stored.id().zip(self.doubt(stored, outcome).await?) else {
+            return Ok(());
+        };
+        let parts = Series::Parts.prefix(job);
+        if self.store.list(&parts).await?.is_empty() {
+            return Ok(());
+        }
+        Err(ErrorKind::Damaged
+            .error(format!(
+                "{doubt}; the job may have committed, so its files are kept. If no sort is running \
+                 there, delete {}* and pass --restart",
+                self.store.url(&parts)
+            ))
+            .with_remedy(Remedy::OtherOutput))
     }
 
     /// [`finish`](Self::finish), for a command that has done its work even if intermediates stay.

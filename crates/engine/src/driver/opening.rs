@@ -2,7 +2,7 @@
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
-use skysort_core::formats::job::{Job, Outcome};
+use skysort_core::formats::job::Job;
 use skysort_core::input::{self, Files, Input, Sample, Survey};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
@@ -287,13 +287,14 @@ impl Client {
             return Ok(None);
         };
         let output = open.output.of(&previous);
-        previous.outcome = Some(output.cancel(&previous).await?);
+        let outcome = output.cancel(&previous).await?;
+        previous.outcome = Some(outcome.clone());
         if previous.is_committed() {
             return Ok(Some(previous));
         }
-        // It is given up even if its outcome cannot be read, or its parts would lie among the next job's.
+        output.check_replaceable(&previous, &outcome).await?;
         output
-            .abandon(&previous, &Outcome::Cancelled, self.new_session_id())
+            .abandon(&previous, &outcome, self.new_session_id())
             .await?;
         Ok(None)
     }
@@ -466,8 +467,11 @@ async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
     Ok(Some(latest))
 }
 
-/// Takes back the record of a job that has just been `claimed`, unless `output` is still as
-/// [`occupant`] found it. The claim may have been held up while whole jobs came and went.
+/// Fails unless the `output` that has just been `claimed` is still as [`occupant`] found it. The
+/// claim may have been held up while whole jobs came and went.
+///
+/// The job's record is taken back only if it hides another job or a result. Otherwise another driver
+/// may take the job up at any moment, and a deletion that was held up would stop it.
 async fn check_claim(
     output: &Output,
     claimed: &StoredJob,
@@ -493,6 +497,8 @@ async fn check_claim(
         return Ok(());
     }
     output.confirm(claimed).await?;
-    output.store.delete(&[claimed.generation.job()]).await?;
+    if refusal == output.removed() || output.manifest_file().await?.is_some() {
+        output.store.delete(&[claimed.generation.job()]).await?;
+    }
     Err(refusal)
 }

@@ -341,8 +341,9 @@ impl Output {
             // One that names no parts is that of whichever job OUTPUT holds, if it can be.
             self.confirm(stored).await?;
             if let Ok(job) = &stored.record
-                && Manifest::decode(&bytes).is_ok()
-                && !fate::may_have_empty_result(&self.store, "", stored.generation, job).await?
+                && let Ok(manifest) = Manifest::decode(&bytes)
+                && !fate::may_have_empty_result(&self.store, "", stored.generation, job, &manifest)
+                    .await?
             {
                 return Ok(recorded);
             }

@@ -303,6 +303,13 @@ impl Client {
                 error.with_remedy(Remedy::Clean(output.url())),
             ));
         }
+        if let Outcome::Failed(_) = outcome
+            && let Err(error) =
+                (self.interruptible(output.check_replaceable(&open.stored, &outcome))).await
+            && error.is_final()
+        {
+            return Err(error);
+        }
         let url = output.url();
         let error = match outcome {
             Outcome::Committed { .. } => {
