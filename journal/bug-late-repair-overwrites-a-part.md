@@ -8,5 +8,17 @@
 - **What remains:** A write that is held up on its way until after the commit still lands. It has the right bytes, so it harms only if the store damages it too and its worker does not live to read it. The tester's script does just that, and still shows it. `nor_does_one_whose_write_is_held_up` is expected to fail.
 - **What the rewrite costs:** A fourth tester (a model) emptied OUTPUT while a rewrite was being read back, and the part came back. That is one more way to the known issue of late parts in an emptied OUTPUT. The fix stays, since without it a committed part could be lost.
 - **Ways not taken:** A conditional delete before the write: if that is late, it loses the part for certain. A new name for each repair: the committed manifest fixes the names. A multipart upload would change the ETag once, but a second repair brings an earlier one back.
+- **A second attempt:** The write has `If-Match` and a CRC-32 already, so damage on its way is refused. What is left is a store that accepts the right bytes and keeps others.
+  To stop the late write, the mended part needs another ETag, which is all that a write's condition can name. Measured on MinIO, with the same bytes:
+
+  | the part is mended by | its ETag | a late write |
+  | --- | --- | --- |
+  | a write with other metadata, or another kind of checksum | the same | lands |
+  | a copy onto itself | the same | lands |
+  | a multipart upload | another | is refused |
+  | a second multipart upload | that of the first | lands, unless its upload has been aborted |
+
+  So no single write can be made safe. One protocol could: a repair opens a multipart upload before it looks at the part, and the commit aborts all open uploads before its last reading.
+  It was not built. It needs multipart uploads in the client and the simulator, two more permissions in every role, and a way to expire the uploads of killed workers, which are billed.
 - **Test:** `a_late_repair_does_not_write_over_a_part_that_has_been_mended` and `a_worker_does_not_soon_give_up_on_a_part_that_it_has_written` in `crates/cli/tests/jobs/read_back.rs`, `only_the_worker_that_has_stored_a_part_writes_it_again` in `crates/engine/src/commit/read_back.rs`, and `nor_does_the_mending_of_a_cell` in `crates/engine/src/store/policy/tests.rs`. Each was seen to fail with a part of the fix taken out.
 - **Cost:** Reasoned: one more read of a part that is repaired, and a repair whose upload stalls waits for its time limit.
