@@ -106,6 +106,8 @@ pub enum Finding {
     },
     /// They are as they were written, but that is not the input in order.
     Disproved(String),
+    /// They are that, but the input does not allow files such as were asked for.
+    Unfit(String),
     /// None was found damaged, but those of these cells are too much to read for whoever looked.
     Unread(Vec<u32>),
 }

@@ -157,6 +157,11 @@ impl Shape {
         self.last_stage()?.groups[0].profile.as_ref()
     }
 
+    /// Up to how many bytes of records it keeps a group in one part, likewise.
+    pub fn together_bytes(&self) -> u64 {
+        self.last_stage().map_or(0, |it| it.groups[0].reach.bytes)
+    }
+
     /// What each pass is expected to be.
     pub fn outlook(&self) -> Vec<PassOutlook> {
         let bytes = self.layout.decoded_bytes(self.input.bytes());

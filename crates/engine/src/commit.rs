@@ -113,9 +113,12 @@ impl Parts {
         if !unread.is_empty() {
             return Ok(Finding::Unread(unread).into());
         }
-        let summaries = (0..parts).map(|cell| self.receipts[&cell].summary.clone());
+        let summaries = Vec::from_iter((0..parts).map(|cell| self.receipts[&cell].summary.clone()));
+        if let Some(objection) = self.expected.objection(&summaries) {
+            return Ok(Finding::Unfit(objection).into());
+        }
         let listed_receipts = (self.receipts.values()).filter(|it| it.summary.totals.records > 0);
-        Ok(match self.expected.prove(summaries.collect()) {
+        Ok(match self.expected.prove(summaries) {
             Ok(manifest) => Tally {
                 finding: Finding::Sound {
                     manifest_crc32: crc32fast::hash(&manifest.encode()),

@@ -31,28 +31,34 @@ fn small_values_stay_whole_in_files_of_only_a_few_blocks() {
     world.run("verify out --input in").ok();
 }
 
-/// How many of one user's 20 rows each file has, if each row comes 500 times.
-fn files_of_a_user_with_duplicates(file_size: &str) -> Vec<usize> {
+/// A table in which one user has so many different `events` among 10,000 rows.
+fn user_with_duplicates(events: u64) -> World {
     let mut text = "user,event,note\n".to_owned();
     for number in 0..30_000 {
         let (user, event) = match number % 3 {
-            0 => (777, number % 20),
+            0 => (777, number % events),
             _ => (1000 + scatter(number) % 5000, number),
         };
         writeln!(text, "{user},{event},{:60}", "x").unwrap();
     }
     let world = World::local();
     world.put("in/a.csv", text.as_bytes());
-    let line = "sort in out --by user,event --unique --keep-together --file-size";
     world
-        .run(&format!("{line} {file_size} --compress none"))
-        .ok();
-    let rows_of_the_user = |file: &[u8]| {
+}
+
+fn sort(file_size: &str) -> String {
+    let ties = "--unique --keep-together";
+    format!("sort in out --by user,event {ties} --file-size {file_size} --compress none")
+}
+
+/// How many of that user's rows each file has.
+fn rows_of_the_user(world: &World) -> Vec<usize> {
+    let count = |file: &[u8]| {
         let lines = file.split(|&byte| byte == b'\n');
         lines.filter(|line| line.starts_with(b"777,")).count()
     };
     let counts = world.names("out/part-").into_iter();
-    let mut counts = Vec::from_iter(counts.map(|name| rows_of_the_user(&world.get(&name))));
+    let mut counts = Vec::from_iter(counts.map(|name| count(&world.get(&name))));
     assert!(counts.len() > 5);
     counts.retain(|&count| count > 0);
     counts
@@ -60,16 +66,30 @@ fn files_of_a_user_with_duplicates(file_size: &str) -> Vec<usize> {
 
 #[test]
 fn rows_that_are_dropped_do_not_make_a_value_large() {
-    assert_eq!(files_of_a_user_with_duplicates("100KB"), [20]);
+    let world = user_with_duplicates(20);
+    world.run(&sort("100KB")).ok();
+    assert_eq!(rows_of_the_user(&world), [20]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn nor_do_those_that_would_fill_over_64_files() {
-    let counts = files_of_a_user_with_duplicates("5KB");
-    assert_eq!(counts.iter().sum::<usize>(), 20);
-    assert!(
-        counts == [20],
-        "known issue: the value spans files: {counts:?}"
-    );
+fn a_small_value_whose_duplicates_would_fill_over_64_files_is_refused() {
+    let world = user_with_duplicates(20);
+    let words = ["\"777\"", "too many duplicates", "only --unique"];
+    world.run(&sort("5KB")).fails(1, &words);
+    assert_eq!(world.names("out/part-"), [""; 0]);
+    assert_eq!(world.names("out/_manifest"), [""; 0]);
+    world.run("sort in once --by user,event --unique").ok();
+    let line = sort("5KB").replace("sort in", "sort once");
+    world.run(&line.replace("--unique", "--restart")).ok();
+    assert_eq!(rows_of_the_user(&world), [20]);
+}
+
+#[test]
+fn as_many_duplicates_of_one_row_or_of_a_large_value_are_not() {
+    for events in [1, 125] {
+        let world = user_with_duplicates(events);
+        world.run(&sort("5KB")).ok();
+        let rows = rows_of_the_user(&world);
+        assert_eq!(rows.iter().sum::<usize>(), events as usize);
+    }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Damage;
 use super::job::Job;
 use crate::names::{JobId, Series};
-use crate::records::{Checksum, Fixed, Layout, Summary, Ties, Totals};
+use crate::records::{Checksum, Edges, Fixed, Layout, Summary, Ties, Totals};
 use crate::safeguard::Safeguard;
 use crate::table::{Column, Compression, Profile, Table, key};
 
@@ -112,6 +112,9 @@ pub struct Expected {
     pub profile: Option<Profile>,
     /// What was done about equal keys.
     pub ties: Ties,
+    /// Up to how many bytes of records a group must lie in one of them.
+    #[serde(default)]
+    pub together_bytes: u64,
     /// How many there are, with those that came out blank.
     pub parts: u32,
     /// The size of the input.
@@ -134,6 +137,7 @@ impl Expected {
             schema: Vec::new(),
             profile: None,
             ties: job.plan.ties,
+            together_bytes: 0,
             parts,
             bytes: job.bytes(),
             read,
@@ -203,6 +207,19 @@ impl Expected {
             files,
         };
         manifest.check().map(|()| manifest)
+    }
+
+    /// Why `parts` that hold the input in order are still not what was asked for, if they are not.
+    pub fn objection(&self, parts: &[Summary]) -> Option<String> {
+        let edges = |part: &Summary| part.encoded.as_ref().map(|it| it.edges).unwrap_or_default();
+        let cell = Edges::needless_division(parts.iter().map(edges), self.together_bytes)?;
+        let values = self.file(cell as u32, parts[cell].clone()).last_values;
+        let value = values.into_iter().next().flatten();
+        Some(format!(
+            "the rows of the value {} have too many duplicates to be kept in one file as those are \
+             dropped; sort with only --unique, and then sort that result with --keep-together",
+            value.map_or("null".to_owned(), |value| format!("{value:?}"))
+        ))
     }
 
     /// Whether the parts are the input's fixed-width records, end to end, and so are never blank.

@@ -21,4 +21,4 @@ pub use packed::{Model, Packed, Packer};
 pub use row::Row;
 pub use sort::{Sorted, Sorter};
 pub use summary::{Checksum, Encoded, Summary, Totals};
-pub use ties::{Divider, Reach, Ties};
+pub use ties::{Divider, Edges, Reach, Ties};

@@ -7,8 +7,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::Layout;
 use super::framing::{Framing, RowFraming};
+use super::{Edges, Layout};
 use crate::formats::Damage;
 
 /// valsort's checksum: the sum of every record's CRC-32. It does not depend on the records' order.
@@ -58,6 +58,10 @@ pub struct Encoded {
     /// How many of those have a null in their key. A summary's text has it last, unless it is 0.
     #[serde(skip)]
     pub dropped_nulls: u64,
+    /// Counted only if groups are kept together while duplicates are dropped. They then follow in
+    /// the text.
+    #[serde(skip)]
+    pub edges: Edges,
 }
 
 impl Totals {
@@ -250,9 +254,12 @@ impl From<Summary> for String {
         let disorder = disorder.map(|at| format!("-{at}")).unwrap_or_default();
         let encoded = encoded.map_or(String::new(), |encoded| {
             let bytes = postcard::to_stdvec(&encoded).expect("numbers serialize");
-            match encoded.dropped_nulls {
-                0 => format!("+{}", hex::encode(bytes)),
-                nulls => format!("+{}+{nulls}", hex::encode(bytes)),
+            let bytes = hex::encode(bytes);
+            let Edges { continued, begun } = encoded.edges;
+            match (encoded.dropped_nulls, continued, begun) {
+                (0, 0, 0) => format!("+{bytes}"),
+                (nulls, 0, 0) => format!("+{bytes}+{nulls}"),
+                (nulls, ..) => format!("+{bytes}+{nulls}+{continued}+{begun}"),
             }
         });
         format!(
@@ -268,10 +275,15 @@ impl TryFrom<String> for Summary {
     fn try_from(text: String) -> Result<Self, Damage> {
         let (text, encoded) = match text.split_once('+') {
             Some((text, encoded)) => {
-                let (encoded, nulls) = encoded.split_once('+').unwrap_or((encoded, "0"));
-                let bytes = hex::decode(encoded).map_err(Damage::new)?;
+                let mut fields = encoded.splitn(4, '+');
+                let bytes = hex::decode(fields.next().unwrap_or("")).map_err(Damage::new)?;
+                let mut number = || fields.next().map_or(Ok(0), str::parse).map_err(Damage::new);
                 let encoded = Encoded {
-                    dropped_nulls: nulls.parse().map_err(Damage::new)?,
+                    dropped_nulls: number()?,
+                    edges: Edges {
+                        continued: number()?,
+                        begun: number()?,
+                    },
                     ..postcard::from_bytes(&bytes).map_err(Damage::new)?
                 };
                 (text, Some(Box::new(encoded)))

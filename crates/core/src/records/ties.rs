@@ -27,6 +27,15 @@ pub struct Reach {
     pub cuts: u32,
 }
 
+/// What a file keeps of the groups at its two ends, in bytes of records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Edges {
+    /// Of the group that an earlier file began, if it goes on with that.
+    pub continued: u64,
+    /// Of the last group that it begins, if it begins any.
+    pub begun: u64,
+}
+
 /// Divides the records of a merge into cells.
 ///
 /// The workers on both sides of a cut must agree on where its cell ends, and the later one sees
@@ -62,6 +71,37 @@ impl Reach {
     /// Whether no cell goes on.
     pub fn is_none(&self) -> bool {
         *self == Self::default()
+    }
+}
+
+impl Edges {
+    /// Counts a record of so many `bytes`, which may be the first of its group.
+    pub fn push(&mut self, bytes: u64, begins_group: bool) {
+        match (begins_group, self.begun) {
+            (true, _) => self.begun = bytes,
+            (false, 0) => self.continued += bytes,
+            (false, _) => self.begun += bytes,
+        }
+    }
+
+    /// The number of the first of `files` to end with a group that has at most `most_bytes`, and yet
+    /// goes on in a later one. Its dropped records have then outlasted the cuts of a [`Reach`].
+    pub fn needless_division(
+        files: impl IntoIterator<Item = Self>,
+        most_bytes: u64,
+    ) -> Option<usize> {
+        let (mut first, mut bytes, mut is_divided) = (0, 0u64, false);
+        for (number, file) in files.into_iter().enumerate() {
+            bytes = bytes.saturating_add(file.continued);
+            is_divided |= file.continued > 0;
+            if file.begun > 0 {
+                if is_divided && bytes <= most_bytes {
+                    break;
+                }
+                (first, bytes, is_divided) = (number, file.begun, false);
+            }
+        }
+        (is_divided && bytes <= most_bytes).then_some(first)
     }
 }
 
@@ -153,5 +193,26 @@ impl fmt::Display for Ties {
             true => f.write_str(" and ends files only between keys"),
             false => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn division(files: &[(u64, u64)]) -> Option<usize> {
+        let edges = |&(continued, begun)| Edges { continued, begun };
+        Edges::needless_division(files.iter().map(edges), 10)
+    }
+
+    #[test]
+    fn only_a_group_that_would_fit_a_file_is_divided_needlessly() {
+        assert_eq!(division(&[(0, 5), (0, 0), (0, 20), (0, 1)]), None);
+        assert_eq!(
+            division(&[(0, 1), (0, 4), (0, 0), (3, 0), (3, 50)]),
+            Some(1)
+        );
+        assert_eq!(division(&[(0, 1), (0, 4), (0, 0), (3, 0), (4, 1)]), None);
+        assert_eq!(division(&[(0, 20), (1, 9), (1, 0)]), Some(1));
     }
 }

@@ -236,6 +236,7 @@ impl<'a> Committer<'a> {
                 };
             }
             Finding::Unread(_) => return self.stop_unread().await,
+            Finding::Unfit(objection) => return self.fail(Cause::Input, objection).await,
             Finding::Disproved(damage) => {
                 return self
                     .fail(Cause::Damage, format!("the proof failed: {damage}"))

@@ -574,7 +574,9 @@ impl Output {
     /// The error of a job that has committed to parts that are not all there.
     pub fn incomplete(&self, finding: &Finding) -> Error {
         let cause = match finding {
-            Finding::Damaged { error, .. } | Finding::Disproved(error) => error,
+            Finding::Damaged { error, .. } | Finding::Disproved(error) | Finding::Unfit(error) => {
+                error
+            }
             Finding::Sound { .. } | Finding::Unread(_) => "its manifest could not be made",
         };
         let url = self.url();

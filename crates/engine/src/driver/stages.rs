@@ -109,6 +109,7 @@ impl<'a> Stages<'a> {
         Ok(Expected {
             schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
             profile: profile.cloned(),
+            together_bytes: self.shape.together_bytes(),
             ..Expected::new(self.job, self.shape.parts(), self.shape.totals())
         })
     }

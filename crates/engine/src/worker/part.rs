@@ -113,6 +113,10 @@ impl PartWriter {
                 let key = layout.key(record);
                 let is_dropped = ties.unique && key == last_key;
                 if ties.unique && !is_dropped {
+                    if ties.keep_together && table.is_some() {
+                        let begins_group = !last_key.starts_with(self.first_column(key));
+                        part.encoded.edges.push(record.len() as u64, begins_group);
+                    }
                     key.clone_into(&mut last_key);
                 }
                 if is_dropped && table.is_some_and(|table| key::has_null(&table.keys, key)) {
