@@ -184,3 +184,22 @@ fn named_files_of_hudi_are_recognised_without_its_log() {
         world.run("sort @p/export.csv @c/ --by id").ok();
     }
 }
+
+/// PyIceberg 0.12.0 wrote the rows 1 and 2 under a `write.data.path`, and then deleted the second.
+#[test]
+fn files_of_pyiceberg_are_refused_wherever_its_log_is() {
+    for world in World::both() {
+        world.put_fixture("pyiceberg", "data");
+        world.run("sort @data/ @out/ --by k").fails(1, &["Iceberg"]);
+        // An export may have the ids, and any other file the name.
+        world.put("raw/a.csv", b"k\n1\n");
+        world.run("sort @raw/ @plain/ --by k --to parquet").ok();
+        let plain = world.get(&world.names("plain/part-")[0]);
+        for (number, name) in world.names("data/").iter().enumerate() {
+            world.put(&format!("export/{number}.parquet"), &world.get(name));
+            world.put(&format!("named/{name}"), &plain);
+        }
+        world.run("sort @export/ @one/ --by k").ok();
+        world.run("sort @named/ @two/ --by k").ok();
+    }
+}

@@ -14,6 +14,7 @@ use parquet::file::statistics::Statistics;
 use super::thrift;
 use crate::File;
 use crate::parquet::fault::{Fault, Result, guarded};
+use crate::parquet::field_ids::field_id;
 use crate::parquet::meaning::{DAY_NANOS, Meaning};
 use crate::parquet::schema::{CREATED_BY, MAGIC};
 
@@ -84,11 +85,14 @@ impl Footer {
         Self::parse(&tail, file.bytes())
     }
 
-    /// Whether Iceberg's Java library wrote the file. Other writers may only have copied its note.
-    pub fn is_icebergs(&self) -> bool {
+    /// Whether one of Iceberg's libraries wrote the file at `path`. Java's leaves a note, and
+    /// Python's only field ids. Other writers may have copied either.
+    pub fn is_icebergs(&self, path: &str) -> bool {
         let mut notes = self.file.key_value_metadata().into_iter().flatten();
+        let fields = self.file.schema().get_fields();
         (self.file.created_by()).is_some_and(|it| it.starts_with("parquet-mr"))
             && notes.any(|note| note.key == "iceberg.schema")
+            || is_named_by_iceberg(path) && fields.iter().all(|it| field_id(it).is_some())
     }
 
     /// The footer in `tail`, which is the end of a file of `file_bytes`.
@@ -201,4 +205,14 @@ impl Chunk {
             plain_bytes: chunk.uncompressed_size().try_into().ok()?,
         })
     }
+}
+
+/// Whether the name in `path` starts as `00000-7-UUID` does.
+fn is_named_by_iceberg(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or_default();
+    let mut fields = name.split(['-', '.']);
+    let is_hex = |field: &str| field.bytes().all(|it| it.is_ascii_hexdigit());
+    let widths = [5..=5, 1..=20, 8..=8, 4..=4, 4..=4, 4..=4, 12..=12];
+    (widths.iter())
+        .all(|width| (fields.next()).is_some_and(|it| width.contains(&it.len()) && is_hex(it)))
 }

@@ -73,7 +73,7 @@ pub(crate) fn infer(
     let mut files = files.collect::<std::result::Result<Vec<_>, _>>()?;
     if let Some(file) = files
         .iter()
-        .find(|it| files.len() > 1 && it.footer.is_icebergs())
+        .find(|it| files.len() > 1 && it.footer.is_icebergs(&it.sample.name))
     {
         return Err(Error::Input(format!(
             "{} is a file of an Iceberg table, as its footer shows. Such files include deleted and \
