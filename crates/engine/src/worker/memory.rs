@@ -61,6 +61,8 @@ fn trim_allocator() {}
 
 /// Gives `memory` back to the system, even if other parts of its allocation are still in use.
 pub(super) fn release(mut memory: BytesMut) {
+    // Otherwise the kernel soon fills a whole huge page again around each piece that is in use.
+    advise(&mut memory, Advice::SmallPages);
     advise(&mut memory, Advice::Release);
 }
 
@@ -105,6 +107,8 @@ impl Kept {
 enum Advice {
     /// Saves a fault for every 4 KiB.
     HugePages,
+    /// Undoes that.
+    SmallPages,
     /// The contents are no longer needed.
     Release,
 }
@@ -115,6 +119,7 @@ enum Advice {
 fn advise(memory: &mut [u8], advice: Advice) {
     let advice = match advice {
         Advice::HugePages => rustix::mm::Advice::LinuxHugepage,
+        Advice::SmallPages => rustix::mm::Advice::LinuxNoHugepage,
         Advice::Release => rustix::mm::Advice::LinuxDontNeed,
     };
     let page_bytes = rustix::param::page_size();
@@ -150,5 +155,36 @@ mod tests {
         assert_eq!(large.as_ptr(), start);
         assert_eq!(kept.take(1001), None);
         assert_eq!(large, vec![7; 25_000], "releasing its neighbours spares it");
+    }
+
+    /// Whether the kernel has been asked for huge pages at `address`.
+    #[cfg(target_os = "linux")]
+    fn wants_huge_pages(address: usize) -> bool {
+        let holds_it = |line: &str| {
+            let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+            let number = |text| usize::from_str_radix(text, 16).ok();
+            Some((number(start)?..number(end)?).contains(&address))
+        };
+        let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let mut lines = maps.lines().skip_while(|it| holds_it(it) != Some(true));
+        let flags = lines.find(|it| it.starts_with("VmFlags:")).unwrap();
+        flags.split(' ').any(|flag| flag == "hg")
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_piece_that_is_held_gets_no_huge_page_once_its_neighbours_are_released() {
+        let mut before = own_mapping(HUGE_PAGES_FROM_BYTES);
+        before.fill(7);
+        let mut held = before.split_off(HUGE_PAGES_FROM_BYTES / 2);
+        let after = held.split_off(10_000);
+        let beside = [
+            held.as_ptr().addr() - 100_000,
+            held.as_ptr().addr() + 100_000,
+        ];
+        release(before);
+        release(after);
+        assert_eq!(beside.map(wants_huge_pages), [false; 2]);
+        assert_eq!(held, vec![7; 10_000]);
     }
 }
