@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** On a busy machine the tester's script still showed one worker killed in 6 of 9 runs, of up to 20 sorts each, with 0.4.0 and with 0.5.0 (measured). That is not
-diagnosed. `test_hung_uploads_cost_no_warm_worker_its_memory` is expected to fail, but shows a race, and so may pass.
+**A second cause.** Workers were still killed now and then, because [released memory came back](bug-released-memory-comes-back.md).

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import pytest
-from support import KnownIssueError, client, expect, running
+from support import client, running
 
 MEBIBYTE = 1 << 20
 
@@ -53,7 +53,6 @@ def test_the_real_worker_sorts_and_verifies_within_its_memory(
     assert "out-of-memory" not in log.read_text()
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a race, which about one sort in 25 meets")
 def test_hung_uploads_cost_no_warm_worker_its_memory(skysort, isolated, tmp_path):
     log = tmp_path / "invocations"
     command = [os.environ["SKYSORT"], "local-cloud", "--dir", tmp_path / "cloud", "--bucket", "job"]
@@ -65,7 +64,5 @@ def test_hung_uploads_cost_no_warm_worker_its_memory(skysort, isolated, tmp_path
         deadline = time.monotonic() + 40
         while (now := time.monotonic()) < deadline:
             options = ["--record-size", "1000", "--workers", "4", "--passes", "3"]
-            try:
-                skysort(env, "sort", "s3://job/in/", f"s3://job/{now}/", *options)
-            finally:
-                expect("out-of-memory" not in log.read_text())
+            skysort(env, "sort", "s3://job/in/", f"s3://job/{now}/", *options)
+    assert "out-of-memory" not in log.read_text()
