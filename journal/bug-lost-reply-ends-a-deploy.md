@@ -7,6 +7,3 @@
 - **Test:** `test_a_lost_reply_to_the_making_or_deleting_of_an_alias_stops_no_deploy` and `test_a_lost_reply_to_the_deleting_of_a_bucket_stops_no_undeploy` in
   `tests/interop/test_deploy.py`.
 - **Cost** (reasoned): One more read after such a conflict.
-- **Left open:** A deploy that adds a location and lowers `--memory`, and stops before its last step, leaves an alias that no job is offered. Its repetition
-  only adds the location. To withdraw aliases there could delete those that another deploy is publishing.
-  `test_a_deploy_that_stops_before_it_withdraws_a_size_is_finished_by_its_repetition` is expected to fail.

@@ -556,8 +556,7 @@ def test_versioning_that_may_not_be_suspended_stops_no_deploy(deploy, moto):
 def test_a_role_that_cannot_be_seen_is_not_called_up_to_date(deploy, moto):
     arn = foreign_role(moto, ROLE)
     deploy("--role", arn, *LOCATIONS, *SMALL)
-    with serving(lambda exchange: exchange.reply(403)) as url:
-        env = moto | {"AWS_ENDPOINT_URL_IAM": url}
+    with without_iam(moto) as env:
         error = deploy(env=env, status=1).stderr
         assert "iam:GetRole" in error and f"--role {arn}" in error
         deploy("--role", arn, env=env)
@@ -631,12 +630,59 @@ def test_a_policy_that_is_held_up_on_its_way_undoes_no_other(deploy, moto):
     expect("data/b/*" in allowed(moto, "s3:GetObject"))
 
 
-@known_issue
+@contextmanager
+def with_revisions(moto):
+    """An environment in which the function has a `RevisionId`, which moto lacks. It is yielded with the number
+    of the revision, which changes with every update."""
+    revision = [0]
+
+    def answer(exchange):
+        reply = exchange.reply
+
+        def add_revision(status, body, _headers):
+            function = json.loads(body)
+            function["Configuration"]["RevisionId"] = str(revision[0])
+            reply(status, function)
+
+        if exchange.command == "GET" and exchange.path.endswith("/functions/skysort"):
+            exchange.reply = add_revision
+        elif exchange.command == "PUT" and exchange.path.endswith("/configuration"):
+            if json.loads(exchange.body).get("RevisionId") not in (None, str(revision[0])):
+                return reply(412, {"message": "no match"}, [("x-amzn-ErrorType", "PreconditionFailedException")])
+            revision[0] += 1
+        return exchange.forward(moto["AWS_ENDPOINT_URL"])
+
+    with serving(answer) as url:
+        yield moto | {"AWS_ENDPOINT_URL": url}, revision
+
+
 def test_settings_that_are_held_up_on_their_way_undo_no_others(deploy, moto):
     deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
-    with overtaken(moto, "LAMBDA", lambda it: it.command == "PUT", lambda: deploy("--scratch-buckets", 4)) as env:
+    with (
+        with_revisions(moto) as (aws, _),
+        overtaken(
+            aws, "LAMBDA", lambda it: it.command == "PUT", lambda: deploy("--scratch-buckets", 4, env=aws)
+        ) as env,
+    ):
         deploy("--memory", "256MiB", env=env)
-    expect(memory_and_scratch(moto) == (256, 4, 4))
+    assert memory_and_scratch(moto) == (256, 4, 4)
+
+
+@pytest.mark.parametrize("fault", ["a revision for no reason", "a lost reply"])
+def test_a_revision_that_is_out_of_date_stops_no_lone_deploy(deploy, moto, fault):
+    def updates(exchange):
+        return exchange.command == "PUT"
+
+    deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
+    with with_revisions(moto) as (aws, revision):
+        if fault == "a lost reply":
+            faulty = losing_a_reply(aws, "LAMBDA", updates)
+        else:
+            faulty = overtaken(aws, "LAMBDA", updates, lambda: revision.insert(0, 1000))
+        with faulty as env:
+            deploy("--memory", "512MiB", env=env)
+    assert memory_and_scratch(moto) == (512, 3, 3)
+    assert set(sizes(moto)) == {"mib-384"}
 
 
 def statements(said):
@@ -661,25 +707,89 @@ def test_an_output_that_is_added_to_a_given_role_leaves_an_earlier_input_read_on
     assert "arn:aws:s3:::data/raw/*" in denied(deploy(*given, "--output", "s3://data/").stdout)
 
 
-@known_issue
+def own_policy(env):
+    return client("iam", env).get_role_policy(RoleName=ROLE, PolicyName="skysort-locations")["PolicyDocument"]
+
+
+def role_in_use(env):
+    return client("lambda", env).get_function_configuration(FunctionName="skysort")["Role"]
+
+
+def leave_own_role(deploy, moto, *arguments):
+    """Deploys with skysort's own role, and then with a given one. Returns the two options that name them."""
+    deploy(*LOCATIONS, *SMALL)
+    own, given = ["--role", role_in_use(moto)], ["--role", foreign_role(moto, "given")]
+    deploy(*given, *arguments)
+    return own, given
+
+
+@contextmanager
+def without_iam(moto):
+    with serving(lambda exchange: exchange.reply(403)) as url:
+        yield moto | {"AWS_ENDPOINT_URL_IAM": url}
+
+
 @pytest.mark.parametrize("then", ["stays", "leaves again"])
 def test_a_return_to_the_own_role_keeps_an_input_that_was_added_meanwhile(deploy, moto, then):
-    deploy(*LOCATIONS, *SMALL)
-    own = client("iam", moto).get_role(RoleName=ROLE)["Role"]["Arn"]
-    given = ["--role", foreign_role(moto, "given")]
-    deploy(*given, "--input", "s3://data/second/")
-    deploy("--role", own)
+    own, given = leave_own_role(deploy, moto, "--input", "s3://data/second/")
+    before = own_policy(moto)
+    error = deploy(*own, status=1).stderr
+    assert "read s3://data/second" in error and "--replace" in error
+    assert (role_in_use(moto), own_policy(moto)) == (given[1], before)
+
+    deploy(*own, *LOCATIONS, "--input", "s3://data/second/", "--replace")
+    assert role_in_use(moto) == own[1]
+    inputs = {"arn:aws:s3:::data/raw/*", "arn:aws:s3:::data/second/*"}
     if then == "leaves again":
-        expect("arn:aws:s3:::data/second/*" in denied(deploy(*given, "--output", "s3://data/").stdout))
+        assert inputs <= set(denied(deploy(*given, "--output", "s3://data/").stdout))
         return
     deploy("--output", "s3://data/")
-    policy = client("iam", moto).get_role_policy(RoleName=ROLE, PolicyName="skysort-locations")["PolicyDocument"]
-    read_only = {arn for it in policy["Statement"] if it["Effect"] == "Deny" for arn in it["Resource"]}
-    expect({"arn:aws:s3:::data/raw/*", "arn:aws:s3:::data/second/*"} <= read_only)
+    assert inputs <= set(denied(json.dumps(own_policy(moto))))
 
     deploy("--output", "s3://data/only/", "--replace")
     assert "up to date" in deploy().stdout
     assert allowed(moto, "s3:GetObject") == {"data/only/*"}
+
+
+def test_a_return_to_the_own_role_brings_back_no_output_that_was_withdrawn_meanwhile(deploy, moto):
+    narrower = ["--input", "s3://data/raw/", "--output", "s3://data/sorted/new/", "--replace"]
+    own, _ = leave_own_role(deploy, moto, *narrower)
+    assert "--replace" in deploy(*own, status=1).stderr
+    deploy(*own, *narrower)
+    assert allowed(moto, "s3:PutObject") == {"data/sorted/new/*"}
+
+
+def test_a_return_to_the_own_role_leaves_no_locations_behind_for_the_next_given_role(deploy, moto):
+    own, given = leave_own_role(deploy, moto)
+    deploy(*own)
+    assert role_in_use(moto) == own[1]
+    deploy(*own, "--input", "s3://data/second/")
+    assert "data/second/*" in allowed(moto, "s3:GetObject")
+    with without_iam(moto) as env:
+        done = deploy(*given, "--output", "s3://data/", env=env)
+    assert "--replace" in done.stderr and "Statement" not in done.stdout
+
+
+def test_an_input_that_only_the_tags_have_is_neither_granted_nor_made_writable(deploy, moto):
+    own, given = leave_own_role(deploy, moto, "--input", "s3://data/second/")
+    # This passes for a given role. So it does in version 0.5.0, with any rights.
+    with without_iam(moto) as env:
+        deploy(*own, env=env)
+    before = own_policy(moto)
+    for role in [], given:
+        assert "read s3://data/second" in deploy(*role, "--output", "s3://data/", status=1).stderr
+    assert (role_in_use(moto), own_policy(moto)) == (own[1], before)
+    deploy("--output", "s3://data/", "--input", "s3://data/second/")
+    assert "arn:aws:s3:::data/second/*" in denied(json.dumps(own_policy(moto)))
+
+
+def test_a_given_role_that_was_denied_adds_nothing_to_the_own(deploy, moto):
+    deploy(*LOCATIONS, *SMALL)
+    before, line = own_policy(moto), ["--role", foreign_role(moto, "given"), "--output", "s3://data/", "--replace"]
+    with refusing(moto, lambda it: it.command == "PUT") as url:
+        deploy(*line, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
+    deploy()
+    assert own_policy(moto) == before
 
 
 def test_an_input_that_is_added_to_a_given_role_leaves_an_earlier_output_writable(deploy, moto):
@@ -812,14 +922,26 @@ def test_a_lost_reply_to_the_deleting_of_a_bucket_stops_no_undeploy(deploy, skys
     assert (buckets(moto), contents(moto)) == (["data"], [])
 
 
-@known_issue
 def test_a_deploy_that_stops_before_it_withdraws_a_size_is_finished_by_its_repetition(deploy, moto):
     deploy(*LOCATIONS, "--memory", "640MiB", "--scratch-buckets", 0)
     line = ["--input", "s3://data/more/", "--memory", "512MiB"]
     with refusing(moto, lambda it: it.command == "DELETE") as url:
         deploy(*line, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
     deploy(*line)
-    expect(set(sizes(moto)) == {"mib-384"})
+    assert set(sizes(moto)) == {"mib-384"}
+
+
+def test_a_size_that_an_overtaking_deploy_has_published_is_not_withdrawn(deploy, moto):
+    deploy("--role", foreign_role(moto, "given"), *LOCATIONS, "--memory", "512MiB", "--scratch-buckets", 0)
+
+    def lists_aliases(exchange):
+        return exchange.path.split("?")[0].endswith("/aliases")
+
+    with overtaken(moto, "LAMBDA", lists_aliases, lambda: deploy("--memory", "640MiB")) as env:
+        said = deploy("--input", "s3://data/more/", "--memory", "512MiB", env=env).stderr
+    # It has planned again, and withdrawn the size only once the function no longer offered it.
+    assert said.rindex("its memory to 512 MiB") < said.rindex("delete the version with 512 MiB")
+    assert set(sizes(moto)) == {"mib-384"}
 
 
 @known_issue

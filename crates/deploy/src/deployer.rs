@@ -114,7 +114,12 @@ impl Deployer {
         };
         let earlier_role = deployed.map(|function| &function.role_arn);
         let other_role = earlier_role.filter(|arn| !self.role.has_arn(arn));
-        let given = request.role_arn.as_ref().or(other_role);
+        let mut given = request.role_arn.as_ref().or(other_role);
+        if let Some(arn) = given.filter(|arn| self.role.has_arn(arn))
+            && matches!(self.role.describe().await, Ok(Some(own)) if own.arn == *arn)
+        {
+            given = None;
+        }
         let described = match given {
             Some(_) => Ok(None),
             None => self.role.describe().await,
@@ -132,8 +137,15 @@ impl Deployer {
 
         let existing = described?;
         let policy = existing.as_ref().and_then(|role| role.policy.as_ref());
-        let earlier = policy.filter(|_| !request.replace_access);
-        let earlier = earlier.map(Access::from_policy).unwrap_or_default();
+        let memo = deployed.map(|it| it.memo.clone()).unwrap_or_default();
+        let mut earlier = Access::default();
+        if !request.replace_access {
+            earlier = policy.map(Access::from_policy).unwrap_or_default();
+            match other_role {
+                Some(_) => memo.expect_same(&earlier, &request.access)?,
+                None => memo.expect_inputs_in(&earlier, &request.access)?,
+            }
+        }
         let access = self.extend(plan, earlier, request, scratch).await?;
         if access.outputs.is_empty() {
             return Err(Error::NoOutput);
@@ -150,6 +162,9 @@ impl Deployer {
                 earlier: policy.cloned(),
                 document: document.clone(),
             });
+        }
+        if memo.access().is_some_and(|it| it != access) {
+            plan.add(Change::Forget { earlier: memo });
         }
         plan.policy = Some(Policy::Kept(document));
         plan.role_arn = existing.map(|role| role.arn);
@@ -172,6 +187,9 @@ impl Deployer {
             && let Ok(Some(own)) = self.role.describe().await
         {
             earlier = own.policy.as_ref().map(Access::from_policy);
+            if let Some(own) = earlier.as_ref().filter(|_| !request.replace_access) {
+                memo.expect_inputs_in(own, &request.access)?;
+            }
         }
         let earlier = match earlier {
             _ if request.replace_access => Access::default(),
@@ -334,6 +352,13 @@ impl Deployer {
         if let Some(function) = unchanged {
             if given.is_some_and(|worker| worker.sha256() != function.code_sha256) {
                 plan.notes.push(Note::WorkerKept);
+            }
+            // The deploy that set this memory may have stopped before its last step.
+            if let Some(memory_mib) = request.memory_mib {
+                let published = self.function.published_sizes().await?;
+                for &mib in published.unwrap_or_default().range(memory_mib..) {
+                    plan.add(Change::WithdrawSize { mib });
+                }
             }
             return Ok(());
         }
@@ -514,6 +539,7 @@ impl Deployer {
             Change::Remember { access, earlier } => {
                 function.remember(earlier, &earlier.holding(access)).await?
             }
+            Change::Forget { earlier } => function.remember(earlier, &earlier.blank()).await?,
             Change::SetUpBucket {
                 name,
                 exists,
@@ -551,7 +577,11 @@ impl Deployer {
                     .await?
             }
             Change::UpdateSettings(settings) => function.finish_update(role_arn, settings).await?,
-            Change::WithdrawSize { mib } => function.withdraw_size(*mib).await?,
+            Change::WithdrawSize { mib } => {
+                // Another deploy may have begun to offer it.
+                function.expect_unchanged().await?;
+                function.withdraw_size(*mib).await?
+            }
             Change::LimitEvents => function.limit_events().await?,
             Change::DeleteFunction => function.delete().await?,
             Change::DeleteBucket { name } => {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use aws_sdk_iam::error::{ProvideErrorMetadata, SdkError};
 
-use crate::{Location, OWNER_TAG};
+use crate::{Access, Location, OWNER_TAG};
 
 /// Why a deployment failed. Whatever was done before the failure is kept, and running again carries
 /// on from there.
@@ -48,6 +48,17 @@ pub enum Error {
          or if the role is your administrator's, pass --role {arn}"
     )]
     UnseenRole { action: &'static str, arn: String },
+    #[error(
+        "the policy of skysort's own role has not followed the given role, {}; \
+         to return to it, name every location, with --replace",
+        .0.as_ref().map_or("whose locations are not known".into(), |it| format!("which is to {it}"))
+    )]
+    StalePolicy(Option<Access>),
+    #[error(
+        "a deploy with --role asked to {0}, and the policy of skysort's own role does not keep that read-only; \
+         name it again with --input, or to give it up, name every location, with --replace"
+    )]
+    UnkeptInputs(Access),
     #[error("Lambda did not get the function ready: {0}")]
     NotReady(String),
     #[error("the bucket {0} does not exist")]

@@ -89,6 +89,8 @@ pub(crate) struct Existing {
     pub code_sha256: String,
     pub memo: Memo,
     arn: String,
+    /// Lambda changes it with every update, and again as that finishes.
+    revision: Option<String>,
     has_runtime_and_timeout: bool,
 }
 
@@ -151,6 +153,7 @@ impl Existing {
             role_arn: function.role.unwrap_or_default(),
             code_sha256: function.code_sha256.unwrap_or_default(),
             arn: function.function_arn.unwrap_or_default(),
+            revision: function.revision_id,
             memo,
         }
     }
@@ -191,14 +194,17 @@ impl Function {
 
     /// Fails if another deploy has changed the function since it was last described or changed here.
     pub async fn expect_unchanged(&self) -> Result<(), Error> {
+        self.unchanged_revision().await.map(drop)
+    }
+
+    /// The same, and gives the revision that it saw.
+    async fn unchanged_revision(&self) -> Result<Option<String>, Error> {
         let Some(known) = self.known().clone() else {
-            return Ok(());
+            return Ok(None);
         };
         let function = self.read().await?;
-        match function.is_some_and(|it| it.settings.choices(&it.role_arn) == known) {
-            true => Ok(()),
-            false => Err(CLASH),
-        }
+        let function = function.filter(|it| it.settings.choices(&it.role_arn) == known);
+        Ok(function.ok_or(CLASH)?.revision)
     }
 
     fn known(&self) -> MutexGuard<'_, Option<Choices>> {
@@ -366,8 +372,8 @@ impl Function {
             .environment(environment(variables));
         // The update that this one has to wait for may be another deploy's.
         let update = async || {
-            self.expect_unchanged().await?;
-            let reply = request.clone().send().await;
+            let revision = self.unchanged_revision().await?;
+            let reply = request.clone().set_revision_id(revision).send().await;
             reply.map_err(Error::of("lambda:UpdateFunctionConfiguration"))
         };
         repeat(update).await?;

@@ -2,12 +2,15 @@
 //!
 //! What one location needs depends on all the others, and the role's own policies may not be read.
 //! Unlike variables, tags can be changed under running jobs.
+//!
+//! Tags may be out of date, and take no IAM right to write. So they can stop a deploy with skysort's
+//! own role, but never add to its policy.
 
 use std::collections::HashMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-use crate::Access;
+use crate::{Access, Error};
 
 /// The most that a tag's value holds. It takes letters, digits and a few signs, such as `+/=`.
 const VALUE_CHARACTERS: usize = 256;
@@ -45,6 +48,34 @@ impl Memo {
             .collect();
         values.resize(values.len().max(self.0.len()), String::new());
         Self(values)
+    }
+
+    /// What overwrites this one, to hold nothing.
+    pub fn blank(&self) -> Self {
+        Self(vec![String::new(); self.0.len()])
+    }
+
+    /// Fails unless it agrees with the `own` role's policy, which has stood still under a given role,
+    /// on all that is not `named` now.
+    pub fn expect_same(&self, own: &Access, named: &Access) -> Result<(), Error> {
+        match self.access() {
+            Some(held) if held.with(named) == own.with(named) => Ok(()),
+            held => Err(Error::StalePolicy(held)),
+        }
+    }
+
+    /// Fails if it has an input that is neither one in the `own` role's policy nor `named` now. An
+    /// output around that would make it writable.
+    pub fn expect_inputs_in(&self, own: &Access, named: &Access) -> Result<(), Error> {
+        let held = self.access().unwrap_or_default().with(named);
+        let inputs = &held.inputs - &own.with(named).inputs;
+        match inputs.is_empty() {
+            true => Ok(()),
+            false => Err(Error::UnkeptInputs(Access {
+                inputs,
+                ..Access::default()
+            })),
+        }
     }
 }
 

@@ -116,6 +116,10 @@ pub(crate) enum Change {
         /// The tags that the plan was made from.
         earlier: Memo,
     },
+    /// Empties tags that the policy of skysort's own role has left behind.
+    Forget {
+        earlier: Memo,
+    },
     SetUpBucket {
         name: String,
         exists: bool,
@@ -182,6 +186,9 @@ impl fmt::Display for Step {
                     f,
                     "note in the function's tags that the role is to {access}"
                 )
+            }
+            Change::Forget { .. } => {
+                write!(f, "clear a given role's locations from the function's tags")
             }
             Change::SetUpBucket { name, exists, .. } => {
                 let verb = if *exists { "update" } else { "create" };

@@ -53,6 +53,8 @@ fn is_transient(error: &Error) -> bool {
         // An earlier change is still being made. On creation, though, it means that the name is
         // taken.
         "ResourceConflictException" => *action != "lambda:CreateFunction",
+        // The function has changed since it was read. The next try reads it again.
+        "PreconditionFailedException" => true,
         // S3 is still making an earlier change to the bucket.
         "OperationAborted" => true,
         _ => false,
