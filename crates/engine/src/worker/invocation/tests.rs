@@ -158,6 +158,7 @@ async fn a_worker_that_cannot_read_all_its_parts_in_time_reports_on_some() {
     (task.cells, task.lease, task.context.timeout) = (0..1, None, Some(timeout));
     task.work = Work::Inspect(InspectTask {
         expected: Expected {
+            together_bytes: Default::default(),
             job: task.context.job,
             layout: task.context.layout,
             compression: Default::default(),
