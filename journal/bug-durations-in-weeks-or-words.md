@@ -8,4 +8,5 @@
   If the sample has mostly plain times, workers refuse a duration or a time that would be out of order.
 - **Tests:** `a_key_of_durations_in_weeks_or_words_is_refused`, `a_stray_word_does_not_hide_durations`, `a_duration_after_a_sample_of_plain_times_is_refused` and, for sound input,
   `text_that_only_resembles_durations_needs_no_option`, in `crates/cli/tests/jobs/text_signs.rs`.
-- **Cost** (reasoned): A key that mostly has codes such as `P3M`, or labels such as `1 Year`, needs `:text`. Each value of a key of plain times is parsed once in the first pass. The rule knows English units only.
+- **Cost** (reasoned): A key that mostly has codes such as `P3M`, or labels such as `1 Year`, needs `:text`. The rule knows English units only.
+  Each value of a key of plain times is parsed in the first pass: 3 million rows of two columns took 2.2 s of CPU, and 1.5 s before (measured, test build, busy machine).

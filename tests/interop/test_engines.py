@@ -14,6 +14,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support import KnownIssueError, known_issue
 
 Run = Callable[..., CompletedProcess[str]]
 
@@ -87,6 +88,69 @@ def test_pandas_keeps_its_types_and_its_index(job: Job) -> None:
     frame.iloc[3:].astype({"user": "int64"}).to_parquet(job.raw / "0.parquet")
     found = pd.read_parquet(job.sort("--by", "id"))
     pd.testing.assert_frame_equal(found, frame.sort_values("id"), check_categorical=False)
+
+
+SIZES = pd.CategoricalDtype(["small", "medium", "unused", "large"], ordered=True)
+
+
+def sizes(ids: range, values: list[str | None], kind: object = SIZES) -> pd.DataFrame:
+    column = pd.Series([values[number % len(values)] for number in ids]).astype(kind)
+    return pd.DataFrame({"id": ids, "size": column})
+
+
+def test_an_ordered_category_keeps_its_order(job: Job) -> None:
+    # The result's second row group has only nulls.
+    frames = [
+        sizes(range(100_000), ["large", None, "medium"]),
+        sizes(range(100_000, 250_000), [None]),
+        sizes(range(250_000, 250_010), ["medium", "small"]),
+        sizes(range(0), ["small"]),
+    ]
+    for number, frame in enumerate(frames):
+        frame.to_parquet(job.raw / f"{number}.parquet", row_group_size=40_000)
+    expected = pd.concat(frames, ignore_index=True)
+    result = job.sort("--by", "id", "--file-size", "100MiB")
+    pd.testing.assert_frame_equal(pd.read_parquet(result), expected)
+    assert len(rows_for_every_engine(result)) == len(expected)
+    job.raw = result.parent
+    again = pd.read_parquet(job.sort("--by", "id:desc", "--file-size", "100MiB"))
+    pd.testing.assert_frame_equal(again, expected.sort_values("id", ascending=False, ignore_index=True))
+
+
+def test_an_ordered_category_keeps_its_order_beside_folders_and_a_file_that_lacks_it(job: Job) -> None:
+    sizes(range(4), ["large", "small"]).assign(day=[1, 2, 1, 2]).to_parquet(job.raw, partition_cols=["day"])
+    pd.DataFrame({"id": [9]}).to_parquet(job.raw / "day=1" / "other.parquet")
+    assert pd.read_parquet(job.sort("--by", "id"))["size"].dtype == SIZES
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [pd.CategoricalDtype(SIZES.categories[::-1], ordered=True), pd.CategoricalDtype(SIZES.categories), "str"],
+)
+def test_a_category_claims_no_order_that_a_file_lacks(job: Job, kind: object) -> None:
+    sizes(range(2), ["large", "small"]).to_parquet(job.raw / "a.parquet")
+    sizes(range(2, 4), ["large", "small"], kind).to_parquet(job.raw / "b.parquet")
+    found = pd.read_parquet(job.sort("--by", "id"))["size"]
+    assert list(found) == ["large", "small"] * 2
+    assert not getattr(found.dtype, "ordered", False)
+
+
+def test_a_category_claims_no_order_that_its_dictionary_does_not_hold(job: Job) -> None:
+    chunks = [pa.DictionaryArray.from_arrays([0], [value], ordered=True) for value in ("b", "a")]
+    pq.write_table(pa.table({"id": [1, 2], "size": pa.chunked_array(chunks)}), job.raw / "a.parquet")
+    found = pd.read_parquet(job.sort("--by", "id"))["size"]
+    assert list(found) == ["b", "a"]
+    assert not found.cat.ordered
+
+
+@known_issue
+def test_a_long_ordered_category_keeps_its_order(job: Job) -> None:
+    kind = pd.CategoricalDtype([f"v{number}" for number in range(1001)], ordered=True)
+    sizes(range(2), ["v7", "v3"], kind).to_parquet(job.raw / "a.parquet")
+    found = pd.read_parquet(job.sort("--by", "id"))["size"]
+    assert list(found) == ["v7", "v3"]
+    if found.dtype != kind:
+        raise KnownIssueError
 
 
 def test_pandas_numbers_the_rows_of_a_result_afresh(job: Job) -> None:
