@@ -8,4 +8,5 @@
 - **Way not taken:** To pass any number of cuts. Every worker that starts within the value would read to its end, and one row that comes a billion times, which is sorted rightly now, would outlast them all.
 - **Tests:** `a_small_value_whose_duplicates_would_fill_over_64_files_is_refused`, which failed before the fix and also follows the advice, and `as_many_duplicates_of_one_row_or_of_a_large_value_are_not`, in `crates/cli/tests/jobs/together.rs`.
   `only_a_group_that_would_fit_a_file_is_divided_needlessly` in `crates/core/src/records/ties.rs`.
+- **Checked:** Measured: of 40 random jobs, it refused the 12 in which 0.5.0 divided a value smaller than `--file-size`, and no other.
 - **Cost:** Reasoned: such input is refused only once it has been sorted. With both options, a table's last pass compares one more prefix for each row that it keeps, and a part's label has two more numbers.

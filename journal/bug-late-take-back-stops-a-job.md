@@ -8,5 +8,5 @@
 - **What remains:** In those two cases a deletion that is held up can still stop a later sort, with an error. Both take a held-up claim too, and that someone empties OUTPUT while the first command runs.
   To leave the record there is worse: `clean` would take a running job for one that was replaced. `nor_if_the_claim_had_met_a_result_that_is_gone_by_then` is expected to fail.
 - **Way not taken:** A deletion with `If-Match` would spare a new job's record, but not the same job once it is resumed.
-- **Test:** `nor_from_one_that_begins_while_the_deletion_is_held_up` in `crates/cli/tests/jobs/other_jobs.rs`, which failed before the fix. The tester's scripts pass.
+- **Test:** `nor_from_one_that_begins_while_the_deletion_is_held_up` in `crates/cli/tests/jobs/other_jobs.rs`, which failed before the fix. The tester's script finds no deletion to hold up.
 - **Cost:** Reasoned: one small record stays in a folder that was refused in that instant, and the same sort would resume it beside the other files.
