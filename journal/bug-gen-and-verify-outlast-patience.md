@@ -14,6 +14,10 @@
 command still waits for the timeout, since that is just how a long cell looks.
 `without_records_a_cell_whose_workers_all_vanish_ends_the_run_with_the_patience` is expected to fail.
 
+**Tried for that, and not kept.** The run was ended once a cell's second worker had been silent for the patience. That stopped a sound long cell, in
+`without_records_a_cell_may_take_until_the_functions_timeout`, and still came too late for the test above (both simulated). The scheduler sees the same events in the two cases until
+the long cell replies, so no rule of its own can serve both. Workers would need a way to be heard before they end, and those of `verify` write nothing (reasoned, not built).
+
 **Tests.** `without_records_workers_that_never_reply_end_the_run_with_the_patience` in the scheduler, and `gen_and_verify_end_if_no_worker_replies` in
 `crates/cli/tests/jobs/patience.rs`. `gen_waits_for_a_worker_that_takes_longer_than_the_patience` guards the other side.
 
