@@ -163,6 +163,28 @@ fn a_key_that_was_taken_for_a_double_takes_a_late_one_however_it_is_padded() {
 }
 
 #[test]
+fn a_key_of_doubles_takes_a_large_one_that_is_written_out_with_a_point() {
+    const LARGE: &str = "100000002004087730000.0";
+    let csv = |id: u8, x: &str| format!("id,x\n{id},{x}\n");
+    let json = |id: u8, x: &str| format!("{{\"id\":{id},\"x\":{x}}}\n");
+    for row in [csv, json] {
+        let world = unsampled("a", row(2, LARGE).as_bytes(), &row(1, EVEN));
+        for (output, option) in [("guessed", ""), ("told", "--type x=double")] {
+            let sort = format!("sort in {output} --by x --to parquet {option}");
+            world.run(&sort).ok();
+            world.run(&format!("verify {output} --input in")).ok();
+            assert_eq!(type_of(&world, output, "x"), "Float64");
+            assert_eq!(ids(&world, &format!("{output} --key {LARGE}")), [2]);
+        }
+        for count in ["100000002004087730000", "100000002004087730001.0"] {
+            let world = unsampled("a", row(2, count).as_bytes(), &row(1, EVEN));
+            let sort = world.run("sort in out --by x --to parquet");
+            sort.fails(1, &[count, "--by x:number"]);
+        }
+    }
+}
+
+#[test]
 fn a_lone_file_is_not_said_to_disagree_with_others() {
     let padding = "x".repeat(100);
     let [first, last] = [EVEN, UP].map(|x| format!("1,{x},{padding}\n"));

@@ -40,6 +40,7 @@ pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
         }
         ColumnType::Double if is_key => {
             double(written).is_some_and(|value| value::reads_back(value, written))
+                || value::is_filled_double(written)
         }
         ColumnType::Date if is_key => {
             let is_in_utc = |time: Timestamp| time.offset_seconds.unwrap_or(0) == 0;

@@ -188,6 +188,9 @@ impl Types {
     /// Those of these that fit a field that is `written` so in a column that is known to be of
     /// doubles. There `4.1` and `4.10` are one number, but `007` may still be a code.
     pub fn fitting_double(self, written: &[u8]) -> Self {
+        if value::is_filled_double(written) {
+            return self.shared_with(Self::of(&[Double, Text]) | Self::SPELLINGS | Self::TIES);
+        }
         let any = |written: &[u8]| match spellings(written) {
             Self::NONE => Self::NONE,
             _ => Self::SPELLINGS,

@@ -75,6 +75,18 @@ pub fn reads_back(value: f64, written: &[u8]) -> bool {
         && (!is_long || written.iter().any(|byte| b"eE".contains(byte)) || equals(&exact))
 }
 
+/// Whether `written` is a double's shortest digits, filled with zeros up to a `.0`, as DuckDB's JSON has
+/// a large one. Only where doubles are expected is that no count that a double would round.
+pub fn is_filled_double(written: &[u8]) -> bool {
+    let (mut exact, mut rounded) = (Vec::new(), Vec::new());
+    let unsigned = written.strip_prefix(b"-").unwrap_or(written);
+    matches!(split_digits(unsigned), (whole @ [b'1'..=b'9', ..], b".0") if whole.len() > f64::DIGITS as usize)
+        && double(written).is_some_and(|value| {
+            key::float(value, false, &mut rounded);
+            key::number(written, false, &mut exact) && exact == rounded
+        })
+}
+
 /// Which of its two shortest decimals a double that lies halfway between them is written as.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Tie {

@@ -133,7 +133,13 @@ impl Profiler {
                     }
                     return;
                 }
-                observe_value(shape, written, 0, spare);
+                if table.guesses.doubles.iter().any(|it| it == name)
+                    && value::is_filled_double(written)
+                {
+                    shape.narrow(|types| types.fitting_double(written));
+                } else {
+                    observe_value(shape, written, 0, spare);
+                }
                 if misfit.is_ok() {
                     misfit = keep_order_of_key(table, name, shape, written);
                 }

@@ -99,7 +99,8 @@ impl Scalar {
             Double => {
                 let is_short =
                     value::integer(written).is_some_and(|it| it.abs() <= 1 << f64::MANTISSA_DIGITS);
-                let is_exact = is_short || value::is_exact_double(written);
+                let is_exact =
+                    is_short || value::is_exact_double(written) || value::is_filled_double(written);
                 value::double(written).filter(|_| is_exact)?.to_bits()
             }
             Date => {
