@@ -8,7 +8,19 @@
   `--unique` by such a column is refused, in this merge and in later ones.
 - **Tests:** `crates/cli/tests/jobs/old_spellings.rs`, on results that 0.3.0 wrote.
 - **Cost** (reasoned): One listing and one or two reads for each such result. `--unique` by a column of fractions is refused after an old merge, even if no two folders were equal.
-- **Limits:** A result that an earlier version made from that result alone does not show that the column came from folders. It is a column of numbers like any file's own.
-  Nor does a merge by 0.4.0 show that it took in such a result. To doubt all of those would refuse sound merges whose notes are whole.
-  Whole numbers of two digits or more, and times, are taken to have had one spelling.
+- **Limits:** Whole numbers of two digits or more, and times, are taken to have had one spelling.
 - **Wrong guess:** That nothing could tell. The manifest cannot, but the record beside it can.
+
+## So it did once that result had been sorted again
+
+- **Found by:** the same developer, as a limit of that fix.
+- **How it showed** (measured): Version 0.4.0 sorted the old result again. A merge of that with `v=4.1/` under `--unique` dropped the new row, with exit 0.
+- **Cause:** Such a result does not show that `v` came from folders. Its part is byte for byte that of a sound result whose file had a column `v` of its own, sorted as often,
+  and the manifests differ only in the job's id (measured with 0.3.0 and 0.4.0). The lack of a note was taken for proof that there had been no folder.
+- **Fix:** Since the two cannot be told apart, both are doubted. A result now says when its notes are complete (`has_all_notes`). An earlier one counts as complete if the record of its job
+  shows that no input was a result. Any column of any other may have been a folder. If a folder's value with several spellings joins it, `--unique` by that column is refused, then and in later merges.
+- **Tests:** `a_result_that_an_earlier_version_sorted_again_keeps_its_folders_apart`, which was expected to fail, and the two after it in the same file.
+- **Cost** (reasoned): One listing and one or two reads for each earlier result of JSON or Parquet. After a sound merge by 0.5.0 or earlier, or a sort whose `_job/` is gone, `--unique` by a folder of fractions is refused too.
+- **What is left:** If *neither* side shows that the column was a folder, as with two such results, nothing does. To doubt those would refuse `--unique` by any number in every merge of earlier merges.
+  The job's record names its inputs, but they may be gone, and a sort reads nothing that it was not given. `two_results_that_an_earlier_version_sorted_again_keep_their_folders_apart` is expected to fail.
+  Without `--unique` no row is lost: the two values sort as one number, as they are stored.

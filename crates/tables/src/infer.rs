@@ -110,6 +110,7 @@ pub fn infer_in(
     }
     inferred.table.no_folder_columns = request.no_folder_columns;
     inferred.table.folder_values = spellings::remember(&inferred.table, listing)?;
+    inferred.table.has_all_notes = spellings::keeps_all_notes(&inferred.table, listing);
     Ok(inferred)
 }
 

@@ -202,24 +202,41 @@ pub(crate) fn remember(table: &Table, listing: &Listing) -> Result<Vec<FolderVal
 fn may_meet_unknown<'a>(
     name: &str,
     values: impl IntoIterator<Item = &'a String> + Copy,
-    results: impl Iterator<Item = &'a Earlier>,
+    mut results: impl Iterator<Item = &'a Earlier>,
 ) -> bool {
-    let mut partial = results.filter_map(|it| it.folder_values(name).filter(|it| it.is_partial));
-    partial.any(|theirs| {
-        let known = spans(&theirs.parsed);
+    results.any(|result| {
+        let theirs = result.folder_values(name);
+        let is_partial = theirs.is_some_and(|it| it.is_partial);
+        if !is_partial && (has_all_notes(&result.table) || is_given(&result.table, name)) {
+            return false;
+        }
+        // The notes that it does have show how its series spells all but fractions.
+        let is_shown = !is_partial && theirs.is_some();
+        let known = spans(result.parsed(name));
         values.into_iter().any(|text| {
             let form = Value::new(text).form;
             match text.parse::<i64>().ok() {
+                Some(_) if is_shown => false,
                 Some(number) if text.len() > 1 && number.to_string() == *text => false,
                 // A series of whole numbers keeps its padding.
                 Some(_) => known.iter().all(|[least, _]| least.form != form),
                 None => {
                     let is_boolean = given::number(ColumnType::Boolean, text.as_bytes()).is_some();
-                    is_boolean || number(text).is_some()
+                    is_boolean && !is_shown || number(text).is_some()
                 }
             }
         })
     })
+}
+
+/// Whether the result of `table` is known to have a note of every folder whose spelling it has lost.
+fn has_all_notes(table: &Table) -> bool {
+    table.has_all_notes || !has_types(table.output)
+}
+
+/// Whether the result of `table` is to say so, if it is made of `listing`.
+pub(crate) fn keeps_all_notes(table: &Table, listing: &Listing) -> bool {
+    has_types(table.output) && listing.results.iter().all(|it| has_all_notes(&it.table))
 }
 
 /// The folder columns of `table` of which it has no note, as in a result from before 0.4.0.
@@ -230,7 +247,7 @@ fn unnoted(table: &Table) -> impl Iterator<Item = &FolderColumn> {
 
 /// Whether the `table` of a result lacks notes that [`recall_spellings`] can add.
 pub fn lacks_spellings(table: &Table) -> bool {
-    unnoted(table).next().is_some()
+    unnoted(table).next().is_some() || !has_all_notes(table)
 }
 
 /// Adds to the `table` of such a result what the `files` of its job show, if those are known.
@@ -240,11 +257,17 @@ pub fn recall_spellings(table: &mut Table, files: Option<&[InputFile]>) -> Resul
             .filter(|it| it.bytes > 0)
             .map(|it| &it.path[..])
     };
+    let is_part = |file: &InputFile| job_of(&file.table_path()).is_some();
+    let is_first_sort = files.is_some_and(|files| !files.iter().any(is_part));
+    table.has_all_notes |= is_first_sort;
+    if unnoted(table).next().is_none() {
+        return Ok(());
+    }
     let folders = Folders::of("", paths())?;
     let mut recalled = Vec::new();
     for column in unnoted(table) {
         let known = entry(&mut recalled, &column.name);
-        known.is_partial = files.is_none() || paths().any(|path| job_of(path).is_some());
+        known.is_partial = !is_first_sort;
         let values = ends(
             folders
                 .get(&column.name)

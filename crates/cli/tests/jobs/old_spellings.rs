@@ -1,12 +1,14 @@
 //! Merges with results of 0.3.0, whose manifests do not say how their folders were spelt.
 //!
 //! The fixture `spelt` is Parquet from the folders `m=12/v=4.10`, and `merged` is that result merged
-//! with `m=03/v=5.5`. Version 0.4.0 sorted `spelt` again into `resorted`.
+//! with `m=03/v=5.5`. Version 0.4.0 sorted `spelt` again into `resorted`, and likewise one of
+//! `m=12/v=4.1` into `resorted-too`. It made `own` from a file that had the columns `m` and `v` itself.
 
 use crate::world::World;
 
 const SPELT: &str = "0.3.0/spelt";
 const MERGED: &str = "0.3.0/merged";
+const RESORTED: &str = "0.4.0/resorted";
 
 /// A world with `fixture` in `old`, and a row of Parquet under these `folders` in `new`.
 fn world_with(world: World, fixture: &str, folders: &str) -> World {
@@ -69,9 +71,44 @@ fn whole_numbers_that_are_spelt_as_before_join_an_earlier_merge() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_result_that_an_earlier_version_sorted_again_keeps_its_folders_apart() {
-    let world = world_with(World::local(), "0.4.0/resorted", "v=4.1");
+    for has_record in [true, false] {
+        let world = world_with(World::local(), RESORTED, "v=4.1");
+        if !has_record {
+            world.delete("old/_job/000001.job.json");
+        }
+        world.run("sort old new both --by k --unique").ok();
+        world.run("sort old again --by k --unique").ok();
+        for inputs in ["old new", "both", "again new"] {
+            let merge = world.run(&format!("sort {inputs} out --by v --unique"));
+            merge.fails(1, &["`v`", "0.3.0", "--unique"]);
+        }
+    }
+}
+
+#[test]
+fn a_first_sort_of_an_earlier_version_casts_no_doubt_on_a_column_of_its_own() {
+    let world = world_with(World::local(), "0.4.0/own", "v=4.2");
+    world.run("sort old new out --by v --unique").ok();
+    assert_eq!(world.manifest("out").records, 2);
+}
+
+#[test]
+fn nor_does_a_merge_of_this_version_whose_records_are_gone() {
+    let world = world_with(World::local(), "0.4.0/own", "v=4.2");
+    world.run("sort old again --by k").ok();
+    world.delete("again/_job/000001.job.json");
+    world.run("sort again new out --by v --unique").ok();
+    assert_eq!(world.manifest("out").records, 2);
+}
+
+/// Neither shows that `v` was ever a folder.
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_results_that_an_earlier_version_sorted_again_keep_their_folders_apart() {
+    let world = World::local();
+    world.put_fixture(RESORTED, "old");
+    world.put_fixture("0.4.0/resorted-too", "new");
     world.run("sort old new out --by v --unique");
     let is_refused = world.names("out/_manifest").is_empty();
     let is_right = is_refused || world.manifest("out").records == 2;

@@ -58,7 +58,7 @@ impl Table {
             }
             if values.is_in_doubt {
                 return Err(Refusal::Table(format!(
-                    "some values of `{name}` are from folders whose spelling version 0.3.0 or \
+                    "some values of `{name}` may be from folders whose spelling version 0.3.0 or \
                      earlier did not keep, so --unique could take two folders for one, as with 7 \
                      and 07, or 4.1 and 4.10. Sort all the folders together, or leave out --unique"
                 )));

@@ -142,6 +142,10 @@ pub struct Table {
     /// What a result of JSON or Parquet remembers of their values, and of earlier results'.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folder_values: Vec<FolderValues>,
+    /// Whether those are known to leave out no folder. A version before 0.6.0 did not say, and
+    /// may have taken in a result without them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_notes: bool,
     /// How the parts of earlier results are written, where their own bytes do not tell. Each is
     /// under the job in its parts' names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -371,6 +375,7 @@ impl Table {
             folders: Vec::new(),
             no_folder_columns: false,
             folder_values: Vec::new(),
+            has_all_notes: false,
             parts: BTreeMap::new(),
             keys: Vec::new(),
             output: format,
@@ -391,6 +396,7 @@ impl Table {
                 is_quoted: self.is_quoted,
                 no_folder_columns: self.no_folder_columns,
                 folder_values: self.folder_values.clone(),
+                has_all_notes: self.has_all_notes,
                 parts: self.parts.clone(),
                 columns_of_no_rows: self.columns_of_no_rows.clone(),
                 ..other.clone()
