@@ -12,3 +12,12 @@
 - **Cost** (reasoned): None for other text, whose searches end within about 2 MiB.
 - **Wrong guesses:** Counting every search would have blamed a sound file for a store that stalls. The first try at the fix left the threads reading, so later
   searches never got far, and the job took as long as before (measured).
+
+## Why the patience does not end it
+
+All of this is reasoned; neither way was built. A worker that reads such a file is healthy until its time is up, and one that needs longer than the patience must be waited for,
+or no large gzip file could be sorted. So no fix ends the job before one time limit.
+
+- **Stopping at the first time limit, once the patience is over,** stops sound jobs. A worker that is five times slower than the others runs out of time just as one with too large a file does.
+  With 1% of such workers and 2,000 files that each take over a fifth of the limit, nearly every job would stop. With two tries 18% would, and with three 0.2% do.
+- **Starting the other two tries when the patience ends** would end the job one time limit later. But it pays three times for every sound file that takes longer than the patience.
