@@ -22,7 +22,7 @@ pub(super) struct Reading<'a> {
     stored: Piece,
     reader: Reader,
     /// A second read of the same bytes, if they are in doubt.
-    twin: Option<Reader>,
+    twin: Option<Box<Reader>>,
     check: Option<Check>,
     /// Stored bytes, of which those in `unread` have not been expanded.
     buffer: Vec<u8>,
@@ -44,7 +44,7 @@ impl<'a> Reading<'a> {
             false => None,
         };
         let mut reading = Self {
-            twin: twin.transpose().map_err(input_stop)?,
+            twin: twin.transpose().map_err(input_stop)?.map(Box::new),
             check: source.check(&stored, Checksums::of_reader(&reader))?,
             source,
             piece,
