@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use skysort_core::commit::Label;
 use skysort_core::formats::index::Index;
 use skysort_core::group::Target;
-use skysort_core::records::{Encoded, Summary, Totals};
+use skysort_core::records::{Summary, Totals};
 use skysort_core::report::Report;
 use skysort_core::task::{PROBE_TIME, Stop, Task, Work};
 use skysort_engine::store::READS_AT_ONCE;
@@ -247,17 +247,9 @@ impl Worker<'_> {
         let layout = &self.invocation.layout;
         let stored_bytes = self.costs.stored_bytes(target.blocks, bytes);
         let Some(blocks) = target.blocks else {
-            let mut summary = self.summary(number, bytes, flaws);
             let mut payload = records::payload(stored_bytes, flaws, memory);
-            let is_encoded = self.data().table.is_some() || !self.scenario().compression.is_none();
-            summary.encoded = is_encoded.then(|| {
-                Box::new(Encoded {
-                    bytes: payload.bytes(),
-                    crc32: payload.crc32,
-                    taken: summary.totals,
-                    ..Encoded::default()
-                })
-            });
+            let summary = self.summary(number, bytes, flaws);
+            let summary = summary.of_plain_file(payload.bytes(), payload.crc32);
             payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
             return Cell {
                 number,
