@@ -4,7 +4,10 @@
 - **How it showed:** With workers killed after 40% of their writes, both passes ended, and then the job stopped with "16 workers failed at the same piece of work".
   It did so in 4 of 4 runs of 0.4.0 (measured), and could be resumed.
 - **Cause:** Deaths have all the patience once a job has got past one. But the reading of parts that have no receipt is a run of its own, whose scheduler did not know that.
-- **Tried, and undone:** The table of attempts carried that from one run to the next, and 4 of 4 such jobs then finished (measured). But
-  `a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one` then outlasted its limit. By the code, a job whose workers always die had the whole patience in its repairs too.
-  To carry it only into the reading of parts has not been tried.
-- **Test:** `deaths_have_all_the_patience_if_an_earlier_run_got_past_one` in `crates/core/src/scheduler/tests/waiting.rs` is expected to fail.
+- **Fix:** That run looks in the table of attempts for a worker that died in a pass. The table holds earlier drivers' rows too, so this also serves a resume.
+  Repairs keep their 16 tries, and so does a tally that the driver can do itself.
+- **Wrong guess:** The first fix carried it into every later run. A job whose workers always die then had the whole patience in its repairs, so that
+  `a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one` outlasted its limit, and the fix was undone.
+- **Tests:** `a_job_whose_workers_mostly_die_gets_its_parts_read` in `crates/sim/src/laptop/tests.rs`, which gave the same error without the fix, and
+  `deaths_have_all_the_patience_if_an_earlier_run_got_past_one` in the scheduler.
+- **Cost (reasoned):** A reading that kills every worker is given up after the patience, in place of 16 tries, if the passes have had a death.

@@ -127,6 +127,11 @@ impl Patience {
         self.on_progress();
     }
 
+    /// Takes in that an earlier run has got past a worker's death.
+    pub fn on_earlier_recovery(&mut self) {
+        self.has_recovered = true;
+    }
+
     /// Takes in that a split has `count` spills. More than before is progress, since no later
     /// attempt makes them again. A split has only so many, so this cannot go on for ever.
     pub fn on_spills(&mut self, step: StepId, cell: u32, count: u32) {

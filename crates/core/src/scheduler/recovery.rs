@@ -9,7 +9,7 @@ use tracing::{info, warn};
 
 use super::{Action, Reason, Scheduler, Ticket};
 use crate::attempts::Role;
-use crate::formats::session::Launch;
+use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::names::Series;
 use crate::safeguard::Safeguard;
 use crate::step::{Span, StepId};
@@ -53,6 +53,15 @@ impl Scheduler<'_> {
     /// Takes in that the split `cell` of `step` is not stored, but `count` of its spills are.
     pub fn handle_spills(&mut self, step: StepId, cell: u32, count: u32) {
         self.patience.on_spills(step, cell, count);
+    }
+
+    /// Takes in that all the job's records have been moved. If workers died at that, deaths can be got
+    /// past, though this run may have no other cell to show it.
+    pub fn follow_passes(&mut self) {
+        let has_died = |it: &AttemptEntry| it.kind.is_bulk() && it.fate == Fate::Lost;
+        if !self.table.tickets(has_died).is_empty() {
+            self.patience.on_earlier_recovery();
+        }
     }
 
     /// Has a stored `cell` of `step` made again, because of `error`.

@@ -424,6 +424,7 @@ impl<'a> Committer<'a> {
             job: self.job.id,
             generation: Some(self.stored.generation),
             is_committed: false,
+            reads_parts: false,
             layout: self.job.layout,
             table: self.job.table.clone(),
             compression: self.job.compression,

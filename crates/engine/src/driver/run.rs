@@ -32,6 +32,8 @@ pub(super) struct Run<'a> {
     pub job: JobId,
     pub generation: Option<Generation>,
     pub is_committed: bool,
+    /// Whether it reads the parts that the passes have made, which only workers can do.
+    pub reads_parts: bool,
     pub layout: Layout,
     pub table: Option<Table>,
     pub compression: Compression,
@@ -84,6 +86,7 @@ impl Client {
             job: self.new_job_id(),
             generation: None,
             is_committed: false,
+            reads_parts: false,
             layout,
             table: None,
             compression: Compression::None,

@@ -11,12 +11,12 @@ use std::pin::pin;
 use futures::future::{join, try_join_all};
 use skysort_core::cost::{Architecture, Prices};
 use skysort_engine::ErrorKind;
-use skysort_local_cloud::Conditions;
+use skysort_local_cloud::{Conditions, from_arguments};
 
 use super::*;
 use crate::scenario::Scenario;
 use crate::time::run;
-use crate::world::World;
+use crate::world::{Faults, World};
 
 const WORKERS: u32 = 8;
 const SECOND: Duration = Duration::from_secs(1);
@@ -205,5 +205,48 @@ fn the_cost_limit_holds_when_links_are_far_slower_than_assumed() {
             (0.7..=1.0).contains(&share),
             "{share} of the limit was spent"
         );
+    }
+}
+
+/// A part whose writer was killed has no receipt, and its reader can be the only worker of a run.
+#[test]
+fn a_job_whose_workers_mostly_die_gets_its_parts_read() {
+    for seed in 0..16 {
+        run(async {
+            let options = "--link 2MiB --memory 128MiB --scratch-buckets 0 --kill-after-put 40%";
+            let options = format!("{options} --seed {seed}");
+            let conditions: Conditions = from_arguments(options.split_whitespace()).unwrap();
+            let scenario = Scenario {
+                workers: Some(2),
+                worker_link: Some(conditions.link),
+                passes: Some(2),
+                file_bytes: Some(4_000_000),
+                ..Scenario::new(40_000_000, conditions)
+            };
+            let job = Tenant::new(&World::new(scenario), 0, true);
+            if let Err(error) = Command::new(&job).sort(false).await {
+                panic!("seed {seed}: {error}");
+            }
+        });
+    }
+}
+
+/// Its predecessor's workers seem silent, and so does each of its own.
+#[test]
+fn a_resume_ends_though_every_request_for_a_record_stalls() {
+    let patience = Settings::default().patience;
+    for (stall_s, expected) in [(4, None), (3000, Some(ErrorKind::Outage))] {
+        run(async {
+            let job = job(10e6);
+            let mut stalled = Faults::from(job.world.conditions());
+            stalled.store.stall = 1.0;
+            stalled.store.stall_time = stall_s * SECOND;
+            stalled.store.fault_keys = "/attempts/".to_owned();
+            job.world.set_faults(stalled);
+            within(3 * SECOND, Command::new(&job).sort(false)).await;
+            let resumed = within(patience + 15 * SECOND, Command::new(&job).sort(false)).await;
+            let error = resumed.expect("it ends").err().map(|it| it.kind());
+            assert_eq!(error, expected, "with stalls of {stall_s} s");
+        });
     }
 }

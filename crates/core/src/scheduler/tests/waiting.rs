@@ -117,6 +117,16 @@ fn by_default_a_full_quota_is_waited_for_until_its_holders_must_have_timed_out()
     assert!(matches!(rig.verdict, Some(Err(Stop::Wait(_)))));
 }
 
+/// A quota that stays full looks like one whose holders are about to end, and then the job must finish.
+#[test]
+#[should_panic(expected = "known issue")]
+fn by_default_a_quota_that_stays_full_ends_the_run_with_the_patience() {
+    let mut rig = Rig::new(4, 2);
+    rig.scheduler.config.outwaits_quota = true;
+    refuse(&mut rig, 2.0 * PATIENCE.as_secs_f64());
+    assert!(rig.verdict.is_some(), "known issue: it is still waiting");
+}
+
 #[test]
 fn the_patience_for_a_full_quota_begins_again_once_a_worker_has_run() {
     let mut rig = Rig::new(4, 1);
@@ -187,7 +197,6 @@ fn a_cell_that_has_outlasted_the_guess_gets_its_records_less_often() {
 
 /// The reading of a result's parts is a run of its own, and may be a single long cell.
 #[test]
-#[should_panic(expected = "known issue")]
 fn deaths_have_all_the_patience_if_an_earlier_run_got_past_one() {
     let kill = |rig: &mut Rig| {
         let before = rig.invoked.len();
@@ -214,13 +223,15 @@ fn deaths_have_all_the_patience_if_an_earlier_run_got_past_one() {
 
         let mut next = Rig::with_table(first.scheduler.table.clone(), 1, 1);
         next.now = first.now;
+        next.scheduler.follow_passes();
         next.run(0.1);
         for _ in 0..TUNING.most_failures {
             kill(&mut next);
         }
-        match has_died {
-            true => assert!(next.verdict.is_none(), "known issue: the job has stopped"),
-            false => assert!(next.verdict.is_some()),
+        assert_eq!(next.verdict.is_none(), has_died, "{:?}", next.verdict);
+        while next.verdict.is_none() {
+            kill(&mut next);
         }
+        assert!(next.now < first.now + 2 * PATIENCE, "{:?}", next.now);
     }
 }

@@ -169,7 +169,7 @@ impl Committer<'_> {
             })
             .lightened()
         };
-        self.run_check(step, memory_bytes, work).await
+        self.run_check(step, memory_bytes, true, work).await
     }
 
     fn is_worth_delegating(&self) -> bool {
@@ -209,7 +209,10 @@ impl Committer<'_> {
             ..Step::new(Kind::Tally, 1, bytes as u64)
         };
         let work = |_: &Span| Work::Commit(task.clone()).lightened();
-        let results = match self.run_check(step, self.tally_bytes(), work).await? {
+        let results = match self
+            .run_check(step, self.tally_bytes(), false, work)
+            .await?
+        {
             Err(Stop::Ended | Stop::Retry(_) | Stop::Yield) => return Ok(None),
             results => results?,
         };
@@ -223,6 +226,7 @@ impl Committer<'_> {
         &mut self,
         step: Step,
         memory_bytes: u64,
+        reads_parts: bool,
         mut work: impl Fn(&Span) -> Work + Send,
     ) -> Result<Result<RunResults, Stop>> {
         let pass = self.passes - 1;
@@ -233,6 +237,7 @@ impl Committer<'_> {
         }];
         let run = Run {
             is_committed: true,
+            reads_parts,
             ..self.run_of(&steps, &mut work)
         };
         self.client.run(self.fleet, run, self.ledger).await

@@ -113,6 +113,9 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let table = ledger.recorder.advance(&mut ledger.table);
         let mut scheduler =
             Scheduler::new(table, steps, run.stored, &fleet.platform, config, tuning);
+        if run.reads_parts {
+            scheduler.follow_passes();
+        }
         for (series, cell) in run.damaged {
             if let Some(step) = run
                 .steps
