@@ -18,14 +18,19 @@ Each of these makes the bill an estimate. The tests are expected to fail.
 | --- | --- | --- |
 | the time of a worker that is silent when `sort` returns | A frozen worker and a dead one have left the same objects and messages, and the freeze is not over yet. To wait would not settle it, since a freeze can last until the function's timeout. `status` is right once the worker has ended. | `the_bill_of_a_sort_that_leaves_frozen_workers_is_true` |
 | a freeze after a worker's last write, if its reply is lost | The worker does nothing more that anyone could see. | none of its own |
-| a killed driver's requests since its last save | It makes its first ones before it has a job to save them in, and each save is itself a request. Measured: 52 of 55 requests, and 87% after two early kills. | `the_requests_of_a_driver_that_is_killed_before_its_first_save_are_billed` |
+| a killed driver's requests since its last save | Each save is itself a request. [Its first ones](bug-first-requests-unbilled.md) are in the job's record. | none of its own |
 | the first seconds of running workers | A worker has no record until its sources are open, and the store tells a record's age only in whole seconds. Simulated: 73 of at least 132 GB-seconds after 2 s. | `a_live_status_is_true_of_the_gb_seconds` |
-| the last writes of a cancelled job's workers | They come after `cancel` has returned. Each worker could leave a page, but then every cancelled job would write into OUTPUT after its user was told that it is over. Simulated: 94 to 109%. | `the_bill_of_each_cancelled_job_is_true` |
+| the last writes of a cancelled job's workers | They come after `cancel` has returned. Simulated: 95 to 107%. [A fix was tried](#the-cancelled-job). | `the_bill_of_each_cancelled_job_is_true` |
 
 Of 2,000 billed histories from seed 3170000000, one now misses, by 5.4% too much (simulated). The read-back has made their jobs longer, so that is no measure of this fix, which does not change what `sort` says.
 `crates/sim/tests/known_bills.rs` replays the seeds that have ever been named, and allows them no other fault than a miss that is called an estimate.
 
-A later driver that is killed before its first save leaves no trace at all, so its few reads are missing from a bill that is not called an estimate.
+### The cancelled job
+
+In a trial, every worker that found its job cancelled left its page. All eight jobs of the test were then within 5%. But in each, 6 to 8 pages landed in `_job/`
+after `cancel` had returned, up to 0.6 s later (simulated), and a large job's workers learn of it only after up to 10 s. Whoever cancels and then empties OUTPUT would be left with pages that
+hold up the next job there, or join its bill (reasoned). `cancel` could wait for the workers that it knows, but not for those that a live driver has started since its last save.
+That is worse than a miss of about half a write for each worker in a bill that says that it is estimated, so the trial was not kept.
 
 ## `--max-cost`
 

@@ -146,6 +146,18 @@ impl Table {
         self.account(self.session).is_first = is_first;
     }
 
+    /// Takes in what the driver that created the job had used by then, which counts until that has
+    /// saved its session.
+    pub fn set_first_usage(&mut self, usage: Option<Usage>) {
+        self.first_usage = usage.unwrap_or_default();
+    }
+
+    /// The least that the first driver has cost, if it has saved no session.
+    fn unsaved_first(&self) -> Option<Bill> {
+        let is_saved = self.accounts.values().any(|it| it.is_first);
+        (!is_saved).then(|| self.prices().bill(self.first_usage, InputReads::default()))
+    }
+
     /// Keeps the job to a cost of `dollars`.
     pub fn set_limit(&mut self, dollars: Option<f64>) {
         self.limit = dollars;
@@ -159,11 +171,15 @@ impl Table {
         // Once a worker has been frozen, the freezes that no reply has shown are guessed.
         let is_guess =
             |it: &Account| !it.is_counted || it.uncounted_rows > 0 || it.silences.frozen > 0;
+        let (saved, first) = (
+            self.accounts.values().map(Account::bill),
+            self.unsaved_first(),
+        );
         Bill {
             is_estimate: !self.open.is_empty()
                 || self.accounts.values().any(is_guess)
-                || !self.accounts.values().any(|it| it.is_first),
-            ..self.accounts.values().map(Account::bill).chain(open).sum()
+                || first.is_some(),
+            ..saved.chain(first).chain(open).sum()
         }
     }
 
@@ -357,6 +373,7 @@ impl Table {
         self.accounts
             .values()
             .map(|it| it.bill().dollars() + it.unseen_dollars)
+            .chain(self.unsaved_first().map(|it| it.dollars()))
             .sum()
     }
 

@@ -37,6 +37,8 @@ impl Table {
         session.driver_usage = account.unlisted.0;
         session.silences = account.silences;
         session.is_first = account.is_first;
+        let uncounted = self.accounts.iter().filter(|(_, it)| !it.is_counted);
+        session.uncounted = uncounted.map(|(id, _)| *id).collect();
         let is_own = |ticket: &Ticket| ticket.session == self.session && ticket.copy == 0;
         let has_many = self.open.keys().filter(|it| is_own(it)).count() > most;
         for (ticket, attempt) in &self.open {
@@ -74,6 +76,7 @@ impl Table {
             account.unlisted.0 += usage;
             account.unlisted.1 += input;
         }
+        (session.uncounted.iter()).for_each(|&other| self.replay_name(other));
         for Running { launch, known } in &session.running {
             let own = Ticket {
                 session: id,
@@ -100,6 +103,12 @@ impl Table {
                 attempt.entry = known.clone();
             }
         }
+    }
+
+    /// Takes in that there has been a session `id`. Unless its record follows, nobody has counted its
+    /// driver's requests.
+    pub fn replay_name(&mut self, id: u32) {
+        self.account(id);
     }
 
     /// Drops the rows of the session `id` that it once listed, and that have left no trace since.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::attempt::{Attempt, State, Ticket, reported, shorten};
 use super::bill::Account;
 use super::peers::Peers;
-use crate::cost::Prices;
+use crate::cost::{Prices, Usage};
 use crate::formats::session::{AttemptEntry, Fate, Launch};
 use crate::report::Report;
 use crate::scheduler::Reply;
@@ -65,6 +65,8 @@ pub struct Table {
     /// Those among them that the store may not have as they are.
     pub(super) unsaved: BTreeSet<Ticket>,
     pub(super) accounts: BTreeMap<u32, Account>,
+    /// What the job's record says that its first driver had used.
+    pub(super) first_usage: Usage,
     /// The most that the job may cost.
     pub(super) limit: Option<f64>,
     pub(super) peers: Peers,
@@ -88,6 +90,7 @@ impl Table {
             closed: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             accounts: BTreeMap::from([(session, Account::new(prices))]),
+            first_usage: Usage::default(),
             limit: None,
             peers: Peers::default(),
         }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::Damage;
 use super::session::Request;
 use crate::budget::Budget;
+use crate::cost::Usage;
 use crate::input::{Files, Input};
 use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
@@ -33,6 +34,9 @@ pub struct Job {
     /// What the command that started it asked for, likewise. It may have saved no session.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request: Option<Request>,
+    /// What that command had used with this record. Versions before 0.6.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_usage: Option<Usage>,
     /// The input, in order.
     pub files: Files,
     /// The first of the files that hold bytes but are not input.

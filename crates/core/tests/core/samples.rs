@@ -63,6 +63,7 @@ pub fn job() -> Job {
         input: "s3://bucket/in/".into(),
         output: None,
         request: None,
+        first_usage: None,
         files: skysort_core::input::Files::Inline(vec![
             file("a é.dat", 500),
             file("b/c.dat", 700),

@@ -110,8 +110,9 @@ impl JobHandle<'_> {
             let reader = self.client.new_session_id();
             let table = async { Ok(sessions.table(reader, Purpose::Look).await?) };
             let first_files = first_files(output, job).map(Ok);
-            let (table, manifest, first_files) =
+            let (mut table, manifest, first_files) =
                 tokio::try_join!(table, result(output, stored), first_files)?;
+            table.set_first_usage(job.first_usage);
             let silence = sessions.silence();
             let loss = match stored.is_committed() && manifest.is_none() {
                 true => output.loss(stored).await?,

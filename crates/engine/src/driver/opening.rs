@@ -249,11 +249,12 @@ impl Client {
         open: &mut OpenJob,
         request: &SortRequest,
         input: &FoundInput,
+        ledger: &mut Ledger,
     ) -> Result<()> {
         if !open.is_new {
             return Ok(());
         }
-        let job = Job {
+        let mut job = Job {
             output: Some(open.output.url()),
             request: Some(self.record_of(request)),
             ..open.stored.job()?.clone()
@@ -269,6 +270,9 @@ impl Client {
                     &request.output,
                     job.layout.decoded_bytes(job.bytes()) * job.plan.passes().min(2) as u64,
                 )?;
+                // This write is billed too, and so is the listing that checks the claim.
+                let requests = &mut job.first_usage.insert(ledger.bill().usage).requests;
+                (requests.put, requests.list) = (requests.put + 1, requests.list + 1);
                 open.output.claim(open.stored.generation, job).await?
             }
         };
@@ -328,6 +332,7 @@ impl Client {
             input: input.survey.folder.clone(),
             output: None,
             request: None,
+            first_usage: None,
             files: input.survey.files.clone(),
             skipped: input.survey.skipped.names.clone(),
             layout: input.survey.sample.layout,

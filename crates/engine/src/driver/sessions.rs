@@ -259,6 +259,9 @@ impl Sessions {
             followed.extend(table.open_tickets());
         }
         let leader = self.leader.map(|it| it.session);
+        if let Some(id) = leader.filter(|id| !self.foreign.contains(id)) {
+            table.replay_name(id);
+        }
         let trusted = leader.filter(|_| news.purpose == Purpose::Follow && !self.have_cleaned());
         for (&id, (session, age)) in &self.stored {
             table.replay_session(id, session, *age, trusted == Some(id));

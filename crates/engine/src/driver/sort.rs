@@ -175,7 +175,7 @@ impl Client {
             }
             opened => opened?,
         };
-        self.interruptible(self.begin(&mut open, request, &input))
+        self.interruptible(self.begin(&mut open, request, &input, &mut ledger))
             .await?;
         let sorted = self
             .conclude(&mut open, request, Some(&input), &mut ledger)
@@ -348,6 +348,7 @@ impl Client {
         let platform = &open.fleet.platform;
         let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
         ledger.table.set_first(open.is_new);
+        ledger.table.set_first_usage(job.first_usage);
         if !open.is_new {
             ledger.replay(&mut sessions, Purpose::Follow).await?;
         }

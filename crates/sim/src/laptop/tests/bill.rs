@@ -2,10 +2,8 @@
 //! driver does not list its workers.
 
 use skysort_core::cost::{Bill, Usage};
-use skysort_local_cloud::from_arguments;
 
 use super::*;
-use crate::world::Faults;
 
 const TOLERANCE: f64 = 0.05;
 
@@ -480,9 +478,7 @@ fn stopping_at_the_limit_deletes_no_last_record_unread() {
     }
 }
 
-/// Nothing but the driver knows of the requests that it has made since its last save.
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_requests_of_a_driver_that_is_killed_before_its_first_save_are_billed() {
     run(async {
         let job = small_job("--scratch-buckets 0");
@@ -494,12 +490,83 @@ fn the_requests_of_a_driver_that_is_killed_before_its_first_save_are_billed() {
             within(SECOND / 1000, &mut sort).await;
         }
         drop(sort);
-        let (made, said) = (writes(&used(&job)), bill(&job).await);
+        let (made, said) = (used(&job), bill(&job).await);
         assert!(said.is_estimate);
-        let said = writes(&said.usage);
-        assert!(
-            said >= (1.0 - TOLERANCE) * made,
-            "known issue: {said} of {made}"
-        );
+        assert_true(&said.usage, &made);
+
+        let looked = used(&job).without(made);
+        let said = Command::new(&job).sort(false).await.unwrap().bill;
+        job.world.settle().await;
+        assert!(said.is_estimate);
+        assert_true(&said.usage, &used(&job).without(looked));
+        assert_true(&reported(&job).await, &said.usage);
+    });
+}
+
+/// A job that has stopped at its limit with no worker running, so that all of it is counted.
+async fn counted_job() -> Arc<Tenant> {
+    let job = job(3e6);
+    let (plan, mut first) = (Command::new(&super::job(10e6)), Command::new(&job));
+    within(SECOND * 3, plan.sort(false)).await;
+    let (_, forecast) = plan.plan().unwrap();
+    first.max_dollars = Some(1.3 * Prices::lambda(Architecture::X86_64).dollars(&forecast.usage));
+    let error = first.sort(false).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::CostLimit);
+    assert!(!bill(&job).await.is_estimate);
+    job
+}
+
+/// The names that `job` has stored after so many `events`.
+fn stored_since(job: &Tenant, events: usize) -> Vec<String> {
+    let name = |event| match event {
+        Event::Stored { key, .. } => Some(key.to_string()),
+        _ => None,
+    };
+    Vec::from_iter(job.log().into_iter().skip(events).filter_map(name))
+}
+
+#[test]
+fn a_driver_that_is_killed_with_only_its_lease_stored_makes_the_bill_an_estimate() {
+    for is_killed in [false, true] {
+        run(async {
+            let job = counted_job().await;
+            if is_killed {
+                let (second, events) = (Command::new(&job), job.log().len());
+                let is_lease = |key: &String| key.ends_with("lease.json");
+                let mut sort = Box::pin(second.sort(false));
+                while !stored_since(&job, events).iter().any(is_lease) {
+                    within(SECOND / 1000, &mut sort).await;
+                }
+                drop(sort);
+                job.world.settle().await;
+                // As if the save that it sends beside the lease had been held up.
+                for key in stored_since(&job, events).iter().filter(|it| !is_lease(it)) {
+                    job.objects_at(key).remove(key);
+                }
+                assert!(bill(&job).await.is_estimate);
+            }
+            let sorted = Command::new(&job).sort(false).await.unwrap();
+            let said = [sorted.bill, bill(&job).await].map(|it| it.is_estimate);
+            assert_eq!(said, [is_killed; 2]);
+        });
+    }
+}
+
+/// It must read to find its job, and until it writes, the store is as if it had never run.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_resume_that_is_killed_before_its_first_write_makes_the_bill_an_estimate() {
+    run(async {
+        let job = counted_job().await;
+        let (before, events) = (used(&job).requests.list, job.log().len());
+        let second = Command::new(&job);
+        let mut sort = Box::pin(second.sort(false));
+        while used(&job).requests.list == before {
+            within(SECOND / 1000, &mut sort).await;
+        }
+        drop(sort);
+        assert_eq!(stored_since(&job, events), [""; 0]);
+        let sorted = Command::new(&job).sort(false).await.unwrap();
+        assert!(sorted.bill.is_estimate, "known issue: it is called exact");
     });
 }
