@@ -12,6 +12,11 @@
 **A wrong guess.** The first fix also stopped at the default of 5 minutes. Plain histories 1699 and 1762 then gave up on a full quota, where they had finished before.
 So without `--patience` a job still waits until the quota's holders must have timed out.
 
+**Still open.** Without `--patience`, a quota that stays full stops a job only after the function's timeout and 30 minutes, where the promise had said 5 minutes.
+Lambda refuses alike whether the holders end in a moment or never. So a job either stops though it could have finished, as in those two histories, or says late that it cannot.
+Waiting stays the default, since it starts no worker and the progress line says that the quota is the limit.
+`by_default_a_quota_that_stays_full_ends_the_run_with_the_patience` in the scheduler is expected to fail.
+
 **Tests.** `a_full_quota_ends_the_run_with_the_patience` in the scheduler, and `a_sort_ends_if_others_hold_the_whole_quota` in `crates/cli/tests/jobs/patience.rs`.
 
 **Cost (reasoned).** With `--patience`, a job that would have got a slot only later now stops.
