@@ -10,4 +10,6 @@
   `a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one` outlasted its limit, and the fix was undone.
 - **Tests:** `a_job_whose_workers_mostly_die_gets_its_parts_read` in `crates/sim/src/laptop/tests.rs`, which gave the same error without the fix, and
   `deaths_have_all_the_patience_if_an_earlier_run_got_past_one` in the scheduler.
+- **Rerun (measured, on a very busy machine):** With the script's 90 s raised, 5 of 5 jobs finished, in 83 to 87 s, and 0.5.0 stopped as before. One of them took 76 tries to read its parts.
+  The script as it is gave no verdict in ten runs, four of a debug build: no job had stopped, but none had ended within its 90 s.
 - **Cost (reasoned):** A reading that kills every worker is given up after the patience, in place of 16 tries, if the passes have had a death.
