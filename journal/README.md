@@ -4,7 +4,7 @@ What was tried, what failed and why. A page tells of its own day: [the docs](../
 
 ## Bugs
 
-Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 or 0.5.0 unless the page says otherwise, and some were made by those fixes.
+Each page says who found the bug, how it showed, its cause, the fix, its test and its cost. All were mended in 0.4.0 to 0.6.0 unless the page says otherwise, and some were made by those fixes.
 
 ### Choosing and reading the input
 
@@ -41,6 +41,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A shell's `*` made rows of skysort's records, and named parts skipped their manifest](bug-shell-star-names-records.md)
 - [A small sound file that was always misread was called damaged](bug-sound-input-called-damaged.md)
 - [Hidden copies of a partition were sorted as rows](bug-staging-folders-become-rows.md)
+- [A shell's `t/*` took a hidden folder beside plain files, and `t/*/*` one inside a partition](bug-star-takes-hidden-folder.md)
 - [A shell's `t/*` took a hidden copy of a partition](bug-star-takes-hidden-partition.md)
 - [A shell's `p/*` sorted a partition of Hudi with its replaced rows](bug-star-takes-hudi-partition.md)
 - [A tar of fixed-width records was sorted with its headers and padding](bug-tar-sorted-as-records.md)
@@ -142,6 +143,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A committed job that had lost a part could not end once its input had changed](bug-committed-job-with-changed-input.md)
 - [Ending a copy of a job wiped the original, and a downloaded one panicked](bug-copy-wipes-original.md)
 - [`clean` deleted the parts of a sort that exited 0, if the record of its commit was damaged](bug-damaged-outcome-of-a-commit.md)
+- [An empty result was called damaged beside the bare record of its own job](bug-empty-manifest-names-no-job.md)
+- [A Parquet result with no rows lost its columns when it was sorted again](bug-empty-result-loses-columns.md)
 - [A table's empty result was called damaged once its outcome and its mark were gone](bug-empty-result-needs-its-records.md)
 - [Two ended jobs could not be cleared, and nothing said why](bug-ended-jobs-that-stay.md)
 - [Records of one key could change places in a fixed-width result unnoticed](bug-equal-keys-swapped-in-a-result.md)
@@ -167,6 +170,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [An interrupted probe blocked its OUTPUT](bug-probe-blocks-output.md)
 - [A refused `sort` first ran the whole old job again](bug-refused-sort-redoes-a-job.md)
 - [`--restart` accepted other files, and another manifest](bug-restart-beside-other-files.md)
+- [`--restart` over an unreadable outcome deleted a result that was being published](bug-restart-deletes-a-commit.md)
+- [Results whose columns got different types were refused with no way on](bug-results-with-different-types.md)
 - [`clean` left a killed driver's probe and temporary files](bug-scraps-of-a-killed-driver.md)
 - [On a slow link, the workers never got through the parts that had no receipt](bug-slow-reading-of-parts.md)
 - [A sound result was called damaged, and could not be finished](bug-sound-result-cannot-finish.md)
@@ -191,6 +196,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A job took 8 passes, where the limits said 6](bug-more-than-six-passes.md)
 - [With huge keys, the `--memory` that an error named was too little for a later merge](bug-named-memory-too-little.md)
 - [Parquet with notes of over 4.5 MB failed on Lambda after its first pass](bug-note-too-large-for-lambda.md)
+- [The kernel filled released memory again, and a warm worker was killed](bug-released-memory-comes-back.md)
 - [A table was accepted with 50 to 58 MiB, and then failed as bad input](bug-small-memory-table.md)
 - [Long spans passed a worker's memory, or Lambda's limit on replies](bug-spans-without-a-bound.md)
 - [A job of many files could never commit, because its tally ran out of memory](bug-tally-memory.md)
@@ -201,18 +207,24 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A damaged stage was called resumable](bug-damaged-stage-resumable.md)
 - [Invocations went into a dead connection after a change of network](bug-dead-lambda-connection.md)
 - [The docs promised that `--declare-lost` empties a disk from before an upgrade](bug-declare-lost-and-a-disk-from-before-an-upgrade.md)
+- [`--unique --keep-together` divided a small value that had very many duplicates](bug-duplicates-divide-a-small-value.md)
+- [Durations in weeks or words, beside a stray word, or after the sample sorted as text](bug-durations-in-weeks-or-words.md)
 - [What an earlier release left was misreported](bug-earlier-versions-work-misreported.md)
 - [A cell's failures were held against its repair](bug-failures-outlive-a-cell.md)
 - [A full disk or a closed terminal behind the output made commands panic](bug-full-output-stream.md)
 - [A full quota was waited for far beyond `--patience`](bug-full-quota-outlasts-patience.md)
 - [`gen` and `verify` waited 15 minutes for workers that would never reply](bug-gen-and-verify-outlast-patience.md)
 - [An interrupted `gen` could not always be completed](bug-gen-is-not-completed.md)
+- [A claim that was taken back late stopped the sort that had taken it up](bug-late-take-back-stops-a-job.md)
+- [A late `3` among `4.0` failed a conversion](bug-late-whole-number-among-doubles.md)
 - [Workers that started after the patience had run out prolonged it](bug-late-workers-prolong-the-patience.md)
 - [`deploy` put a lifecycle rule of the older form beside its own](bug-lifecycle-rules-of-two-forms.md)
 - [A job that was finished with `--local` left its ticket](bug-local-resume-leaves-ticket.md)
 - [A job that kept losing an intermediate did not always name it](bug-lost-intermediate-not-named.md)
 - [A job whose replies were all lost waited two minutes for them](bug-lost-replies-waited-for-twice.md)
+- [Frequent misreads stopped a merge of many large `.dat.zst` files](bug-misreads-stop-a-merge-of-zstd.md)
 - [An idle slot took cells that their worker made all the same](bug-needless-theft.md)
+- [Ordered categories became unordered](bug-ordered-categories.md)
 - [A 413, or a time of misreads, failed a job for good](bug-passing-faults-end-a-job.md)
 - [The proof did not check the checksum that the manifest lists for a fixed-width file](bug-proof-misses-a-files-checksum.md)
 - [Random refusals of reads sank a job](bug-random-refusals-sink-a-job.md)
@@ -220,6 +232,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A resume reported an outage because an earlier driver's workers were silent](bug-resume-gives-up-on-silent-workers.md)
 - [A driver with no worker of its own did not notice `cancel`](bug-resume-misses-cancel.md)
 - [A resume failed with a denial that was over](bug-resume-reports-a-stale-denial.md)
+- [A resume under stalled records seemed not to end](bug-resume-under-stalled-records.md)
 - [A second `sort` of over 1,000 files started a worker](bug-second-sort-starts-a-worker.md)
 - [GeoParquet files in different coordinate systems were merged](bug-shapes-of-two-systems.md)
 - [Simulated tables' manifests had a CRC of 0](bug-simulated-crc-is-zero.md)
@@ -235,6 +248,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 ### The bill and the limits
 
 - [A job took the sessions of an earlier one for its own](bug-earlier-sessions-counted.md)
+- [The bill lacked a killed driver's first requests](bug-first-requests-unbilled.md)
 - [One hung upload of the session lost the bill](bug-hung-save-loses-the-bill.md)
 - [Stopping at the cost limit deleted last records unread](bug-last-records-deleted-at-the-limit.md)
 - [Forecasts and simulations left out the read-back](bug-read-back-not-counted.md)
@@ -287,6 +301,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A store's self-signed certificate was refused though it was the CA bundle](bug-self-signed-store-refused.md)
 - [A silent Lambda or STS held a command for a quarter of an hour](bug-silent-lambda-or-sts.md)
 - [An `sso-session` whose name has a space was not found](bug-sso-session-name.md)
+- [A stopped `deploy` left an alias that its repetition did not remove](bug-stopped-deploy-leaves-an-alias.md)
 - [Two deploys at once lost a location](bug-two-deploys-lose-a-location.md)
 - [Of two deploys at once, one undid the other's settings, or failed](bug-two-deploys-undo-settings.md)
 - [With `--role`, `undeploy` could leave the scratch buckets for good](bug-undeploy-with-a-given-role.md)
@@ -314,6 +329,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [One old version and one lost store made every leader of a group panic](bug-stand-in-old-version-panics.md)
 - [With one copy, a folder of another fleet was served in silence](bug-stand-in-one-copy-foreign-folder.md)
 - [With one copy, an empty or old disk could go unnoticed](bug-stand-in-one-copy-old-disks.md)
+- [A stand-in on one machine acknowledged writes that a power cut could lose](bug-stand-in-power-cut-on-one-machine.md)
 - [With a large table and clients that kept asking, a new leader lost its lease](bug-stand-in-requests-starve-the-lease.md)
 - [A fleet with more launchers than `--scale-up` passed it](bug-stand-in-scale-up.md)
 - [Of two bucket settings that were put together, the stand-in lost one](bug-stand-in-settings-race.md)
