@@ -8,6 +8,7 @@ use skysort_core::table::{
 
 use crate::listing::job_of;
 use crate::text::{self, Head};
+use crate::types::{Type, Types, lookalike};
 use crate::{Error, Folders, Listing, parquet, spellings};
 
 /// The ends of one input file.
@@ -187,6 +188,7 @@ fn check_string_keys(
                 )));
             }
         }
+        check_converted(listing, &table.keys, index, samples)?;
         let alone = Request {
             keys: vec![asked.clone()],
             ..Request::default()
@@ -203,6 +205,62 @@ fn check_string_keys(
         }
     }
     Ok(())
+}
+
+/// Refuses to sort the one of `keys` at `index` as text, if it is of numbers or timestamps that a
+/// conversion in `listing` kept as they were written.
+fn check_converted(
+    listing: &Listing,
+    keys: &[Key],
+    index: usize,
+    samples: &[Sample],
+) -> Result<(), Error> {
+    let name = &keys[index].name;
+    let mut bounds = None;
+    for earlier in &listing.results {
+        let is_key = earlier.table.keys.iter().any(|it| it.name == *name);
+        let Some(because) = parquet::text_because(&earlier.profile, name).filter(|_| !is_key)
+        else {
+            continue;
+        };
+        let bounds = bounds.get_or_insert_with(|| {
+            Vec::from_iter(samples.iter().flat_map(|it| parquet::bounds(it, name)))
+        });
+        let cause = because.strip_prefix('`').and_then(|it| it.split_once('`'));
+        let key_type = meant_type(cause.map(|(value, _)| value.as_bytes()), bounds);
+        if key_type != KeyType::Text {
+            return Err(Error::Input(format!(
+                "{}: `{name}` is stored as text because of {because}, and text has another order \
+                 than {key_type}s. Pass {} or {}",
+                earlier.name,
+                text::by_with(keys, index, key_type),
+                text::by_with(keys, index, KeyType::Text)
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// The type of key that strings with these `bounds` would be as fields of CSV, unless they are codes
+/// of one width. One value may be the `cause` of their being strings. As text, words come after all
+/// digits, so the bounds show whether there are any.
+fn meant_type(cause: Option<&[u8]>, bounds: &[Vec<u8>]) -> KeyType {
+    let values = cause.into_iter().chain(bounds.iter().map(Vec::as_slice));
+    let values = Vec::from_iter(values.filter(|it| !lookalike::is_placeholder(it)));
+    let Some(first) = values.first() else {
+        return KeyType::Text;
+    };
+    let is_code = |it: &&[u8]| {
+        it.len() == first.len() && (it.iter()).all(|byte| byte.is_ascii_digit() || *byte == b'+')
+    };
+    if cause.is_some_and(|it| is_code(&it) && !Types::OF_COLUMN.fitting(it).has(Type::Double))
+        && values.iter().all(is_code)
+    {
+        return KeyType::Text;
+    }
+    (values.iter())
+        .fold(Types::OF_KEY, |types, it| types.fitting(it))
+        .key_type()
 }
 
 fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Result<Inferred, Error> {

@@ -100,6 +100,11 @@ pub(crate) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
     fields.is_null(name)
 }
 
+/// What made text of the column `name` of the records with this `profile`, if it came near to another type.
+pub(crate) fn text_because(profile: &Profile, name: &str) -> Option<String> {
+    causes(profile).ok()?.notable(name)
+}
+
 /// The causes in `profile`. One of Parquet files has none.
 fn causes(profile: &Profile) -> io::Result<Causes> {
     match profile.lines().1 {

@@ -58,7 +58,8 @@ const STORED: [Type; 10] = [
 ///
 /// A double does not keep `4.1` and `4.10` apart. So a column of text can be one only if it spells
 /// each number in one way: all fractions are padded with zeros to the same least number of places,
-/// whole numbers either all have a point or all lack one, and all [ties](value::Tie) go one way.
+/// whole numbers either all have a point or all lack one, `0.5` is not beside `.5`, and all
+/// [ties](value::Tie) go one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Types(u64);
 
@@ -102,7 +103,10 @@ impl Types {
     const WHOLE_WITHOUT_POINT: Self = Self(1 << 30);
     const WHOLE_WITH_POINT: Self = Self(1 << 31);
     const WHOLES: Self = Self(Self::WHOLE_WITHOUT_POINT.0 | Self::WHOLE_WITH_POINT.0);
-    const SPELLINGS: Self = Self(Self::PADDINGS.0 | Self::WHOLES.0);
+    const ZERO_BEFORE_POINT: Self = Self(1 << 26);
+    const NOTHING_BEFORE_POINT: Self = Self(1 << 27);
+    const STARTS: Self = Self(Self::ZERO_BEFORE_POINT.0 | Self::NOTHING_BEFORE_POINT.0);
+    const SPELLINGS: Self = Self(Self::PADDINGS.0 | Self::WHOLES.0 | Self::STARTS.0);
     const TIES_EVEN: Self = Self(1 << 28);
     const TIES_UP: Self = Self(1 << 29);
     const TIES: Self = Self(Self::TIES_EVEN.0 | Self::TIES_UP.0);
@@ -165,7 +169,7 @@ impl Types {
     #[inline]
     pub fn shared_with(self, others: Self) -> Self {
         let shared = self & others;
-        let ways = [Self::PADDINGS, Self::WHOLES, Self::TIES];
+        let ways = [Self::PADDINGS, Self::WHOLES, Self::STARTS, Self::TIES];
         if shared.has(Double) && ways.into_iter().all(|ways| shared.meets(ways)) {
             return shared;
         }
@@ -218,7 +222,11 @@ impl Types {
         let integer = value::integer(written);
         let is_short = integer.is_some_and(|value| value.abs() <= 1 << f64::MANTISSA_DIGITS);
         let double = if is_short {
-            Self::of(&[Double]) | Self::PADDINGS | Self::WHOLE_WITHOUT_POINT | Self::TIES
+            Self::of(&[Double])
+                | Self::PADDINGS
+                | Self::WHOLE_WITHOUT_POINT
+                | Self::STARTS
+                | Self::TIES
         } else if self.has(Double) && value::is_exact_double(written) {
             let ties = match value::tie(written) {
                 Some(value::Tie::Even) => Self::TIES_EVEN,
@@ -254,17 +262,24 @@ impl Types {
 /// The ways of spelling doubles that could give the number that is `written`.
 #[inline]
 fn spellings(written: &[u8]) -> Types {
-    let (_, rest) = value::split_digits(written.strip_prefix(b"-").unwrap_or(written));
+    let (whole, rest) = value::split_digits(written.strip_prefix(b"-").unwrap_or(written));
     let (fraction, exponent) = value::split_digits(rest.strip_prefix(b".").unwrap_or(rest));
     let zeros = fraction.iter().rev().take_while(|&&b| b == b'0').count();
     let places = fraction.len();
-    match (fraction, exponent) {
+    let starts = match whole {
+        _ if places == 0 => Types::STARTS,
+        [] => Types::NOTHING_BEFORE_POINT,
+        [b'0'] => Types::ZERO_BEFORE_POINT,
+        _ => Types::STARTS,
+    };
+    let ends = match (fraction, exponent) {
         ([], []) => Types::PADDINGS | Types::WHOLE_WITHOUT_POINT,
         (_, []) if zeros == places => Types::padded_to(places) | Types::WHOLE_WITH_POINT,
         (_, []) if zeros > 0 => Types::padded_to(places) | Types::WHOLES,
         (_, []) => Types::padded_within(places) | Types::WHOLES,
         // Programs write an exponent with a sign, or after a fraction. `12E3` may be a code.
-        ([], [b'e' | b'E', b'0'..=b'9', ..]) => Types::NONE,
-        _ => Types::SPELLINGS,
-    }
+        ([], [b'e' | b'E', b'0'..=b'9', ..]) => return Types::NONE,
+        _ => return Types::SPELLINGS,
+    };
+    starts | ends
 }

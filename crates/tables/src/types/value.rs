@@ -41,14 +41,16 @@ pub fn double(written: &[u8]) -> Option<f64> {
     str::from_utf8(written).ok()?.parse().ok()
 }
 
-/// Whether `written` is a number as JSON has them, or a usual name of NaN or infinity, and the
+/// Whether `written` is a number as JSON has them or like `.5`, or a usual name of NaN or infinity, and the
 /// nearest double would be printed as the same number.
 pub fn is_exact_double(written: &[u8]) -> bool {
     let unsigned = written.strip_prefix(b"-").unwrap_or(written);
     let (whole, rest) = split_digits(unsigned);
     match (whole, rest) {
-        ([], _) => matches!(rest, b"inf" | b"Infinity") || matches!(written, b"NaN" | b"nan"),
         ([b'0', _, ..], _) | (_, [b'.']) => false,
+        ([], _) if !rest.starts_with(b".") => {
+            matches!(rest, b"inf" | b"Infinity" | b"nan") || written == b"NaN"
+        }
         (_, [b'.', fraction @ ..])
             if fraction.iter().all(u8::is_ascii_digit)
                 && whole.len() + fraction.len() <= f64::DIGITS as usize =>

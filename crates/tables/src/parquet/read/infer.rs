@@ -1,7 +1,7 @@
 //! Completing a request from the footers of a few Parquet files.
 
 use parquet::basic::Type as Physical;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use skysort_core::records::Row;
 use skysort_core::table::{
     Compression, FolderColumn, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
@@ -50,6 +50,26 @@ fn tail(sample: &Sample) -> &[u8] {
     } else {
         &sample.tail
     }
+}
+
+/// All of the footer in `sample`, with its statistics, if that can be read.
+fn metadata(sample: &Sample) -> Option<ParquetMetaData> {
+    let tail = tail(sample);
+    let start = tail.len().checked_sub(footer_bytes(tail).ok()? as usize)?;
+    guarded(|| ParquetMetaDataReader::decode_metadata(&tail[start..])).ok()
+}
+
+/// The least and the greatest value of the top-level column `name` in each row group of `sample`, as
+/// far as its statistics say.
+pub(crate) fn bounds(sample: &Sample, name: &str) -> Vec<Vec<u8>> {
+    let metadata = metadata(sample);
+    let groups = metadata.iter().flat_map(ParquetMetaData::row_groups);
+    (groups.flat_map(|group| group.columns()))
+        .filter(|chunk| chunk.column_path().parts() == [name])
+        .filter_map(ColumnChunkMetaData::statistics)
+        .flat_map(|it| [it.min_bytes_opt(), it.max_bytes_opt()])
+        .filter_map(|bound| Some(bound?.to_vec()))
+        .collect()
 }
 
 /// A sampled file.
@@ -172,7 +192,7 @@ impl<'a> Known<'a> {
     fn measure(&self, keys: &[Key], rows: &mut Vec<u8>) -> Result<f64> {
         let keys = KeyColumn::all(keys, &self.schema)?;
         let (head, row_count) = (&self.sample.head, self.footer.file.num_rows() as f64);
-        let estimate = self.estimate(&keys)?;
+        let estimate = self.estimate(&keys);
         let Some(group) = self
             .footer
             .groups
@@ -216,16 +236,14 @@ impl<'a> Known<'a> {
 
     /// As [`measure`](Self::measure), from the footer alone. Only the plan depends on the answer,
     /// so the statistics need not be true.
-    fn estimate(&self, keys: &[KeyColumn]) -> Result<f64> {
-        let tail = tail(self.sample);
-        let thrift = &tail[tail.len() - footer_bytes(tail)? as usize..];
-        let Ok(footer) = guarded(|| ParquetMetaDataReader::decode_metadata(thrift)) else {
-            return Ok(self
+    fn estimate(&self, keys: &[KeyColumn]) -> f64 {
+        let Some(footer) = metadata(self.sample) else {
+            return self
                 .footer
                 .groups
                 .iter()
                 .map(|group| group.plain_bytes() as f64)
-                .sum());
+                .sum();
         };
         let groups = footer.row_groups().iter().map(|group| {
             let key_chunks = keys.iter().filter_map(|key| group.columns().get(key.index));
@@ -237,7 +255,7 @@ impl<'a> Known<'a> {
                 .sum();
             cells + group.num_rows() as f64 * (Row::HEADER_BYTES + ID_BYTES) as f64
         });
-        Ok(groups.sum())
+        groups.sum()
     }
 }
 

@@ -22,7 +22,7 @@ use skysort_core::table::{FolderColumn, Key, Profile, Table};
 
 use self::footer::Footer;
 use self::group::GroupReader;
-pub(crate) use self::infer::{infer, wanted_tail_bytes};
+pub(crate) use self::infer::{bounds, infer, wanted_tail_bytes};
 use self::source::{Source, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;

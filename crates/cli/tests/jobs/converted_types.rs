@@ -1,0 +1,136 @@
+//! What a conversion stores, and how a later sort orders it.
+
+use crate::text_doubts::{cat, unsampled, world_with};
+use crate::world::World;
+
+fn csv(values: &[&str]) -> String {
+    let rows = (1..).zip(values).map(|(id, x)| format!("{id},{x}\n"));
+    format!("id,x\n{}", String::from_iter(rows))
+}
+
+fn json(values: &[&str]) -> String {
+    let row = |(id, x)| format!("{{\"id\":{id},\"x\":{x}}}\n");
+    (1..).zip(values).map(row).collect()
+}
+
+/// A world in which `one` is `text` as Parquet, sorted by its ids.
+fn converted(text: &str) -> World {
+    let world = world_with(&[("in", text)]);
+    world.run("sort in one --by id --to parquet").ok();
+    world.run("verify one --input in").ok();
+    world
+}
+
+fn type_of_x(world: &World, output: &str) -> String {
+    let mut schema = world.manifest(output).schema.into_iter();
+    schema.find(|it| it.name == "x").unwrap().column_type
+}
+
+fn ids(world: &World, options: &str) -> Vec<u64> {
+    let id = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["id"].as_u64();
+    let rows = cat(world, options);
+    rows.lines().map(|line| id(line).unwrap()).collect()
+}
+
+#[test]
+fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
+    let times = [
+        "2026-01-05T10:00:00",
+        "2026-01-05T11:00:00+05:00",
+        "2026-01-05T07:00:00Z",
+    ];
+    for (text, key_type) in [
+        (json(&["1234567.8899999999", "9.5", "100.25"]), "number"),
+        (json(&["56652288932208410.0", "9.5", "100.25"]), "number"),
+        (csv(&["99", "9.0", "10"]), "number"),
+        (csv(&["100", "007", "12"]), "number"),
+        (csv(&times), "timestamp"),
+    ] {
+        let world = converted(&text);
+        let by = format!("--by x:{key_type}");
+        let sort = world.run("sort one two --by x");
+        sort.fails(1, &["`x` is stored as text because of", &by, "--by x:text"]);
+        world.run(&format!("sort one two {by}")).ok();
+        assert_eq!(ids(&world, "two"), [2, 3, 1], "{text}");
+        world.run("sort one words --by x:text").ok();
+    }
+    let world = converted(&csv(&["10", "9", "N/A"]));
+    world
+        .run("sort one two --by x")
+        .fails(1, &["`N/A`", "--by x:text"]);
+}
+
+#[test]
+fn converted_words_and_codes_sort_as_text_with_no_option() {
+    for text in [
+        csv(&["99950", "00501", "10001"]),
+        csv(&["+4420", "+3310", "+3399"]),
+        csv(&["99950", "10001", "10001-1234"]),
+        csv(&["A12", "007", "9"]),
+        csv(&["Zoo Lane", "1.5", "12 Broadway"]),
+        json(&["\"9\"", "\"10\"", "\"100\""]),
+    ] {
+        let world = converted(&text);
+        world.run("sort one two --by x").ok();
+        assert_eq!(ids(&world, "two"), [2, 3, 1], "{text}");
+    }
+    let world = world_with(&[("in", &csv(&["9.0", "10", "5"]))]);
+    world.run("sort in one --by x:text --to parquet").ok();
+    world.run("sort one two --by x").ok();
+    assert_eq!(ids(&world, "two"), [2, 3, 1]);
+}
+
+#[test]
+fn a_negative_nan_and_a_fraction_alone_are_doubles() {
+    for values in [["-nan", "9.0", "10.0"], [".5000", "-.0353", ".0000"]] {
+        let world = converted(&csv(&values));
+        assert_eq!(type_of_x(&world, "one"), "Float64");
+        world.run("sort one two --by x").ok();
+        world.run("sort in key --by x --to parquet").ok();
+        world.run("verify key --input in").ok();
+        assert_eq!(type_of_x(&world, "key"), "Float64");
+        assert_eq!([ids(&world, "two"), ids(&world, "key")], [[2, 3, 1]; 2]);
+    }
+    for values in [
+        [".5", "0.5"],
+        [".5", "."],
+        [".5", ".x"],
+        [".5", ".50"],
+        [".5", "-"],
+    ] {
+        assert_eq!(type_of_x(&converted(&csv(&values)), "one"), "Utf8");
+    }
+}
+
+#[test]
+fn a_key_of_json_booleans_is_stored_as_booleans() {
+    let world = world_with(&[
+        ("in/a", &json(&["true", "null", "false"])),
+        ("in/b", "{\"id\":4}"),
+    ]);
+    for (output, by, stored, order) in [
+        ("up", "x,id", "Boolean", [3, 1, 2, 4]),
+        ("down", "x:desc,id", "Boolean", [1, 3, 2, 4]),
+        ("told", "x:text,id", "Utf8", [3, 1, 2, 4]),
+    ] {
+        let sort = format!("sort in {output} --by {by} --to parquet");
+        world.run(&sort).ok();
+        world.run(&sort).ok();
+        world.run(&format!("verify {output} --input in")).ok();
+        assert_eq!(type_of_x(&world, output), stored);
+        assert_eq!(ids(&world, output), order);
+        assert_eq!(ids(&world, &format!("{output} --key true")), [1]);
+    }
+    world.run("sort up down both --by x,id").ok();
+    assert_eq!(ids(&world, "both"), [3, 3, 1, 1, 2, 2, 4, 4]);
+}
+
+#[test]
+fn a_key_of_json_booleans_and_a_late_other_value_is_stored_as_strings() {
+    for late in ["\"true\"", "7"] {
+        let world = unsampled("a", json(&[late]).as_bytes(), &json(&["true", "false"]));
+        world.run("sort in out --by x --to parquet").ok();
+        world.run("verify out --input in").ok();
+        assert_eq!(type_of_x(&world, "out"), "Utf8");
+    }
+}
