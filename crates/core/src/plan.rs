@@ -40,6 +40,9 @@ pub struct MergePass {
     pub blocks: Blocks,
     /// The size that its cells are cut to.
     pub cell_bytes: u64,
+    /// How far a cell has the time to go on, to keep a group together, if no size of file was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reach_bytes: Option<u64>,
     /// The memory that its workers need, if that is not the first pass's.
     pub memory_bytes: Option<u64>,
     /// How many workers share the placing of each group's cuts.

@@ -294,10 +294,11 @@ impl StagePlanner<'_> {
         let mut reach = Reach::default();
         if ties.keep_together {
             let share = (bytes / u64::from(cells)).max(1);
-            let cuts = (cell_bytes + excess_bytes(sources.count(), block_bytes)).div_ceil(share);
+            // Cells that are small only to keep the workers busy are no measure of a file.
+            reach.bytes = expected.reach_bytes.unwrap_or(0).min(room).max(cell_bytes);
+            let cuts = (reach.bytes + excess_bytes(sources.count(), block_bytes)).div_ceil(share);
             // Records that are dropped take no room, only time.
             let dropping = (2 * room / share).min(MOST_CUTS_OF_DUPLICATES);
-            reach.bytes = cell_bytes;
             reach.cuts = cuts
                 .max(u64::from(ties.unique) * dropping)
                 .min(cells.into()) as u32;
@@ -457,6 +458,7 @@ mod tests {
                 codec: Codec::Zstd,
             },
             cell_bytes: 20_000_000,
+            reach_bytes: None,
             memory_bytes: None,
             shards: 1,
         };

@@ -320,6 +320,8 @@ fn merges(
                 codec: choice.codec,
             },
             cell_bytes: cell_bytes.min(room).max(block_bytes),
+            reach_bytes: (is_last && problem.ties.keep_together && file_bytes.is_none())
+                .then_some(timely_bytes),
             memory_bytes: Some(memory_bytes),
             shards: 1,
         });

@@ -54,6 +54,7 @@ pub fn job() -> Job {
             codec: Codec::None,
         },
         cell_bytes: 400,
+        reach_bytes: None,
     };
     Job {
         scratch: Default::default(),
