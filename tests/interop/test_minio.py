@@ -48,3 +48,35 @@ def test_a_wrong_bucket_or_key_is_named(skysort, minio, bucket):
     command = ["sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", "--local"]
     error = skysort(minio | {"AWS_SECRET_ACCESS_KEY": "wrong"}, *command, status=1).stderr
     assert "credentials" in error or "SignatureDoesNotMatch" in error
+
+
+@pytest.mark.parametrize(
+    ("marker", "options"), [("raw", []), ("raw/d.csv", []), ("raw/d.csv/e", ["--include", "*.dat"])]
+)
+def test_a_marker_that_hides_its_folder_is_refused(skysort, minio, bucket, marker, options):
+    s3 = client("s3", minio)
+    expected = upload_records(s3, bucket, ["raw/d.csv/a.dat", "raw/d.csv/e/b.dat"], 100)
+    s3.put_object(Bucket=bucket, Key=marker, Body=b"")
+    folder = marker.removesuffix("/e")
+    command = ["sort", f"s3://{bucket}/{folder}", f"s3://{bucket}/out/", "--local", *options]
+    assert f"{marker} is empty and may mark a folder" in skysort(minio, *command, status=1).stderr
+    s3.delete_object(Bucket=bucket, Key=marker)
+    skysort(minio, *command)
+    assert_result(s3, bucket, "out/", expected)
+
+
+def test_empty_files_are_not_taken_for_markers(skysort, minio, bucket):
+    s3 = client("s3", minio)
+    expected = upload_records(s3, bucket, ["raw/part-00001"], 100)
+    for name in ["raw/part-00002", "raw/none.dat", "raw/_SUCCESS", "raw/d/", "raw/DONE", "none.dat"]:
+        s3.put_object(Bucket=bucket, Key=name, Body=b"")
+    places = [f"s3://{bucket}/{name}" for name in ["raw", "none.dat", "out/"]]
+    skysort(minio, "sort", *places, "--local", "--exclude", "DONE")
+    assert_result(s3, bucket, "out/", expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: MinIO lists nothing below an object")
+def test_a_file_below_the_name_of_another_is_sorted(skysort, minio, bucket):
+    upload_records(client("s3", minio), bucket, ["raw/a", "raw/a/b"], 100)
+    done = skysort(minio, "sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", "--local", "--json")
+    assert json.loads(done.stdout.splitlines()[-1])["records"] == 200

@@ -38,6 +38,14 @@ pub enum Refusal {
     )]
     FileAndFolder(String),
     #[error(
+        "{0} is empty and may mark a folder, whose files MinIO does not list while that object exists; delete it, or if it is a file, leave it out with --exclude"
+    )]
+    Marker(String),
+    #[error(
+        "{0} is empty and may mark a folder, whose files MinIO does not list while that object exists; delete it, or if it is a file, do not name it as an INPUT"
+    )]
+    NamedMarker(String),
+    #[error(
         "{0} is no data, but what a writer keeps beside its data; name the folder that holds it, without a `*`"
     )]
     Bookkeeping(String),

@@ -67,6 +67,11 @@ pub trait Backend: Send + Sync {
         false
     }
 
+    /// Whether a listing has come from a store that leaves out `a/b` if there is an object `a`.
+    fn hides_below_objects(&self) -> bool {
+        false
+    }
+
     /// One page of the versions under `prefix` that come `after` a place, and the place where the
     /// page ends unless it is the last.
     async fn versions(

@@ -26,6 +26,11 @@ impl Store {
         self.page(stripe, query, token, false).await
     }
 
+    /// Whether its listings have come from a store that leaves out `a/b` if there is an object `a`.
+    pub fn hides_below_objects(&self) -> bool {
+        self.stripes.own.backend.hides_below_objects()
+    }
+
     /// Every object whose name starts with `prefix`, in bytewise order.
     pub async fn objects(&self, prefix: &str) -> Result<Vec<Object>> {
         let query = Query {

@@ -1,5 +1,6 @@
 //! Listing objects and their versions.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ impl S3 {
         query: &Query,
         token: Option<&str>,
     ) -> Result<Page, Fault> {
-        let date = ReplyDate::default();
+        let headers = ReplyHeaders::default();
         let reply = self
             .client
             .list_objects_v2()
@@ -37,15 +38,18 @@ impl S3 {
             .set_max_keys(query.limit.map(|limit| limit.min(1000) as i32))
             .set_continuation_token(token.map(str::to_owned))
             .customize()
-            .interceptor(date.clone())
+            .interceptor(headers.clone())
             .send()
             .await
             .map_err(fault("s3:ListBucket"))?;
+        if headers.is_minio.load(Relaxed) {
+            self.bucket.is_minio.store(true, Relaxed);
+        }
         let name = |key: Option<&str>| self.listed_name(key?, reply.encoding_type());
         let objects = reply
             .contents()
             .iter()
-            .map(|listed| object(name(listed.key())?, listed, date.0.get()));
+            .map(|listed| object(name(listed.key())?, listed, headers.date.get()));
         let folders = reply
             .common_prefixes()
             .iter()
@@ -164,13 +168,16 @@ fn object(path: String, listed: &types::Object, now: Option<&DateTime>) -> Optio
     })
 }
 
-/// Keeps a reply's `Date` header, which the SDK drops.
+/// Keeps what a reply's `Date` and `Server` headers say, which the SDK drops.
 #[derive(Clone, Debug, Default)]
-struct ReplyDate(Arc<OnceLock<DateTime>>);
+struct ReplyHeaders {
+    date: Arc<OnceLock<DateTime>>,
+    is_minio: Arc<AtomicBool>,
+}
 
-impl Intercept for ReplyDate {
+impl Intercept for ReplyHeaders {
     fn name(&self) -> &'static str {
-        "ReplyDate"
+        "ReplyHeaders"
     }
 
     fn read_before_deserialization(
@@ -179,10 +186,12 @@ impl Intercept for ReplyDate {
         _: &RuntimeComponents,
         _: &mut ConfigBag,
     ) -> Result<(), BoxError> {
-        let header = context.response().headers().get("date").unwrap_or_default();
-        if let Ok(date) = DateTime::from_str(header, DateTimeFormat::HttpDate) {
-            self.0.get_or_init(|| date);
+        let header = |name| context.response().headers().get(name).unwrap_or_default();
+        if let Ok(date) = DateTime::from_str(header("date"), DateTimeFormat::HttpDate) {
+            self.date.get_or_init(|| date);
         }
+        self.is_minio
+            .store(header("server").starts_with("MinIO"), Relaxed);
         Ok(())
     }
 }

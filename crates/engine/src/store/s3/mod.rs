@@ -48,6 +48,8 @@ struct Bucket {
     encryption: Encryption,
     /// Whether an answer has named a version. To ask would take a request, and a permission.
     is_versioned: AtomicBool,
+    /// Whether MinIO has answered a listing.
+    is_minio: AtomicBool,
 }
 
 pub(super) struct S3 {
@@ -160,6 +162,10 @@ impl Backend for S3 {
 
     fn keeps_versions(&self) -> bool {
         self.bucket.is_versioned.load(Relaxed)
+    }
+
+    fn hides_below_objects(&self) -> bool {
+        self.bucket.is_minio.load(Relaxed)
     }
 
     async fn versions(

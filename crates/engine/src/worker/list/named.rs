@@ -5,7 +5,9 @@ use std::iter::successors;
 use std::path::{Path, PathBuf};
 
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::input::{InputFile, Refusal, Results, Roster, is_bookkeeping, is_part};
+use skysort_core::input::{
+    InputFile, Refusal, Results, Roster, is_bookkeeping, is_named_as_file, is_part,
+};
 use skysort_core::names::{Generation, MANIFEST, RECORDS};
 use skysort_core::records::Layout;
 
@@ -16,9 +18,11 @@ use crate::store::{Location, Query, Store, StoreError, Stores, optional};
 const MOST_LINKS: usize = 40;
 
 /// The file at `location`, if that is not a folder. It is input even if its name is hidden.
+/// An empty one that `is_alone` would make an empty result, so its name is not enough to go by.
 pub(super) async fn file(
     stores: &Stores,
     location: &Location,
+    is_alone: bool,
 ) -> Result<Option<Roster>, SurveyError> {
     let found = find(stores, location).await?;
     let url = location.to_string();
@@ -26,6 +30,10 @@ pub(super) async fn file(
     let is_empty = found.as_ref().is_some_and(|it| it.files[0].bytes == 0);
     if name.is_some_and(is_bookkeeping) && !is_empty {
         return Err(Refusal::Bookkeeping(url).into());
+    }
+    let is_file = !is_alone && (is_named_as_file(&url) || name.is_some_and(is_bookkeeping));
+    if is_empty && !is_file && stores.open(location).hides_below_objects() {
+        return Err(Refusal::NamedMarker(url).into());
     }
     Ok(found)
 }

@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
     Filter, Inventory, Matcher, Obstacle, Refusal, Roster, Share, TableLogs, Traces, Transactions,
-    check_hive_targets, is_hidden, is_part,
+    check_hive_targets, is_hidden, is_part, possible_marker,
 };
 use skysort_core::names::MANIFEST;
 use skysort_core::records::Layout;
@@ -81,7 +81,7 @@ impl Inputs {
         let lookups: Vec<_> = self
             .locations
             .iter()
-            .map(|location| named::file(stores, location))
+            .map(|location| named::file(stores, location, self.locations.len() == 1))
             .collect();
         let files: Vec<_> = stream::iter(lookups)
             .buffered(READS_AT_ONCE)
@@ -162,6 +162,11 @@ async fn folder(
     layout: &Layout,
 ) -> Result<(Roster, bool), SurveyError> {
     check_obstacles(store, &all.unreadable, matcher)?;
+    if store.hides_below_objects()
+        && let Some(marker) = possible_marker(&all.files, matcher)
+    {
+        return Err(Refusal::Marker(store.url(&marker.path)).into());
+    }
     // A log shows its table although it cannot be opened.
     let closed = Vec::from_iter(all.unreadable.iter().map(|(path, _)| format!("{path}/*")));
     let paths = all.files.iter().map(|file| &file.path).chain(&closed);
