@@ -3,6 +3,7 @@
 //! Someone may empty OUTPUT under a job, and start another there that has the same generation. So
 //! no record is taken for a job's own by its name alone.
 
+use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::commit::Etags;
@@ -211,17 +212,28 @@ pub(crate) async fn may_have_empty_result(
             };
         }
     }
-    // A driver notes when it has seen the job's own manifest stored.
-    let sessions = format!("{folder}{}", generation.sessions());
-    for file in store.list(&sessions).await? {
-        if let Some(session) = read_if_sound::<Session>(store, &file.path).await?
-            && session.committed_s.is_some()
-            && session.files.is_some_and(|it| it.job == job.id)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    was_seen_published(store, folder, generation, job.id).await
+}
+
+/// Whether a driver has noted that it saw the manifest of `job` stored in `folder`.
+pub(crate) async fn was_seen_published(
+    store: &Store,
+    folder: &str,
+    generation: Generation,
+    job: JobId,
+) -> Result<bool> {
+    let prefix = format!("{folder}{}", generation.sessions());
+    let mut files = store.list(&prefix).await?;
+    // The names of their pages have one more dot.
+    files.retain(|it| it.path[prefix.len()..].matches('.').count() == 1);
+    files.retain(|it| !it.path.ends_with(&generation.lease()));
+    let read = files
+        .iter()
+        .map(|it| read_if_sound::<Session>(store, &it.path));
+    let sessions = try_join_all(Vec::from_iter(read)).await?;
+    let has_seen =
+        |it: Session| it.committed_s.is_some() && it.files.is_some_and(|it| it.job == job);
+    Ok(sessions.into_iter().flatten().any(has_seen))
 }
 
 /// The manifest called `name`, which must have `crc32`.

@@ -34,6 +34,10 @@ use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;
 use crate::store::{Condition, NO_BUCKET, StoreError};
 
+/// What is said of a job of which only lesser records show that it has a result.
+const LOST_RECORDS: &str =
+    "has committed, but has lost its manifest and the record of that outcome";
+
 /// A result of which no file has been found to differ from its entry in the manifest.
 pub(super) struct Whole {
     pub manifest: Manifest,
@@ -73,6 +77,20 @@ impl Swept {
 impl Output {
     /// Offers to cancel the job, and returns the outcome that stands.
     pub async fn cancel(&self, stored: &StoredJob) -> Result<Outcome> {
+        // The place of a lost outcome stays free, for a copy of it or for the same sort.
+        if stored.outcome.is_none()
+            && let Some(job) = stored.id()
+            && self.was_published(stored, job).await?
+            && self.outcome(stored).await?.is_none()
+            && self.has_parts(job).await?
+        {
+            self.confirm(stored).await?;
+            return Err(ErrorKind::Damaged.error(format!(
+                "the job at {} {LOST_RECORDS}, so its files are kept. Restore either, or run the \
+                 same sort again without --restart. To be rid of the result, delete all of OUTPUT",
+                self.url()
+            )));
+        }
         match (self.end(stored, Outcome::Cancelled).await, stored.id()) {
             // The outcome needs room too. Should the job commit first, these can be made again.
             (Err(error), Some(job)) if self.store.is_local() && is_disk_full(&error) => {
@@ -356,10 +374,10 @@ impl Output {
             return Ok(true);
         }
         if let Some(doubt) = self.doubt(stored, outcome).await? {
-            let parts = Series::Parts.prefix(job);
-            if !self.store.list(&parts).await?.is_empty() {
+            if self.has_parts(job).await? {
                 let cause = format!("{doubt}, so they may be a result");
-                self.store.note_leftovers(&parts, &cause);
+                self.store
+                    .note_leftovers(&Series::Parts.prefix(job), &cause);
             }
             return Ok(true);
         }
@@ -370,22 +388,42 @@ impl Output {
                 && fate::record(&self.store, stored.generation, job).await? == fate::Record::Missing)
     }
 
-    /// Why the job may be a commit whose manifest is on its way, although it was found to have
-    /// failed. That is also how a job is judged whose `outcome` cannot be read.
-    async fn doubt<'a>(&self, stored: &StoredJob, outcome: &'a Outcome) -> Result<Option<&'a str>> {
-        let (
-            Some(job),
-            Outcome::Failed(Failure {
-                cause: Cause::Damage,
-                error,
-            }),
-        ) = (stored.id(), outcome)
+    async fn has_parts(&self, job: JobId) -> Result<bool> {
+        Ok(!self
+            .store
+            .list(&Series::Parts.prefix(job))
+            .await?
+            .is_empty())
+    }
+
+    /// Whether `job` has left a record that is written only after its manifest.
+    async fn was_published(&self, stored: &StoredJob, job: JobId) -> Result<bool> {
+        // Versions before 0.5.0 left no mark. The end of a job waits for no session.
+        let seen = fate::was_seen_published(&self.store, "", stored.generation, job);
+        let (is_swept, seen) = tokio::join!(self.is_swept(stored), timeout(RECORD_PATIENCE, seen));
+        Ok(is_swept? || matches!(seen, Ok(Ok(true))))
+    }
+
+    /// Why the job may have committed, although it was found to have another `outcome`. It may have
+    /// lost its records. Or its manifest may be on its way, since a job whose outcome cannot be read is
+    /// judged to have failed.
+    async fn doubt(&self, stored: &StoredJob, outcome: &Outcome) -> Result<Option<String>> {
+        let Some(job) = stored.id() else {
+            return Ok(None);
+        };
+        if self.was_published(stored, job).await? {
+            return Ok(Some(format!("the job at {} {LOST_RECORDS}", self.url())));
+        }
+        let Outcome::Failed(Failure {
+            cause: Cause::Damage,
+            error,
+        }) = outcome
         else {
             return Ok(None);
         };
         match fate::outcome(&self.store, stored.generation, job).await {
             Ok(Some(Outcome::Cancelled | Outcome::Failed(_))) => Ok(None),
-            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(error)),
+            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(error.clone())),
             Err(error) => Err(error.into()),
         }
     }
@@ -396,15 +434,14 @@ impl Output {
         let Some((job, doubt)) = stored.id().zip(self.doubt(stored, outcome).await?) else {
             return Ok(());
         };
-        let parts = Series::Parts.prefix(job);
-        if self.store.list(&parts).await?.is_empty() {
+        if !self.has_parts(job).await? {
             return Ok(());
         }
         Err(ErrorKind::Damaged
             .error(format!(
                 "{doubt}; the job may have committed, so its files are kept. If no sort is running \
                  there, delete {}* and pass --restart",
-                self.store.url(&parts)
+                self.store.url(&Series::Parts.prefix(job))
             ))
             .with_remedy(Remedy::OtherOutput))
     }
@@ -537,6 +574,10 @@ impl Output {
                             job.engine
                         ))
                     }
+                    finding @ Finding::Damaged { .. } => ErrorKind::Damaged.error(format!(
+                        "{}; the same sort makes it again, and stores the manifest",
+                        self.incomplete(&finding)
+                    )),
                     finding => self.incomplete(&finding),
                 })
             }

@@ -407,13 +407,14 @@ pub(super) fn files_of(job: &Job) -> JobFiles {
     }
 }
 
-/// Folder markers, what file managers and killed writers leave, and the list of an input whose
-/// job was never started.
+/// Folder markers, what file managers and killed writers leave, the list of an input whose
+/// job was never started, and a session that its driver has saved after OUTPUT was emptied.
 pub(super) fn is_harmless(file: &InputFile) -> bool {
     let is_marker = file.bytes == 0 && (file.path.is_empty() || file.path.ends_with('/'));
     let is_temporary =
         file.path.starts_with(&format!("{RECORDS}.")) || file.path == probe::probe_name(WORK);
-    is_marker || is_temporary || file.path == ".DS_Store" || is_list(&file.path)
+    let is_stray = is_list(&file.path) || Generation::is_session(&file.path);
+    is_marker || is_temporary || file.path == ".DS_Store" || is_stray
 }
 
 pub(super) fn not_empty(output: &Output, file: &InputFile) -> Error {

@@ -1,0 +1,111 @@
+//! What stays of a job in an OUTPUT that has lost some or all of its files.
+
+use skysort_core::formats::job::Outcome;
+use skysort_core::formats::sealed::seal;
+
+use crate::evidence::delete_all;
+use crate::world::World;
+
+const SORT: &str = "sort @in/ @out/";
+const OUTCOME: &str = "out/_job/000001.outcome.json";
+const MANIFEST: &str = "out/_manifest.json";
+
+/// Leaves a result in `out` that lacks its manifest, its outcome and the records named by `also`.
+fn lose_records(world: &World, also: &[&str]) -> Vec<u8> {
+    let expected = world.input(1000);
+    world.run(SORT).ok();
+    delete_all(world, &[MANIFEST, OUTCOME]);
+    delete_all(world, also);
+    expected
+}
+
+#[test]
+fn a_result_without_manifest_and_outcome_is_not_cancelled() {
+    for also in [".sweep-", ".session-"] {
+        let world = World::local();
+        let expected = lose_records(&world, &[also]);
+        let before = world.snapshot();
+        for line in ["cancel @out/", "sort @in/ @out/ --restart"] {
+            world.run(line).fails(1, &["its files are kept"]);
+            assert_eq!(world.snapshot(), before);
+        }
+        world.run(SORT).ok();
+        world.assert_result("out", &expected);
+    }
+}
+
+/// As a resume that fails leaves it, or the `cancel` of an earlier version that is killed.
+#[test]
+fn nor_is_it_cleaned_away_under_another_outcome() {
+    let world = World::local();
+    lose_records(&world, &[]);
+    world.put(OUTCOME, &seal(&Outcome::Cancelled));
+    let parts = world.names("out/part-");
+    world.run("clean @out/").ok();
+    let restart = world.run("sort @in/ @out/ --restart");
+    restart.fails(1, &["its files are kept"]);
+    assert_eq!(world.names("out/part-"), parts);
+}
+
+#[test]
+fn one_whose_parts_are_gone_too_is_replaced() {
+    let world = World::local();
+    let expected = lose_records(&world, &["out/part-"]);
+    world.run("sort @in/ @out/ --restart").ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn clean_names_what_stores_the_lost_manifest_of_a_local_table() {
+    let world = World::local();
+    world.put("in/a.csv", b"k,v\n2,a\n1,b\n");
+    world.run("sort in out --by k").ok();
+    let manifest = world.get(MANIFEST);
+    world.delete(MANIFEST);
+    world.run("clean out").fails(1, &["the same sort"]);
+    world.run("sort in out --by k").ok();
+    assert_eq!(world.get(MANIFEST), manifest);
+}
+
+/// Empties `out` after a job, but for the names that `stay`, as if those had been written later.
+fn empty_but_for(world: &World, stay: impl Fn(&str) -> bool) -> Vec<u8> {
+    let expected = world.input(1000);
+    world.run(SORT).ok();
+    let names = world.names("out/");
+    let others = names.iter().filter(|name| !stay(name));
+    others.for_each(|name| world.delete(name));
+    assert!(!world.names("out/").is_empty());
+    expected
+}
+
+#[test]
+fn a_late_session_does_not_hold_up_the_next_job() {
+    for world in World::both() {
+        let is_session = |name: &str| name.contains(".session-") && !name.contains("lease");
+        let expected = empty_but_for(&world, is_session);
+        world.run(SORT).ok();
+        world.assert_result("out", &expected);
+        let status = String::from_utf8(world.run("status @out/").ok().out).unwrap();
+        assert!(status.contains("in 1 run of"), "{status}");
+    }
+}
+
+#[test]
+fn a_lone_part_is_kept_until_the_user_deletes_it() {
+    let world = World::local();
+    let expected = empty_but_for(&world, |name| name.contains("/part-"));
+    let parts = world.names("out/part-");
+    world.run(SORT).fails(1, &[&parts[0]]);
+    assert_eq!(world.names("out/"), parts);
+    delete_all(&world, &["out/part-"]);
+    world.run(SORT).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_late_part_does_not_hold_up_the_next_job() {
+    let world = World::local();
+    empty_but_for(&world, |name| name.contains("/part-"));
+    assert!(!world.run(SORT).err.contains("other files"), "known issue");
+}

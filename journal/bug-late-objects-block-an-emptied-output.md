@@ -1,0 +1,17 @@
+# Late objects blocked an OUTPUT that had been emptied
+
+**Found by** an independent tester (a model).
+
+**How it showed.** OUTPUT was emptied right after `cancel`, or its result was moved right after exit 0. The driver then saved its session again, or a slow
+worker stored a part. The next sort was refused, and `clean` found no job.
+
+**Cause.** Neither command waits for every writer, and emptying takes away the records that those would act on. A session counted as somebody's file.
+
+**Fix.** Sessions with no job are passed over. They name their job, so the next one does not count them.
+
+**What remains.** A late part still blocks the folder until the user deletes it; the error names it. It cannot be told from the rest of a result that is being
+moved, and deleting parts where records are missing has lost such a result before. Starting beside it would mix it with the next result for readers of `part-*`.
+
+**Tests.** `a_late_session_does_not_hold_up_the_next_job` and `a_lone_part_is_kept_until_the_user_deletes_it`. `a_late_part_does_not_hold_up_the_next_job` is expected to fail.
+
+**Cost.** None.
