@@ -9,6 +9,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::table::{Format, Quote};
 
+use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
 
 /// They wrote records of formats 1 to 4.
@@ -183,6 +184,8 @@ fn status_gives_no_guess_of_an_earlier_version_as_the_users_word() {
         world.put_fixture(&format!("{version}/csv"), "out");
         world.delete("out/_manifest.json");
         world.delete("out/_job/000001.outcome.json");
+        // With its parts it would still be a result, which cannot be cancelled.
+        delete_all(&world, &["out/part-"]);
         world.edit("out/_job/000001.job.json", |bytes| {
             let mut job: Job = unseal(bytes).unwrap();
             let table = job.table.as_mut().unwrap();
