@@ -208,7 +208,8 @@ fn check_string_keys(
 }
 
 /// Refuses to sort the one of `keys` at `index` as text, if it is of numbers or timestamps that a
-/// conversion in `listing` kept as they were written.
+/// conversion in `listing` kept as they were written. As text, words come after all digits, so the
+/// column's bounds show whether it has any.
 fn check_converted(
     listing: &Listing,
     keys: &[Key],
@@ -227,7 +228,10 @@ fn check_converted(
             Vec::from_iter(samples.iter().flat_map(|it| parquet::bounds(it, name)))
         });
         let cause = because.strip_prefix('`').and_then(|it| it.split_once('`'));
-        let key_type = meant_type(cause.map(|(value, _)| value.as_bytes()), bounds);
+        let cause = cause.map(|(value, _)| value.as_bytes());
+        let values = Vec::from_iter(cause.into_iter().chain(bounds.iter().map(Vec::as_slice)));
+        text::check_lookalikes(keys, index, &earlier.name, &values)?;
+        let key_type = meant_type(cause, &values);
         if key_type != KeyType::Text {
             return Err(Error::Input(format!(
                 "{}: `{name}` is stored as text because of {because}, and text has another order \
@@ -241,11 +245,10 @@ fn check_converted(
     Ok(())
 }
 
-/// The type of key that strings with these `bounds` would be as fields of CSV, unless they are codes
-/// of one width. One value may be the `cause` of their being strings. As text, words come after all
-/// digits, so the bounds show whether there are any.
-fn meant_type(cause: Option<&[u8]>, bounds: &[Vec<u8>]) -> KeyType {
-    let values = cause.into_iter().chain(bounds.iter().map(Vec::as_slice));
+/// The type of key that these `values` would be as fields of CSV, unless they are codes of one
+/// width. One may be the `cause` of their being strings.
+fn meant_type(cause: Option<&[u8]>, values: &[&[u8]]) -> KeyType {
+    let values = values.iter().copied();
     let values = Vec::from_iter(values.filter(|it| !lookalike::is_placeholder(it)));
     let Some(first) = values.first() else {
         return KeyType::Text;

@@ -61,11 +61,29 @@ fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
 }
 
 #[test]
+fn converted_amounts_and_local_dates_are_refused_as_in_their_text() {
+    for values in [
+        ["9.5", "\"1,234.5\""],
+        ["$10", "$9"],
+        ["05/01/2026", "31/12/2025"],
+    ] {
+        let world = converted(&csv(&values));
+        for input in ["in", "one"] {
+            let sort = world.run(&format!("sort {input} two --by x"));
+            sort.fails(1, &["looks like a", "--by x:text"]);
+        }
+        world.run("sort one two --by x:text").ok();
+    }
+}
+
+#[test]
 fn converted_words_and_codes_sort_as_text_with_no_option() {
     for text in [
         csv(&["99950", "00501", "10001"]),
         csv(&["+4420", "+3310", "+3399"]),
         csv(&["99950", "10001", "10001-1234"]),
+        csv(&["Other", "$5", "10%"]),
+        csv(&["9.0.0.1", "10.0.0.1", "192.168.0.1"]),
         csv(&["A12", "007", "9"]),
         csv(&["Zoo Lane", "1.5", "12 Broadway"]),
         json(&["\"9\"", "\"10\"", "\"100\""]),

@@ -385,6 +385,28 @@ pub fn check_folder_strings(keys: &[Key], index: usize, folder: &Folder) -> Resu
     )))
 }
 
+/// Refuses the one of `keys` at `index`, as it would be in CSV, if its `values` in this `place` are
+/// all numbers or dates, and the first is written like `1,234` or `03/04/2026`.
+pub fn check_lookalikes(
+    keys: &[Key],
+    index: usize,
+    place: &str,
+    values: &[&[u8]],
+) -> Result<(), Error> {
+    use Kind::{LikeDate, LikeNumber, Number, Placeholder, Timestamp};
+    let mut column = Column::new(true);
+    for (at, &text) in values.iter().enumerate() {
+        let value = Value::Untyped(text.into());
+        match Kind::of(&value, false) {
+            Some(LikeNumber | LikeDate) => {}
+            Some(Number | Timestamp | Placeholder) if at > 0 => {}
+            _ => return Ok(()),
+        }
+        column.add(&value, text, false, || place.to_owned());
+    }
+    column.check(keys, index)
+}
+
 /// Adds the values in `head` to `columns`, each of which is with the index of its key.
 fn observe(
     table: &Table,
