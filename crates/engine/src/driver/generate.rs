@@ -163,28 +163,41 @@ impl Client {
             ..Step::new(Kind::Generate, files, bytes / u64::from(files))
         };
         let budget = Budget::new(layout, fleet.platform.memory_bytes);
-        let steps = [step.spanning(budget.span_cells(budget.summary_bytes(KEY_BYTES), 0))];
-        let mut workflow = |_: &Span| Work::Generate { generator, files };
-        let run = Run {
-            job,
-            table: table.clone(),
-            workers,
-            ..self.new_run(&fleet, &output.store, layout, &steps, &mut workflow)
-        };
+        let step = step.spanning(budget.span_cells(budget.summary_bytes(KEY_BYTES), 0));
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
-        let known = self.run_once(&fleet, run, &mut ledger).await?.summaries;
-        // A summary that is not known, because a worker's reply was lost, is in the file's label.
-        let summary = async |cell| match known.get(&cell) {
-            Some(summary) => Ok(summary.clone()),
-            None => {
-                labelled(
-                    &output.store,
-                    &Series::Generated.file_name(job, cell, table.as_ref(), Compression::None),
-                )
-                .await
-            }
+        let mut make = async |step, stored| {
+            let (steps, mut workflow) = ([step], |_: &Span| Work::Generate { generator, files });
+            let run = Run {
+                job,
+                table: table.clone(),
+                workers,
+                stored,
+                ..self.new_run(&fleet, &output.store, layout, &steps, &mut workflow)
+            };
+            self.run_once(&fleet, run, &mut ledger).await
         };
-        let summaries = try_join_all((0..files).map(summary)).await?;
+        let name = |cell| Series::Generated.file_name(job, cell, table.as_ref(), Compression::None);
+        let mut known = make(step.clone(), Vec::new()).await?.summaries;
+        // No reply sums up a file that the driver found in the store.
+        let found = Vec::from_iter((0..files).filter(|cell| !known.contains_key(cell)));
+        let read = async |&cell: &u32| labelled(&output.store, &name(cell)).await;
+        let labels = try_join_all(found.iter().map(read)).await?;
+        known.extend((found.into_iter().zip(labels)).filter_map(|(cell, it)| Some((cell, it?))));
+        // Local labels are deleted once all the files are there, so those are worked out again. With
+        // no series, only a reply counts.
+        if known.len() < files as usize && output.store.is_local() {
+            let step = Step {
+                series: None,
+                ..step.spanning(1)
+            };
+            let stored = known.keys().map(|&cell| (0, cell)).collect();
+            known.extend(make(step, stored).await?.summaries);
+        }
+        if let Some(cell) = (0..files).find(|cell| !known.contains_key(cell)) {
+            let url = output.store.url(&name(cell));
+            return Err(ErrorKind::Damaged.error(format!("{url} is not as it was written")));
+        }
+        let summaries = Vec::from_iter(known.into_values());
         let totals = summaries.iter().map(|summary| summary.totals).sum();
         output.store.tidy(&prefix).await?;
         Ok(Generated {
@@ -197,13 +210,12 @@ impl Client {
     }
 }
 
-async fn labelled(store: &Store, name: &str) -> Result<Summary> {
+async fn labelled(store: &Store, name: &str) -> Result<Option<Summary>> {
     let label = store
         .head(name)
         .await?
         .and_then(|head| head.label?.parse::<Label>().ok());
-    let lost = || ErrorKind::Damaged.error(format!("{} is not as it was written", store.url(name)));
-    label.map(|label| label.summary).ok_or_else(lost)
+    Ok(label.map(|label| label.summary))
 }
 
 fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
