@@ -100,10 +100,7 @@ impl fmt::Display for Bill {
         write!(f, "{get} GET, {put} PUT, {list} LIST")?;
         if self.items.retrieval_dollars > 0.0 {
             let fee = human::dollars(self.items.retrieval_dollars);
-            write!(
-                f,
-                ", and {fee} to retrieve the input from its storage class"
-            )?;
+            write!(f, ", and {fee} to retrieve files from their storage class")?;
         }
         Ok(())
     }

@@ -222,3 +222,94 @@ fn the_forecast_counts_the_second_read_of_input_that_has_no_checksum() {
     // The records cross a worker's downlink four times, and not three.
     assert!(twice > 1.1 * once, "{twice} against {once}");
 }
+
+#[test]
+fn verify_prices_the_result_and_the_input_each_by_its_own_class() {
+    let world = World::cloud("");
+    let (s3, runtime) = world.s3();
+    let bytes = world.input(4 * RECORDS).len();
+    world.run("sort @in/ @out/ --workers 2").ok();
+    let store = |text: &str, class: &str| {
+        for name in world.names(text) {
+            let put = s3.put_object().bucket("bucket").key(&name);
+            let put = put
+                .storage_class(class.into())
+                .body(world.get(&name).into());
+            runtime.block_on(put.send()).unwrap();
+        }
+    };
+    // With local workers, all but the fee is in the requests.
+    let assert_fee = |options: &str, per_gib: f64| {
+        let line = format!("verify @out/ --local --workers 1 --json {options}");
+        let before = world.requests().len();
+        let said = world.run(&line).ok().json()["dollars"].as_f64().unwrap();
+        let requests = &world.requests()[before..];
+        let is_data = |it: &&Value| {
+            let key = it["key"].as_str().unwrap();
+            it["op"] == "get" && (key.starts_with("in/") || key.starts_with("out/part-"))
+        };
+        let read: u64 = (requests.iter().filter(is_data))
+            .map(|it| it["bytes"].as_u64().unwrap())
+            .sum();
+        let scans = if options.is_empty() { 1 } else { 2 };
+        let again = read as f64 / (scans * bytes) as f64;
+        let fee = bytes as f64 / f64::from(1 << 30) * per_gib;
+        let most = 1.1 * again * again * fee + requests.len() as f64 * 5e-6;
+        assert!((fee..most).contains(&said), "{said} for a fee of {fee}");
+    };
+    store("in/", "STANDARD_IA");
+    assert_fee("--input @in/", 0.01);
+    store("out/part-", "GLACIER_IR");
+    assert_fee("", 0.03);
+    assert_fee("--input @in/", 0.04);
+}
+
+/// To store its own requests, it would have to make more.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_resume_that_the_limit_refuses_is_in_the_bill() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let sort = "sort @in/ @out/ --local --workers 1 --passes 2";
+    let driver = world.start_until_upload(sort, "/runs-");
+    driver.signal(Signal::INT);
+    driver.wait().fails(130, &[]);
+    let listings = || {
+        world.run("status @out/ --json").ok().json()["requests"]["list"]
+            .as_u64()
+            .unwrap()
+    };
+    let before = listings();
+    let resume = format!("{sort} --max-cost 0.000001");
+    world.run(&resume).fails(1, &["could pass its limit"]);
+    assert!(
+        listings() > before,
+        "known issue: its listings are in no bill"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_drivers_sample_of_cold_input_is_billed() {
+    let world = World::cloud("");
+    let (s3, runtime) = world.s3();
+    let put = s3.put_object().bucket("bucket").key("cold/a");
+    let records = crate::world::DATA.records(1000);
+    let put = put.storage_class("GLACIER_IR".into()).body(records.into());
+    runtime.block_on(put.send()).unwrap();
+    let bill = world
+        .run("sort @cold/ @out/ --local --workers 1 --json")
+        .ok()
+        .json();
+    let count = |op: &str| bill["requests"][op].as_f64().unwrap();
+    let said = bill["dollars"].as_f64().unwrap()
+        - count("get") * 4e-7
+        - (count("put") + count("list")) * 5e-6;
+    let fee = |it: &Value| 9.6e-6 + it["bytes"].as_f64().unwrap() / f64::from(1 << 30) * 0.03;
+    let is_cold = |it: &&Value| it["key"] == "cold/a" && it["op"] == "get";
+    let due: f64 = world.requests().iter().filter(is_cold).map(fee).sum();
+    assert!(
+        said >= due * (1.0 - TOLERANCE),
+        "known issue: a fee of {said}, and not {due}"
+    );
+}

@@ -64,6 +64,8 @@ pub(super) struct Recorder {
     session: Session,
     /// What all of the job is expected to cost, if it is done once.
     forecast_dollars: f64,
+    /// What must be added to the table's retrieval fee, which has all reads at the latest prices.
+    repriced_dollars: f64,
     /// Only a sort keeps records.
     job: Option<Joined>,
 }
@@ -113,6 +115,7 @@ impl Ledger {
                     ..Session::default()
                 },
                 forecast_dollars: 0.0,
+                repriced_dollars: 0.0,
                 job: None,
             },
             check: None,
@@ -124,9 +127,11 @@ impl Ledger {
         self.table.prices()
     }
 
-    /// For all that follows. Nothing may have read the input yet.
+    /// For all that follows. What has been read keeps its retrieval fee.
     pub fn set_prices(&mut self, prices: Prices) {
+        let fee = self.table.bill().retrieval_dollars;
         self.table.set_prices(prices);
+        self.recorder.repriced_dollars += fee - self.table.bill().retrieval_dollars;
     }
 
     /// The time since the command began.
@@ -136,7 +141,7 @@ impl Ledger {
 
     /// What the whole job has cost so far.
     pub fn bill(&mut self) -> Bill {
-        self.recorder.advance(&mut self.table).bill()
+        self.recorder.bill(self.recorder.advance(&mut self.table))
     }
 
     /// Whether another worker can be started without waiting for one that is running.
@@ -330,6 +335,12 @@ impl Recorder {
         table
     }
 
+    fn bill(&self, table: &Table) -> Bill {
+        let mut bill = table.bill();
+        bill.retrieval_dollars += self.repriced_dollars;
+        bill
+    }
+
     /// Notes how far the `passes` have come and what holds them back, and gives that with the bill.
     pub fn progress(
         &mut self,
@@ -362,7 +373,7 @@ impl Recorder {
             passes,
             running: table.running(),
             seconds: self.session.seconds,
-            bill: table.bill(),
+            bill: self.bill(table),
             limit,
             waits_for: Vec::new(),
             phase: None,

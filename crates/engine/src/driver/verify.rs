@@ -86,6 +86,8 @@ impl Client {
                 None => None,
             };
             ledger.check = Some(Check::Result);
+            let classes = parts.iter().map(|part| (part.class, part.bytes));
+            ledger.set_prices(ledger.prices().with_input(classes));
 
             let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
             let scan = Scan {
