@@ -114,17 +114,22 @@ impl Patience {
         Ok(())
     }
 
-    fn on_progress(&mut self) {
-        self.outage = None;
-        self.since_progress = Duration::ZERO;
+    /// Takes in progress that was made so long `ago`. What has gone wrong since then still counts.
+    fn on_progress(&mut self, ago: Duration) {
+        self.since_progress = self.since_progress.min(ago);
+        self.outage.take_if(|_| ago.is_zero());
+        if let Some(outage) = &mut self.outage {
+            outage.lasted = outage.lasted.min(ago);
+            outage.opened_in_time.take_if(|_| ago < self.patience);
+        }
     }
 
-    /// Takes in that some of `cells` of `step` have just been stored.
-    pub fn on_stored(&mut self, step: StepId, cells: &[u32]) {
+    /// Takes in that some of `cells` of `step` were stored so long `ago`.
+    pub fn on_stored(&mut self, step: StepId, cells: &[u32], ago: Duration) {
         for &cell in cells {
             self.has_recovered |= self.failures.remove(&(step, cell)).is_some();
         }
-        self.on_progress();
+        self.on_progress(ago);
     }
 
     /// Takes in that an earlier run has got past a worker's death.
@@ -140,7 +145,7 @@ impl Patience {
             *most = count;
             self.has_recovered = true;
             self.failures.remove(&(step, cell));
-            self.on_progress();
+            self.on_progress(Duration::ZERO);
         }
     }
 
@@ -311,7 +316,7 @@ mod tests {
         let mut patience = patience();
         patience.on_outage(None);
         wait(&mut patience, 9);
-        patience.on_progress();
+        patience.on_progress(Duration::ZERO);
         patience.on_outage(None);
         wait(&mut patience, 9);
         assert_eq!(patience.exhausted(|| None), None);
@@ -347,12 +352,14 @@ mod tests {
     fn deaths_have_all_the_patience_once_the_job_has_got_past_one() {
         let survives =
             |patience: &mut Patience| (0..100).all(|_| patience.on_death(0, 7, "killed").is_ok());
-        let recoveries: [fn(&mut Patience); 2] =
-            [|it| it.on_spills(0, 7, 1), |it| it.on_stored(0, &[6])];
+        let recoveries: [fn(&mut Patience); 2] = [
+            |it| it.on_spills(0, 7, 1),
+            |it| it.on_stored(0, &[6], Duration::ZERO),
+        ];
         for recover in recoveries {
             let mut patience = patience();
             patience.on_death(0, 6, "killed").unwrap();
-            patience.on_stored(0, &[5]);
+            patience.on_stored(0, &[5], Duration::ZERO);
             assert!(!survives(&mut patience));
             recover(&mut patience);
             wait(&mut patience, 9);
@@ -369,7 +376,7 @@ mod tests {
             for _ in 1..TUNING.most_failures {
                 assert_eq!(patience.on_failure(0, 7, "misread"), Ok(()));
             }
-            patience.on_stored(0, &[7]);
+            patience.on_stored(0, &[7], Duration::ZERO);
         }
     }
 

@@ -235,3 +235,41 @@ fn deaths_have_all_the_patience_if_an_earlier_run_got_past_one() {
         assert!(next.now < first.now + 2 * PATIENCE, "{:?}", next.now);
     }
 }
+
+/// Two workers without records do a cell each, and then are `held_up` until they give up.
+fn give_up_after_a_cell(held_up: Duration) -> Option<Result<(), Stop>> {
+    let mut rig = Rig::new(4000, 2);
+    rig.scheduler.config.has_records = false;
+    rig.answers_probes = true;
+    rig.run(PATIENCE.as_secs_f64() + 2.0);
+    for ticket in 0..2 {
+        let first = rig.invoked[ticket].span.cells.start;
+        let stop = Stop::Wait("500 InternalError".to_owned());
+        let report = Report {
+            elapsed: rig.now,
+            held_up,
+            ..ended(first..first + 1, Some(stop))
+        };
+        rig.reply(ticket as u64, Reply::Reported(report.into()));
+        rig.run(0.1);
+    }
+    rig.verdict
+}
+
+#[test]
+fn without_records_cells_from_before_an_outage_do_not_renew_the_patience() {
+    let verdict = give_up_after_a_cell(PATIENCE);
+    assert!(matches!(verdict, Some(Err(Stop::Wait(_)))), "{verdict:?}");
+    assert_eq!(give_up_after_a_cell(PATIENCE / 2), None);
+}
+
+/// A probe is the only way to tell such workers from ones that have vanished.
+#[test]
+#[should_panic(expected = "known issue")]
+fn without_records_a_probe_keeps_to_the_limit_on_workers() {
+    let mut rig = Rig::new(2, 2);
+    rig.scheduler.config.has_records = false;
+    rig.run(0.75 * PATIENCE.as_secs_f64());
+    let running = rig.scheduler.table().running();
+    assert!(running <= 2, "known issue: {running} workers run");
+}
