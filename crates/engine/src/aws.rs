@@ -3,6 +3,7 @@
 
 mod cached;
 mod ini;
+pub(crate) mod loan;
 mod process;
 mod profile;
 mod session;
@@ -91,6 +92,15 @@ pub enum ConfigError {
 /// cache of credentials, and refresh them before they expire. STS and SSO have `patience` to
 /// answer.
 pub async fn load(settings: &Settings, patience: Duration) -> Result<SdkConfig, ConfigError> {
+    load_with(settings, patience, None).await
+}
+
+/// Like [`load`], but any keys that are `lent` take the place of a `credential_process`.
+pub(crate) async fn load_with(
+    settings: &Settings,
+    patience: Duration,
+    lent: Option<SharedCredentialsProvider>,
+) -> Result<SdkConfig, ConfigError> {
     let timeouts = TimeoutConfig::builder()
         .read_timeout(CONTROL_READ_TIMEOUT)
         .build();
@@ -138,7 +148,8 @@ pub async fn load(settings: &Settings, patience: Duration) -> Result<SdkConfig, 
         .with_timeout_config(timeouts.clone())
         .with_http_client(http.clone());
     let origin = profiles.origin()?;
-    let mut chain = provider(&origin, &providers);
+    let lent = lent.filter(|_| matches!(origin, Origin::Process(..)));
+    let mut chain = lent.unwrap_or_else(|| provider(&origin, &providers));
     if let Origin::Profile(_, Some(session)) = origin {
         // The flag's endpoint is not for credentials.
         let sign_on = (loader().region(session.region()))

@@ -114,7 +114,11 @@ impl Environment for Host {
             return Err(ErrorKind::Usage
                 .error("a function needs s3:// locations, since Lambda cannot reach local files"));
         }
-        let (processes, platform) = Processes::new(&self.settings, location.is_s3())?;
+        let config = match location.is_s3() {
+            true => Some(self.config().await?),
+            false => None,
+        };
+        let (processes, platform) = Processes::new(&self.settings, config)?;
         let invoker = Arc::new(processes);
         Ok(Fleet {
             invoker,

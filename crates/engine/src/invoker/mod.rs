@@ -2,6 +2,7 @@
 
 mod function;
 mod lambda;
+pub(crate) mod lines;
 pub mod offer;
 mod processes;
 

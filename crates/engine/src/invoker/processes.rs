@@ -6,6 +6,8 @@ use std::process::Stdio;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use async_trait::async_trait;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
@@ -14,30 +16,40 @@ use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
+use super::lines::{Greeting, PULSE, keys_line, keys_message};
 use super::{Invoker, reported};
 use crate::Settings;
+use crate::aws::SdkConfig;
+use crate::aws::loan::Lender;
 use crate::error::{ErrorKind, Remedy, Result};
 
 /// Unless the settings say otherwise, a worker gets its share of half the machine's memory, within
 /// these bounds. More than this would only make runs that are slower to start on.
 const DEFAULT_MEMORY_BYTES: (u64, u64) = (64 << 20, 1 << 30);
 
+/// A busy machine can hold a sound process up for some seconds, however short the patience.
+const FEWEST_MISSED_PULSES: u64 = 10;
+
 pub(crate) struct Processes {
     program: PathBuf,
     /// The first line that each is sent.
     greeting: Vec<u8>,
+    lender: Option<Lender>,
+    /// How many pulses a worker without a record may miss in a row.
+    most_missed: u64,
     idle: Mutex<Vec<Pipes>>,
     children: Mutex<Vec<Child>>,
 }
 
 struct Pipes {
+    id: Option<u32>,
     tasks: ChildStdin,
     reports: BufReader<ChildStdout>,
 }
 
 impl Processes {
-    /// Sizes the workers to this machine, for data that is in S3 or in local files.
-    pub fn new(settings: &Settings, s3: bool) -> Result<(Self, Platform)> {
+    /// Sizes the workers to this machine, for data that is in `s3` or else in local files.
+    pub fn new(settings: &Settings, s3: Option<&SdkConfig>) -> Result<(Self, Platform)> {
         let system = System::new_with_specifics(
             RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()),
         );
@@ -62,16 +74,22 @@ impl Processes {
             ));
             return Err(error.with_remedy(Remedy::MemoryAtMost(machine_bytes / 2)));
         }
-        let greeting = serde_json::to_vec(&settings.aws).map_err(io::Error::from)?;
+        let greeting = Greeting {
+            aws: settings.aws.clone(),
+            is_attended: true,
+        };
+        let pulses = settings.patience.div_duration_f64(PULSE) as u64;
         let processes = Self {
             program: settings.program.clone(),
-            greeting,
+            greeting: serde_json::to_vec(&greeting).map_err(io::Error::from)?,
+            lender: s3.map(Lender::new),
+            most_missed: pulses.max(FEWEST_MISSED_PULSES),
             idle: Mutex::default(),
             children: Mutex::default(),
         };
         Ok((
             processes,
-            if s3 {
+            if s3.is_some() {
                 Platform::processes(count, memory_bytes)
             } else {
                 Platform::files(count, memory_bytes)
@@ -95,14 +113,36 @@ impl Processes {
             .take()
             .zip(child.stdout.take())
             .expect("both are piped");
+        let id = child.id();
         lock(&self.children).push(child);
         let mut pipes = Pipes {
+            id,
             tasks,
             reports: BufReader::new(reports),
         };
         // If it has died already, sending its task will show that.
         let _ = pipes.send(&self.greeting).await;
         Ok(pipes)
+    }
+
+    /// The report on `task`, or what became of the worker.
+    async fn exchange(&self, pipes: &mut Pipes, task: &[u8]) -> Result<Vec<u8>, &'static str> {
+        // The scheduler watches a worker that keeps a record.
+        let most_missed = if keeps_record(task) {
+            u64::MAX
+        } else {
+            self.most_missed
+        };
+        watched(most_missed, pipes.send(task)).await?;
+        loop {
+            let line = watched(most_missed, pipes.receive()).await?;
+            if let Some((request, lender)) = keys_message(&line).zip(self.lender.as_ref()) {
+                let answer = keys_line(&lender.answer(request).await);
+                watched(most_missed, pipes.send(answer.as_bytes())).await?;
+            } else if !line.is_empty() {
+                return Ok(line);
+            }
+        }
     }
 }
 
@@ -111,11 +151,39 @@ impl Pipes {
         self.tasks.write_all(&[line, b"\n"].concat()).await
     }
 
-    async fn exchange(&mut self, task: &[u8]) -> Option<Vec<u8>> {
-        let mut report = Vec::new();
-        self.send(task).await.ok()?;
-        self.reports.read_until(b'\n', &mut report).await.ok()?;
-        report.ends_with(b"\n").then_some(report)
+    async fn receive(&mut self) -> io::Result<Vec<u8>> {
+        let mut line = Vec::new();
+        self.reports.read_until(b'\n', &mut line).await?;
+        match line.pop() {
+            Some(b'\n') => Ok(line),
+            _ => Err(io::ErrorKind::UnexpectedEof.into()),
+        }
+    }
+}
+
+fn keeps_record(task: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Leased {
+        lease: Option<IgnoredAny>,
+    }
+    serde_json::from_slice(task).is_ok_and(|task: Leased| task.lease.is_some())
+}
+
+/// Waits for a `pipe` for at most so many `pulses`. Counting them leaves out any time for which the
+/// driver itself is stopped.
+async fn watched<T>(
+    pulses: u64,
+    pipe: impl Future<Output = io::Result<T>>,
+) -> Result<T, &'static str> {
+    let silence = async {
+        for _ in 0..pulses {
+            tokio::time::sleep(PULSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = pipe => outcome.or(Err("was killed, perhaps for lack of memory")),
+        () = silence => Err("was frozen"),
     }
 }
 
@@ -129,10 +197,16 @@ impl Invoker for Processes {
                 Stop::Halt(format!("a worker process cannot be started: {error}"))
             })?,
         };
-        let Some(report) = pipes.exchange(&task).await else {
-            return Ok(Reply::Died(
-                "a worker process was killed, perhaps for lack of memory".to_owned(),
-            ));
+        let report = match self.exchange(&mut pipes, &task).await {
+            Ok(report) => report,
+            Err(fate) => {
+                if let Some(child) =
+                    (lock(&self.children).iter_mut()).find(|it| it.id() == pipes.id)
+                {
+                    let _ = child.start_kill();
+                }
+                return Ok(Reply::Died(format!("a worker process {fate}")));
+            }
         };
         lock(&self.idle).push(pipes);
         Ok(reported(&report))

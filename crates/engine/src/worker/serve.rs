@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, Write};
 use std::time::{Duration, SystemTime};
 
+use aws_credential_types::provider::SharedCredentialsProvider;
 use lambda_runtime::LambdaEvent;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -19,9 +20,11 @@ use super::invocation::Invocation;
 use super::outbox::Outbox;
 use super::split::RunTarget;
 use super::{cut, digest, memory, merge, sort, sweep, table};
+use crate::aws::loan::Borrower;
 use crate::aws::{self, SdkConfig};
 use crate::error::{ErrorKind, Result, describe};
 use crate::http::Tuning;
+use crate::invoker::lines::{Greeting, PULSE, keys_line, keys_message};
 use crate::store::{Location, READS_AT_ONCE, Stores};
 
 /// Lambda gives a process this long to start.
@@ -48,35 +51,46 @@ pub fn serve_lambda() -> Result<()> {
         .map_err(|error| ErrorKind::Io.error(describe(&*error)))
 }
 
-/// Serves a driver on this machine. It sends its [`aws::Settings`] and then tasks, a line each, and
-/// gets a line back for each task. The process ends with its input, so that no worker outlives the
-/// driver.
+/// Serves a driver on this machine. It sends a greeting and then tasks, a line each, and gets a line
+/// back for each task. The process ends with its input, so that no worker outlives the driver.
 pub fn serve_stdio() -> Result<()> {
     let (sender, lines) = std::sync::mpsc::channel();
+    let (answer_sender, answers) = tokio::sync::mpsc::unbounded_channel();
     std::thread::spawn(move || {
-        let _ = io::stdin()
-            .lock()
-            .lines()
-            .map_while(io::Result::ok)
-            .try_for_each(|line| sender.send(line));
+        for line in io::stdin().lock().lines().map_while(io::Result::ok) {
+            match keys_message(line.as_bytes()) {
+                Some(answer) => drop(answer_sender.send(answer)),
+                None => drop(sender.send(line)),
+            }
+        }
         std::process::exit(0);
     });
-    let settings =
+    let Greeting { aws, is_attended } =
         serde_json::from_str(&lines.recv().unwrap_or_default()).map_err(io::Error::from)?;
+    if is_attended {
+        std::thread::spawn(|| {
+            while say("").is_ok() {
+                std::thread::sleep(PULSE);
+            }
+        });
+    }
+    let borrower = Borrower::new(|request| say(&keys_line(request)), answers);
     let worker = Worker {
-        settings,
+        settings: aws,
+        lent: is_attended.then(|| SharedCredentialsProvider::new(borrower)),
         config: OnceCell::new(),
     };
     let runtime = runtime()?;
     for task in lines {
         let report = runtime.block_on(worker.handle(&task, Limits::NONE));
-        writeln!(
-            io::stdout(),
-            "{}",
-            serde_json::to_string(&report).map_err(io::Error::from)?
-        )?;
+        say(&serde_json::to_string(&report).map_err(io::Error::from)?)?;
     }
     Ok(())
+}
+
+/// Sends the driver a whole `line`, from any thread.
+fn say(line: &str) -> io::Result<()> {
+    writeln!(io::stdout().lock(), "{line}")
 }
 
 fn runtime() -> io::Result<tokio::runtime::Runtime> {
@@ -105,6 +119,8 @@ impl Limits {
 #[derive(Default)]
 struct Worker {
     settings: aws::Settings,
+    /// The keys of a driver on this machine.
+    lent: Option<SharedCredentialsProvider>,
     config: OnceCell<SdkConfig>,
 }
 
@@ -160,7 +176,7 @@ impl Worker {
         let stores = if output.is_s3() {
             let config = self
                 .config
-                .get_or_try_init(|| aws::load(&self.settings, patience));
+                .get_or_try_init(|| aws::load_with(&self.settings, patience, self.lent.clone()));
             let config = config.await.map_err(|error| describe(&error))?;
             Stores::connect(config, tuning(&task), patience, Box::new(drop))
         } else {
