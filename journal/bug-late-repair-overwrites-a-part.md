@@ -22,3 +22,5 @@
   It was not built. It needs multipart uploads in the client and the simulator, two more permissions in every role, and a way to expire the uploads of killed workers, which are billed.
 - **Test:** `a_late_repair_does_not_write_over_a_part_that_has_been_mended` and `a_worker_does_not_soon_give_up_on_a_part_that_it_has_written` in `crates/cli/tests/jobs/read_back.rs`, `only_the_worker_that_has_stored_a_part_writes_it_again` in `crates/engine/src/commit/read_back.rs`, and `nor_does_the_mending_of_a_cell` in `crates/engine/src/store/policy/tests.rs`. Each was seen to fail with a part of the fix taken out.
 - **Cost:** Reasoned: one more read of a part that is repaired, and a repair whose upload stalls waits for its time limit.
+- **Checked** by an [auditor](checking-the-changed-tests.md#changes-since-050) (a model), by reading: Agreed that no write over a part can be made safe. One way is not weighed above: never to write over a part, and to fail the job instead.
+  That is safe for the data, but one part that the store keeps damaged would then cost the whole job. No fix is left that is small and also lets such a job finish.

@@ -17,3 +17,6 @@
 **Test.** None.
 
 **Cost.** None.
+
+**Checked** by an [auditor](checking-the-changed-tests.md#changes-since-050) (a model). Agreed that no bound can hold and that the job should go on. But the page did list 6 as a limit, so this is a weaker statement and no fix.
+The job takes 8 passes under `--passes 2` too, and both results verify (measured). No test pins a job of over six passes.

@@ -8,3 +8,4 @@
   - It then took most of its own workers for silent too, and replaced them. But they stored cells, which renews the patience.
 - **Fix:** None. To stop such a job would break the promise that one which can make progress finishes.
 - **Test:** `a_resume_ends_though_every_request_for_a_record_stalls` in `crates/sim/src/laptop/tests.rs`. With stalls of 4 s the job finishes, and with endless ones it stops at its patience.
+- **Checked** by an [auditor](checking-the-changed-tests.md#changes-since-050) (a model): Agreed. With a script of its own, such a resume of 60 MB on four workers ended after 109 s, and its result verified (measured once). The test passes.

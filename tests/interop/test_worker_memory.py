@@ -55,7 +55,7 @@ def test_the_real_worker_sorts_and_verifies_within_its_memory(
 
 def test_hung_uploads_cost_no_warm_worker_its_memory(skysort, isolated, tmp_path):
     log = tmp_path / "invocations"
-    command = [os.environ["SKYSORT"], "local-cloud", "--dir", tmp_path / "cloud", "--bucket", "job"]
+    command = [os.environ["SKYSORT"], "local-cloud", "--no-sync", "--dir", tmp_path / "cloud", "--bucket", "job"]
     command += ["--memory", "40MiB", "--latency", "5ms", "--link", "40MiB", "--scratch-buckets", "0"]
     command += ["--hang-upload", "20%", "--fault-keys", "merged-", "--invocation-log", log]
     with running(command, isolated, stdout=subprocess.PIPE) as cloud:
