@@ -13,8 +13,8 @@ a listing of versions (measured). Only a request that already names the file, or
 **Fix.** A listing's `Server` header says whether the store is MinIO. There an empty object is refused if it is the only INPUT, or if it is named like no file:
 it has no extension, and no file with bytes has its name but for the digits. Other stores are as before, and so are `empty.csv`, `_SUCCESS` and an empty `part-00002`.
 
-**What remains.** An object with bytes hides its folder too, and so does a marker inside INPUT that is named like a file. A proxy can replace the header. A sort
-whose OUTPUT has such an object fails, and blames its files.
+**What remains.** An object with bytes hides its folder too, and so does a marker inside INPUT that is named like a file. A proxy can replace the header.
+An OUTPUT that has such an object is [refused](bug-minio-object-hides-the-output.md).
 
 **Tests.** `test_a_marker_that_hides_its_folder_is_refused` and `test_empty_files_are_not_taken_for_markers`, on MinIO.
 `test_a_file_below_the_name_of_another_is_sorted` is expected to fail.

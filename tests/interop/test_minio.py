@@ -65,6 +65,20 @@ def test_a_marker_that_hides_its_folder_is_refused(skysort, minio, bucket, marke
     assert_result(s3, bucket, "out/", expected)
 
 
+@pytest.mark.parametrize("body", [b"", b"notes"])
+def test_an_output_that_an_object_hides_is_refused(skysort, minio, bucket, body):
+    s3 = client("s3", minio)
+    expected = upload_records(s3, bucket, ["raw/a.dat"], 100)
+    s3.put_object(Bucket=bucket, Key="d/out", Body=body)
+    command = ["sort", f"s3://{bucket}/raw/", f"s3://{bucket}/d/out/", "--local"]
+    for options in (["--dry-run"], []):
+        assert "d/out is an object" in skysort(minio, *command, *options, status=1).stderr
+    s3.delete_object(Bucket=bucket, Key="d/out")
+    assert "Contents" not in s3.list_objects_v2(Bucket=bucket, Prefix="d/")
+    skysort(minio, *command)
+    assert_result(s3, bucket, "d/out/", expected)
+
+
 def test_empty_files_are_not_taken_for_markers(skysort, minio, bucket):
     s3 = client("s3", minio)
     expected = upload_records(s3, bucket, ["raw/part-00001"], 100)

@@ -53,6 +53,9 @@ impl Job {
         let (client, output) = self.open()?;
         let cleaned = client.job(&output).clean().await?;
         match cleaned.deleted {
+            0 if cleaned.objects_stay => {
+                println!("Some files stay, and none was deleted from {output}.")
+            }
             0 if cleaned.versions_stay => println!("Only old versions are left in {output}."),
             0 => println!("Nothing is left over in {output}."),
             deleted => println!(

@@ -98,6 +98,41 @@ fn cancel_and_clean_delete_every_version_that_the_job_made_and_no_other() {
     assert!(printed(&world, "clean @out").contains("Nothing is left over"));
 }
 
+fn hide_parts(world: &World) {
+    for part in world.names("out/part-") {
+        world.delete(&part);
+    }
+}
+
+#[test]
+fn a_restart_over_a_damaged_outcome_deletes_the_versions_of_parts_that_were_deleted_for_it() {
+    let world = stopped_before_its_commit();
+    world.put("out/_job/000001.outcome.json", b"{rot");
+    hide_parts(&world);
+    world.run(&format!("{} --restart", sort())).ok();
+    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+}
+
+#[test]
+fn the_versions_of_a_deleted_result_stay_although_its_outcome_is_damaged() {
+    let world = versioned_cloud("--scratch-buckets 0");
+    world.input(50_000);
+    world.run(&sort()).ok();
+    world.put("out/_job/000001.outcome.json", b"{rot");
+    world.delete("out/_manifest.json");
+    hide_parts(&world);
+    world.run("clean @out").ok();
+    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+}
+
+#[test]
+fn clean_does_not_say_that_nothing_is_left_where_parts_stay() {
+    let world = stopped_before_its_commit();
+    world.put("out/_job/000001.outcome.json", b"{rot");
+    world.run("clean @out").fails(0, &["may be a result"]);
+    assert!(printed(&world, "clean @out").contains("Some files stay"));
+}
+
 #[test]
 fn versions_that_cannot_be_deleted_are_counted() {
     let world = stopped_before_its_commit();

@@ -157,9 +157,11 @@ fn a_commit_whose_record_is_kept_damaged_is_not_published() {
     world.set_faults("");
     let (restart, before) = (format!("{} --restart", sort()), world.names("out/part-"));
     let words = ["may have committed", "delete s3://", "/out/part-"];
+    world.run(&format!("{restart} --dry-run")).fails(1, &words);
     world.run(&restart).fails(1, &words);
     assert_eq!(world.names("out/part-"), before);
     delete_all(&world, &["out/part-"]);
+    world.run(&format!("{restart} --dry-run")).ok();
     world.run(&restart).ok();
     world.assert_result("out", &expected);
     world.run("clean @out/").ok();

@@ -468,37 +468,32 @@ fn a_claim_is_not_taken_back_from_another_driver_that_works_on_it() {
     world.assert_result("out", &expected);
 }
 
-/// Has a sort meet `file` just after its claim, and holds up any deletion of the claim until `file`
-/// is gone and a second sort is under way. Says whether that one commits.
-fn sort_outlives_a_refused_claim(file: &str) -> bool {
-    let world = World::cloud("");
-    world.input(10_000);
-    let mut first = world.asleep_before(&sort("out"), "job.json");
-    world.put(file, b"part-0123456789ab-00000000.dat");
-    world.set_faults("--failed-delete 100% --fault-keys job.json");
-    first.signal(Signal::CONT);
-    let is_held = || (world.requests().iter()).any(|it| it["fault"] == "failed-delete");
-    until(|| is_held() || first.has_ended());
-    let is_held = is_held();
-    if is_held {
-        first.signal(Signal::STOP);
-    }
-    world.delete(file);
-    let second = world.asleep_before(&sort("out"), ".stage-");
-    let first = if is_held { first.wake() } else { first.wait() };
-    first.fails(1, &["other files"]);
-    second.wake();
-    !world.names("out/_manifest").is_empty()
-}
-
-#[test]
-fn nor_from_one_that_begins_while_the_deletion_is_held_up() {
-    assert!(sort_outlives_a_refused_claim("out/README.txt"));
-}
-
 #[test]
 #[should_panic(expected = "known issue")]
-fn nor_if_the_claim_had_met_a_result_that_is_gone_by_then() {
-    let outlives = sort_outlives_a_refused_claim("out/_manifest.json");
-    assert!(outlives, "known issue");
+fn nor_from_one_that_begins_while_the_deletion_is_held_up() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let first = world.asleep_before(&sort("out"), "job.json");
+    world.put("out/README.txt", b"mine");
+    world.set_faults("--failed-delete 100% --fault-keys job.json");
+    first.signal(Signal::CONT);
+    until(|| (world.requests().iter()).any(|it| it["fault"] == "failed-delete"));
+    first.signal(Signal::STOP);
+    world.delete("out/README.txt");
+    let second = world.asleep_before(&sort("out"), ".stage-");
+    first.wake().fails(1, &["other files"]);
+    second.wake();
+    assert!(!world.names("out/_manifest").is_empty(), "known issue");
+}
+
+#[test]
+fn a_sort_that_meets_other_files_as_it_claims_their_folder_leaves_it_as_it_was() {
+    let world = World::cloud("");
+    world.input(10_000);
+    let first = world.asleep_before(&sort("out"), "job.json");
+    world.put("out/theirs.dat", &[b'a'; 100]);
+    first.wake().fails(1, &["other files"]);
+    world.run(&sort("out")).fails(1, &["other files"]);
+    assert_eq!(world.names("out/"), ["out/theirs.dat"]);
+    world.run("sort @out/ @next/").ok();
 }

@@ -25,7 +25,8 @@ fn a_result_without_manifest_and_outcome_is_not_cancelled() {
         let world = World::local();
         let expected = lose_records(&world, &[also]);
         let before = world.snapshot();
-        for line in ["cancel @out/", "sort @in/ @out/ --restart"] {
+        let preview = "sort @in/ @out/ --restart --dry-run";
+        for line in ["cancel @out/", "sort @in/ @out/ --restart", preview] {
             world.run(line).fails(1, &["its files are kept"]);
             assert_eq!(world.snapshot(), before);
         }

@@ -58,6 +58,13 @@ impl Whole {
     }
 }
 
+/// Why a job may have committed, although it was found to have another outcome.
+struct Doubt {
+    cause: String,
+    /// Whether it is known to have stored a manifest.
+    was_published: bool,
+}
+
 /// What a clean-up has done.
 #[derive(Default)]
 #[must_use]
@@ -75,8 +82,8 @@ impl Swept {
 }
 
 impl Output {
-    /// Offers to cancel the job, and returns the outcome that stands.
-    pub async fn cancel(&self, stored: &StoredJob) -> Result<Outcome> {
+    /// Fails if the job has a result, and no outcome that says so.
+    pub async fn check_cancellable(&self, stored: &StoredJob) -> Result<()> {
         // The place of a lost outcome stays free, for a copy of it or for the same sort.
         if stored.outcome.is_none()
             && let Some(job) = stored.id()
@@ -91,6 +98,12 @@ impl Output {
                 self.url()
             )));
         }
+        Ok(())
+    }
+
+    /// Offers to cancel the job, and returns the outcome that stands.
+    pub async fn cancel(&self, stored: &StoredJob) -> Result<Outcome> {
+        self.check_cancellable(stored).await?;
         match (self.end(stored, Outcome::Cancelled).await, stored.id()) {
             // The outcome needs room too. Should the job commit first, these can be made again.
             (Err(error), Some(job)) if self.store.is_local() && is_disk_full(&error) => {
@@ -375,11 +388,15 @@ impl Output {
         }
         if let Some(doubt) = self.doubt(stored, outcome).await? {
             if self.has_parts(job).await? {
-                let cause = format!("{doubt}, so they may be a result");
+                let cause = format!("{}, so they may be a result", doubt.cause);
                 self.store
                     .note_leftovers(&Series::Parts.prefix(job), &cause);
+                return Ok(true);
             }
-            return Ok(true);
+            // The old versions of a result are its owner's way to get it back.
+            if doubt.was_published {
+                return Ok(true);
+            }
         }
         // Whatever the outcome's record says, no part that a manifest lists is deleted.
         Ok(fate::may_be_published(&self.store, job).await?
@@ -404,15 +421,17 @@ impl Output {
         Ok(is_swept? || matches!(seen, Ok(Ok(true))))
     }
 
-    /// Why the job may have committed, although it was found to have another `outcome`. It may have
-    /// lost its records. Or its manifest may be on its way, since a job whose outcome cannot be read is
-    /// judged to have failed.
-    async fn doubt(&self, stored: &StoredJob, outcome: &Outcome) -> Result<Option<String>> {
+    /// Any doubt about the job's `outcome`. It may have lost its records. Or its manifest may be on its
+    /// way, since a job whose outcome cannot be read is judged to have failed.
+    async fn doubt(&self, stored: &StoredJob, outcome: &Outcome) -> Result<Option<Doubt>> {
         let Some(job) = stored.id() else {
             return Ok(None);
         };
         if self.was_published(stored, job).await? {
-            return Ok(Some(format!("the job at {} {LOST_RECORDS}", self.url())));
+            return Ok(Some(Doubt {
+                cause: format!("the job at {} {LOST_RECORDS}", self.url()),
+                was_published: true,
+            }));
         }
         let Outcome::Failed(Failure {
             cause: Cause::Damage,
@@ -423,7 +442,10 @@ impl Output {
         };
         match fate::outcome(&self.store, stored.generation, job).await {
             Ok(Some(Outcome::Cancelled | Outcome::Failed(_))) => Ok(None),
-            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(error.clone())),
+            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(Doubt {
+                cause: error.clone(),
+                was_published: false,
+            })),
             Err(error) => Err(error.into()),
         }
     }
@@ -439,8 +461,9 @@ impl Output {
         }
         Err(ErrorKind::Damaged
             .error(format!(
-                "{doubt}; the job may have committed, so its files are kept. If no sort is running \
+                "{}; the job may have committed, so its files are kept. If no sort is running \
                  there, delete {}* and pass --restart",
+                doubt.cause,
                 self.store.url(&Series::Parts.prefix(job))
             ))
             .with_remedy(Remedy::OtherOutput))

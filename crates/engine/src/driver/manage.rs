@@ -89,6 +89,8 @@ pub struct Cleaned {
     pub deleted: u64,
     /// Whether the bucket kept it from deleting their old versions.
     pub versions_stay: bool,
+    /// Whether it has left objects, and said in a notice which and why.
+    pub objects_stay: bool,
 }
 
 impl Client {
@@ -206,6 +208,7 @@ impl JobHandle<'_> {
             Ok(Cleaned {
                 deleted: deleted.into_iter().sum::<Result<_>>()?,
                 versions_stay: output.store.leaves_versions(),
+                objects_stay: output.store.has_noted_leftovers(),
             })
         })
         .await

@@ -379,6 +379,18 @@ impl FoundInput {
 }
 
 impl OpenJob {
+    /// Fails where [`Client::begin`] would for the sake of the job before, and writes nothing.
+    pub async fn check_previous(&self) -> Result<()> {
+        let Some(previous) = &self.previous else {
+            return Ok(());
+        };
+        let output = self.output.of(previous);
+        match &previous.outcome {
+            Some(outcome) => output.check_replaceable(previous, outcome).await,
+            None => output.check_cancellable(previous).await,
+        }
+    }
+
     /// Fails unless the job is the sort that was requested.
     fn check_same(&self, request: &SortRequest, input: &FoundInput) -> Result<()> {
         let job = self.stored.job()?;
@@ -452,6 +464,7 @@ async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
     // In this order, the files of a job that another driver starts meanwhile are not taken for a
     // stranger's.
     let Some(file) = output.store.find(|file| !is_harmless(file)).await? else {
+        output.check_listable().await?;
         return Ok(None);
     };
     let latest = output.latest().await?;
@@ -472,11 +485,8 @@ async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
     Ok(Some(latest))
 }
 
-/// Fails unless the `output` that has just been `claimed` is still as [`occupant`] found it. The
-/// claim may have been held up while whole jobs came and went.
-///
-/// The job's record is taken back only if it hides another job or a result. Otherwise another driver
-/// may take the job up at any moment, and a deletion that was held up would stop it.
+/// Takes back the record of a job that has just been `claimed`, unless `output` is still as
+/// [`occupant`] found it. The claim may have been held up while whole jobs came and went.
 async fn check_claim(
     output: &Output,
     claimed: &StoredJob,
@@ -502,8 +512,6 @@ async fn check_claim(
         return Ok(());
     }
     output.confirm(claimed).await?;
-    if refusal == output.removed() || output.manifest_file().await?.is_some() {
-        output.store.delete(&[claimed.generation.job()]).await?;
-    }
+    output.store.delete(&[claimed.generation.job()]).await?;
     Err(refusal)
 }

@@ -129,6 +129,7 @@ impl Client {
         let (open, input, ledger) = self
             .interruptible(self.open(request, Intent::Preview))
             .await?;
+        self.interruptible(open.check_previous()).await?;
         let job = open.stored.job()?;
         if !open.is_new {
             let state = match open.stored.outcome {

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ptr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -100,6 +101,12 @@ impl Store {
             _ => format!("{prefix} in the scratch buckets"),
         };
         self.notify(format!("some objects under {url} stay: {error}"));
+        self.stripes.own.objects_stay.store(true, Relaxed);
+    }
+
+    /// Whether the user has been told of any such objects.
+    pub fn has_noted_leftovers(&self) -> bool {
+        self.stripes.own.objects_stay.load(Relaxed)
     }
 
     /// Shows `notice` to the user.

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::slice;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use futures::future::BoxFuture;
@@ -23,6 +24,8 @@ pub(super) struct Stripe {
     pub backend: Arc<dyn Backend>,
     /// Why old versions cannot be deleted, once the bucket has refused that.
     pub versions_stay: Arc<OnceLock<String>>,
+    /// Whether the user has been told of objects that stay.
+    pub objects_stay: Arc<AtomicBool>,
     folder: String,
     is_scratch: bool,
 }
@@ -33,6 +36,7 @@ impl Stripe {
         Self {
             backend: (stores.backends)(&folder),
             versions_stay: Arc::default(),
+            objects_stay: Arc::default(),
             folder: folder.to_string(),
             is_scratch: false,
         }

@@ -7,7 +7,7 @@ use skysort_core::names::{RECORDS, WORK};
 
 use super::Output;
 use crate::error::{ErrorKind, Remedy, Result};
-use crate::store::{Condition, Head, Object, Payload, StoreError, TEMPORARY};
+use crate::store::{Condition, Head, Location, Object, Payload, StoreError, TEMPORARY};
 
 /// A write of the probe also succeeds when a racing driver has just deleted it, which each does
 /// once. After so many, the store is at fault.
@@ -43,6 +43,26 @@ impl Output {
         match self.store.delete(&names).await {
             Ok(()) => Ok(names.len() as u64),
             Err(StoreError::Refused(..)) => Ok(0),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Fails if the folder, of which a listing has just shown nothing, is hidden by an object of its name.
+    pub async fn check_listable(&self) -> Result<()> {
+        let url = self.url();
+        let url = url.strip_suffix('/').unwrap_or(&url);
+        let object = (url.parse::<Location>().ok()).filter(|_| self.store.hides_below_objects());
+        let Some((folder, name)) = object.as_ref().and_then(Location::as_file) else {
+            return Ok(());
+        };
+        match self.store.other(&folder).head(name).await {
+            Ok(Some(_)) => Err(ErrorKind::Output
+                .error(format!(
+                    "{url} is an object, and MinIO lists nothing in the folder of that name until it is deleted"
+                ))
+                .with_remedy(Remedy::OtherOutput)),
+            // A sort needs no right to anything beside its OUTPUT.
+            Ok(None) | Err(StoreError::Refused(..)) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
