@@ -162,7 +162,7 @@ No seed changed, nor any judge or model of the simulator. So a simulated plain f
 
 ## Changes since 0.5.0
 
-A fourth auditor (a model) that wrote none of them read every removed or rewritten line of a test since d98fffe, which is shortly before 0.5.0. No seed or judge changed.
+A fourth auditor (a model) that wrote none of them read every removed or rewritten line of a test from d98fffe, which is shortly before 0.5.0, to 366ef5d. No seed or judge changed.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -172,19 +172,19 @@ A fourth auditor (a model) that wrote none of them read every removed or rewritt
 | `parquet/known_issues.rs`, and `a_week_whose_key_is_all_null…` | Two expected failures that demanded a merge of different types are gone. Their successors demand a refusal, and follow its advice. | Fair, but **the merge still fails.** 0.5.0 already named the column and both files, and only the advice is new (measured). That refusal is what [the docs](../docs/parquet.md) promise, so the old tests asked for a feature. Both their kinds of input are among the new cases. |
 | `jobs/together.rs`, duplicates that would fill over 64 files | The expected failure demanded a whole value. Its successor demands a refusal, on the same input. | Fair: the wrong result is gone, and the advice leads to a right one. But a sound job now fails, and no expected failure shows that. `--keep-together` is documented so. |
 | `jobs/other_jobs.rs`, an empty result with only its job's record | A plain test, with more commands. | Stricter. A result of 0.5.0 is still refused so, with a way on, and a plain test now demands that. |
-| `jobs/other_jobs.rs`, a deletion that is held up | It also goes on if no deletion comes. | Fair: it fails without the fix, and what remains is expected to fail. |
+| `jobs/other_jobs.rs`, a deletion that is held up | It became a plain test, and is expected to fail again, since [its fix was undone](bug-late-take-back-stops-a-job.md). | As strict: it is the test of 0.5.0 again, and the bug that the fix brought has a new one. |
 | `jobs/choosing.rs`, `a_folder_that_may_be_hidden…` | A hidden folder is sorted alone first, where it was named beside the other input. | Fair: the old line is what a star gives, and is now refused. The error's advice is the new line (measured). |
 | `jobs/old_spellings.rs` | A plain test, on a fixture that was made again. | Stricter: it demands the refusal with and without the job's record. What remains is expected to fail. |
 | `jobs/floats.rs` | `12E3` for `4.1000000000`; two spellings of a tie for `4.0` and `3`. | Fair: the old values are now accepted, and the test of padding checks their type and order, and the value of the long one. |
 | `jobs/upgrade.rs`, `status_gives_no_guess…` | Its set-up also deletes the parts. | As strict: the assertions are the same. |
-| `jobs/dead_ends.rs` | `--restart` must be refused first; a refused sort also meets leftovers. | Stricter. |
+| `jobs/{dead_ends,remains}.rs` | `--restart` must be refused first, and so must its preview; a refused sort also meets leftovers. | Stricter. |
 | `scheduler/tests/waiting.rs`, `deaths_have_all_the_patience…` | A plain test, which calls `follow_passes` itself and demands an end. | Stricter. That the driver calls it is left to `a_job_whose_workers_mostly_die_gets_its_parts_read`. |
 | `sim/src/laptop/tests/bill.rs`, a driver killed before its first save | A plain test, in both directions, for reads too, and after a resume. | Stricter. |
 | `sim/src/worker/mod.rs` | A plain file's summary has its CRC-32. | Stricter: it is made by the real worker's function. |
 | `interop/test_deploy.py`, settings that are held up | A plain test, behind a proxy that gives moto revisions. | Fair: the assertion is the same, and an update with no revision gets through. It rests on that model of Lambda. |
 | `interop/test_deploy.py`, a return to the own role | It must be refused with nothing changed, and is then made with `--replace`. | Fair: the later checks are the same or stricter. The input is now named again, so it is the refusal that guards against the bug. |
 | Other expected failures that became plain tests, in `jobs/{choosing,floats,misread_records,text_merges,text_signs}.rs` and `test_deploy.py` | The same input or the same kind, mostly with more cases. | As strict or stricter. |
-| `jobs/upgrade.rs`, `core/tests/core/samples.rs`, `worker/invocation/tests.rs` | One more version; new fields. | Stricter; the same. |
+| `jobs/upgrade.rs`, `core/tests/core/samples.rs`, `worker/invocation/tests.rs` and the scheduler's tests | One more version; new fields, and a new argument of zero. | Stricter; the same. |
 
 ### Fixes that were taken out again
 
@@ -193,7 +193,7 @@ Each test passed with its fix, and failed with only that fix switched off (measu
 | fix | tests that fail without it |
 | --- | --- |
 | [`--restart` keeps what may be a commit](bug-restart-deletes-a-commit.md) | `so_does_a_restart_if_the_job_commits_meanwhile`, `a_commit_whose_record_is_kept_damaged_is_not_published` |
-| [A refused claim stays](bug-late-take-back-stops-a-job.md) | `nor_from_one_that_begins_while_the_deletion_is_held_up` |
+| [A refused claim stays](bug-late-take-back-stops-a-job.md), which has been undone since | `nor_from_one_that_begins_while_the_deletion_is_held_up` |
 | [An empty manifest's job is read](bug-empty-manifest-names-no-job.md) | `an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job` |
 | An empty manifest of 0.5.0 is made again without its job | `an_empty_manifest_is_stored_as_the_version_before_committed_it` |
 | [A divided small value fails the job](bug-duplicates-divide-a-small-value.md) | `a_small_value_whose_duplicates_would_fill_over_64_files_is_refused` |
