@@ -24,3 +24,5 @@ So there is no fix that keeps clear input working with no new option. `a_header_
 
 **Checked** by another [auditor](checking-the-changed-tests.md#changes-since-050) (a model). The bytes are the same, and the header is sorted as a row with exit 0 (measured). That shows that no guess can be right, and not that no fix exists.
 **A small, safe fix is left to try:** with numbered keys and two or more columns that are all text, ask for `--header` or `--no-header`, as is done for `0,1`. Lists of one column would go on working, and such tables would need `--no-header`.
+
+**Not taken.** The docs say that numbered keys mean no header, and every table of text that is sorted so today would stop. The old bug needs a command that goes against the docs, so it is the lesser harm.

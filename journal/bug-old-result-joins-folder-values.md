@@ -27,3 +27,4 @@
 - **Checked** by an [auditor](checking-the-changed-tests.md#changes-since-050) (a model): Agreed that the two results do not show it. Their merge drops a row with exit 0 (measured). But to leave that is a choice.
   **A small fix is left to try:** refuse `--unique` by a key of doubles if one of several inputs is a result whose notes are not complete. That spares whole numbers, though not `012` beside `12`, and loses no row.
   It would also refuse sound merges of earlier merges, whose users may have no raw folders left.
+- **Not taken.** Every weekly merge by doubles under `--unique` that 0.5.0 has made would stop, with no way on. The old bug needs folders that differ only in a fraction's spelling, and two sorts by old versions.

@@ -31,3 +31,5 @@ or in any column under `--to parquet`. So there is no fix that keeps those worki
 
 **Checked** by another [auditor](checking-the-changed-tests.md#changes-since-050) (a model). The bytes are the same, and are sorted as DuckDB's with exit 0 (measured). That shows that no guess can be right, and not that no fix exists.
 **A small, safe fix is left to try:** ask for `--quote` if `""` in a key or a Parquet value is all that shows the quoting, as is done beside `\N`. Those files of DuckDB and Polars would need `--quote standard`.
+
+**Not taken.** It would refuse what DuckDB and Polars write by default, which must sort with no option. The old bug needs a value that is itself two quotes, so it is the lesser harm.
