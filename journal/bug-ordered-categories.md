@@ -3,12 +3,14 @@
 - **Found by:** the developers, who documented it. An auditor (a model) saw that it had no fix and no test.
 - **How it showed** (measured): pandas read `small < medium < large` back from a result as a category with no order, and without its unused values.
 - **Cause:** Arrow's note says only that there is an order. Readers take it from each dictionary page, and a result's dictionaries followed its rows, so the [claim was dropped](parquet-rows.md).
-- **Fix:** The first pass notes the dictionary of each row group of such a column in the file's profile. If all agree, and no page had values outside its dictionary, every dictionary of the result starts with that list,
-  and the note says that it is ordered. Row groups of only nulls, and files without the column, have no say. Otherwise the category is unordered, as before.
-- **Tests:** `test_an_ordered_category_keeps_its_order` and the three after it in `tests/interop/test_engines.py`. pandas, DuckDB and Polars read the result.
-- **Cost** (reasoned): Each row group repeats up to 16 KiB for such a column, and files whose lists differ each have a profile of their own.
+- **Not fixed.** The values are right. `test_an_ordered_category_keeps_its_order` in `tests/interop/test_engines.py` is expected to fail.
 
-## What is left
+## A fix that took unbounded memory was undone
 
-A category of over 1,000 values or 16 KiB, or inside a list or a struct, still becomes unordered. Its values are right. Longer lists would have to be carried for every file that has another one, which was not tried at scale.
-`test_a_long_ordered_category_keeps_its_order` is expected to fail.
+- **The attempt** (c2c56fd): The first pass noted each row group's dictionary, of up to 1,000 values, in the file's profile. If all agreed, every dictionary of the result started with that list. pandas then read the order back.
+- **Found by:** an independent tester (a model).
+- **How it showed** (measured): 114 MB in 10,000 row groups, each with its own list. In three runs, 8, 5 and 16 workers of 128 MiB were killed for memory. The driver took 746 MiB, and 40 before. `_job/` kept 186 MB, and 8 kB before.
+- **Cause:** Each distinct list made a schema of its own, which workers, the driver and the stages kept outside any budget.
+- **Why it was undone** (reasoned): To drop a column's lists once two differ would bound a split. But the driver reads the profiles of all a batch's splits at once, so it would still hold a list for each split and column.
+  A bound needs digests in the profiles and another way to fetch the one list. The old bug loses no value, so it is the lesser one.
+- **Test:** `test_ordered_categories_that_differ_do_not_swell_the_records_of_a_job` in the same file.

@@ -12,7 +12,7 @@ use super::fault::{self, Fault};
 use super::from_text::{self, Causes, Fields};
 use super::layouts::Layouts;
 use super::meaning::logical;
-use super::notes::{arrow_fields, for_file, with_orders};
+use super::notes::{arrow_fields, for_file};
 use super::schema::Schema;
 use super::union::{self, Union};
 use crate::Error;
@@ -87,7 +87,6 @@ impl Seen {
             Self::Fields(fields) => from_text::schema(fields),
             Self::Renamed { fields, names } => from_text::schema(&fields.renamed(names)),
         }
-        .and_then(with_orders)
         .map_err(of_input)
     }
 }

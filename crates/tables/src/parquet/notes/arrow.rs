@@ -88,28 +88,15 @@ pub(super) fn for_any_rows(bare: &Schema, pairs: &[KeyValue]) -> Result<Option<F
     Ok(noted.map(|fields| fields.iter().map(|field| loosened(field)).collect()))
 }
 
-/// The names of the top-level columns that a file's `pairs` note as ordered categories of strings. An
-/// `Enum` of Polars lists its values itself.
-pub(in crate::parquet) fn ordered_columns(pairs: &[KeyValue]) -> Result<Vec<String>> {
-    let fields = noted_fields(pairs)?.unwrap_or_default();
-    let ordered = fields.iter().filter(|it| {
-        it.dict_is_ordered() == Some(true) && value_type(it.data_type()).is_string() && !is_enum(it)
-    });
-    Ok(ordered.map(|it| it.name().clone()).collect())
-}
-
-fn is_enum(field: &Field) -> bool {
-    (field.metadata().keys()).any(|key| key.starts_with(POLARS_ENUM))
-}
-
 /// `field` without what holds only of the rows as its file has them. Readers take a category's
 /// values, and their order, from each dictionary page. The result's has other values, perhaps many
-/// more, in the order in which they appear, unless their [order](super::orders) is known.
+/// more, in the order in which they appear.
 fn loosened(field: &Field) -> Field {
     use DataType::{Dictionary, Int32, Map, Struct, UInt32};
     // An `Enum` has no values but those that it lists, and Polars needs the index that suits them.
+    let is_enum = (field.metadata().keys()).any(|key| key.starts_with(POLARS_ENUM));
     let data_type = match field.data_type() {
-        Dictionary(index, values) if index.primitive_width() < Some(4) && !is_enum(field) => {
+        Dictionary(index, values) if index.primitive_width() < Some(4) && !is_enum => {
             let wide = if index.is_signed_integer() {
                 Int32
             } else {

@@ -10,18 +10,16 @@ mod arrow;
 mod claims;
 mod geo;
 mod nodes;
-mod orders;
 mod pandas;
 mod spark;
 
-use arrow_schema::{Field, FieldRef, Fields};
+use arrow_schema::Fields;
 use parquet::file::metadata::KeyValue;
 
-pub(super) use self::arrow::{fields as arrow_fields, ordered_columns};
+pub(super) use self::arrow::fields as arrow_fields;
 use self::claims::Claims;
 use self::geo::Coordinates;
 use self::nodes::Path;
-pub(super) use self::orders::Orders;
 pub(super) use self::spark::has_legacy_calendar;
 use super::fault::Result;
 use super::schema::Schema;
@@ -47,25 +45,6 @@ pub(super) fn are_alike(a: &[KeyValue], b: &[KeyValue]) -> bool {
 pub(super) fn for_file(mut schema: Schema) -> Schema {
     schema.notes.retain(|pair| pair.key != EITHER_CALENDAR);
     schema
-}
-
-/// `schema`, in which Arrow's note calls those categories ordered whose [`Orders`] it has.
-pub(super) fn with_orders(mut schema: Schema) -> Result<Schema> {
-    let orders = Orders::find(&schema.notes);
-    if orders.0.is_empty() {
-        return Ok(schema);
-    }
-    let mark = |field: &FieldRef| {
-        let is_ordered = orders.0.get(field.name()).is_some_and(|it| !it.is_empty());
-        Field::clone(field).with_dict_is_ordered(is_ordered)
-    };
-    let fields = arrow_fields(&schema)?.iter().map(mark).collect();
-    let pandas =
-        value(&schema.notes, pandas::KEY).map(|it| (pandas::KEY.to_owned(), it.to_owned()));
-    let (key, text) = arrow::pair(fields, pandas);
-    schema.notes.retain(|pair| pair.key != key);
-    schema.notes.push(KeyValue::new(key, text));
-    Ok(schema)
 }
 
 /// Those of the `pairs` of a file with the columns of `bare` that are worth keeping.
@@ -95,7 +74,6 @@ pub(super) struct Notes {
     pandas: pandas::Versions,
     spark: spark::Versions,
     coordinates: Coordinates,
-    orders: orders::Versions,
 }
 
 impl Notes {
@@ -113,7 +91,6 @@ impl Notes {
         self.coordinates.add(coordinates);
         self.arrow.add(&fields, arrow::is_noted(&schema.notes));
         self.pandas.add(&fields, pandas::Note::find(&schema.notes)?);
-        self.orders.add(&fields, Orders::find(&schema.notes));
         self.spark.add(spark, &nodes);
         Ok(())
     }
@@ -127,7 +104,6 @@ impl Notes {
         let pandas = self.pandas.common(&fields);
         let mut notes = notes(spark, self.arrow.is_noted.then_some(fields), pandas);
         notes.extend(self.coordinates.pair());
-        notes.extend(self.orders.common().pair());
         Ok(notes)
     }
 }

@@ -13,7 +13,7 @@ const BATCH_BYTES: usize = 8 << 10;
 
 pub(super) struct Column<'a> {
     leaf: Leaf,
-    pub pages: Pages<'a>,
+    pages: Pages<'a>,
     page: Option<DataPage>,
     /// A batch. In a list, the start of the next cell may follow it.
     cells: Pieces,

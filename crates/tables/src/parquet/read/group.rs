@@ -12,7 +12,6 @@ use crate::Rows;
 use crate::parquet::cell::append;
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
-use crate::parquet::notes::Orders;
 use crate::parquet::schema::Schema;
 
 /// What a column takes besides its pages: a batch of cells, and the part of a decompressor's
@@ -60,18 +59,6 @@ impl GroupReader<'_> {
         count: u64,
         rows: &mut Rows<'_>,
     ) -> Result<()> {
-        self.read_orders(group, source, count, &[], rows).map(drop)
-    }
-
-    /// The same, and returns the orders of those leaves that are ordered `categories`.
-    pub(super) fn read_orders(
-        &self,
-        group: &RowGroup,
-        source: Source,
-        count: u64,
-        categories: &[usize],
-        rows: &mut Rows<'_>,
-    ) -> Result<Orders> {
         let leaves = self.schema.descriptor.columns();
         let width = leaves.len() as u64;
         let source_bytes = match source {
@@ -91,9 +78,10 @@ impl GroupReader<'_> {
                 chunk.range.clone(),
                 self.request_bytes(group, chunk),
             );
-            let mut pages = Pages::new(column.clone(), chunk, window, &allowance)?;
-            pages.is_category = categories.contains(&columns.len());
-            columns.push(Column::new(leaf, pages));
+            columns.push(Column::new(
+                leaf,
+                Pages::new(column.clone(), chunk, window, &allowance)?,
+            ));
         }
 
         let (mut done, mut buffers) = (0, Default::default());
@@ -112,13 +100,7 @@ impl GroupReader<'_> {
                 ready = ready.min(cells as u64);
             }
             if ready == 0 {
-                let orders = categories.iter().filter_map(|&leaf| {
-                    Some((
-                        leaves[leaf].name().to_owned(),
-                        columns.get(leaf)?.pages.categories()?,
-                    ))
-                });
-                return Ok(Orders(orders.collect()));
+                return Ok(());
             }
             self.assemble(&mut columns, ready as usize, row, &mut buffers, rows)?;
             done += ready;

@@ -16,7 +16,6 @@ use std::io::{self, BufRead};
 use std::ops::Range;
 use std::sync::Arc;
 
-use parquet::basic::Type as Physical;
 use parquet::file::metadata::FileMetaData;
 use skysort_core::table::{FolderColumn, Key, Profile, Table};
 
@@ -27,7 +26,6 @@ use self::source::{Source, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
 use super::keys::KeyColumn;
-use super::notes::{Orders, ordered_columns};
 use super::profile::{Seen, add_schema};
 use super::schema::Schema;
 use crate::{Error, File, Rows};
@@ -66,8 +64,6 @@ struct Layout {
     schema: Schema,
     text: String,
     keys: Vec<KeyColumn>,
-    /// The leaves that are ordered categories.
-    categories: Vec<usize>,
     missing: Missing,
     /// The cells of the missing columns in the last file.
     constants: Vec<Vec<u8>>,
@@ -106,23 +102,20 @@ impl Decoder {
         body: &mut dyn BufRead,
         rows: &mut Rows<'_>,
     ) -> Result<()> {
-        let mut orders = Vec::new();
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
             let bytes = take(body, range.end)?;
             let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
-            let (reader, categories) =
-                self.reader(file.path(), &footer, self.memory_bytes - range.end)?;
+            let reader = self.reader(file.path(), &footer, self.memory_bytes - range.end)?;
             for group in &footer.groups {
                 let source = Source::Held {
                     start: 0,
                     bytes: bytes.clone(),
                 };
-                orders.push(reader.read_orders(group, source, group.rows, categories, rows)?);
+                reader.read(group, source, group.rows, rows)?;
             }
-            self.add_schemas(orders)?;
         } else if !range.is_empty() {
             let footer = Footer::read(&**file, self.memory_bytes)?;
-            let (reader, categories) = self.reader(file.path(), &footer, self.memory_bytes)?;
+            let reader = self.reader(file.path(), &footer, self.memory_bytes)?;
             let mut position = range.start;
             for group in footer
                 .groups
@@ -140,43 +133,21 @@ impl Decoder {
                 } else {
                     Source::reread(file, start..end, body)?
                 };
-                orders.push(reader.read_orders(group, source, group.rows, categories, rows)?);
+                reader.read(group, source, group.rows, rows)?;
                 position = end;
             }
-            self.add_schemas(orders)?;
         }
         io::copy(body, &mut io::sink())?;
         Ok(())
     }
 
-    /// Adds the last file's schema to the profile, with the `orders` of each row group that was read.
-    fn add_schemas(&mut self, mut orders: Vec<Orders>) -> Result<()> {
-        let layout = self.layout.as_ref().expect("a file was read");
-        if layout.categories.is_empty() {
-            add_schema(&mut self.schemas, &layout.text);
-            return Ok(());
-        }
-        if orders.is_empty() {
-            let name = |&leaf: &usize| layout.schema.descriptor.column(leaf).name().to_owned();
-            let names = layout.categories.iter().map(name);
-            orders.push(Orders(names.map(|name| (name, Vec::new())).collect()));
-        }
-        orders.dedup();
-        for orders in orders {
-            let mut schema = layout.schema.clone();
-            schema.notes.extend(orders.pair());
-            add_schema(&mut self.schemas, &schema.to_text()?);
-        }
-        Ok(())
-    }
-
-    /// A reader for the file at `path` with this `footer`, and the leaves that are ordered categories.
+    /// A reader for the file at `path` with this `footer`, whose schema it adds to the profile.
     fn reader(
         &mut self,
         path: &str,
         footer: &Footer,
         memory_bytes: u64,
-    ) -> Result<(GroupReader<'_>, &[usize])> {
+    ) -> Result<GroupReader<'_>> {
         let file = &footer.file;
         let layout = match self.layout.take() {
             Some(last)
@@ -189,13 +160,7 @@ impl Decoder {
             _ => {
                 let (missing, schema) =
                     Missing::new(&self.folders, Schema::of_file(file)?, &footer.modern)?;
-                let ordered = ordered_columns(file.key_value_metadata().map_or(&[], |it| it))?;
-                let is_bytes = |&leaf: &usize| {
-                    schema.descriptor.column(leaf).physical_type() == Physical::BYTE_ARRAY
-                };
-                let leaves = ordered.iter().filter_map(|name| schema.flat_leaf(name));
                 Layout {
-                    categories: leaves.filter(is_bytes).collect(),
                     file: file.clone(),
                     modern: footer.modern.clone(),
                     text: schema.to_text()?,
@@ -208,12 +173,12 @@ impl Decoder {
         };
         let layout = self.layout.insert(layout);
         layout.constants = layout.missing.cells(path)?;
-        let reader = GroupReader {
+        add_schema(&mut self.schemas, &layout.text);
+        Ok(GroupReader {
             schema: &layout.schema,
             keys: &layout.keys,
             constants: &layout.constants,
             memory_bytes,
-        };
-        Ok((reader, &layout.categories))
+        })
     }
 }

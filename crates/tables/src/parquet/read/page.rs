@@ -14,10 +14,9 @@ use super::footer::Chunk;
 use super::inflate::{self, inflate};
 use super::values::{Pieces, Values};
 use super::window::Window;
-use crate::parquet::cell::{Entry, Leaf, take_varint};
+use crate::parquet::cell::{Leaf, take_varint};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
-use crate::parquet::notes::Orders;
 
 /// The memory that the pages of a row group's columns share.
 pub(super) struct Allowance {
@@ -66,10 +65,6 @@ pub(super) struct Pages<'a> {
     /// What the last page of data took of the allowance.
     page_bytes: u64,
     pub dictionary: Pieces,
-    /// Whether the column is an ordered category.
-    pub is_category: bool,
-    /// If so, whether a page so far had values that are not from the dictionary.
-    has_own_values: bool,
 }
 
 impl<'a> Pages<'a> {
@@ -93,8 +88,6 @@ impl<'a> Pages<'a> {
             allowance,
             page_bytes: 0,
             dictionary: Pieces::default(),
-            is_category: false,
-            has_own_values: false,
         })
     }
 
@@ -120,18 +113,6 @@ impl<'a> Pages<'a> {
                 page => return page.map(|page| self.open(&page)).transpose(),
             }
         }
-    }
-
-    /// The strings of the dictionary, if they are few, and the pages so far had no others.
-    pub fn categories(&self) -> Option<Vec<String>> {
-        let leaf = Leaf::of(&self.column);
-        let string = |mut entry| match leaf.take_entry(&mut entry) {
-            Entry::Value(value) => String::from_utf8(value.to_vec()).ok(),
-            Entry::Null(_) => None,
-        };
-        let are_few = self.dictionary.count() <= Orders::MAX_VALUES
-            && self.dictionary.bytes.len() <= Orders::MAX_BYTES;
-        (are_few && !self.has_own_values).then(|| self.dictionary.iter().map(string).collect())?
     }
 
     /// The next page's size when decompressed, and as stored. The library would allocate both
@@ -205,20 +186,12 @@ impl<'a> Pages<'a> {
             // The library decodes the sizes of all the prefixes and suffixes at once.
             self.hold(8 * u64::from(left))?;
         }
-        let count_values = || -> Result<u32> {
+        let count_values = || {
             let mut levels = definitions.clone();
             (0..left)
                 .map(|_| Ok(u32::from(levels.next()? == u32::from(leaf.defined))))
                 .sum()
         };
-        if self.is_category
-            && !matches!(
-                encoding,
-                Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY
-            )
-        {
-            self.has_own_values |= count_values()? > 0;
-        }
         Ok(DataPage {
             left,
             values: Values::new(&self.column, encoding, bytes, count_values)?,

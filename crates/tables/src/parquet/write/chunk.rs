@@ -44,10 +44,6 @@ pub(super) struct Chunk {
     column: ColumnDescPtr,
     /// Once a page has done without it, so do the rest.
     dictionary: Option<Dictionary>,
-    /// The values, in their plain encoding, that the dictionary starts with.
-    categories: Vec<Vec<u8>>,
-    /// What those take, which is beyond its share.
-    own_bytes: usize,
     /// What the dictionary has of the spare bytes.
     borrowed_bytes: usize,
     pages: VecDeque<Finished>,
@@ -58,29 +54,9 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
-    /// A chunk whose dictionary starts with the `order` of an ordered category, if that is not empty.
-    pub fn new(column: ColumnDescPtr, order: &[String]) -> Self {
-        let plain =
-            |value: &String| [&(value.len() as u32).to_le_bytes(), value.as_bytes()].concat();
-        Self::starting_with(column, order.iter().map(plain).collect())
-    }
-
-    /// An empty chunk of the same column.
-    pub fn next(&self) -> Self {
-        Self::starting_with(self.column.clone(), self.categories.clone())
-    }
-
-    fn starting_with(column: ColumnDescPtr, categories: Vec<Vec<u8>>) -> Self {
-        let mut dictionary = Dictionary::default();
-        dictionary.encode(
-            categories.iter().map(Vec::as_slice),
-            usize::MAX,
-            &mut Vec::new(),
-        );
+    pub fn new(column: ColumnDescPtr) -> Self {
         Self {
-            own_bytes: dictionary.bytes(),
-            dictionary: (column.physical_type() != Physical::BOOLEAN).then_some(dictionary),
-            categories,
+            dictionary: (column.physical_type() != Physical::BOOLEAN).then(Dictionary::default),
             borrowed_bytes: 0,
             pages: VecDeque::new(),
             bounds: Bounds::new(&column),
@@ -112,8 +88,7 @@ impl Chunk {
         tools.encoded.clear();
         page.write_levels(&mut tools.encoded);
         if let Some(dictionary) = self.dictionary.as_mut().filter(|_| page.value_count > 0) {
-            let (own_bytes, indices) =
-                (tools.dictionary_bytes + self.own_bytes, &mut tools.indices);
+            let (own_bytes, indices) = (tools.dictionary_bytes, &mut tools.indices);
             let spare_bytes = tools.spare_dictionary_bytes + self.borrowed_bytes;
             if with_values!(page, values => dictionary.encode(values, own_bytes + spare_bytes, indices))
             {

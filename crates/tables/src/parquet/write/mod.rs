@@ -18,7 +18,6 @@ use std::sync::Arc;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::ColumnDescPtr;
 use skysort_core::table::{Profile, Table};
 
 use self::chunk::{Chunk, Tools};
@@ -27,7 +26,6 @@ use self::page::Page;
 use self::sink::Sink;
 use super::cell::ID_BYTES;
 use super::keys::sorting_columns;
-use super::notes::Orders;
 use super::profile::Seen;
 use super::schema::{CREATED_BY, Schema};
 use crate::Error;
@@ -93,18 +91,13 @@ impl<W: Write + Send> Encoder<W> {
         let eighth = usize::try_from(memory_bytes / 8).unwrap_or(usize::MAX);
         let leaves = schema.descriptor.columns();
         let column_bytes = (eighth / leaves.len()).max(MIN_PAGE_BYTES);
-        let orders = Orders::find(&schema.notes);
-        let order = |leaf: &ColumnDescPtr| match leaf.path().parts() {
-            [name] => orders.0.get(name).map_or(&[][..], Vec::as_slice),
-            _ => &[],
-        };
         Ok(Self {
             file,
             batch: Vec::new(),
             starts: Vec::new(),
             columns: leaves
                 .iter()
-                .map(|leaf| (Page::new(leaf), Chunk::new(leaf.clone(), order(leaf))))
+                .map(|leaf| (Page::new(leaf), Chunk::new(leaf.clone())))
                 .collect(),
             tools: Tools {
                 codec: Codec::new(table.compression)?,
@@ -184,12 +177,16 @@ impl<W: Write + Send> Encoder<W> {
 
     fn end_group(&mut self) -> Result<()> {
         let mut group = self.file.next_row_group()?;
-        for (page, chunk) in &mut self.columns {
+        for ((page, chunk), leaf) in self
+            .columns
+            .iter_mut()
+            .zip(self.schema.descriptor.columns())
+        {
             if page.rows > 0 {
                 chunk.add(page, &mut self.tools)?;
                 page.clear(self.page_bytes);
             }
-            let chunk = std::mem::replace(chunk, chunk.next());
+            let chunk = std::mem::replace(chunk, Chunk::new(leaf.clone()));
             chunk.write(self.group_rows, &mut self.tools, &mut group)?;
         }
         self.group_rows = 0;
