@@ -12,7 +12,7 @@
 
 - **Found by:** a developer (a model), who looked for what could still be told after an [auditor's](checking-the-changed-tests.md) objection.
 - **How it showed** (measured): Beside `""` and a bare `#2`, the value `"#1"` was ordered without its quotes.
-- **Cause:** The same. DuckDB quotes every field that has a `#`, and pandas and Polars quote none for it (measured), so no one writer makes that file.
+- **Cause:** The same. DuckDB quotes every field that has a `#`, and pandas and Polars quote none for it (measured), so none of those makes that file. [Spark can](bug-spark-hash-refused.md), in one way.
 - **Fix:** If the sample has a bare `#`, quotes around one are a doubt.
 - **Test:** `two_quotes_between_tabs_do_not_explain_quotes_around_only_some_hashes` in the same file.
 - **Cost** (reasoned): Files of DuckDB and of Polars in one input need `--quote standard` if both have a `#` and one is in a key or a Parquet value.

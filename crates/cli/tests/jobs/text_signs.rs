@@ -241,6 +241,16 @@ fn two_quotes_between_tabs_do_not_explain_quotes_around_only_some_hashes() {
 }
 
 #[test]
+fn spark_quotes_a_hash_only_at_the_start_of_a_line() {
+    let spark = "k\tq\tr\n!\t#a\tx\n\"#go\"\tlove #go\t\"\"\nC#\t#b\ty\n";
+    assert_eq!(sorted("a", spark, "--by k"), spark);
+    sorted("a", spark, "--by k --to parquet");
+    for other in ["\"C#\"\tx\ty\n", "z\t\"#c\"\ty\n"] {
+        assert_refused("a", &format!("{spark}{other}"), "--by k,q", &QUOTE_OPTIONS);
+    }
+}
+
+#[test]
 fn a_row_of_bare_numbers_does_not_repeat_a_header_in_quotes() {
     let text = "\"0\",\"1\"\n2,3\n0,1\n";
     let world = world_with(&[("in", text)]);
@@ -438,7 +448,15 @@ fn text_that_only_resembles_durations_needs_no_option() {
 #[test]
 fn a_duration_after_a_sample_of_plain_times_is_refused() {
     let others = column(&["03:00:00", "11:00:00"]);
-    for late in ["1 day 02:00:00", "-01:00:00", "100:00:00", "9:30:00"] {
+    for late in [
+        "1 day 02:00:00",
+        "-01:00:00",
+        "100:00:00",
+        "100:00:00.5",
+        "9:30:00",
+        "2 02:00:00",
+        "2.02:00:00",
+    ] {
         let world = unsampled("a", column(&[late]).as_bytes(), &others);
         let sort = world.run("sort in out --by v");
         sort.fails(1, &["line 2", late, "--by v:text"]);
@@ -448,4 +466,39 @@ fn a_duration_after_a_sample_of_plain_times_is_refused() {
     let world = unsampled("a", late.as_bytes(), &others);
     world.run("sort in out --by v").ok();
     world.run("verify out --input in").ok();
+}
+
+#[test]
+fn numbered_labels_are_not_durations() {
+    for values in [
+        &["01 Mon", "02 Tue", "03 Wed"][..],
+        &["1 Day", "1 Day", "1 Day", "2 Night"],
+        &["1 Day", "1 Day", "2 Late shift"],
+        &["1 Day", "2 Days", "3 Days"],
+        &["1 First", "2 Second", "3 Third"],
+        &["1 first", "2 second", "3 third"],
+        &["1 Mr", "2 Ms", "3 Mrs"],
+        &["2025Y01M", "2026Y02M"],
+        &["05 09:30:00", "05 09:30:00.5", "17 08:00:00"],
+        &["260105 09:30:00", "260217 08:00:00"],
+        &["20260105 09:30:00", "20260217 08:00:00"],
+    ] {
+        assert_eq!(sorted("a", &column(values), "--by v"), column(values));
+    }
+}
+
+#[test]
+fn a_key_of_durations_with_bare_days_or_rising_units_is_refused() {
+    for values in [
+        &["03:00:00", "2 02:00:00", "10 02:00:00"][..],
+        &["03:00:00", "2.02:00:00", "10.02:00:00.5000000"],
+        &["03:00:00", "11:00:00", "2 02:00:00"],
+        &["2 02:00:00", "10 02:00:00"],
+        &["-1 23:00:00", "-2 23:00:00"],
+        &["1 day 2 months", "2 days 1 month"],
+        &["03:00:00", "1 Day"],
+        &["2 Days", "10 Days"],
+    ] {
+        assert_refused("a", &column(values), "--by v", &["duration", "--by v:text"]);
+    }
 }

@@ -209,6 +209,9 @@ pub struct Guesses {
     /// Whether the sample had a `#` outside quotes, so that its writer needs none for that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub bare_hash: bool,
+    /// Whether one started a line. Spark quotes only those.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub bare_leading_hash: bool,
     /// Whether a backslash between quotes is taken for itself, though the sample did not show that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_escapes: bool,

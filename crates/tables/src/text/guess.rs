@@ -126,8 +126,10 @@ struct Column {
     /// Whether one is a double in the [other](value::is_other_spelling) of its two spellings.
     has_other_spelling: bool,
     seen: BTreeMap<Kind, Sighting>,
-    /// Whether one is a duration.
+    /// Whether one is a duration that can be no label.
     has_duration: bool,
+    /// The [shapes](lookalike::label_shape) of those that can.
+    label_shapes: BTreeSet<Vec<u8>>,
     /// Whether a quantity had a sure unit.
     has_unit: bool,
     /// Whether one had a space. Without, they may be codes like the text beside them.
@@ -149,6 +151,7 @@ impl Column {
             has_other_spelling: false,
             seen: BTreeMap::new(),
             has_duration: false,
+            label_shapes: BTreeSet::new(),
             has_unit: false,
             is_spaced: false,
             whole_digits: BTreeSet::new(),
@@ -169,7 +172,11 @@ impl Column {
         self.stored = value.fitting(self.stored);
         if let Value::Untyped(text) | Value::String(text) = value {
             self.has_other_spelling = self.has_other_spelling || value::is_other_spelling(text);
-            self.has_duration |= lookalike::is_duration(text.trim_ascii());
+            if lookalike::is_duration(text.trim_ascii()) {
+                let shape = lookalike::label_shape(text.trim_ascii());
+                self.has_duration |= shape.is_none();
+                self.label_shapes.extend(shape);
+            }
             if let Some(quantity) = lookalike::quantity(text.trim_ascii()) {
                 self.has_unit |= quantity.has_unit;
                 self.is_spaced |= quantity.is_spaced;
@@ -221,9 +228,12 @@ impl Column {
         // One word, such as `never`, may stand for a null in any number of rows.
         let stray = self.seen.get(&Kind::Text).filter(|seen| seen.are_alike);
         let are_most = |some: usize| 2 * some > telling - stray.map_or(0, |it| it.count - 1);
-        let kind = if (self.has_duration || self.has_unit || !may_be_labels)
+        // Durations of one shape are in order as text, unless times stand beside them.
+        let shapes = self.label_shapes.len();
+        let has_duration = self.has_duration || shapes > 1 || shapes == 1 && times > 0;
+        let kind = if (has_duration || self.has_unit || !may_be_labels)
             && (2 * quantities > telling || quantities > 0 && numbers == telling)
-            || self.has_duration && quantities > 0 && are_most(quantities + times)
+            || has_duration && quantities > 0 && are_most(quantities + times)
         {
             Kind::Quantity
         } else if has_numbers != has_dates && !has_text {

@@ -54,7 +54,7 @@ pub struct Quantity {
 /// What `text` is, if it is a number and then a unit, or a space and any one word.
 pub fn quantity(text: &[u8]) -> Option<Quantity> {
     const UNITS: &str = "mg g kg t lb lbs oz nm µm mm cm m km in ft mi ml l L m2 m² m3 m³ ns us µs ms \
-        s sec secs seconds min mins minutes h hr hrs hours d day days w weeks months y years B kB KB MB GB TB \
+        s sec secs seconds min mins minutes h hr hrs hours d day days w weeks mons months y years B kB KB MB GB TB \
         PB KiB MiB GiB TiB Ki Mi Gi Ti bytes k K M G T bn Hz kHz MHz GHz kbps Mbps Gbps W kW MW Wh kWh \
         MWh V mA mAh ° °C °F km/h m/s mph px pt pcs kcal";
     let text = str::from_utf8(text).ok()?;
@@ -99,6 +99,13 @@ pub fn is_duration(text: &[u8]) -> bool {
         let time = time.trim_start_matches(['-', '+']);
         time.matches(':').count() == 2 && clock(time.as_bytes()).is_some()
     };
+    // Django and .NET give the days no unit. Eight digits are a date.
+    let days = text.trim_start_matches('-').split_once([' ', '.']);
+    if days
+        .is_some_and(|(days, time)| days.len() < 8 && days.parse::<u32>().is_ok() && is_time(time))
+    {
+        return true;
+    }
     let counts = match text.rsplit_once(' ') {
         Some((counts, last)) if last == "ago" || is_time(last) => counts,
         _ if text.starts_with('-') && is_time(text) => return true,
@@ -107,7 +114,28 @@ pub fn is_duration(text: &[u8]) -> bool {
     let counts = counts.replace(" and ", " ").replace(',', "");
     // Alone, `3d` and `10US` may be codes.
     let is_word = |unit: &String| unit.len() > 1 && unit.contains(char::is_lowercase);
-    falling_units(&counts, &UNITS).is_some_and(|units| units.len() > 1 || is_word(&units[0]))
+    let has_word = |pair: &[&str]| {
+        falling_units(&pair.join(" "), &UNITS).is_some_and(|units| is_word(&units[0]))
+    };
+    let words = Vec::from_iter(counts.split_whitespace());
+    falling_units(&counts, &UNITS).is_some_and(|units| units.len() > 1)
+        || !words.is_empty() && words.chunks(2).all(has_word)
+}
+
+/// The shape of a `duration` that may as well be a label, such as `01 Mon`, `2025Y01M` or
+/// `05 09:30:00`. Values of one shape are in order as text.
+pub fn label_shape(duration: &[u8]) -> Option<Vec<u8>> {
+    let may_be_label = duration.first()?.is_ascii_digit()
+        && (quantity(duration).is_some()
+            || duration.iter().any(u8::is_ascii_uppercase)
+            || !duration.iter().any(u8::is_ascii_alphabetic));
+    let start = duration.split(|&byte| byte == b':').next()?;
+    let singular = start.strip_suffix(b"s").unwrap_or(start);
+    may_be_label.then(|| singular.iter().map(digit_as_zero).collect())
+}
+
+fn digit_as_zero(byte: &u8) -> u8 {
+    if byte.is_ascii_digit() { b'0' } else { *byte }
 }
 
 /// The units of `text`, if it is like `1m30s` or `2 days 5 hours`: counts, each of a later one of
@@ -193,8 +221,7 @@ pub fn is_date(text: &[u8]) -> bool {
 
 /// Whether `text` starts with digits in the form `YYYY-MM-DD`.
 pub fn is_timestamp(text: &[u8]) -> bool {
-    let form = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
-    text.iter().map(form).take(10).eq(*b"0000-00-00")
+    text.iter().map(digit_as_zero).take(10).eq(*b"0000-00-00")
 }
 
 /// How a value that is no timestamp tells the time.
@@ -218,6 +245,17 @@ pub fn clock(text: &[u8]) -> Option<Clock> {
     };
     let zone = rest.trim_start_matches(|c: char| c.is_ascii_digit() || ":.,".contains(c));
     let time = &rest[..rest.len() - zone.len()];
+    let has_long_hours = || {
+        time.split_once(':').is_some_and(|(hours, rest)| {
+            hours.len() > 2
+                && is_made_of(hours, "")
+                && matches!(
+                    rest.as_bytes(),
+                    [b'0'..=b'5', _, b':', b'0'..=b'5', _]
+                        | [b'0'..=b'5', _, b':', b'0'..=b'5', _, b'.', ..]
+                )
+        })
+    };
     let is_padded = match time.as_bytes() {
         [b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9', after @ ..] if ends_minutes(after) => false,
         [
@@ -229,11 +267,7 @@ pub fn clock(text: &[u8]) -> Option<Clock> {
             after @ ..,
         ] if ends_minutes(after) => true,
         // A duration of a hundred hours or more.
-        [hours @ .., b':', b'0'..=b'5', _, b':', b'0'..=b'5', _]
-            if hours.len() > 2 && hours.iter().all(u8::is_ascii_digit) =>
-        {
-            false
-        }
+        _ if has_long_hours() => false,
         // ISO 8601's basic form, such as `20260105T093000`.
         _ if date.is_some_and(|date| text[date.len()..].starts_with('T')) && time.len() >= 6 => {
             true

@@ -26,11 +26,13 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
         return;
     };
     let (mut has_doubled_quote, mut has_empty_text, mut has_null) = (false, false, false);
-    let (mut records, mut with_quotes, mut has_bare_hash) = (0, 0, false);
+    let (mut records, mut with_quotes) = (0, 0);
+    let (mut has_bare_hash, mut has_leading_hash) = (false, false);
     // For each column, whether it has a value in quotes, and whether it has one without.
     let mut columns = vec![(false, false); *widths(table).end()];
     let fits_quoted = fits(&quoted, heads, |record| {
         records += 1;
+        has_leading_hash |= record.starts_with(b"#");
         let mut fields = syntax.fields(record);
         let is_special = |byte: &u8| SPECIAL.contains(byte);
         with_quotes += usize::from(fields.any(|it| is_needlessly_quoted(syntax, &it, is_special)));
@@ -59,6 +61,7 @@ pub fn guess(table: &mut Table, heads: &[Head<'_>]) {
         table.guesses.quoting = fits_plain && !quotes_all_text;
         table.guesses.quoting_of_empty_text = table.guesses.quoting && !has_doubled_quote;
         table.guesses.bare_hash = table.guesses.quoting && has_bare_hash;
+        table.guesses.bare_leading_hash = table.guesses.quoting && has_leading_hash;
         // In one column, every line break in quotes would be a doubt.
         let is_sure = quotes_most_rows && *widths(table).start() == 1;
         table.guesses.quoting_of_all_text = fits_plain && quotes_all_text && !is_sure;
@@ -112,15 +115,17 @@ pub fn doubt(table: &Table, own: Option<Quote>, record: &[u8]) -> Option<String>
         excerpt(&field.text)
     } else if table.guesses.assume_quotes() {
         let joins_rows = is_several_rows(table, syntax, record);
-        // Spreadsheets write an empty string bare, and DuckDB quotes every `#`.
+        // Spreadsheets write an empty string bare. DuckDB quotes every `#`, and Spark a line's first byte.
+        let may_be_sparks = record.starts_with(b"\"#") && !table.guesses.bare_leading_hash;
         let is_ruled_out = |byte: &u8| match byte {
             b',' => table.guesses.quoting_of_empty_text,
             b'#' => table.guesses.bare_hash,
             _ => false,
         };
         let is_special = |byte: &u8| SPECIAL.contains(byte) && !is_ruled_out(byte);
-        let (field, _) = fields.find(|(field, name)| {
+        let (_, (field, _)) = fields.enumerate().find(|(index, (field, name))| {
             table.guesses.quoting
+                && !(may_be_sparks && *index == 0)
                 && is_parsed(table, name)
                 && is_needlessly_quoted(syntax, field, is_special)
                 || joins_rows && field.text.contains(&b'\n')
