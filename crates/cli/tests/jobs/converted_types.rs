@@ -152,3 +152,34 @@ fn a_key_of_json_booleans_and_a_late_other_value_is_stored_as_strings() {
         assert_eq!(type_of_x(&world, "out"), "Utf8");
     }
 }
+
+/// Sorts `input` by `x`, whose values are in order in the rows 2, 3 and 1.
+fn assert_refused_or_by_value(world: &World, input: &str) {
+    let sort = world.run(&format!("sort {input} last --by x"));
+    if !sort.err.contains("--by x:text") {
+        assert_eq!(ids(world, "last"), [2, 3, 1], "known issue");
+    } else {
+        sort.fails(1, &[]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn numbers_in_a_result_of_a_converted_result_are_not_sorted_as_text_unasked() {
+    let world = converted(&csv(&["99", "9.0", "10"]));
+    world.run("sort one two --by id:desc").ok();
+    assert_refused_or_by_value(&world, "two");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn converted_numbers_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
+    assert_refused_or_by_value(&converted(&csv(&["n/a", "9", "10"])), "one");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_double_that_pandas_wrote_with_noise_is_stored_as_a_double() {
+    let world = converted(&json(&["1234567.8899999999", "9.5"]));
+    assert_eq!(type_of_x(&world, "one"), "Float64", "known issue");
+}
