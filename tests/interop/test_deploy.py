@@ -770,6 +770,40 @@ def test_a_return_to_the_own_role_leaves_no_locations_behind_for_the_next_given_
     assert "--replace" in done.stderr and "Statement" not in done.stdout
 
 
+@pytest.mark.parametrize("way", ["back to the own role", "to a given role"])
+def test_an_outage_of_iam_is_not_taken_for_a_role_of_someone_else(deploy, moto, way):
+    own, given = leave_own_role(deploy, moto, "--input", "s3://data/second/")
+    role = own
+    if way == "to a given role":
+        deploy(*own, *LOCATIONS, "--input", "s3://data/second/", "--replace")
+        role = given
+    before = role_in_use(moto)
+    with serving(lambda exchange: exchange.reply(503)) as url:
+        assert "iam:GetRole" in deploy(*role, env=moto | {"AWS_ENDPOINT_URL_IAM": url}, status=1).stderr
+    assert role_in_use(moto) == before
+
+
+@pytest.mark.parametrize("stop", ["/configuration", "/tags/"])
+def test_a_return_that_has_stopped_is_finished_by_its_repetition(deploy, moto, stop):
+    own, given = leave_own_role(deploy, moto)
+    # The first try puts this bucket's key in the policy, although neither the tags nor the command name it.
+    key = f"arn:aws:kms:{REGION}:123456789012:key/k"
+    rule = {"ApplyServerSideEncryptionByDefault": {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": key}}
+    client("s3", moto).create_bucket(Bucket="more")
+    client("s3", moto).put_bucket_encryption(Bucket="more", ServerSideEncryptionConfiguration={"Rules": [rule]})
+    line = [*own, "--output", "s3://more/"]
+    with refusing(moto, lambda it: it.command != "GET" and stop in it.path) as url:
+        deploy(*line, env=moto | {"AWS_ENDPOINT_URL_LAMBDA": url}, status=1)
+    if stop == "/configuration":
+        assert role_in_use(moto) == given[1]
+        assert "arn:aws:s3:::data/raw/*" in denied(deploy("--output", "s3://data/", "--dry-run").stdout)
+    deploy(*line)
+    assert role_in_use(moto) == own[1]
+    assert allowed(moto, "s3:PutObject") == {"data/sorted/*", "more/*"}
+    assert key in json.dumps(own_policy(moto))
+    assert "up to date" in deploy().stdout
+
+
 def test_an_input_that_only_the_tags_have_is_neither_granted_nor_made_writable(deploy, moto):
     own, given = leave_own_role(deploy, moto, "--input", "s3://data/second/")
     # This passes for a given role. So it does in version 0.5.0, with any rights.

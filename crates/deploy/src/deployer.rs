@@ -83,6 +83,10 @@ impl Deployer {
         let is_new = deployed.is_none();
         let is_early = |step: &mut Step| is_new && matches!(step.0, Change::Remember { .. });
         let tagging = plan.steps.pop_if(is_early);
+        // The tags are the only record of a given role's locations while the function has that role.
+        let has_given_role = (deployed.as_ref()).is_some_and(|it| !self.role.has_arn(&it.role_arn));
+        let is_late = |step: &mut Step| has_given_role && matches!(step.0, Change::Forget { .. });
+        let forgetting = plan.steps.pop_if(is_late);
         let mut surplus = Vec::new();
         if request.scratch_buckets.is_some() || scratch.count > 0 {
             let had = had_scratch.unwrap_or(0);
@@ -91,6 +95,7 @@ impl Deployer {
         }
         self.plan_function(&mut plan, request, deployed, scratch, tagging)
             .await?;
+        plan.steps.extend(forgetting);
         if is_new || !self.function.events_are_limited().await? {
             plan.add(Change::LimitEvents);
         }
@@ -116,7 +121,7 @@ impl Deployer {
         let other_role = earlier_role.filter(|arn| !self.role.has_arn(arn));
         let mut given = request.role_arn.as_ref().or(other_role);
         if let Some(arn) = given.filter(|arn| self.role.has_arn(arn))
-            && matches!(self.role.describe().await, Ok(Some(own)) if own.arn == *arn)
+            && (self.role.describe_if_own().await?).is_some_and(|own| own.arn == *arn)
         {
             given = None;
         }
@@ -141,12 +146,19 @@ impl Deployer {
         let mut earlier = Access::default();
         if !request.replace_access {
             earlier = policy.map(Access::from_policy).unwrap_or_default();
-            match other_role {
-                Some(_) => memo.expect_same(&earlier, &request.access)?,
-                None => memo.expect_inputs_in(&earlier, &request.access)?,
+            if other_role.is_none() {
+                memo.expect_inputs_in(&earlier, &request.access)?;
             }
         }
         let access = self.extend(plan, earlier, request, scratch).await?;
+        if other_role.is_some() && !request.replace_access {
+            // The policy has stood still under the given role, so the tags must lead to the same.
+            let held = memo.access().ok_or(Error::StalePolicy(None))?;
+            let unused = &mut Plan::default();
+            if self.extend(unused, held.clone(), request, scratch).await? != access {
+                return Err(Error::StalePolicy(Some(held)));
+            }
+        }
         if access.outputs.is_empty() {
             return Err(Error::NoOutput);
         }
@@ -184,7 +196,7 @@ impl Deployer {
         let mut earlier = memo.access();
         // Whoever gives a role may well have no right to look at the one that it follows.
         if left.is_some_and(|it| self.role.has_arn(&it.role_arn))
-            && let Ok(Some(own)) = self.role.describe().await
+            && let Some(own) = self.role.describe_if_own().await?
         {
             earlier = own.policy.as_ref().map(Access::from_policy);
             if let Some(own) = earlier.as_ref().filter(|_| !request.replace_access) {
@@ -539,7 +551,11 @@ impl Deployer {
             Change::Remember { access, earlier } => {
                 function.remember(earlier, &earlier.holding(access)).await?
             }
-            Change::Forget { earlier } => function.remember(earlier, &earlier.blank()).await?,
+            Change::Forget { earlier } => {
+                // Another deploy may have given a role again.
+                function.expect_unchanged().await?;
+                function.remember(earlier, &earlier.blank()).await?
+            }
             Change::SetUpBucket {
                 name,
                 exists,

@@ -55,15 +55,6 @@ impl Memo {
         Self(vec![String::new(); self.0.len()])
     }
 
-    /// Fails unless it agrees with the `own` role's policy, which has stood still under a given role,
-    /// on all that is not `named` now.
-    pub fn expect_same(&self, own: &Access, named: &Access) -> Result<(), Error> {
-        match self.access() {
-            Some(held) if held.with(named) == own.with(named) => Ok(()),
-            held => Err(Error::StalePolicy(held)),
-        }
-    }
-
     /// Fails if it has an input that is neither one in the `own` role's policy nor `named` now. An
     /// output around that would make it writable.
     pub fn expect_inputs_in(&self, own: &Access, named: &Access) -> Result<(), Error> {

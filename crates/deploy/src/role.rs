@@ -78,6 +78,14 @@ impl Role {
         }))
     }
 
+    /// The same, but nothing if the role is someone else's, or these credentials may not look at it.
+    pub async fn describe_if_own(&self) -> Result<Option<Existing>, Error> {
+        match self.describe().await {
+            Err(Error::Denied { .. } | Error::NotOurs { .. }) => Ok(None),
+            described => described,
+        }
+    }
+
     /// Fails unless the role's policy is the `expected` one.
     pub async fn expect_policy(&self, expected: Option<&Value>) -> Result<(), Error> {
         match self.policy().await?.as_ref() == expected {
