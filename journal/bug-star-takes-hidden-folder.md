@@ -11,3 +11,4 @@
 - **Cost** (reasoned): Who names a hidden folder and all that lies beside it must rename it, or sort it by itself first. The folders on the way to such a pair are listed once more.
 - **Limits:** A *file* such as `_a.csv` counts if it is named, by a pattern or not. With two stars in one name, as in `*2026*`, the narrowest pattern may be taken too wide, and the folder for chosen.
 - **Wrong guess:** That a star cannot be told from a choice. It cannot when the choice is everything, and only that is refused.
+- Later fixes deal with [links](bug-link-hides-a-star.md), and with [results and files at different depths](bug-typed-inputs-taken-for-a-star.md).

@@ -74,6 +74,7 @@ impl FilterFlags {
         Inputs {
             table: None,
             locations,
+            typed: Vec::new(),
             filter: Filter { include, exclude },
         }
     }

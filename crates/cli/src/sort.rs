@@ -88,7 +88,9 @@ pub struct Sort {
 impl Sort {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let (inputs, output) = self.locations()?;
+        let typed = self.typed_inputs().cloned().collect();
         let mut request = SortRequest::new(self.filter.select(inputs), output);
+        request.inputs.typed = typed;
         request.inputs.table = self.table.request(self.layout)?;
         request.layout = self.layout.layout()?;
         if request.inputs.table.is_none() {
@@ -130,11 +132,15 @@ impl Sort {
         Ok(())
     }
 
+    fn typed_inputs(&self) -> impl Iterator<Item = &String> {
+        let (_, more_inputs) = self.output.split_last().expect("clap requires one");
+        [&self.input].into_iter().chain(more_inputs)
+    }
+
     /// The INPUTs and the OUTPUT.
     fn locations(&self) -> Result<(Vec<Location>, Location), Error> {
-        let (output, more_inputs) = self.output.split_last().expect("clap requires one");
-        let inputs = [&self.input].into_iter().chain(more_inputs);
-        let inputs: Result<_, String> = inputs.map(|input| input.parse()).collect();
+        let output = self.output.last().expect("clap requires one");
+        let inputs: Result<_, String> = self.typed_inputs().map(|input| input.parse()).collect();
         Ok((
             inputs.map_err(|why| ErrorKind::Usage.error(format!("INPUT {why}")))?,
             Location::parse_output(output)

@@ -433,6 +433,44 @@ fn neither_a_link_nor_a_result_beside_it_hides_that_star() {
 }
 
 #[test]
+fn a_star_takes_no_hidden_folder_if_that_or_its_neighbour_is_a_link() {
+    for (real, linked) in [("_old", "dt=1"), ("dt=1", "_old")] {
+        let world = world_of(&format!("t/{real}/a.csv disk/dt=1/a.csv"));
+        link(&world, &format!("t/{linked}"), "disk/dt=1");
+        for input in ["t/_old t/dt=1", "t/_old/a.csv disk/../t/dt=1/a.csv"] {
+            assert_refused(&world, input, &["t/_old/", "`*`"]);
+        }
+        assert_eq!(rows(&world, "t").len(), 1);
+        assert_eq!(rows(&world, "t/_old").len(), 1);
+    }
+}
+
+#[test]
+fn a_result_can_be_named_whatever_its_folder_is_called() {
+    let world = world_of("raw/a.csv t/new/a.csv u/w/new/a.csv");
+    for (result, beside) in [("t/_sorted", "t/new"), ("u/_w/done", "u/w/new")] {
+        world.run(&format!("sort raw {result} --by k")).ok();
+        assert_eq!(rows(&world, &format!("{result} {beside}")).len(), 2);
+    }
+    // It vouches for nothing beside it.
+    world.put("u/_w/new/a.csv", b"k\n1\n");
+    assert_refused(&world, "u/_w/done u/_w/new u/w/new", &["u/_w/", "`*`"]);
+}
+
+#[test]
+fn files_at_different_depths_come_from_a_star_only_if_they_share_a_name() {
+    let input = "t/_work/project/a.csv t/new.csv";
+    assert_eq!(rows(&world_of(input), input).len(), 2);
+    for input in [
+        "t/_old/dt=1/a.csv t/dt=1/b.csv",
+        "t/_old/a.csv t/_old/c.csv t/b.csv t/c.csv",
+        "t/_old/a.csv t/b.csv t/x/c.csv",
+    ] {
+        assert_refused(&world_of(input), input, &["t/_old/", "`*`"]);
+    }
+}
+
+#[test]
 fn a_hidden_folder_that_no_star_has_named_is_sorted() {
     for (files, input) in [
         ("t/a/a.csv t/_b/a.csv t/c/a.csv", "t/_b t/a"),

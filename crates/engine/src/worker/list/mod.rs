@@ -56,6 +56,7 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
     let locations = task.inputs.iter().map(|url| url.parse());
     let inputs = Inputs {
         locations: locations.collect::<Result<_, _>>().map_err(Stop::Abort)?,
+        typed: Vec::new(),
         filter: task.filter.clone(),
         table: task.table.clone(),
     };

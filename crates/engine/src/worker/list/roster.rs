@@ -22,6 +22,8 @@ const MANIFESTS_AT_ONCE: usize = 8;
 pub struct Inputs {
     /// Files and folders. Equal keys keep their order, and then that of the paths in each.
     pub locations: Vec<Location>,
+    /// The texts that a shell gave for the `locations`, in their order, if they came from one.
+    pub typed: Vec<String>,
     /// Which of their files count.
     pub filter: Filter,
     /// What the user says of them, if they are a table and not fixed-width records.
@@ -32,6 +34,7 @@ impl From<Location> for Inputs {
     fn from(location: Location) -> Self {
         Self {
             locations: vec![location],
+            typed: Vec::new(),
             filter: Filter::default(),
             table: None,
         }
@@ -143,7 +146,7 @@ impl Inputs {
         let shares = (rosters.iter().zip(&self.locations))
             .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
-        let starred = stars::check(&self.locations, &rosters);
+        let starred = stars::check(self, &rosters, &are_results);
         let mut roster = Roster::join(rosters)?;
         // These know more of a folder, if they refuse it.
         roster.check_names()?;
