@@ -13,7 +13,7 @@ The cells that it passes are empty. Workers on both sides of a cut count from th
 
 **Wrong guesses.** Larger cells were proposed. They would have made files larger than was asked for, and done nothing for duplicates.
 
-**What remains.** Under `--unique`, a file passes at most 64 cuts, or about as many records as its worker's memory holds. A value with more duplicates than
+**What remains.** Under `--unique`, a file passes at most 1,024 cuts, or as many records as its worker [has the time to read](bug-duplicates-fail-a-sound-job.md). A value with more duplicates than
 that [fails the job](bug-duplicates-divide-a-small-value.md) if it is small. Without a bound, every worker that starts within a hot value would read to its end.
 
 **Tests.** `small_values_stay_whole_in_files_of_only_a_few_blocks`, `rows_that_are_dropped_do_not_make_a_value_large` and `cells_tile_the_order_whichever_span_makes_them`.

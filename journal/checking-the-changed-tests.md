@@ -196,7 +196,7 @@ Each test passed with its fix, and failed with only that fix switched off (measu
 | [A refused claim stays](bug-late-take-back-stops-a-job.md), which has been undone since | `nor_from_one_that_begins_while_the_deletion_is_held_up` |
 | [An empty manifest's job is read](bug-empty-manifest-names-no-job.md) | `an_empty_result_of_a_table_is_read_with_only_the_record_of_its_job` |
 | An empty manifest of 0.5.0 is made again without its job | `an_empty_manifest_is_stored_as_the_version_before_committed_it` |
-| [A divided small value fails the job](bug-duplicates-divide-a-small-value.md) | `a_small_value_whose_duplicates_would_fill_over_64_files_is_refused` |
+| [A divided small value fails the job](bug-duplicates-divide-a-small-value.md) | `a_small_value_that_cannot_be_kept_whole_is_refused` |
 | [Four like readings](bug-sound-input-called-damaged.md) | `two_like_misreads_of_a_short_stretch_do_not_confirm_it` |
 
 ### Claims that a bug is none, or has no fix

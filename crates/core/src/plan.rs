@@ -43,6 +43,9 @@ pub struct MergePass {
     /// How far a cell has the time to go on, to keep a group together, if no size of file was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reach_bytes: Option<u64>,
+    /// How much it has the time to read and drop for that, if duplicates are dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropping_bytes: Option<u64>,
     /// The memory that its workers need, if that is not the first pass's.
     pub memory_bytes: Option<u64>,
     /// How many workers share the placing of each group's cuts.

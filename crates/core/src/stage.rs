@@ -29,7 +29,7 @@ use crate::table::{FileProfile, Profile};
 
 /// How many cuts a cell may pass for the sake of a group whose records are mostly dropped. Each worker
 /// that starts within such a group reads that far too.
-const MOST_CUTS_OF_DUPLICATES: u64 = 64;
+const MOST_CUTS_OF_DUPLICATES: u64 = 1024;
 
 /// Blocks are enlarged to so many of the longest rows, if keys turn out to be long.
 const ROWS_PER_BLOCK: u64 = 16;
@@ -297,11 +297,11 @@ impl StagePlanner<'_> {
             // Cells that are small only to keep the workers busy are no measure of a file.
             reach.bytes = expected.reach_bytes.unwrap_or(0).min(room).max(cell_bytes);
             let cuts = (reach.bytes + excess_bytes(sources.count(), block_bytes)).div_ceil(share);
-            // Records that are dropped take no room, only time.
-            let dropping = (2 * room / share).min(MOST_CUTS_OF_DUPLICATES);
-            reach.cuts = cuts
-                .max(u64::from(ties.unique) * dropping)
-                .min(cells.into()) as u32;
+            // Records that are dropped take no room, only time. The cuts among them are held.
+            let held_cuts = budget.index_bytes() / 16 / CutTable::new(sources.count()).row_bytes();
+            let dropping = (expected.dropping_bytes).map_or(0, |bytes| bytes.max(2 * room) / share);
+            let dropping = dropping.min(held_cuts).min(MOST_CUTS_OF_DUPLICATES);
+            reach.cuts = cuts.max(dropping).min(cells.into()) as u32;
         }
 
         let shards = self.shards(id.pass, &sources, bytes, cells, long_index_bytes);
@@ -459,6 +459,7 @@ mod tests {
             },
             cell_bytes: 20_000_000,
             reach_bytes: None,
+            dropping_bytes: None,
             memory_bytes: None,
             shards: 1,
         };

@@ -313,6 +313,7 @@ fn merges(
         if cramps_parts && memory_bytes < platform.memory_bytes {
             return None;
         }
+        let keeps_together = is_last && problem.ties.keep_together;
         merges.push(MergePass {
             fan_in,
             blocks: Blocks {
@@ -320,8 +321,9 @@ fn merges(
                 codec: choice.codec,
             },
             cell_bytes: cell_bytes.min(room).max(block_bytes),
-            reach_bytes: (is_last && problem.ties.keep_together && file_bytes.is_none())
-                .then_some(timely_bytes),
+            reach_bytes: (keeps_together && file_bytes.is_none()).then_some(timely_bytes),
+            // That is a tenth of a worker's time, which even the longest file leaves it.
+            dropping_bytes: (keeps_together && problem.ties.unique).then_some(timely_bytes / 4),
             memory_bytes: Some(memory_bytes),
             shards: 1,
         });

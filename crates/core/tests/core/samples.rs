@@ -55,6 +55,7 @@ pub fn job() -> Job {
         },
         cell_bytes: 400,
         reach_bytes: None,
+        dropping_bytes: None,
     };
     Job {
         scratch: Default::default(),
