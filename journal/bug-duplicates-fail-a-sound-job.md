@@ -10,4 +10,5 @@
 - **What remains:** Beyond the new bound such a job still fails before its commit, and says to sort with `--unique` first. `nor_do_those_that_would_fill_over_1024_files` is expected to fail.
 - **Tests:** That scenario, unchanged. `nor_do_those_that_would_fill_over_64_files` and `nor_do_those_that_would_fill_a_workers_memory` in `crates/cli/tests/jobs/together.rs`.
 - **Cost:** Reasoned: with both options, each worker that starts within a value that is mostly duplicates reads on to its end, for up to a tenth of its time limit (90 s of 15 minutes), and may be taken for slow and copied.
-  Each also fetches more cuts. A plan has one more optional field, `dropping_bytes`.
+  Measured once, on a busy machine: 370 MB of duplicates in one value, with `--file-size 1MB` and 4 local workers, took 8.3 s, and 2.8 s with `--unique` alone.
+  Each worker also fetches more cuts. A plan has one more optional field, `dropping_bytes`.
