@@ -127,6 +127,7 @@ pub fn is_duration(text: &[u8]) -> bool {
 pub fn label_shape(duration: &[u8]) -> Option<Vec<u8>> {
     let may_be_label = duration.first()?.is_ascii_digit()
         && (quantity(duration).is_some()
+            || duration.iter().map(digit_as_zero).take(5).eq(*b"0000y")
             || duration.iter().any(u8::is_ascii_uppercase)
             || !duration.iter().any(u8::is_ascii_alphabetic));
     let start = duration.split(|&byte| byte == b':').next()?;
