@@ -39,6 +39,20 @@ fn so_does_a_restart_if_the_job_commits_meanwhile() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_restart_does_not_hide_an_empty_result_that_is_being_published() {
+    let world = World::cloud("");
+    world.put("none/a", b"");
+    world.input(10_000);
+    let first = world.asleep_before("sort @none/ @out/", "_manifest.json");
+    world.edit(OUTCOME, |bytes| bytes[0] ^= 1);
+    let _second = world.asleep_before(&format!("{} --restart", sort()), ".stage-");
+    first.wake().ok();
+    let ran = world.run("cat @out/");
+    assert!(!ran.err.contains("lists no files"), "known issue");
+}
+
+#[test]
 fn no_part_is_deleted_beside_a_manifest_that_cannot_be_read() {
     for world in World::both() {
         world.input(10_000);
