@@ -56,7 +56,6 @@ impl Rig {
         let dir = TempDir::new().unwrap();
         let (objects, log) = (dir.path().join("objects"), dir.path().join("log"));
         let fixed = [
-            "--no-sync",
             "--latency",
             "0ms",
             "--dir",
@@ -64,7 +63,9 @@ impl Rig {
             "--invocation-log",
             log.to_str().unwrap(),
         ];
-        let options = from_arguments(fixed.into_iter().chain(options.split_whitespace())).unwrap();
+        let no_sync = (!options.contains("--fleet")).then_some("--no-sync");
+        let arguments = fixed.into_iter().chain(no_sync);
+        let options = from_arguments(arguments.chain(options.split_whitespace())).unwrap();
         let cloud = Cloud::start(options, std::env::current_exe().unwrap())
             .await
             .unwrap();
