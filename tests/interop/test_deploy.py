@@ -965,6 +965,18 @@ def test_a_deploy_that_stops_before_it_withdraws_a_size_is_finished_by_its_repet
     assert set(sizes(moto)) == {"mib-384"}
 
 
+def test_a_version_that_is_published_late_gives_no_alias_another_size(deploy, moto):
+    deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
+
+    def publishes(exchange):
+        return exchange.command == "POST" and exchange.path.endswith("/versions")
+
+    with overtaken(moto, "LAMBDA", publishes, lambda: deploy("--memory", "640MiB")) as env:
+        deploy("--memory", "640MiB", env=env)
+    assert {name: memory for name, (memory, _) in sizes(moto).items()} == {"mib-384": 384, "mib-512": 512}
+    assert "up to date" in deploy().stdout
+
+
 def test_a_size_that_an_overtaking_deploy_has_published_is_not_withdrawn(deploy, moto):
     deploy("--role", foreign_role(moto, "given"), *LOCATIONS, "--memory", "512MiB", "--scratch-buckets", 0)
 

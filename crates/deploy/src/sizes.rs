@@ -78,6 +78,10 @@ impl Function {
     async fn publish(&self, mib: i32) -> Result<Option<String>, Error> {
         let request = self.lambda.publish_version().function_name(self.name());
         let published = patiently("lambda:PublishVersion", || request.clone().send()).await?;
+        // Another deploy may have taken the function to another size before the request arrived.
+        if published.memory_size.is_some_and(|it| it != mib) {
+            return Err(Error::Clash("the function's memory"));
+        }
         let version = published.version.unwrap_or_default();
         let Some(earlier) = self.version_of(mib).await? else {
             let request = self
