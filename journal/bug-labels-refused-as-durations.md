@@ -7,3 +7,4 @@
 - **Test:** `numbered_labels_are_not_durations` in `crates/cli/tests/jobs/text_signs.rs`.
 - **Rejected** (reasoned): To ask that durations be most of the values. `1 Day` may well be in most rows.
 - **Cost** (reasoned): If the sample has only `2 Hours` and `3 Hours`, a later `10 Hours` sorts as text. Labels with two units, such as `1 Week, 2 Month`, still need `:text`.
+  Both have since been measured. `a_duration_after_a_sample_of_one_shape_is_not_sorted_as_text_unasked` and `labels_with_two_units_of_time_need_no_option`, in the same file, are expected to fail.

@@ -10,3 +10,4 @@
   `crates/cli/tests/jobs/choosing.rs`. Both of the tester's cases are sorted (measured).
 - **Cost** (reasoned): As in 0.5.0, `t/*` takes a result in `t/_sorted`, and `t/**/*.csv` takes hidden files that share neither a depth nor a name with the others.
   Nothing tells these from the same paths typed by hand.
+  `a_star_takes_no_hidden_result_beside_its_own_input` and `two_stars_take_no_hidden_file_of_another_depth_and_name`, in the same file, are expected to fail: each doubles a row, with exit 0 (measured).

@@ -470,6 +470,31 @@ fn files_at_different_depths_come_from_a_star_only_if_they_share_a_name() {
     }
 }
 
+/// `input` is what a shell makes of a pattern in a table of one row.
+fn assert_refused_or_not_doubled(world: &World, input: &str) {
+    world.run(&format!("sort {input} last --by k"));
+    if !world.names("last/_manifest").is_empty() {
+        let text = String::from_utf8(world.run("cat last").ok().out).unwrap();
+        assert_ne!(text, "k\n1\n1\n", "known issue: the row is doubled");
+        assert_eq!(text, "k\n1\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_star_takes_no_hidden_result_beside_its_own_input() {
+    let world = world_of("t/a.csv");
+    world.run("sort t/a.csv t/_sorted --by k").ok();
+    assert_refused_or_not_doubled(&world, "t/_sorted t/a.csv");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_stars_take_no_hidden_file_of_another_depth_and_name() {
+    let input = "t/_old/monday/b.csv t/a.csv";
+    assert_refused_or_not_doubled(&world_of(input), input);
+}
+
 #[test]
 fn a_hidden_folder_that_no_star_has_named_is_sorted() {
     for (files, input) in [

@@ -503,3 +503,27 @@ fn a_key_of_durations_with_bare_days_or_rising_units_is_refused() {
         assert_refused("a", &column(values), "--by v", &["duration", "--by v:text"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_duration_after_a_sample_of_one_shape_is_not_sorted_as_text_unasked() {
+    let others = column(&["2 Hours", "3 Hours"]);
+    let world = unsampled("a", column(&["10 Hours"]).as_bytes(), &others);
+    let sort = world.run("sort in out --by v");
+    if world.names("out/_manifest").is_empty() {
+        sort.fails(1, &["10 Hours", "--by v:text"]);
+    } else {
+        let text = cat(&world, "out");
+        assert!(text.ends_with("10 Hours\n"), "known issue: {text}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn labels_with_two_units_of_time_need_no_option() {
+    let text = column(&["1 Week", "2 Month"]);
+    let world = world_of("a", text.as_bytes());
+    let error = world.run("sort in out --by v").err;
+    assert!(!error.contains("duration"), "known issue: {error}");
+    assert_eq!(cat(&world, "out"), text);
+}
