@@ -211,3 +211,31 @@ Each bug's own file has the reasons.
 | [A row that equals a header](bug-row-equals-header.md) | Agreed. |
 | [Two old results that were sorted again](bug-old-result-joins-folder-values.md) | True of the bytes. But **a refusal is left to try,** which would also stop some sound merges. |
 | [A repair's write that is held up](bug-late-repair-overwrites-a-part.md) | Agreed, unless a damaged part is to fail its job. |
+
+## The last changes before 0.6.0
+
+A fifth auditor (a model) that wrote none of them read every removed or rewritten line of a test in 366ef5d, and from there to 3184d20. No seed, judge or scenario of the checker changed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `jobs/together.rs`, duplicates that would fill over 64 files | The input that had to be refused must now be sorted, with its value whole. The refusal is tested with 80,000 more duplicates. | Stricter: the refusal's assertions are the same, and an expected failure now shows that this sound job fails. That one takes any failure for the known issue, but its neighbour demands the exact error on the same input. Both were run. |
+| `jobs/together.rs`, `as_many_duplicates_of_one_row…` | It has those 80,000 too. | As strict: its input has to lie beyond the bound, which has moved. The old sizes are no longer played. |
+| `interop/test_engines.py`, ordered categories | Two plain tests and the expected failure for 1,001 values became one expected failure, with two rows. | Fair, since [the fix was undone](bug-ordered-categories.md), but **the bug is wider again.** A wrong value is still a real failure. **A little weaker:** the deleted tests also sorted such a column with a row group of nulls, an empty file, folders and a file that lacks it, and sorted its result again. Nothing took over those cases. |
+| `jobs/text_signs.rs`, `a_duration_after_a_sample…` | Three more values. | Stricter. |
+| `local-cloud/tests/functions/harness.rs` | A fleet gets no `--no-sync`. | As strict: the two options conflict, so the one test with a fleet could not start. It syncs as in 0.5.0, and no other test is affected. So the last section's "fleets still sync" had missed this harness. |
+| `jobs/other_jobs.rs`, a deletion that is held up | Expected to fail again. Its twin that met a manifest is gone. | Fair: it is the test from before 6105849, line for line, and both cases are the same deletion now. |
+| `jobs/{dead_ends,remains}.rs` | They also try `--dry-run`. | Stricter. |
+| `core/src/stage.rs`, `core/tests/core/samples.rs` | A new field. | The same. |
+
+### Known issues and their tests
+
+Each of the README's 35 known issues has a test that is expected to fail, once four were added for stars and durations. Each such test has its line: 40 in Rust and 4 in pytest.
+The checker's `live-bill-of-many-workers` belongs to the line on the bill, and is not in `--quick`. These cases within a line have no expected failure of their own:
+
+- A lake table whose log the credentials may not see, and a database's `"#1"` between tabs.
+- A local worker that hangs on its disk.
+- The bill of a tiny job whose driver was killed. Its test passes since [the first requests are billed](bug-first-requests-unbilled.md), but those since the last save are still lost.
+- More than `--workers` beside a worker that is frozen for long.
+- A held-up write of a given role's tags, and a location that was named only to an earlier version.
+
+Two refusals of sound input had no line (measured): a key of codes such as `P1M` and `P2W`, and `a/_work/p/a.csv a/a.csv` typed by hand.
