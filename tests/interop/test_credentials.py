@@ -5,14 +5,16 @@ import json
 import os
 import re
 import select
+import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from datetime import UTC, datetime
 
 import pytest
-from support import REGION, assert_result, client, serving, temporary_keys, upload_records
+from support import REGION, assert_result, client, expect, known_issue, serving, temporary_keys, upload_records
 
 # The SDK refreshes a process's credentials 10 s before they expire.
 LIFETIME_SECONDS = 12
@@ -422,3 +424,70 @@ def test_a_process_that_keeps_failing_is_quoted(skysort, laptop, tmp_path):
     with serving(lambda exchange: exchange.reply(400, b"<Error><Code>ExpiredToken</Code></Error>")) as url:
         done = skysort(env, "status", "s3://bucket/out/", "--endpoint-url", url, "--patience", "50s", status=1)
     assert "sign in again" in done.stderr
+
+
+@pytest.fixture
+def gen_with_refused_keys(laptop, minio, bucket, tmp_path):
+    """The environment and the command of a local `gen` whose process gives keys once, and then runs a script."""
+
+    def prepare(script):
+        key, secret, token = temporary_keys(minio).values()
+        fields = {"Version": 1, "AccessKeyId": key, "SecretAccessKey": secret, "SessionToken": token}
+        (tmp_path / "keys").write_text(json.dumps(fields | {"Expiration": timestamp(time.time() + 3600)}))
+        (tmp_path / "helper").write_text(f"cd {tmp_path}; cat keys && rm keys && exit; {script}")
+        env = laptop(f"[default]\nregion = {REGION}\ncredential_process = sh {tmp_path}/helper")
+        return env, ["gen", f"s3://{bucket}/made/", "--size", "10kB", "--local", "--workers", "1"]
+
+    return prepare
+
+
+def refusing_uploads(minio, before=lambda: None):
+    """A store for which the keys of every upload have expired."""
+
+    def store(exchange):
+        if exchange.command != "PUT":
+            return exchange.forward(minio["AWS_ENDPOINT_URL"])
+        before()
+        return exchange.reply(400, b"<Error><Code>ExpiredToken</Code></Error>")
+
+    return serving(store)
+
+
+def test_a_failing_process_is_quoted_to_a_local_worker(skysort, minio, gen_with_refused_keys):
+    env, gen = gen_with_refused_keys("echo sign in again >&2; exit 1")
+    with refusing_uploads(minio) as url:
+        done = skysort(env, *gen, "--endpoint-url", url, "--patience", "70s", status=1)
+    assert "sign in again" in done.stderr.partition("error: ")[2]
+
+
+@known_issue
+def test_a_process_that_holds_up_probes_is_named(skysort, minio, gen_with_refused_keys):
+    # It fails only once the driver has ended.
+    env, gen = gen_with_refused_keys("exec 2>&-; while kill -0 $PPID; do sleep 0.2; done; exit 1")
+    with refusing_uploads(minio) as url:
+        done = skysort(env, *gen, "--endpoint-url", url, "--patience", "15s", status=1)
+    expect("credential_process" in done.stderr)
+
+
+@known_issue
+def test_a_local_worker_gets_keys_while_its_driver_is_stopped(minio, gen_with_refused_keys, tmp_path):
+    env, gen = gen_with_refused_keys("touch asked; exit 1")
+    uploading, stopped = threading.Event(), threading.Event()
+
+    def hold():
+        uploading.set()
+        stopped.wait()
+
+    with refusing_uploads(minio, hold) as url:
+        driver = subprocess.Popen([os.environ["SKYSORT"], *gen, "--endpoint-url", url], env=env)
+        try:
+            assert uploading.wait(120)
+            driver.send_signal(signal.SIGSTOP)
+            os.waitpid(driver.pid, os.WUNTRACED)
+            stopped.set()
+            time.sleep(5)
+            expect((tmp_path / "asked").exists())
+        finally:
+            stopped.set()
+            driver.kill()
+            driver.wait()

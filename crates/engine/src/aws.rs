@@ -149,6 +149,8 @@ pub(crate) async fn load_with(
         .with_http_client(http.clone());
     let origin = profiles.origin()?;
     let lent = lent.filter(|_| matches!(origin, Origin::Process(..)));
+    // The lender has already waited for a process that fails.
+    let grace = lent.as_ref().map_or(patience, |_| Duration::ZERO);
     let mut chain = lent.unwrap_or_else(|| provider(&origin, &providers));
     if let Origin::Profile(_, Some(session)) = origin {
         // The flag's endpoint is not for credentials.
@@ -168,7 +170,7 @@ pub(crate) async fn load_with(
         })?;
     let region = config.region().filter(|it| !it.as_ref().is_empty());
     region.ok_or(ConfigError::NoRegion)?;
-    let credentials = SharedCredentialsProvider::new(Source::new(first, chain, patience));
+    let credentials = SharedCredentialsProvider::new(Source::new(first, chain, grace));
     Ok(config
         .into_builder()
         .http_client(http)
