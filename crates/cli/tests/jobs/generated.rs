@@ -31,3 +31,32 @@ fn it_can_be_repeated_in_a_local_folder() {
         assert_eq!(world.snapshot(), files);
     }
 }
+
+#[test]
+fn it_does_not_take_a_truncated_file_for_its_own() {
+    for (format, left) in [
+        ("", 100),
+        ("--format csv --compress gzip", 100),
+        ("--format parquet", 0),
+    ] {
+        let world = World::local();
+        let line = format!("gen data --size 1MB --file-size 100kB --workers 1 {format}");
+        world.run(&line).ok();
+        let name = &world.names("data/data-")[7];
+        world.edit(name, |bytes| bytes.truncate(left));
+        world.run(&line).fails(1, &[name, "not as it was written"]);
+        world.delete(name);
+        world.run(&line).ok();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_a_truncated_parquet_file() {
+    let world = World::local();
+    let line = "gen data --size 100kB --workers 1 --format parquet";
+    world.run(line).ok();
+    world.edit(&world.names("data/data-")[0], |bytes| bytes.truncate(100));
+    let status = world.command(line).output().unwrap().status;
+    assert!(!status.success(), "known issue: it exits 0");
+}

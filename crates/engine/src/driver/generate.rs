@@ -1,5 +1,7 @@
 //! `gen`: make test data on the workers.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::budget::Budget;
@@ -76,6 +78,11 @@ impl Content {
             Self::Records(layout) => layout.unit(),
             Self::Clicks(format, _) => Generator::click_bytes(format),
         }
+    }
+
+    /// Whether a file's size is the same whatever memory its writer had.
+    fn has_one_size(self) -> bool {
+        !matches!(self, Self::Clicks(Format::Parquet, _))
     }
 
     /// The size of the whole records in `bytes`.
@@ -193,7 +200,13 @@ impl Client {
             let stored = known.keys().map(|&cell| (0, cell)).collect();
             known.extend(make(step, stored).await?.summaries);
         }
-        if let Some(cell) = (0..files).find(|cell| !known.contains_key(cell)) {
+        let sizes = BTreeMap::from_iter(stored.into_iter().map(|file| (file.path, file.bytes)));
+        let is_sound = |cell: &u32| match (known.get(cell), sizes.get(&name(*cell))) {
+            (None, _) | (_, Some(0)) => false,
+            (Some(it), Some(&size)) if content.has_one_size() => size == it.file_bytes(&layout),
+            _ => true,
+        };
+        if let Some(cell) = (0..files).find(|cell| !is_sound(cell)) {
             let url = output.store.url(&name(cell));
             return Err(ErrorKind::Damaged.error(format!("{url} is not as it was written")));
         }
