@@ -313,3 +313,34 @@ fn the_drivers_sample_of_cold_input_is_billed() {
         "known issue: a fee of {said}, and not {due}"
     );
 }
+
+#[test]
+fn verify_prices_every_request_for_a_cold_file() {
+    let world = World::cloud("");
+    let (s3, runtime) = world.s3();
+    world.input(1000);
+    world.run("sort @in/ @out/ --local --workers 1").ok();
+    let parts = world.names("out/part-");
+    for name in &parts {
+        let put = s3.put_object().bucket("bucket").key(name);
+        let put = put.storage_class("GLACIER_IR".into());
+        runtime
+            .block_on(put.body(world.get(name).into()).send())
+            .unwrap();
+    }
+    let before = world.requests().len();
+    let bill = world
+        .run("verify @out/ --local --workers 1 --json")
+        .ok()
+        .json();
+    let price = |it: &Value| match it["op"].as_str().unwrap() {
+        "get" if parts.iter().any(|name| it["key"] == **name) => {
+            1e-5 + it["bytes"].as_f64().unwrap() / f64::from(1 << 30) * 0.03
+        }
+        "put" | "list" => 5e-6,
+        _ => 4e-7,
+    };
+    let due: f64 = world.requests()[before..].iter().map(price).sum();
+    let said = bill["dollars"].as_f64().unwrap();
+    assert!((said / due - 1.0).abs() < TOLERANCE, "{said} against {due}");
+}

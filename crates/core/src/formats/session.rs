@@ -417,11 +417,12 @@ impl AttemptEntry {
 
     /// What it read of the input.
     pub fn input(&self) -> InputReads {
+        // A job's worker also looks for the outcome, at its start and at its end. A scan has no job.
+        let looks = if self.kind == Kind::Scan { 0 } else { 2 };
         match self.kind.reads_input() {
             true => InputReads {
                 bytes: self.read_bytes.max(self.record_bytes),
-                // It also looks for the job's outcome, at its start and at its end.
-                requests: self.requests.get.saturating_sub(2),
+                requests: self.requests.get.saturating_sub(looks),
             },
             false => InputReads::default(),
         }
