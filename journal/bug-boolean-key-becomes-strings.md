@@ -1,9 +1,10 @@
-# A key of JSON's booleans was stored as strings
+# A key of JSON's booleans is stored as strings (not fixed)
 
 - **Found by:** an independent tester (a model).
-- **How it showed** (measured): `--by paid,id --to parquet` stored `true` and `false` as strings, with no word. No option kept them, though a sort by another column did.
-- **Cause:** Booleans sort as text, and every key that sorts as text was stored as strings, so that it would read back as it was sorted.
-- **Fix:** A Parquet boolean can be read as the text `false` or `true`. A key of JSON whose type was guessed stays boolean if all its values are. In CSV, where `True` and `false` may be mixed and
-  have another order, such a key stays a string, as does one from folders.
-- **Tests:** `a_key_of_json_booleans_is_stored_as_booleans` and `a_key_of_json_booleans_and_a_late_other_value_is_stored_as_strings` in `crates/cli/tests/jobs/converted_types.rs`.
-- **Cost** (reasoned): To merge with a result in which an earlier version stored the key as strings, convert with `--by paid:text`.
+- **How it shows** (measured): `--by paid,id --to parquet` stores `true` and `false` as strings. No option keeps them, though a sort by another column does. The values and their order are right.
+- **Cause:** Booleans sort as text, and every key that sorts as text is stored as strings, so that it reads back as it was sorted.
+- **Tried and undone:** A key of JSON whose type was guessed stayed boolean if all its values were. A second tester showed (measured) that this stopped weekly merges: of a week of 0.5.0 with a new one,
+  and of two new weeks if one had only nulls, or a word. The error's first advice, `--type paid=boolean`, is refused for a key. That was worse than the strings.
+- **Wrong guess:** That only results of earlier versions would differ in the key's type.
+- **Tests:** `a_key_of_json_booleans_is_stored_as_booleans` in `crates/cli/tests/jobs/converted_types.rs` is expected to fail.
+  `weeks_with_a_key_of_json_booleans_merge_with_those_of_strings_nulls_and_words` guards the merges.

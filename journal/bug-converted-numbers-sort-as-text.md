@@ -10,6 +10,6 @@
 - **Not changed:** The column is still text, since a double would not keep those digits, and nothing tells pandas's noise from a decimal's real digits. So it merges with a week of doubles only
   if it is converted with `--type revenue=double`, which the error names.
 - **Left:** A result that is made from the converted one has no record of the cause. There the column sorts as any strings do. So does a column whose very first value is a word, such as `n/a`, for which no cause is recorded.
-  The last three tests in that file are expected to fail: one for each of these, and one for pandas's digits.
+  That file has an expected failure for each of these, and one for pandas's digits. [Ids that outgrew their padding](bug-converted-padded-ids-sort-as-text.md) are left too.
 - **Wrong guess:** That the cause alone is enough. One `00501` among postal codes, or a first `007` among words, is a cause too, and those sort well as text.
 - **Cost** (reasoned): A converted column of versions such as `4.10`, or of mostly numbers with a rare `12A`, needs `:text` as a key. The sampled footers are decoded once more for such a key.

@@ -1,6 +1,6 @@
 //! The keys of Parquet rows.
 
-use parquet::basic::{LogicalType, Type as Physical};
+use parquet::basic::LogicalType;
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
 use skysort_core::table::{Key, KeyType, key};
@@ -8,7 +8,7 @@ use skysort_core::table::{Key, KeyType, key};
 use super::cell::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
-use super::schema::{Schema, physical};
+use super::schema::Schema;
 
 /// Far more than the 76 digits that any engine has.
 const MAX_DECIMAL_BYTES: usize = 128;
@@ -79,9 +79,8 @@ impl KeyColumn {
             .flat_leaf(name)
             .filter(|_| meaning != Meaning::Unordered);
         let index = index.ok_or_else(|| refuse("which has no order. Give --by another column"))?;
-        let is_word = key.key_type == KeyType::Text && physical(field) == Some(Physical::BOOLEAN);
         match natural_type(meaning) {
-            Some(natural) if natural != key.key_type && !can_be_parsed(field) && !is_word => {
+            Some(natural) if natural != key.key_type && !can_be_parsed(field) => {
                 Err(refuse(&format!(
                     "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
                  files differ, sort the two kinds separately",
@@ -113,11 +112,6 @@ impl KeyColumn {
             }
             Meaning::Bytes if key::value(&self.key, value, out) => {}
             Meaning::Bytes => return Err(self.not_of_type(value)),
-            // Only a boolean may be text, as it is in JSON.
-            Meaning::Unsigned if self.key.key_type == KeyType::Text => {
-                let word = if bits() == 0 { "false" } else { "true" };
-                assert!(key::value(&self.key, word.as_bytes(), out));
-            }
             Meaning::Unsigned => key::integer(bits().into(), descending, out),
             Meaning::Signed { bytes, scale } => {
                 key::decimal(

@@ -20,7 +20,7 @@ pub(super) use self::shredder::Shredder;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
 use crate::text::{by_with, lines};
-use crate::types::{Type, Types};
+use crate::types::Types;
 
 /// Each leaf costs a writer memory whether or not it has values.
 const MAX_LEAVES: usize = 10_000;
@@ -43,7 +43,7 @@ pub(super) fn least_fields(table: &Table) -> Fields {
 }
 
 /// Makes sure that `fields` has the columns that the user named, with the types that were given.
-/// Keys that sort as text stay text, unless that was guessed of JSON's `true` and `false`.
+/// Keys that sort as text stay text.
 fn add_named(table: &Table, fields: &mut Fields) {
     for given in table.types.iter().filter(|_| table.dialect.is_none()) {
         let index = fields.find_or_add(&given.name, 0);
@@ -53,12 +53,7 @@ fn add_named(table: &Table, fields: &mut Fields) {
     }
     for key in &table.keys {
         let index = fields.find_or_add(&key.name, 0);
-        let may_be_boolean = table.format == Format::Jsonl
-            && table.guesses.key_types.contains(&key.name)
-            && !table.folders.iter().any(|it| it.name == key.name)
-            && fields.0[index].1.may_be(Type::Boolean);
-        if key.key_type == KeyType::Text && table.given_type(&key.name).is_none() && !may_be_boolean
-        {
+        if key.key_type == KeyType::Text && table.given_type(&key.name).is_none() {
             fields.0[index].1 = Shape::Scalar(Types::TEXT);
         }
     }
@@ -80,7 +75,7 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
 /// Refuses `fields` if a key of `table` that is sorted as doubles cannot be stored as those.
 pub(super) fn check_doubles(table: &Table, fields: &Fields) -> Result<()> {
     for (name, shape) in &fields.0 {
-        if table.guesses.doubles.contains(name) && !shape.may_be(Type::Double) {
+        if table.guesses.doubles.contains(name) && !shape.may_be_double() {
             let what = "numbers that are written in two ways";
             return Err(Fault::Refused(no_doubles(table, name, what)));
         }

@@ -196,7 +196,7 @@ fn keep_order_of_key(
     written: &[u8],
 ) -> Result<(), String> {
     if table.guesses.doubles.iter().any(|it| it == name) {
-        if !shape.may_be(Type::Double) {
+        if !shape.may_be_double() {
             return Err(no_doubles(table, name, &excerpt(written)));
         }
     } else if matches!(shape, Shape::Scalar(types) if types.has(Type::Double))

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use skysort_core::table::ColumnType;
 
 use super::scalar::Scalar;
-use crate::types::{self, Types, given};
+use crate::types::Type::Double;
+use crate::types::{Types, given};
 
 /// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same
 /// line.
@@ -75,9 +76,9 @@ impl Shape {
         }
     }
 
-    /// Whether this `one` type keeps all its values, and keeps them apart.
-    pub(super) fn may_be(&self, one: types::Type) -> bool {
-        *self == Self::Null || matches!(self, Self::Scalar(types) if types.has(one))
+    /// Whether doubles keep all its values, and keep them apart.
+    pub(super) fn may_be_double(&self) -> bool {
+        *self == Self::Null || matches!(self, Self::Scalar(types) if types.has(Double))
     }
 
     /// Becomes a single value of those `types` that it was so far, of which `narrow` may drop more.
