@@ -12,6 +12,9 @@ worker stored a part. The next sort was refused, and `clean` found no job.
 **What remains.** A late part still blocks the folder until the user deletes it; the error names it. It cannot be told from the rest of a result that is being
 moved, and deleting parts where records are missing has lost such a result before. Starting beside it would mix it with the next result for readers of `part-*`.
 
+A lone lease blocks it too, and the error names it. A lease tells a job whose OUTPUT was emptied that its successor has found no other files, so that it may delete
+its own late manifest. Passing over an old lease would allow that deletion too early (reasoned). `a_late_lease_does_not_hold_up_the_next_job` is expected to fail.
+
 **Tests.** `a_late_session_does_not_hold_up_the_next_job` and `a_lone_part_is_kept_until_the_user_deletes_it`. `a_late_part_does_not_hold_up_the_next_job` is expected to fail.
 
 **Cost.** None.

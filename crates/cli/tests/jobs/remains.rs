@@ -35,6 +35,30 @@ fn a_result_without_manifest_and_outcome_is_not_cancelled() {
     }
 }
 
+#[test]
+fn no_error_about_it_advises_what_would_be_refused() {
+    let world = World::local();
+    lose_records(&world, &[]);
+    world.put("in/more", &[7; 100]);
+    for line in [SORT, "sort @in/ @out/ --dry-run", "clean @out/"] {
+        let ran = world.run(line).fails(1, &["delete all of OUTPUT"]);
+        assert!(!ran.err.contains("pass --restart") && !ran.err.contains("cancel"));
+    }
+    let status = String::from_utf8(world.run("status @out/").ok().out).unwrap();
+    assert!(status.contains("it has committed"), "{status}");
+    delete_all(&world, &["out/"]);
+    world.run(SORT).ok();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_its_use_as_input() {
+    let world = World::local();
+    lose_records(&world, &[]);
+    let ran = world.run("sort @out/ @next/").fails(1, &[]);
+    assert!(!ran.err.contains("skysort cancel"), "known issue");
+}
+
 /// As a resume that fails leaves it, or the `cancel` of an earlier version that is killed.
 #[test]
 fn nor_is_it_cleaned_away_under_another_outcome() {
@@ -108,5 +132,14 @@ fn a_lone_part_is_kept_until_the_user_deletes_it() {
 fn a_late_part_does_not_hold_up_the_next_job() {
     let world = World::local();
     empty_but_for(&world, |name| name.contains("/part-"));
+    assert!(!world.run(SORT).err.contains("other files"), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_late_lease_does_not_hold_up_the_next_job() {
+    let world = World::local();
+    world.input(1000);
+    world.put("out/_job/000001.session-lease.json", b"{}");
     assert!(!world.run(SORT).err.contains("other files"), "known issue");
 }

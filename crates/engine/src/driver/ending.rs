@@ -82,23 +82,45 @@ impl Swept {
 }
 
 impl Output {
-    /// Fails if the job has a result, and no outcome that says so.
+    /// Whether the job has a result, and no outcome that says so.
+    pub async fn has_lost_records(&self, stored: &StoredJob) -> Result<bool> {
+        let Some(job) = stored.id().filter(|_| stored.outcome.is_none()) else {
+            return Ok(false);
+        };
+        Ok(self.was_published(stored, job).await?
+            && self.outcome(stored).await?.is_none()
+            && self.has_parts(job).await?)
+    }
+
+    /// Fails if it has.
     pub async fn check_cancellable(&self, stored: &StoredJob) -> Result<()> {
         // The place of a lost outcome stays free, for a copy of it or for the same sort.
-        if stored.outcome.is_none()
-            && let Some(job) = stored.id()
-            && self.was_published(stored, job).await?
-            && self.outcome(stored).await?.is_none()
-            && self.has_parts(job).await?
-        {
-            self.confirm(stored).await?;
-            return Err(ErrorKind::Damaged.error(format!(
-                "the job at {} {LOST_RECORDS}, so its files are kept. Restore either, or run the \
-                 same sort again without --restart. To be rid of the result, delete all of OUTPUT",
-                self.url()
-            )));
+        if !self.has_lost_records(stored).await? {
+            return Ok(());
         }
-        Ok(())
+        self.confirm(stored).await?;
+        let resume = stored.job().map(|job| {
+            let engine = &job.engine;
+            format!(
+                ", or run the same sort of unchanged input with skysort {engine} and no --restart"
+            )
+        });
+        Err(ErrorKind::Damaged.error(format!(
+            "the job at {} {LOST_RECORDS}, so its files are kept. Restore either{}. To be rid of \
+             the result, delete all of OUTPUT",
+            self.url(),
+            resume.unwrap_or_default()
+        )))
+    }
+
+    /// An `error` that advises a restart, with other advice if that would be refused.
+    pub async fn reconsider(&self, stored: &StoredJob, error: Error) -> Error {
+        match self.check_cancellable(stored).await {
+            Err(kept) if kept.kind() == ErrorKind::Damaged => {
+                error.kind().error(format!("{error}; {kept}"))
+            }
+            _ => error,
+        }
     }
 
     /// Offers to cancel the job, and returns the outcome that stands.

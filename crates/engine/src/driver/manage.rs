@@ -127,6 +127,7 @@ impl JobHandle<'_> {
                 _ if manifest.is_some() => State::Committed,
                 _ if silence.is_some_and(|silence| silence < sessions.lapse()) => State::Running,
                 Some(Outcome::Committed { .. }) => State::Publishing,
+                None if output.has_lost_records(stored).await? => State::Publishing,
                 None => State::Abandoned,
             };
             let sessions = sessions.with_rows(&table);
@@ -190,6 +191,7 @@ impl JobHandle<'_> {
                     // A job is started only once the one before has ended.
                     None if generation < latest.generation => &Outcome::Cancelled,
                     None => {
+                        output.check_cancellable(&stored).await?;
                         let url = output.url();
                         return Err(ErrorKind::Output
                             .error(format!(

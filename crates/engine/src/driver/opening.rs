@@ -172,7 +172,9 @@ impl Client {
             is_new,
             previous,
         };
-        open.check_same(request, &input)?;
+        if let Err(error) = open.check_same(request, &input) {
+            return Err(Box::pin(open.output.reconsider(&open.stored, error)).await);
+        }
         Ok((open, input, ledger))
     }
 

@@ -135,7 +135,10 @@ impl Client {
             let state = match open.stored.outcome {
                 Some(_) => "has ended",
                 None => {
-                    check_resumable(job, &open.fleet.platform)?;
+                    if let Err(error) = check_resumable(job, &open.fleet.platform) {
+                        let advised = Box::pin(open.output.reconsider(&open.stored, error));
+                        return self.interruptible(async { Err(advised.await) }).await;
+                    }
                     "would be resumed"
                 }
             };
@@ -361,7 +364,7 @@ impl Client {
                 ledger.replay(&mut sessions, Purpose::Look).await?;
                 return Ok(ending);
             }
-            (None, Err(error)) => return Err(error),
+            (None, Err(error)) => return Err(Box::pin(output.reconsider(stored, error)).await),
             (ending, _) => ending,
         };
         let estimate = input.map(|it| Estimate::new(job, &it.problem, platform, ledger.prices()));
