@@ -321,8 +321,9 @@ fn merges(
                 codec: choice.codec,
             },
             cell_bytes: cell_bytes.min(room).max(block_bytes),
-            reach_bytes: (keeps_together && file_bytes.is_none()).then_some(timely_bytes),
-            // That is a tenth of a worker's time, which even the longest file leaves it.
+            // Each is a tenth of a worker's time, since no slow worker can divide such a file.
+            reach_bytes: (keeps_together && file_bytes.is_none()).then_some(timely_bytes / 4),
+            // Even the longest file leaves it that much.
             dropping_bytes: (keeps_together && problem.ties.unique).then_some(timely_bytes / 4),
             memory_bytes: Some(memory_bytes),
             shards: 1,

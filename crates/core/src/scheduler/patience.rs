@@ -7,6 +7,10 @@ use super::Tuning;
 use crate::step::StepId;
 use crate::task::Stop;
 
+/// A resume keeps the plan, and so the size of each cell.
+const SLOW_WORKERS: &str =
+    " (if they stay this slow, pass --restart with a smaller --file-size or a lower --worker-link)";
+
 #[derive(Debug)]
 pub(super) struct Patience {
     tuning: Tuning,
@@ -216,8 +220,11 @@ impl Patience {
         if count(&mut self.failures, step, cell) < self.tuning.most_failures {
             return Ok(());
         }
+        // Lambda's words are the only sign that it has ended a worker at its time limit.
+        let is_slow = error.contains("Task timed out") || error == Stop::Yield.to_string();
+        let advice = if is_slow { SLOW_WORKERS } else { "" };
         Err(Stop::Retry(format!(
-            "{} workers failed at the same piece of work; the last error: {error}",
+            "{} workers failed at the same piece of work{advice}; the last error: {error}",
             self.tuning.most_failures
         )))
     }
@@ -378,6 +385,20 @@ mod tests {
             }
             patience.on_stored(0, &[7], Duration::ZERO);
         }
+    }
+
+    #[test]
+    fn only_workers_that_run_out_of_time_call_for_another_plan() {
+        let advises = |error: &str| {
+            let mut patience = patience();
+            let stop = (0..).find_map(|_| patience.on_failure(0, 7, error).err());
+            stop.unwrap().to_string().contains("--restart with")
+        };
+        assert!(advises(
+            "Sandbox.Timedout: Task timed out after 6.00 seconds"
+        ));
+        assert!(advises(&Stop::Yield.to_string()));
+        assert!(!advises("killed") && !advises("the request timed out"));
     }
 
     #[test]

@@ -274,3 +274,26 @@ fn one_pass_over_a_table_is_refused_for_its_true_cause() {
     let error = planner::plan(&problem, &lambda()).unwrap_err().to_string();
     assert!(error.contains("takes a merge"), "{error}");
 }
+
+/// How far a file goes on to keep a value together, on workers that have 30 s.
+fn reach_bytes() -> u64 {
+    let files = [InputFile::new("a", 1_000_000_000, "e")];
+    let input = Input::new(&files);
+    let mut problem = Problem::new(Layout::default(), &input);
+    problem.ties.keep_together = true;
+    let plan = planner::plan(&problem, &Platform::lambda(24, 2 << 30, 30.0)).unwrap();
+    plan.merges.last().unwrap().reach_bytes.unwrap()
+}
+
+#[test]
+fn a_file_that_keeps_a_value_together_leaves_slow_workers_time() {
+    // A tenth of the time limit, at the full speed of the link.
+    assert!(reach_bytes() <= 3 * (75 << 20), "{}", reach_bytes());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn it_leaves_time_to_workers_of_any_speed() {
+    // The whole time limit, at 2 MiB/s.
+    assert!(reach_bytes() <= 30 * (2 << 20), "known issue");
+}
