@@ -14,7 +14,7 @@ use crate::attempts::{Attempt, Event, Role};
 use crate::report::{Phase, Report};
 use crate::safeguard::Safeguard;
 use crate::task::Stop;
-use crate::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
+use crate::tuning::{LEASE_PERIOD, VANISHED};
 
 impl Scheduler<'_> {
     /// Takes in the end of an invocation.
@@ -217,14 +217,7 @@ impl Scheduler<'_> {
             let verdict = self.repair(series, cell, started, &error);
             self.stop_on(verdict.map(drop));
         }
-        // Without records, the cells of a worker that gave up waiting are news, but not recent.
-        let ago = match report.stop {
-            Some(Stop::Wait(_)) if !self.config.has_records => {
-                (report.held_up).min(Duration::from_secs_f64(WORKER_PATIENCE_S))
-            }
-            _ => Duration::ZERO,
-        };
-        self.mark_done(span.step, &report.done, has_replaced, ago);
+        self.mark_done(span.step, &report.done, has_replaced);
         if report.phase == Phase::Ended {
             let stop = report.stop.clone().unwrap_or(Stop::Yield);
             let reason = if stop == Stop::Yield {

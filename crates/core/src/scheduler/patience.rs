@@ -118,22 +118,17 @@ impl Patience {
         Ok(())
     }
 
-    /// Takes in progress that was made so long `ago`. What has gone wrong since then still counts.
-    fn on_progress(&mut self, ago: Duration) {
-        self.since_progress = self.since_progress.min(ago);
-        self.outage.take_if(|_| ago.is_zero());
-        if let Some(outage) = &mut self.outage {
-            outage.lasted = outage.lasted.min(ago);
-            outage.opened_in_time.take_if(|_| ago < self.patience);
-        }
+    fn on_progress(&mut self) {
+        self.outage = None;
+        self.since_progress = Duration::ZERO;
     }
 
-    /// Takes in that some of `cells` of `step` were stored so long `ago`.
-    pub fn on_stored(&mut self, step: StepId, cells: &[u32], ago: Duration) {
+    /// Takes in that some of `cells` of `step` have just been stored.
+    pub fn on_stored(&mut self, step: StepId, cells: &[u32]) {
         for &cell in cells {
             self.has_recovered |= self.failures.remove(&(step, cell)).is_some();
         }
-        self.on_progress(ago);
+        self.on_progress();
     }
 
     /// Takes in that an earlier run has got past a worker's death.
@@ -149,7 +144,7 @@ impl Patience {
             *most = count;
             self.has_recovered = true;
             self.failures.remove(&(step, cell));
-            self.on_progress(Duration::ZERO);
+            self.on_progress();
         }
     }
 
@@ -323,7 +318,7 @@ mod tests {
         let mut patience = patience();
         patience.on_outage(None);
         wait(&mut patience, 9);
-        patience.on_progress(Duration::ZERO);
+        patience.on_progress();
         patience.on_outage(None);
         wait(&mut patience, 9);
         assert_eq!(patience.exhausted(|| None), None);
@@ -359,14 +354,12 @@ mod tests {
     fn deaths_have_all_the_patience_once_the_job_has_got_past_one() {
         let survives =
             |patience: &mut Patience| (0..100).all(|_| patience.on_death(0, 7, "killed").is_ok());
-        let recoveries: [fn(&mut Patience); 2] = [
-            |it| it.on_spills(0, 7, 1),
-            |it| it.on_stored(0, &[6], Duration::ZERO),
-        ];
+        let recoveries: [fn(&mut Patience); 2] =
+            [|it| it.on_spills(0, 7, 1), |it| it.on_stored(0, &[6])];
         for recover in recoveries {
             let mut patience = patience();
             patience.on_death(0, 6, "killed").unwrap();
-            patience.on_stored(0, &[5], Duration::ZERO);
+            patience.on_stored(0, &[5]);
             assert!(!survives(&mut patience));
             recover(&mut patience);
             wait(&mut patience, 9);
@@ -383,7 +376,7 @@ mod tests {
             for _ in 1..TUNING.most_failures {
                 assert_eq!(patience.on_failure(0, 7, "misread"), Ok(()));
             }
-            patience.on_stored(0, &[7], Duration::ZERO);
+            patience.on_stored(0, &[7]);
         }
     }
 

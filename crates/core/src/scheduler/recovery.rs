@@ -42,7 +42,7 @@ impl Scheduler<'_> {
     pub fn handle_listing(&mut self, now: Duration, ticket: Ticket, stored: &[u32]) {
         self.advance(now);
         if let Some(leftover) = self.leftovers.remove(&ticket) {
-            self.mark_done(leftover.span.step, stored, false, Duration::ZERO);
+            self.mark_done(leftover.span.step, stored, false);
             let missing = leftover.span.count() - self.board.count_done(&leftover.span);
             (self.table).correct_for_missing(leftover.ticket, &leftover.launch, missing);
             let verdict = self.recover(leftover);
@@ -73,20 +73,14 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Marks `cells` as stored, so long `ago`. A damaged object is listed, and refuses a write, just as a sound
+    /// Marks `cells` as stored. A damaged object is listed, and refuses a write, just as a sound
     /// one does, so only an attempt that `has_replaced` it can say that it is done.
-    pub(super) fn mark_done(
-        &mut self,
-        step: StepId,
-        cells: &[u32],
-        has_replaced: bool,
-        ago: Duration,
-    ) {
+    pub(super) fn mark_done(&mut self, step: StepId, cells: &[u32], has_replaced: bool) {
         let has_replaced = has_replaced || Safeguard::OnlyReplacerRepairs.is_removed();
         let is_sound = |cell: &u32| has_replaced || !self.board.is_damaged(step, *cell);
         let sound: Vec<_> = cells.iter().copied().filter(is_sound).collect();
         if self.board.mark_done(self.now, step, &sound) {
-            self.patience.on_stored(step, &sound, ago);
+            self.patience.on_stored(step, &sound);
         }
     }
 

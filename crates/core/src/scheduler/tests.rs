@@ -463,7 +463,7 @@ fn after_a_fault_a_short_span_gets_a_backup() {
 #[test]
 fn an_adopted_span_with_a_stored_cell_gets_no_backup() {
     let mut rig = Rig::with_table(inherited([0..2, 2..4]), 4, 8);
-    rig.scheduler.mark_done(0, &[0], false, Duration::ZERO);
+    rig.scheduler.mark_done(0, &[0], false);
     rig.scheduler.has_faults = true;
     rig.run(0.1);
     let backups: Vec<_> = rig.invoked.iter().map(|it| it.span.cells.start).collect();
