@@ -239,3 +239,13 @@ The checker's `live-bill-of-many-workers` belongs to the line on the bill, and i
 - A held-up write of a given role's tags, and a location that was named only to an earlier version.
 
 Two refusals of sound input had no line (measured): a key of codes such as `P1M` and `P2W`, and `a/_work/p/a.csv a/a.csv` typed by hand.
+
+### Three more fixes that were taken out again
+
+All three were switched off in one build, and each test failed at the assertion that is about its own fix (measured).
+
+| fix | test that fails without it |
+| --- | --- |
+| [Cells from before an outage are dated](bug-gen-and-verify-take-patience-twice.md) | `without_records_cells_from_before_an_outage_do_not_renew_the_patience`: the run goes on. |
+| [A local worker's pulse is watched](bug-frozen-local-worker-outlasts-patience.md) | `a_frozen_worker_of_gen_is_replaced_after_the_patience`: it waits for over 60 s. |
+| [A lease names a driver](bug-first-requests-unbilled.md) | `a_driver_that_is_killed_with_only_its_lease_stored_makes_the_bill_an_estimate`: the bill is called exact. |
