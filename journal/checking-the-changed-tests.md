@@ -229,7 +229,7 @@ A fifth auditor (a model) that wrote none of them read every removed or rewritte
 
 ### Known issues and their tests
 
-Each of the README's 35 known issues has a test that is expected to fail, once four were added for stars and durations. Each such test has its line: 40 in Rust and 4 in pytest.
+At 02c5737, each of the README's 35 known issues has a test that is expected to fail, once four were added for stars and durations. Each such test has its line: 40 in Rust and 4 in pytest.
 The checker's `live-bill-of-many-workers` belongs to the line on the bill, and is not in `--quick`. These cases within a line have no expected failure of their own:
 
 - A lake table whose log the credentials may not see, and a database's `"#1"` between tabs.
@@ -246,6 +246,6 @@ All three were switched off in one build, and each test failed at the assertion 
 
 | fix | test that fails without it |
 | --- | --- |
-| [Cells from before an outage are dated](bug-gen-and-verify-take-patience-twice.md) | `without_records_cells_from_before_an_outage_do_not_renew_the_patience`: the run goes on. |
+| [Cells from before an outage are dated](bug-gen-and-verify-take-patience-twice.md), which has been undone since | `without_records_cells_from_before_an_outage_do_not_renew_the_patience`: the run goes on. |
 | [A local worker's pulse is watched](bug-frozen-local-worker-outlasts-patience.md) | `a_frozen_worker_of_gen_is_replaced_after_the_patience`: it waits for over 60 s. |
 | [A lease names a driver](bug-first-requests-unbilled.md) | `a_driver_that_is_killed_with_only_its_lease_stored_makes_the_bill_an_estimate`: the bill is called exact. |
