@@ -17,6 +17,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [One small gzip file made every plain file indivisible](bug-gzip-makes-plain-files-whole.md)
 - [Hive's transactions went unnoticed behind links, and with long ids](bug-hive-behind-links.md)
 - [A late file's error offered only `--restart`](bug-late-file-advice.md)
+- [A link hid a star that named a hidden folder](bug-link-hides-a-star.md)
 - [A link to a part was not read as its manifest says](bug-link-to-a-part-guessed.md)
 - [A link to a damaged part was merged](bug-link-to-a-part-unchecked.md)
 - [A part that was itself a link went unchecked](bug-linked-back-part-unchecked.md)
@@ -27,9 +28,12 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Logs and reports were written into the input](bug-logs-written-into-the-input.md)
 - [A hidden `_backup_v=1/` with no partition beside it was sorted](bug-lone-hidden-folder.md)
 - [A merge took a damaged or overwritten part of an earlier result](bug-merge-takes-damaged-part.md)
+- [On MinIO, an empty object hid the folder of its name](bug-minio-marker-hides-its-folder.md)
+- [On MinIO, ordinary empty files were taken for markers](bug-minio-refuses-empty-files.md)
 - [Misreads stopped a file with a large row group](bug-misread-in-large-row-group.md)
 - [Ten misreads in a row passed for damage in the store](bug-misreads-called-damage.md)
 - [Frequent misreads stopped a job, and a rotten file was blamed on the workers](bug-misreads-stop-a-large-split.md)
+- [Frequent misreads stopped a merge of many large `.dat.zst` files](bug-misreads-stop-a-merge-of-zstd.md)
 - [Input that was deleted in mid-job had the kind `setup`](bug-missing-input-called-setup.md)
 - [Replaced files were sorted if they were named as INPUTs](bug-named-files-skip-their-markers.md)
 - [A numbered folder was taken for Hive's](bug-numbered-folder-taken-for-hive.md)
@@ -45,6 +49,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A shell's `t/*` took a hidden copy of a partition](bug-star-takes-hidden-partition.md)
 - [A shell's `p/*` sorted a partition of Hudi with its replaced rows](bug-star-takes-hudi-partition.md)
 - [A tar of fixed-width records was sorted with its headers and padding](bug-tar-sorted-as-records.md)
+- [INPUTs that were typed by hand were refused as a star's](bug-typed-inputs-taken-for-a-star.md)
 - [A misread of input without a CRC was committed](bug-unchecked-misread.md)
 - [Replaced and uncommitted files of other tools were sorted](bug-unnoticed-tables.md)
 - [One misread made `verify --input` call a sound result damaged](bug-verify-input-misread.md)
@@ -54,9 +59,10 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 - [`--format lines` committed compressed bytes as lines](bug-binary-files-as-lines.md)
 - [Blank lines that were rows, or the ends of rows, were dropped](bug-blank-lines-dropped.md)
-- [A result that was converted later joined folder values](bug-converted-result-joins-folders.md)
 - [Backslashes that Spark had doubled stayed doubled](bug-doubled-backslashes.md)
+- [Durations in weeks or words, beside a stray word, or after the sample sorted as text](bug-durations-in-weeks-or-words.md)
 - [Durations were sorted as text](bug-durations-sort-as-text.md)
+- [Durations with bare days sorted as text](bug-durations-with-bare-days.md)
 - [`--unique` dropped `c=/` for the null partition](bug-empty-folder-dropped-for-null.md)
 - [A table's result with no rows could not be sorted again](bug-empty-result-as-input.md)
 - [An escaped line break tore a row of one column](bug-escaped-line-break-in-one-column.md)
@@ -72,6 +78,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A later header with a year in it was a row](bug-header-with-years.md)
 - [JSON members `ID` and `id` beside a folder `id=` panicked a worker](bug-json-key-beside-a-folder.md)
 - [A misspelt JSON key was accepted if the sample had no whole record](bug-json-key-unchecked.md)
+- [Numbered labels were refused as durations](bug-labels-refused-as-durations.md)
 - [The byte order mark of a joined file became part of a key](bug-later-byte-order-mark.md)
 - [A header in a later file was sorted as a row](bug-later-header-as-row.md)
 - [Latin-1 text was refused as zlib, ORC or Brotli](bug-latin-1-taken-for-binary.md)
@@ -86,6 +93,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A row that equals a header of numbers stops the job](bug-row-equals-header.md)
 - [CSV lines of `,,"` held a job far beyond its patience, and no file was named](bug-search-for-a-split-outlasts-workers.md)
 - [A tiny Arrow file, and gzip after text, were sorted as lines](bug-small-binary-files-as-lines.md)
+- [Spark's TSV with a `#` was refused](bug-spark-hash-refused.md)
 - [The record of another split's columns was believed](bug-swapped-columns-record.md)
 - [A line above a header was left out with no note, if its worker died](bug-title-note-lost.md)
 - [A database's `""` between tabs turned quoting on](bug-two-quotes-between-tabs.md)
@@ -93,25 +101,35 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ### Parquet
 
+- [A key of JSON's booleans is stored as strings (not fixed)](bug-boolean-key-becomes-strings.md)
 - [`cat --key` refused a timestamp that `cat` had printed](bug-cat-far-years.md)
 - [`cat --key` missed a float of 16 bits](bug-cat-misses-half-floats.md)
 - [`cat` wrote other values than a Parquet result held, and missed keys](bug-cat-parquet-values.md)
+- [Numbers that a conversion kept as text were later sorted as text](bug-converted-numbers-sort-as-text.md)
+- [Converted ids that outgrew their padding sort as text (not fixed)](bug-converted-padded-ids-sort-as-text.md)
+- [Converted phone numbers needed `:text` as a key](bug-converted-phone-numbers-refused.md)
+- [A result that was converted later joined folder values](bug-converted-result-joins-folders.md)
 - [`--type x=date` moved a value with an offset to another day](bug-date-with-offset.md)
 - [Files that stored one decimal in two ways were refused](bug-decimal-stored-two-ways.md)
 - [`--format parquet` panicked on an input with no bytes](bug-empty-input-as-parquet.md)
 - [A Parquet result with no rows listed the type `text`](bug-empty-result-lists-text.md)
+- [A Parquet result with no rows lost its columns when it was sorted again](bug-empty-result-loses-columns.md)
 - [A folder's value could not join floats of 32 bits](bug-folder-beside-32-bit-floats.md)
 - [Spark 2 and Spark 3 files were refused for the calendar of their folders](bug-folder-date-has-a-calendar.md)
 - [Folders' values were refused, changed or merged in Parquet](bug-folder-values-beside-parquet.md)
 - [A key that was guessed to be of doubles changed late values](bug-guessed-double-changes-values.md)
 - [`--type x=json` took half of a surrogate pair from CSV](bug-half-pair-as-json.md)
 - [A late value that did not fit its type was blamed on nanoseconds](bug-late-misfit-blamed-on-nanoseconds.md)
+- [A late `3` among `4.0` failed a conversion](bug-late-whole-number-among-doubles.md)
 - [The manifest garbled keys that are bytes or UUIDs](bug-manifest-binary-keys.md)
 - [One NaN hid a file's rows from DataFusion](bug-nan-hides-rows.md)
+- [DuckDB's `-nan` and `.0353` made strings of a column of doubles](bug-negative-nan-makes-strings.md)
 - [A week whose text key was all null could not be merged](bug-null-key-blocks-a-merge.md)
+- [Ordered categories became unordered](bug-ordered-categories.md)
 - [Parquet's notes were dropped, or put on other files' rows](bug-parquet-notes.md)
 - [A result with no note of Spark's refused files of Spark 2](bug-plain-result-refuses-spark-2.md)
 - [A result of Spark 2 files refused later dates](bug-results-dates-have-a-calendar.md)
+- [Results whose columns got different types were refused with no way on](bug-results-with-different-types.md)
 - [`--to parquet` rounded whole numbers to doubles](bug-rounded-whole-numbers.md)
 - [Two numbers became one double](bug-two-numbers-become-one-double.md)
 - [Doubles that other engines printed became strings, and `cat` missed them](bug-two-spellings-of-a-double.md)
@@ -122,9 +140,13 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 ### The shuffle
 
 - [Blocks that change places passed every check](bug-blocks-change-places.md)
+- [`--unique --keep-together` divided a small value that had very many duplicates](bug-duplicates-divide-a-small-value.md)
+- [`--unique --keep-together` failed a sound job of 40 MB](bug-duplicates-fail-a-sound-job.md)
 - [Empty parts could not be made again, or were made again and again](bug-empty-parts-made-again.md)
 - [A flipped bit in an index's length failed a job for good](bug-flipped-index-length.md)
+- [With no `--file-size`, `--keep-together` divided small values](bug-keep-together-at-the-defaults.md)
 - [`--keep-together` divided small values](bug-keep-together-divides.md)
+- [`--keep-together` made a file that slow workers never finished](bug-keep-together-outlasts-slow-workers.md)
 - [A large split gave up under kills](bug-large-split-gives-up.md)
 - [Workers seldom lived to the end of a long split](bug-long-split-dies-at-its-records.md)
 - [A misread run was merged after its cuts had been placed](bug-misread-runs.md)
@@ -135,6 +157,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ### The commit, and clearing up
 
+- [Advice went in circles for a result without manifest and outcome](bug-advice-for-a-lost-result-goes-in-circles.md)
+- [`cancel` deleted a result that had lost its manifest and its outcome](bug-cancel-deletes-a-swept-result.md)
 - [A changed part was committed when its evidence was lacking](bug-changed-part-commits.md)
 - [A driver that woke deleted the record of a job that another was running](bug-claim-taken-from-a-running-job.md)
 - [`clean` deleted what could have mended a lost part](bug-clean-makes-loss-final.md)
@@ -144,17 +168,19 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Ending a copy of a job wiped the original, and a downloaded one panicked](bug-copy-wipes-original.md)
 - [`clean` deleted the parts of a sort that exited 0, if the record of its commit was damaged](bug-damaged-outcome-of-a-commit.md)
 - [An empty result was called damaged beside the bare record of its own job](bug-empty-manifest-names-no-job.md)
-- [A Parquet result with no rows lost its columns when it was sorted again](bug-empty-result-loses-columns.md)
 - [A table's empty result was called damaged once its outcome and its mark were gone](bug-empty-result-needs-its-records.md)
 - [Two ended jobs could not be cleared, and nothing said why](bug-ended-jobs-that-stay.md)
 - [Records of one key could change places in a fixed-width result unnoticed](bug-equal-keys-swapped-in-a-result.md)
 - [A label with a flipped bit was believed](bug-flipped-label.md)
 - [After OUTPUT was emptied, two jobs shared one outcome](bug-jobs-share-an-outcome.md)
+- [A refused sort kept its claim, and its retry committed beside another program's files](bug-kept-claim-commits-beside-strangers.md)
 - [Where many workers were killed, a job stopped as its parts were being read](bug-kills-stop-the-reading-of-parts.md)
 - [A late `cancel` deleted a committed result](bug-late-cancel-deletes-result.md)
 - [Late commands deleted a moved result's files, or began a job beside it](bug-late-commands-harm-a-result.md)
 - [A late manifest with no files passed for the next job's result](bug-late-empty-manifest.md)
+- [Late objects blocked an OUTPUT that had been emptied](bug-late-objects-block-an-emptied-output.md)
 - [A late repair wrote over a part that had been checked and committed](bug-late-repair-overwrites-a-part.md)
+- [A claim that is taken back late stops the sort that has taken it up](bug-late-take-back-stops-a-job.md)
 - [A late worker deleted parts of a result that was being moved](bug-late-worker-deletes-moved-result.md)
 - [Pruning old versions undeleted an earlier job's records](bug-latest-version-deleted.md)
 - [`cancel` of a local job failed beside running workers, and on a full disk](bug-local-cancel-fails.md)
@@ -162,16 +188,18 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [An outcome that the store lost stopped the sort with a false reason](bug-lost-outcome-stops-a-sort.md)
 - [One flipped bit in the manifest made `cat` answer wrongly](bug-manifest-unchecked.md)
 - [A merge believed an earlier version's manifest that had a flipped bit](bug-merge-believes-old-manifest.md)
+- [On MinIO, a sort into the name of an object blamed its own files](bug-minio-object-hides-the-output.md)
 - [A misread outcome let `clean`, `cancel` and the driver delete a result](bug-misread-outcome-deletes-parts.md)
 - [Misreads of a stage's record made a committed job count as failed](bug-misread-stage-ends-a-job.md)
 - [A file with another extension passed for a part](bug-other-extension-passes-for-a-part.md)
 - [A part that the store kept damaged was committed](bug-part-kept-damaged.md)
 - [Another tool's partial download was taken for a stage](bug-partial-download-taken-for-a-stage.md)
+- [`--dry-run` and `clean` overlooked parts that may be a result](bug-preview-and-clean-overlook-kept-parts.md)
 - [An interrupted probe blocked its OUTPUT](bug-probe-blocks-output.md)
 - [A refused `sort` first ran the whole old job again](bug-refused-sort-redoes-a-job.md)
 - [`--restart` accepted other files, and another manifest](bug-restart-beside-other-files.md)
 - [`--restart` over an unreadable outcome deleted a result that was being published](bug-restart-deletes-a-commit.md)
-- [Results whose columns got different types were refused with no way on](bug-results-with-different-types.md)
+- [A restart over a damaged outcome left the old versions of its parts](bug-restart-leaves-hidden-parts.md)
 - [`clean` left a killed driver's probe and temporary files](bug-scraps-of-a-killed-driver.md)
 - [On a slow link, the workers never got through the parts that had no receipt](bug-slow-reading-of-parts.md)
 - [A sound result was called damaged, and could not be finished](bug-sound-result-cannot-finish.md)
@@ -207,34 +235,33 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A damaged stage was called resumable](bug-damaged-stage-resumable.md)
 - [Invocations went into a dead connection after a change of network](bug-dead-lambda-connection.md)
 - [The docs promised that `--declare-lost` empties a disk from before an upgrade](bug-declare-lost-and-a-disk-from-before-an-upgrade.md)
-- [`--unique --keep-together` divided a small value that had very many duplicates](bug-duplicates-divide-a-small-value.md)
-- [Durations in weeks or words, beside a stray word, or after the sample sorted as text](bug-durations-in-weeks-or-words.md)
 - [What an earlier release left was misreported](bug-earlier-versions-work-misreported.md)
 - [A cell's failures were held against its repair](bug-failures-outlive-a-cell.md)
+- [Local `gen` and `verify` waited for a frozen worker, whatever the patience](bug-frozen-local-worker-outlasts-patience.md)
 - [A full disk or a closed terminal behind the output made commands panic](bug-full-output-stream.md)
 - [A full quota was waited for far beyond `--patience`](bug-full-quota-outlasts-patience.md)
 - [`gen` and `verify` waited 15 minutes for workers that would never reply](bug-gen-and-verify-outlast-patience.md)
+- [In an outage, `gen` and `verify` take twice the patience (open)](bug-gen-and-verify-take-patience-twice.md)
 - [An interrupted `gen` could not always be completed](bug-gen-is-not-completed.md)
-- [A claim that was taken back late stopped the sort that had taken it up](bug-late-take-back-stops-a-job.md)
-- [A late `3` among `4.0` failed a conversion](bug-late-whole-number-among-doubles.md)
 - [Workers that started after the patience had run out prolonged it](bug-late-workers-prolong-the-patience.md)
 - [`deploy` put a lifecycle rule of the older form beside its own](bug-lifecycle-rules-of-two-forms.md)
 - [A job that was finished with `--local` left its ticket](bug-local-resume-leaves-ticket.md)
 - [A job that kept losing an intermediate did not always name it](bug-lost-intermediate-not-named.md)
 - [A job whose replies were all lost waited two minutes for them](bug-lost-replies-waited-for-twice.md)
-- [Frequent misreads stopped a merge of many large `.dat.zst` files](bug-misreads-stop-a-merge-of-zstd.md)
 - [An idle slot took cells that their worker made all the same](bug-needless-theft.md)
-- [Ordered categories became unordered](bug-ordered-categories.md)
 - [A 413, or a time of misreads, failed a job for good](bug-passing-faults-end-a-job.md)
 - [The proof did not check the checksum that the manifest lists for a fixed-width file](bug-proof-misses-a-files-checksum.md)
 - [Random refusals of reads sank a job](bug-random-refusals-sink-a-job.md)
+- [A repeated local `gen` took truncated files for its own](bug-repeated-gen-accepts-truncated-files.md)
 - [`sort --restart --json` said `resumable: true`](bug-restart-called-resumable.md)
 - [A resume reported an outage because an earlier driver's workers were silent](bug-resume-gives-up-on-silent-workers.md)
 - [A driver with no worker of its own did not notice `cancel`](bug-resume-misses-cancel.md)
 - [A resume failed with a denial that was over](bug-resume-reports-a-stale-denial.md)
 - [A resume under stalled records seemed not to end](bug-resume-under-stalled-records.md)
+- [The same local `gen` a second time called its sound files damaged](bug-second-gen-calls-files-damaged.md)
 - [A second `sort` of over 1,000 files started a worker](bug-second-sort-starts-a-worker.md)
 - [GeoParquet files in different coordinate systems were merged](bug-shapes-of-two-systems.md)
+- [An outage shorter than the patience stopped `gen` after the store was back](bug-short-outage-stops-gen.md)
 - [Simulated tables' manifests had a CRC of 0](bug-simulated-crc-is-zero.md)
 - [The command that `status` printed was not the user's](bug-status-command-is-not-the-users.md)
 - [The command that `status` printed failed for a key with a control character](bug-status-command-with-control-characters.md)
@@ -251,7 +278,9 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [The bill lacked a killed driver's first requests](bug-first-requests-unbilled.md)
 - [One hung upload of the session lost the bill](bug-hung-save-loses-the-bill.md)
 - [Stopping at the cost limit deleted last records unread](bug-last-records-deleted-at-the-limit.md)
+- [Probes of `gen` and `verify` can pass `--workers` (open)](bug-probes-pass-workers.md)
 - [Forecasts and simulations left out the read-back](bug-read-back-not-counted.md)
+- [Resumes that `--max-cost` refuses are in no bill (open)](bug-refused-resumes-are-in-no-bill.md)
 - [A driver deleted the only trace of a frozen worker, and its successor passed `--workers`](bug-replaced-worker-hidden-from-the-next-driver.md)
 - [A slow worker that had been replaced read its parts back, unbilled](bug-replaced-worker-reads-on.md)
 - [Running a job again at its `--max-cost` passed the limit](bug-reruns-pass-max-cost.md)
@@ -260,6 +289,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [More workers ran than `--workers`](bug-slot-freed-before-reply.md)
 - [A slow or stalled laptop link made the bill over twice the truth](bug-slow-link-inflates-the-bill.md)
 - [A driver that took over a job as it was cancelled ran too many workers](bug-takeover-of-a-cancelled-job.md)
+- [`verify` mispriced retrieval from cold storage classes](bug-verify-misprices-retrieval.md)
+- [`verify` billed too few requests for cold files](bug-verify-underbills-cold-requests.md)
 - [A worker that the next driver did not know of worked on beside its workers](bug-worker-unknown-to-the-next-driver.md)
 
 ### Deploying, credentials and connections
@@ -275,12 +306,15 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [`deploy` deleted the tags and lifecycle rules that others had given a scratch bucket](bug-deploy-drops-bucket-tags.md)
 - [A failing STS stalled a job whose keys were still good](bug-early-refresh-stalls-a-job.md)
 - [A `credential_process` that failed for a second stopped the job](bug-failing-credential-process.md)
+- [Local `gen` and `verify` blamed a failing `credential_process` on the store](bug-failing-process-is-blamed-on-the-store.md)
 - [FIPS and dual-stack settings missed the requests for credentials](bug-fips-not-for-credentials.md)
 - [Five forms of a `credential_process`'s `Expiration` stopped every command](bug-forms-of-an-expiry.md)
 - [With `--role`, adding an output took the KMS key off the scratch buckets](bug-given-role-drops-scratch-key.md)
 - [With a given role, an added output made an earlier input writable](bug-given-role-forgets-locations.md)
 - [The policy for a given role left an input writable, or lacked the scratch buckets' key](bug-given-role-policy-incomplete.md)
 - [Three gaps in what a given role's function remembers](bug-given-role-without-tags.md)
+- [An error of IAM skipped the guard on a return to skysort's own role](bug-iam-error-skips-the-return-guard.md)
+- [A version that was published late gave an alias another size](bug-late-publish-gives-another-size.md)
 - [A lost reply ended `deploy` or `undeploy` with an error](bug-lost-reply-ends-a-deploy.md)
 - [Object Lock on MinIO was reported as an outage](bug-object-lock-called-outage.md)
 - [Under Object Lock, clearing up brought a cancelled job's parts back](bug-object-lock-undeletes-parts.md)
@@ -288,6 +322,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [skysort could act as another identity than the AWS CLI](bug-other-credentials-than-the-cli.md)
 - [A return to skysort's own role forgot an input](bug-own-role-forgets-an-input.md)
 - [A profile's endpoint did not reach STS](bug-profile-endpoint-lost-for-sts.md)
+- [A `credential_process` that prompts broke every `--local` command](bug-prompting-credentials-stop-local-workers.md)
 - [A proxy whose password had `^`, `|`, `{` or `\` was passed over in silence](bug-proxy-password-bypasses-proxy.md)
 - [Proxy settings were misread, and a password was sent in the clear](bug-proxy-settings.md)
 - [Two deploys at once left scratch buckets without the output's KMS key](bug-racing-deploys-leave-scratch-without-key.md)
@@ -302,6 +337,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A silent Lambda or STS held a command for a quarter of an hour](bug-silent-lambda-or-sts.md)
 - [An `sso-session` whose name has a space was not found](bug-sso-session-name.md)
 - [A stopped `deploy` left an alias that its repetition did not remove](bug-stopped-deploy-leaves-an-alias.md)
+- [Ctrl-Z can stop a local `gen` whose keys run out meanwhile (open)](bug-stopped-driver-lends-no-keys.md)
+- [A stopped return to skysort's own role erased the given role's locations](bug-stopped-return-erases-locations.md)
 - [Two deploys at once lost a location](bug-two-deploys-lose-a-location.md)
 - [Of two deploys at once, one undid the other's settings, or failed](bug-two-deploys-undo-settings.md)
 - [With `--role`, `undeploy` could leave the scratch buckets for good](bug-undeploy-with-a-given-role.md)

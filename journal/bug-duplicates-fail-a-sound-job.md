@@ -12,3 +12,9 @@
 - **Cost:** Reasoned: with both options, each worker that starts within a value that is mostly duplicates reads on to its end, for up to a tenth of its time limit (90 s of 15 minutes), and may be taken for slow and copied.
   Measured once, on a busy machine: 370 MB of duplicates in one value, with `--file-size 1MB` and 4 local workers, took 8.3 s, and 2.8 s with `--unique` alone.
   Each worker also fetches more cuts. A plan has one more optional field, `dropping_bytes`.
+
+## What the fix broke
+
+An independent tester (a model) sorted 100 MB with 90% of one key, on links of 1 MiB/s where the plan assumed 75, and with a time limit of 30 s. The job had not ended after 200 s; 0.5.0 took 35 to 72 s (measured).
+The bound is reckoned at the planned speed, [as that of a file's reach is](bug-keep-together-outlasts-slow-workers.md). With the true speed given, such jobs moved 1.3 to 2.6 times the bytes (measured once each).
+The fix stays, since the old bug divided a value in plain use, with exit 0. This case has no test of its own.

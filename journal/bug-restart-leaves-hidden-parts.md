@@ -3,6 +3,7 @@
 - **Found by:** an independent tester (a model), who tried to break [a fix](bug-restart-deletes-a-commit.md). No release had it.
 - **How it showed:** In a versioned bucket the parts were deleted, as `--restart` advised. Their versions stayed and were billed, and `clean` said that nothing was left.
 - **Cause:** Any doubt about the outcome kept the parts, also when there were none but hidden ones.
-- **Fix:** With no part left, such a job is cleaned up as one that has failed. If it has a manifest, or a record shows that it had one, the versions stay, like those of any result that its owner has deleted.
-- **Tests:** `a_restart_over_a_damaged_outcome_deletes_the_versions_of_parts_that_were_deleted_for_it` in `crates/cli/tests/jobs/buckets.rs`, seen to fail without the fix. The test after it covers the deleted result.
-- **Cost:** Reasoned: a few requests, for such a job only.
+- **A fix that was undone:** With no part left, such a job was cleaned up as one that has failed, unless a record showed that it had had a manifest. Another tester (a model) killed the driver just after the manifest,
+  damaged the outcome and deleted the result. `clean` then deleted the parts' versions for good (measured). Versions that stay cost only storage, so the bug is **open** again.
+- **Tests:** `a_restart_over_a_damaged_outcome_deletes_the_versions_of_parts_that_were_deleted_for_it` in `crates/cli/tests/jobs/buckets.rs` is expected to fail. The two after it cover the deleted result.
+- **Left to try:** Look for the manifest among the old versions too.

@@ -65,6 +65,16 @@ def test_a_marker_that_hides_its_folder_is_refused(skysort, minio, bucket, marke
     assert_result(s3, bucket, "out/", expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_an_output_that_a_deleted_object_hides_is_refused(skysort, minio, bucket):
+    s3 = client("s3", minio)
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    upload_records(s3, bucket, ["raw/a.dat"], 100)
+    s3.put_object(Bucket=bucket, Key="out", Body=b"notes")
+    s3.delete_object(Bucket=bucket, Key="out")
+    skysort(minio, "sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", "--local", "--dry-run", status=1)
+
+
 @pytest.mark.parametrize("body", [b"", b"notes"])
 def test_an_output_that_an_object_hides_is_refused(skysort, minio, bucket, body):
     s3 = client("s3", minio)

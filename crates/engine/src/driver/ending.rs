@@ -58,13 +58,6 @@ impl Whole {
     }
 }
 
-/// Why a job may have committed, although it was found to have another outcome.
-struct Doubt {
-    cause: String,
-    /// Whether it is known to have stored a manifest.
-    was_published: bool,
-}
-
 /// What a clean-up has done.
 #[derive(Default)]
 #[must_use]
@@ -410,15 +403,12 @@ impl Output {
         }
         if let Some(doubt) = self.doubt(stored, outcome).await? {
             if self.has_parts(job).await? {
-                let cause = format!("{}, so they may be a result", doubt.cause);
+                let cause = format!("{doubt}, so they may be a result");
                 self.store
                     .note_leftovers(&Series::Parts.prefix(job), &cause);
-                return Ok(true);
             }
             // The old versions of a result are its owner's way to get it back.
-            if doubt.was_published {
-                return Ok(true);
-            }
+            return Ok(true);
         }
         // Whatever the outcome's record says, no part that a manifest lists is deleted.
         Ok(fate::may_be_published(&self.store, job).await?
@@ -443,17 +433,15 @@ impl Output {
         Ok(is_swept? || matches!(seen, Ok(Ok(true))))
     }
 
-    /// Any doubt about the job's `outcome`. It may have lost its records. Or its manifest may be on its
-    /// way, since a job whose outcome cannot be read is judged to have failed.
-    async fn doubt(&self, stored: &StoredJob, outcome: &Outcome) -> Result<Option<Doubt>> {
+    /// Why the job may have committed, although it was found to have another `outcome`. It may have
+    /// lost its records. Or its manifest may be on its way, since a job whose outcome cannot be read is
+    /// judged to have failed.
+    async fn doubt(&self, stored: &StoredJob, outcome: &Outcome) -> Result<Option<String>> {
         let Some(job) = stored.id() else {
             return Ok(None);
         };
         if self.was_published(stored, job).await? {
-            return Ok(Some(Doubt {
-                cause: format!("the job at {} {LOST_RECORDS}", self.url()),
-                was_published: true,
-            }));
+            return Ok(Some(format!("the job at {} {LOST_RECORDS}", self.url())));
         }
         let Outcome::Failed(Failure {
             cause: Cause::Damage,
@@ -464,10 +452,7 @@ impl Output {
         };
         match fate::outcome(&self.store, stored.generation, job).await {
             Ok(Some(Outcome::Cancelled | Outcome::Failed(_))) => Ok(None),
-            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(Doubt {
-                cause: error.clone(),
-                was_published: false,
-            })),
+            Ok(_) | Err(StoreError::Damaged(..)) => Ok(Some(error.clone())),
             Err(error) => Err(error.into()),
         }
     }
@@ -483,9 +468,8 @@ impl Output {
         }
         Err(ErrorKind::Damaged
             .error(format!(
-                "{}; the job may have committed, so its files are kept. If no sort is running \
+                "{doubt}; the job may have committed, so its files are kept. If no sort is running \
                  there, delete {}* and pass --restart",
-                doubt.cause,
                 self.store.url(&Series::Parts.prefix(job))
             ))
             .with_remedy(Remedy::OtherOutput))
