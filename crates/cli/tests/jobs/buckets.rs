@@ -8,6 +8,7 @@ use aws_sdk_s3::types::{
 use rustix::process::Signal;
 use skysort_units as units;
 
+use crate::evidence::delete_all;
 use crate::world::{SMALL_CELLS, World, until};
 
 fn sort() -> String {
@@ -111,7 +112,10 @@ fn a_restart_over_a_damaged_outcome_deletes_the_versions_of_parts_that_were_dele
     world.put("out/_job/000001.outcome.json", b"{rot");
     hide_parts(&world);
     world.run(&format!("{} --restart", sort())).ok();
-    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000, "known issue");
+    world.run("verify @out --input @in").ok();
+    let stored = stored_bytes(&world, "out/part-");
+    assert_ne!(stored, 10_000_000, "known issue");
+    assert_eq!(stored, 5_000_000);
 }
 
 #[test]
@@ -136,6 +140,48 @@ fn the_versions_of_a_deleted_result_stay_although_its_outcome_is_damaged() {
     world.delete("out/_manifest.json");
     hide_parts(&world);
     world.run("clean @out").ok();
+    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+}
+
+/// A result whose manifest and outcome have been deleted, and whose driver got no further than those.
+fn known_only_by_old_versions() -> (World, Vec<u8>) {
+    let world = versioned_cloud("--scratch-buckets 0");
+    let expected = world.input(50_000);
+    world.run(&sort()).ok();
+    let records = ["_manifest.json", ".outcome.json", ".sweep-", ".session-"];
+    delete_all(&world, &records);
+    (world, expected)
+}
+
+#[test]
+fn a_result_whose_manifest_is_an_old_version_is_not_cancelled() {
+    let (world, expected) = known_only_by_old_versions();
+    for line in ["cancel @out", &format!("{} --restart", sort())] {
+        world.run(line).fails(1, &["its files are kept"]);
+        assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+    }
+    world.run(&sort()).ok();
+    world.assert_result("out", &expected);
+}
+
+#[test]
+fn nor_does_it_lose_the_versions_of_its_deleted_parts() {
+    let (world, _) = known_only_by_old_versions();
+    hide_parts(&world);
+    world.run("cancel @out").ok();
+    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+    world.run(&format!("{} --restart", sort())).ok();
+    world.run("clean @out").ok();
+    assert_eq!(stored_bytes(&world, "out/part-"), 10_000_000);
+}
+
+#[test]
+fn the_old_manifest_of_an_emptied_output_keeps_no_later_job_from_being_cancelled() {
+    let (mut world, _) = known_only_by_old_versions();
+    delete_all(&world, &["out/"]);
+    world.run_until_upload(&sort(), ".outcome.json");
+    assert_eq!(stored_bytes(&world, "out/part-"), 10_000_000);
+    world.run("cancel @out").ok();
     assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
 }
 

@@ -425,12 +425,18 @@ impl Output {
             .is_empty())
     }
 
-    /// Whether `job` has left a record that is written only after its manifest.
+    /// Whether `job` has left a record that is written only after its manifest, or the bucket keeps a
+    /// deleted manifest that is too new to be an earlier job's.
     async fn was_published(&self, stored: &StoredJob, job: JobId) -> Result<bool> {
         // Versions before 0.5.0 left no mark. The end of a job waits for no session.
         let seen = fate::was_seen_published(&self.store, "", stored.generation, job);
-        let (is_swept, seen) = tokio::join!(self.is_swept(stored), timeout(RECORD_PATIENCE, seen));
-        Ok(is_swept? || matches!(seen, Ok(Ok(true))))
+        let parts = Series::Parts.prefix(job);
+        let (is_swept, is_hidden, seen) = tokio::join!(
+            self.is_swept(stored),
+            self.store.has_old_version_since(MANIFEST, &parts),
+            timeout(RECORD_PATIENCE, seen)
+        );
+        Ok(is_swept? || is_hidden? || matches!(seen, Ok(Ok(true))))
     }
 
     /// Why the job may have committed, although it was found to have another `outcome`. It may have

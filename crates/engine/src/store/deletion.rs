@@ -143,6 +143,23 @@ impl Store {
         })
     }
 
+    /// Whether `name` has a deleted or replaced version that may have been stored after the first
+    /// object under `prefix` was.
+    pub async fn has_old_version_since(&self, name: &str, prefix: &str) -> Result<bool> {
+        let versions = self.versions_under(name).await?.into_iter().flatten();
+        // The versions of a name are listed newest first.
+        let old = versions.filter(|it| it.name == name).skip(1);
+        let old = Vec::from_iter(old.filter(|it| !it.is_marker));
+        if old.is_empty() {
+            return Ok(false);
+        }
+        let objects = self.versions_under(prefix).await?.into_iter().flatten();
+        let times = objects.filter(|it| !it.is_marker).map(|it| it.stored_at);
+        Ok(times.min().is_some_and(|first| {
+            (old.iter()).any(|it| it.stored_at.is_none() || it.stored_at >= first)
+        }))
+    }
+
     /// Every version under `prefix`, if that is in the folder's own bucket, which keeps and shows them.
     async fn versions_under(&self, prefix: &str) -> Result<Option<Vec<Version>>> {
         let stripe = self.stripes.home(prefix, 0).stripe;

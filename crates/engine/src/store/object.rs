@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use skysort_core::input::{CrcKind, InputFile, Obstacle, StorageClass};
@@ -49,6 +49,8 @@ pub struct Version {
     pub bytes: u64,
     /// Whether it is a marker, if it comes from a listing.
     pub is_marker: bool,
+    /// When it was stored, by the store's clock, if a listing says. S3 gives whole seconds.
+    pub stored_at: Option<SystemTime>,
 }
 
 /// What is known of an object without reading it.

@@ -101,17 +101,22 @@ impl S3 {
                 name,
                 id: Some(id?.to_owned()),
                 bytes: bytes.unwrap_or(0).try_into().ok()?,
-                is_marker: false,
+                ..Version::default()
             })
         };
         let mark = |version| Version {
             is_marker: true,
             ..version
         };
-        let objects = reply
-            .versions()
-            .iter()
-            .map(|it| (it.is_latest, version(it.key(), it.version_id(), it.size)));
+        let objects = reply.versions().iter().map(|it| {
+            let stored_at = it.last_modified.and_then(|time| time.try_into().ok());
+            let date = |version| Version {
+                stored_at,
+                ..version
+            };
+            let found = version(it.key(), it.version_id(), it.size);
+            (it.is_latest, found.map(date))
+        });
         let markers = reply.delete_markers().iter().map(|it| {
             (
                 it.is_latest,
