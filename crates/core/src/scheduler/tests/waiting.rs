@@ -261,8 +261,8 @@ fn give_up_after_a_cell(held_up: Duration) -> Option<Result<(), Stop>> {
 fn without_records_cells_from_before_an_outage_do_not_renew_the_patience() {
     assert_eq!(give_up_after_a_cell(PATIENCE / 2), None);
     let verdict = give_up_after_a_cell(PATIENCE);
-    let has_stopped = matches!(verdict, Some(Err(Stop::Wait(_))));
-    assert!(has_stopped, "known issue: {verdict:?}");
+    assert!(verdict.is_some(), "known issue: the run goes on");
+    assert!(matches!(verdict, Some(Err(Stop::Wait(_)))), "{verdict:?}");
 }
 
 /// A worker without records that has `done` so many cells gives up just before the patience is over,
