@@ -20,6 +20,10 @@
 
   So no single write can be made safe. One protocol could: a repair opens a multipart upload before it looks at the part, and the commit aborts all open uploads before its last reading.
   It was not built. It needs multipart uploads in the client and the simulator, two more permissions in every role, and a way to expire the uploads of killed workers, which are billed.
+- **A third attempt,** in which no repair writes over the part itself: first a placeholder replaces the damaged part, and then the repair replaces the placeholder, each under `If-Match`.
+  Measured on MinIO: a late repair is then refused, but a late placeholder lands on the mended part and destroys it. That takes one fault, where the bug takes three, so it was not built.
+  Any order of single writes has this flaw. The first can name only the damaged part's ETag, and the mended part has that ETag again.
+  Measured too: MinIO refuses a write whose bytes do not fit its CRC-32.
 - **Test:** `a_late_repair_does_not_write_over_a_part_that_has_been_mended` and `a_worker_does_not_soon_give_up_on_a_part_that_it_has_written` in `crates/cli/tests/jobs/read_back.rs`, `only_the_worker_that_has_stored_a_part_writes_it_again` in `crates/engine/src/commit/read_back.rs`, and `nor_does_the_mending_of_a_cell` in `crates/engine/src/store/policy/tests.rs`. Each was seen to fail with a part of the fix taken out.
 - **Cost:** Reasoned: one more read of a part that is repaired, and a repair whose upload stalls waits for its time limit.
 - **Checked** by an [auditor](checking-the-changed-tests.md#changes-since-050) (a model), by reading: Agreed that no write over a part can be made safe. One way is not weighed above: never to write over a part, and to fail the job instead.
