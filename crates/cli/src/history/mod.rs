@@ -98,6 +98,16 @@ impl<'a> History<'a> {
     }
 }
 
+impl Invocation<'_> {
+    /// When its worker ran. The driver's times also hold the way there and back, which may lie at
+    /// either end. A worker that was briefer than its way keeps the middle half, and so still counts.
+    fn running(&self) -> (f64, f64) {
+        let seconds = self.end_s - self.start_s;
+        let way_s = (seconds - f64::from(self.attempt.billed_s)).clamp(0.0, seconds / 4.0);
+        (self.start_s + way_s, self.end_s - way_s)
+    }
+}
+
 impl Run<'_> {
     /// A moment of this session on the history's clock, which stops when the run does.
     fn at(&self, seconds: f32) -> f64 {
@@ -135,28 +145,30 @@ fn length_s(session: &Session) -> f64 {
         .fold(session.seconds, f64::max)
 }
 
-/// Gives each invocation, in order of start, the lowest row that is free. So there are as many rows
-/// as ever ran at once.
-pub fn rows<'a>(invocations: impl IntoIterator<Item = &'a Invocation<'a>>) -> Vec<usize> {
+/// Gives each span of time, in order of start, the lowest row that is free. So there are as many
+/// rows as spans ever overlap.
+pub fn rows(spans: impl IntoIterator<Item = (f64, f64)>) -> Vec<usize> {
     let microseconds = |seconds: f64| (seconds * 1e6) as u64;
     let mut busy = BinaryHeap::new();
     let mut free = BinaryHeap::new();
-    let place = |invocation: &Invocation| {
+    let place = |(start_s, end_s)| {
         while let Some(&Reverse((end, row))) = busy.peek()
-            && end <= microseconds(invocation.start_s)
+            && end <= microseconds(start_s)
         {
             busy.pop();
             free.push(Reverse(row));
         }
         let row = free.pop().map_or(busy.len(), |Reverse(row)| row);
-        busy.push(Reverse((microseconds(invocation.end_s), row)));
+        busy.push(Reverse((microseconds(end_s), row)));
         row
     };
-    invocations.into_iter().map(place).collect()
+    spans.into_iter().map(place).collect()
 }
 
 fn most_at_once<'a>(invocations: impl IntoIterator<Item = &'a Invocation<'a>>) -> usize {
-    rows(invocations).into_iter().max().map_or(0, |row| row + 1)
+    let mut spans: Vec<_> = invocations.into_iter().map(Invocation::running).collect();
+    spans.sort_by(|a, b| a.0.total_cmp(&b.0));
+    rows(spans).into_iter().max().map_or(0, |row| row + 1)
 }
 
 #[cfg(test)]
@@ -190,6 +202,28 @@ mod tests {
             (history.invocations[0].end_s, history.seconds),
             (12.0, 12.0)
         );
+    }
+
+    #[test]
+    fn a_reply_and_a_request_that_cross_on_their_way_are_one_worker() {
+        let most = |billed_s: f32| {
+            let attempts = [(0.0, 8.0), (7.9, 15.9)].map(|(start_s, end_s)| AttemptEntry {
+                billed_s,
+                ..attempt(0, start_s, end_s)
+            });
+            History::new(&[session(attempts.into())], false).most_workers()
+        };
+        assert_eq!((most(7.8), most(8.0)), (1, 2));
+    }
+
+    #[test]
+    fn workers_that_are_briefer_than_their_way_still_count() {
+        let brief = AttemptEntry {
+            billed_s: 0.05,
+            ..attempt(0, 0.0, 0.4)
+        };
+        let sessions = [session(vec![brief; 4])];
+        assert_eq!(History::new(&sessions, false).most_workers(), 4);
     }
 
     #[test]

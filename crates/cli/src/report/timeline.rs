@@ -20,8 +20,8 @@ const SEPARATE_ROW_HEIGHT: f64 = 4.0;
 
 /// The picture, with the `numbered` incidents marked as they are in their table.
 pub fn draw(history: &History, numbered: &[&Invocation]) -> Markup {
-    let rows = history::rows(&history.invocations);
-    let row_count = history.most_workers().max(1) as f64;
+    let rows = history::rows(history.invocations.iter().map(|it| (it.start_s, it.end_s)));
+    let row_count = rows.iter().max().map_or(1, |row| row + 1) as f64;
     let plot = Plot {
         across: Axis::seconds(history.seconds),
         up: Axis::count(row_count),

@@ -229,7 +229,8 @@ fn a_quota_is_named_and_the_workers_tile_shows_what_ran_not_what_was_planned() {
     let simulated = Page::simulated(RECORDS / 4, "--scale-up 3");
     for (page, most) in [(real, started.len()), (simulated, 11)] {
         assert!(page.0.contains("2 passes on 16 workers"));
-        assert!(page.figure(" worker") <= most as f64, "more than {most}");
+        let shown = page.figure(" worker");
+        assert!(shown <= most as f64, "{shown} is more than {most}");
         assert_eq!(page.limits()[0], "the Lambda quota");
     }
 }
