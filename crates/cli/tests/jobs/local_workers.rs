@@ -25,33 +25,48 @@ printf '{"Version": 1, "AccessKeyId": "%s", "SecretAccessKey": "%s", "SessionTok
     world.assert_result("out", &expected);
 }
 
-#[test]
+/// Starts `line`, and freezes its workers at an upload whose name contains `text`.
 #[cfg(target_os = "linux")]
-fn a_frozen_worker_of_gen_is_replaced_after_the_patience() {
-    use std::time::Instant;
-
+fn with_frozen_workers(world: &World, line: &str, text: &str) -> Running {
     use rustix::process::{Pid, Signal, kill_process};
-    use skysort_core::tuning::VANISHED;
 
-    use crate::world::until;
-
-    let world = World::cloud("");
-    let line = "gen @made/ --size 1MB --local --workers 1 --patience 15s";
     // The upload is held up, so its worker cannot reply before it is frozen.
-    let driver = world.start_until_upload(line, "made/");
+    let driver = world.start_until_upload(line, text);
     let children = || {
         let threads = fs::read_dir(format!("/proc/{}/task", driver.id())).unwrap();
         let read = |it: fs::DirEntry| fs::read_to_string(it.path().join("children")).ok();
         String::from_iter(threads.flatten().filter_map(read))
     };
-    until(|| !children().is_empty());
+    crate::world::until(|| !children().is_empty());
     for id in children().split_whitespace() {
         let worker = Pid::from_raw(id.parse().unwrap()).unwrap();
         kill_process(worker, Signal::STOP).unwrap();
     }
-    let frozen = Instant::now();
+    driver
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_frozen_worker_of_gen_is_replaced_after_the_patience() {
+    let world = World::cloud("");
+    let line = "gen @made/ --size 1MB --local --workers 1 --patience 15s";
+    let driver = with_frozen_workers(&world, line, "made/");
+    let frozen = std::time::Instant::now();
     world.set_faults("");
     driver.wait().ok();
     // The scheduler alone would wait for longer than this.
-    assert!(frozen.elapsed() < VANISHED);
+    assert!(frozen.elapsed() < skysort_core::tuning::VANISHED);
+}
+
+/// The scheduler alone would hold their slots for longer than this patience.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_sort_whose_workers_are_all_frozen_goes_on_with_new_ones() {
+    let world = World::cloud("");
+    let expected = world.input(10_000);
+    let line = "sort @in/ @out/ --local --workers 1 --patience 55s";
+    let driver = with_frozen_workers(&world, line, "/part-");
+    world.set_faults("");
+    driver.wait().ok();
+    world.assert_result("out", &expected);
 }

@@ -127,9 +127,9 @@ impl Processes {
 
     /// The report on `task`, or what became of the worker.
     async fn exchange(&self, pipes: &mut Pipes, task: &[u8]) -> Result<Vec<u8>, &'static str> {
-        // The scheduler watches a worker that keeps a record.
+        // The scheduler has by then replaced a worker that keeps a record, but would hold its slot.
         let most_missed = if keeps_record(task) {
-            u64::MAX
+            FEWEST_MISSED_PULSES
         } else {
             self.most_missed
         };
