@@ -97,10 +97,8 @@ fn workers_that_have_no_record_yet_count_against_the_next_drivers_limit() {
     }
 }
 
-/// A job whose first workers all freeze, once its driver has had the time to replace them and has been
-/// killed. If `saves_hang`, that driver has stored no session.
-async fn job_with_frozen_workers(saves_hang: bool) -> Arc<Tenant> {
-    // A driver draws the same session in the same world.
+/// The key of the first driver's session. A driver draws the same one in the same world.
+async fn first_session() -> String {
     let rehearsal = job(10e6);
     within(3 * SECOND, Command::new(&rehearsal).sort(false)).await;
     let session = rehearsal.log().into_iter().find_map(|event| match event {
@@ -109,15 +107,24 @@ async fn job_with_frozen_workers(saves_hang: bool) -> Arc<Tenant> {
         }
         _ => None,
     });
-    let session = session.unwrap();
+    session.unwrap()
+}
 
+fn stall_saves(faults: &mut Faults, session: &str, share: f64) {
+    faults.store.stall = share;
+    faults.store.stall_time = 3600 * SECOND;
+    faults.store.fault_keys = session.rsplit_once('/').unwrap().1.to_owned();
+}
+
+/// A job whose first workers all freeze, once its driver has had the time to replace them and has been
+/// killed. If `saves_hang`, that driver has stored no session.
+async fn job_with_frozen_workers(saves_hang: bool) -> Arc<Tenant> {
+    let session = first_session().await;
     let job = job(10e6);
     let calm = Faults::from(job.world.conditions());
     let mut faults = calm.clone();
     (faults.functions.pause, faults.functions.pause_for) = (1.0, 50 * SECOND);
-    faults.store.stall = f64::from(saves_hang);
-    faults.store.stall_time = 3600 * SECOND;
-    faults.store.fault_keys = session.rsplit_once('/').unwrap().1.to_owned();
+    stall_saves(&mut faults, &session, f64::from(saves_hang));
     job.world.set_faults(faults);
     within(30 * SECOND, Command::new(&job).sort(false)).await;
     job.world.set_faults(calm);
@@ -143,4 +150,54 @@ fn frozen_workers_are_stopped_once_a_session_lists_them() {
     let log = run(async { job_with_frozen_workers(false).await.log() });
     let is_stop = |it: &&Event| matches!(it, Event::Deleted { key } if key.contains("/attempts/"));
     assert_eq!(log.iter().filter(is_stop).count(), WORKERS as usize);
+}
+
+/// They cannot be told from workers that have vanished, whose slots must be given away in the end.
+#[test]
+#[should_panic(expected = "known issue")]
+fn workers_that_are_frozen_for_minutes_count_against_the_limit() {
+    let most = run(async {
+        let job = job(10e6);
+        let calm = Faults::from(job.world.conditions());
+        let mut faults = calm.clone();
+        (faults.functions.pause, faults.functions.pause_for) = (1.0, 200 * SECOND);
+        job.world.set_faults(faults);
+        let command = Command::new(&job);
+        let mut sort = pin!(command.sort(false));
+        within(30 * SECOND, &mut sort).await;
+        job.world.set_faults(calm);
+        // The log calls such a worker stopped, so the launcher is asked.
+        let mut most = 0;
+        while within(SECOND, &mut sort).await.is_none() {
+            most = most.max(job.world.launcher.running());
+        }
+        most
+    });
+    assert!(most <= WORKERS, "known issue: {most} workers ran at once");
+}
+
+/// The most workers that run at once after a driver is killed with no session stored, so that only
+/// their records show its workers.
+fn most_workers_known_by_records(are_damaged: bool) -> u32 {
+    run(async {
+        let (session, job) = (first_session().await, job(10e6));
+        let mut faults = Faults::from(job.world.conditions());
+        stall_saves(&mut faults, &session, 1.0);
+        job.world.set_faults(faults);
+        within(3 * SECOND, Command::new(&job).sort(false)).await;
+        let mut faults = Faults::from(job.world.conditions());
+        faults.store.corrupt_object = f64::from(are_damaged);
+        faults.store.damage_keys = "/attempts/".to_owned();
+        job.world.set_faults(faults);
+        within(20 * SECOND, Command::new(&job).sort(false)).await;
+        most_workers(&job)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn workers_whose_records_are_damaged_count_against_the_next_drivers_limit() {
+    assert_eq!(most_workers_known_by_records(false), WORKERS);
+    let most = most_workers_known_by_records(true);
+    assert!(most <= WORKERS, "known issue: {most} workers ran at once");
 }
