@@ -1,5 +1,6 @@
 """Credentials, regions and endpoints are found as the AWS CLI finds them. MinIO checks the signatures."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -12,6 +13,7 @@ import sys
 import threading
 import time
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 from support import REGION, assert_result, client, expect, known_issue, serving, temporary_keys, upload_records
@@ -460,10 +462,39 @@ def test_a_failing_process_is_quoted_to_a_local_worker(skysort, minio, gen_with_
     assert "sign in again" in done.stderr.partition("error: ")[2]
 
 
+# It fails only once the driver has ended.
+HANGING = "exec 2>&-; while kill -0 $PPID; do sleep 0.2; done; exit 1"
+
+
+def workers_of(driver):
+    """The ids of its worker processes, which all live until it ends."""
+    found = set()
+    with contextlib.suppress(OSError):
+        for children in Path(f"/proc/{driver.pid}/task").glob("*/children"):
+            ids = children.read_text().split()
+            found |= {it for it in ids if Path(f"/proc/{it}/cmdline").read_bytes().endswith(b"\0worker\0")}
+    return found
+
+
+@known_issue
+def test_probes_that_wait_for_keys_do_not_pile_up(minio, gen_with_refused_keys):
+    env, gen = gen_with_refused_keys(HANGING)
+    workers = set()
+    with refusing_uploads(minio) as url:
+        command = [os.environ["SKYSORT"], *gen, "--endpoint-url", url, "--patience", "15s"]
+        with subprocess.Popen(command, env=env) as driver:
+            while driver.poll() is None:
+                workers |= workers_of(driver)
+                time.sleep(0.05)
+    assert workers
+    assert driver.returncode == 1
+    # The one that is allowed, and one for all probes.
+    expect(len(workers) <= 2)
+
+
 @known_issue
 def test_a_process_that_holds_up_probes_is_named(skysort, minio, gen_with_refused_keys):
-    # It fails only once the driver has ended.
-    env, gen = gen_with_refused_keys("exec 2>&-; while kill -0 $PPID; do sleep 0.2; done; exit 1")
+    env, gen = gen_with_refused_keys(HANGING)
     with refusing_uploads(minio) as url:
         done = skysort(env, *gen, "--endpoint-url", url, "--patience", "15s", status=1)
     expect("credential_process" in done.stderr)
