@@ -995,3 +995,17 @@ def test_a_later_policy_for_a_given_role_has_the_location_of_a_dry_run(deploy, m
     deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
     assert "data/tried/*" in writable(deploy("--output", "s3://data/tried/", "--dry-run").stdout)
     expect("data/tried/*" in writable(deploy("--output", "s3://data/later/").stdout))
+
+
+@known_issue
+def test_tags_that_are_held_up_on_their_way_undo_no_others(deploy, moto):
+    deploy("--role", foreign_role(moto, "given"), *LOCATIONS, *SMALL)
+
+    def writes_tags(exchange):
+        return exchange.command == "POST" and "/tags/" in exchange.path
+
+    with overtaken(moto, "LAMBDA", writes_tags, lambda: deploy("--output", "s3://data/b/")) as env:
+        deploy("--output", "s3://data/a/", env=env)
+    outputs = writable(deploy("--output", "s3://data/later/").stdout)
+    assert "data/a/*" in outputs
+    expect("data/b/*" in outputs)

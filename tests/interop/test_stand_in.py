@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError
-from support import assert_result, client, free_port, running, serving, upload_records
+from support import assert_result, client, expect, free_port, known_issue, running, serving, upload_records
 
 
 def test_boto3_conditions_ranges_pages_and_bulk_delete(stand_in):
@@ -111,6 +111,27 @@ def test_passing_denials_neither_stop_a_job_nor_change_its_encryption(skysort, s
     assert_result(s3, "plain", "out/", expected)
     keys = [it["Key"] for it in s3.list_objects_v2(Bucket="plain")["Contents"]]
     assert {s3.head_object(Bucket="plain", Key=key)["ServerSideEncryption"] for key in keys} == {"AES256"}
+
+
+@known_issue
+def test_a_table_whose_log_may_not_be_seen_is_refused(skysort, stand_in):
+    s3 = client("s3", stand_in)
+    s3.create_bucket(Bucket="lake")
+    files = {"_delta_log/0.json": b"{}", "dt=1/replaced.csv": b"k\n1\n2\n", "dt=1/current.csv": b"k\n1\n"}
+    for name, body in files.items():
+        s3.put_object(Bucket="lake", Key=f"t/{name}", Body=body)
+    sort = ["sort", "s3://lake/t/dt=1/", "s3://lake/out/", "--by", "k", "--local"]
+    assert "Delta Lake" in skysort(stand_in, *sort, status=1).stderr
+
+    def hide_the_log(exchange):
+        if "_delta_log" in exchange.path:
+            return exchange.reply(403, b"<Error><Code>AccessDenied</Code></Error>")
+        return exchange.forward(stand_in["AWS_ENDPOINT_URL"])
+
+    with serving(hide_the_log) as url:
+        env = stand_in | {"AWS_ENDPOINT_URL": url}
+        done = subprocess.run([os.environ["SKYSORT"], *sort], env=env, capture_output=True, text=True, timeout=300)
+    expect(done.returncode != 0)
 
 
 def test_a_fleet_that_cannot_print_still_elects_a_leader(isolated, tmp_path):

@@ -570,3 +570,29 @@ fn a_resume_that_is_killed_before_its_first_write_makes_the_bill_an_estimate() {
         assert!(sorted.bill.is_estimate, "known issue: it is called exact");
     });
 }
+
+/// The requests that it has made since its last save are lost with it.
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_bill_of_a_tiny_job_whose_driver_is_killed_is_true() {
+    for killed_ms in (500..3000).step_by(100) {
+        run(async {
+            let job = job_of(1_000_000, 1, "--scratch-buckets 0");
+            let first = Command::new(&job);
+            let ended = within(Duration::from_millis(killed_ms), first.sort(false)).await;
+            let has_job = (stored_since(&job, 0).iter()).any(|key| key.ends_with(".job.json"));
+            if ended.is_some() || !has_job {
+                return;
+            }
+            let said = Command::new(&job).sort(false).await.unwrap().bill;
+            job.world.settle().await;
+            let share = said.usage.requests.get as f64 / used(&job).requests.get as f64;
+            let is_true = (share - 1.0).abs() <= TOLERANCE;
+            assert!(is_true || said.is_estimate, "{share} is called exact");
+            assert!(
+                is_true,
+                "known issue: {share} of the reads, at {killed_ms} ms"
+            );
+        });
+    }
+}
