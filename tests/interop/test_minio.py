@@ -65,6 +65,17 @@ def test_a_marker_that_hides_its_folder_is_refused(skysort, minio, bucket, marke
     assert_result(s3, bucket, "out/", expected)
 
 
+def test_a_marker_beside_a_file_with_a_shorter_number_is_refused(skysort, minio, bucket):
+    s3 = client("s3", minio)
+    expected = upload_records(s3, bucket, ["raw/export9", "raw/export10/a"], 100)
+    s3.put_object(Bucket=bucket, Key="raw/export10", Body=b"")
+    command = ["sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", "--local"]
+    assert "raw/export10 is empty and may mark a folder" in skysort(minio, *command, status=1).stderr
+    s3.delete_object(Bucket=bucket, Key="raw/export10")
+    skysort(minio, *command)
+    assert_result(s3, bucket, "out/", expected)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
 def test_an_output_that_a_deleted_object_hides_is_refused(skysort, minio, bucket):
     s3 = client("s3", minio)
