@@ -246,7 +246,7 @@ fn check_converted(
 }
 
 /// The type of key that these `values` would be as fields of CSV, unless they are codes of one
-/// width or phone numbers. One may be the `cause` of their being strings.
+/// width. One may be the `cause` of their being strings.
 fn meant_type(cause: Option<&[u8]>, values: &[&[u8]]) -> KeyType {
     let values = values.iter().copied();
     let values = Vec::from_iter(values.filter(|it| !lookalike::is_placeholder(it)));
@@ -256,15 +256,8 @@ fn meant_type(cause: Option<&[u8]>, values: &[&[u8]]) -> KeyType {
     let is_code = |it: &&[u8]| {
         it.len() == first.len() && (it.iter()).all(|byte| byte.is_ascii_digit() || *byte == b'+')
     };
-    let is_phone = |it: &&[u8]| match it {
-        [b'+', digits @ ..] => {
-            (8..=15).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit)
-        }
-        _ => false,
-    };
     if cause.is_some_and(|it| is_code(&it) && !Types::OF_COLUMN.fitting(it).has(Type::Double))
         && values.iter().all(is_code)
-        || values.iter().all(is_phone)
     {
         return KeyType::Text;
     }

@@ -46,6 +46,7 @@ fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
         (csv(&["100", "007", "12"]), "number"),
         (csv(&["+100", "+9", "+12"]), "number"),
         (csv(&["+100000000", "-90000000", "+12000000"]), "number"),
+        (csv(&["+1000000000", "+90000000", "+100000000"]), "number"),
         (csv(&times), "timestamp"),
     ] {
         let world = converted(&text);
@@ -83,7 +84,6 @@ fn converted_words_and_codes_sort_as_text_with_no_option() {
     for text in [
         csv(&["99950", "00501", "10001"]),
         csv(&["+4420", "+3310", "+3399"]),
-        csv(&["+4930123456", "+15551234567", "+442012345678"]),
         csv(&["99950", "00501", "10001-1234"]),
         csv(&["99950", "10001", "10001-1234"]),
         csv(&["Other", "$5", "10%"]),
@@ -99,6 +99,14 @@ fn converted_words_and_codes_sort_as_text_with_no_option() {
     let world = world_with(&[("in", &csv(&["9.0", "10", "5"]))]);
     world.run("sort in one --by x:text --to parquet").ok();
     world.run("sort one two --by x").ok();
+    assert_eq!(ids(&world, "two"), [2, 3, 1]);
+}
+
+#[test]
+fn converted_phone_numbers_of_several_widths_sort_as_text_when_asked() {
+    let world = converted(&csv(&["+4930123456", "+15551234567", "+442012345678"]));
+    world.run("sort one two --by x").fails(1, &["--by x:text"]);
+    world.run("sort one two --by x:text").ok();
     assert_eq!(ids(&world, "two"), [2, 3, 1]);
 }
 
@@ -144,6 +152,29 @@ fn a_week_of_fractions_as_strings_merges_with_doubles_as_the_error_says() {
             assert_eq!(ids(&world, "both").len(), 4);
         }
     }
+}
+
+#[test]
+fn a_key_of_json_booleans_is_converted_in_order_with_nulls_last() {
+    let world = world_with(&[
+        ("in/a", &json(&["true", "null", "false"])),
+        ("in/b", "{\"id\":4}"),
+    ]);
+    for (output, by, order) in [
+        ("up", "x,id", [3, 1, 2, 4]),
+        ("down", "x:desc,id", [1, 3, 2, 4]),
+        ("told", "x:text,id", [3, 1, 2, 4]),
+    ] {
+        let sort = format!("sort in {output} --by {by} --to parquet");
+        world.run(&sort).ok();
+        world.run(&sort).ok();
+        world.run(&format!("verify {output} --input in")).ok();
+        assert_eq!(type_of_x(&world, output), "Utf8");
+        assert_eq!(ids(&world, output), order);
+        assert_eq!(ids(&world, &format!("{output} --key true")), [1]);
+    }
+    world.run("sort up down both --by x,id").ok();
+    assert_eq!(ids(&world, "both"), [3, 3, 1, 1, 2, 2, 4, 4]);
 }
 
 #[test]
