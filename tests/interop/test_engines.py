@@ -108,6 +108,41 @@ def test_an_ordered_category_keeps_its_order(job: Job) -> None:
         raise KnownIssueError
 
 
+def with_plain_sizes(frame: pd.DataFrame) -> pd.DataFrame:
+    return frame.astype({"size": "str"})
+
+
+def test_an_ordered_category_keeps_its_values_among_nulls_and_through_a_second_sort(job: Job) -> None:
+    # The result's second row group has only nulls.
+    frames = [
+        sizes(range(100_000), ["large", None, "medium"]),
+        sizes(range(100_000, 250_000), [None]),
+        sizes(range(250_000, 250_010), ["medium", "small"]),
+        sizes(range(0), ["small"]),
+    ]
+    for number, frame in enumerate(frames):
+        frame.to_parquet(job.raw / f"{number}.parquet", row_group_size=40_000)
+    expected = with_plain_sizes(pd.concat(frames, ignore_index=True))
+    result = job.sort("--by", "id", "--file-size", "100MiB")
+    pd.testing.assert_frame_equal(with_plain_sizes(pd.read_parquet(result)), expected)
+    assert len(rows_for_every_engine(result)) == len(expected)
+    job.raw = result.parent
+    again = with_plain_sizes(pd.read_parquet(job.sort("--by", "id:desc", "--file-size", "100MiB")))
+    pd.testing.assert_frame_equal(again, expected.sort_values("id", ascending=False, ignore_index=True))
+
+
+def test_an_ordered_category_keeps_its_values_beside_folders_and_a_file_that_lacks_it(job: Job) -> None:
+    sizes(range(4), ["large", "small"]).assign(day=[1, 2, 1, 2]).to_parquet(job.raw, partition_cols=["day"])
+    pd.DataFrame({"id": [9]}).to_parquet(job.raw / "day=1" / "other.parquet")
+    assert pq.read_table(job.sort("--by", "id"))["size"].to_pylist() == ["large", "small", "large", "small", None]
+
+
+def test_a_long_ordered_category_keeps_its_values(job: Job) -> None:
+    kind = pd.CategoricalDtype([f"v{number}" for number in range(1001)], ordered=True)
+    sizes(range(2), ["v7", "v3"], kind).to_parquet(job.raw / "a.parquet")
+    assert list(pd.read_parquet(job.sort("--by", "id"))["size"]) == ["v7", "v3"]
+
+
 def test_ordered_categories_that_differ_do_not_swell_the_records_of_a_job(job: Job) -> None:
     def group(number: int) -> pa.Table:
         values = [hashlib.sha256(f"{number} {index}".encode()).hexdigest() for index in range(100)]
