@@ -18,7 +18,7 @@ fn it_is_completed_by_another_number_of_workers() {
 
 #[test]
 fn it_can_be_repeated_in_a_local_folder() {
-    for format in ["", "--format csv"] {
+    for format in ["", "--format csv", "--format parquet"] {
         let world = World::local();
         let line = format!("gen data --size 2MB --file-size 50kB --workers 1 --json {format}");
         let first = world.run(&line).ok().json();
@@ -30,6 +30,17 @@ fn it_can_be_repeated_in_a_local_folder() {
         }
         assert_eq!(world.snapshot(), files);
     }
+}
+
+#[test]
+fn repeated_with_other_memory_it_reports_the_size_of_its_parquet_files() {
+    let world = World::local();
+    let [first, second] = ["1GiB", "128MiB"].map(|memory| {
+        let options = "--size 40MB --file-size 25MB --workers 1 --format parquet --json";
+        let line = format!("gen data {options} --memory {memory}");
+        world.run(&line).ok().json()["bytes"].as_u64().unwrap()
+    });
+    assert_eq!(second, first);
 }
 
 #[test]

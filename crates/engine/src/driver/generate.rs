@@ -210,12 +210,14 @@ impl Client {
             let url = output.store.url(&name(cell));
             return Err(ErrorKind::Damaged.error(format!("{url} is not as it was written")));
         }
-        let summaries = Vec::from_iter(known.into_values());
-        let totals = summaries.iter().map(|summary| summary.totals).sum();
+        let totals = known.values().map(|summary| summary.totals).sum();
+        let size = |(&cell, summary): (&u32, &Summary)| {
+            (sizes.get(&name(cell)).copied()).unwrap_or_else(|| summary.file_bytes(&layout))
+        };
         output.store.tidy(&prefix).await?;
         Ok(Generated {
             files,
-            bytes: summaries.iter().map(|it| it.file_bytes(&layout)).sum(),
+            bytes: known.iter().map(size).sum(),
             totals,
             seconds: ledger.seconds(),
             bill: ledger.bill(),
