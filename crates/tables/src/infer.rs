@@ -83,8 +83,8 @@ pub fn infer_in(
     let mut inferred = match (request.format, parquet, other) {
         (Some(Format::Parquet), None, None) => Err(Error::Input(text::ALL_EMPTY.to_owned())),
         (Some(Format::Parquet), ..) | (None, Some(_), None) => {
-            let inferred = parquet::infer(request, folders, samples)?;
-            check_string_keys(request, listing, &inferred.table, samples).map(|()| inferred)
+            let mut inferred = parquet::infer(request, folders, samples)?;
+            check_string_keys(request, listing, &mut inferred.table, samples).map(|()| inferred)
         }
         (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
         _ => infer_text(request, listing, samples),
@@ -159,11 +159,12 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
 }
 
 /// Refuses a key of `table`, which is Parquet, if it is text only because numbers or timestamps had
-/// to be stored as strings: by an earlier job, or to keep the spelling of folders.
+/// to be stored as strings: by an earlier job, or to keep the spelling of folders. One that only its
+/// rows can show to be so is noted as a guess, which workers check.
 fn check_string_keys(
     request: &Request,
     listing: &Listing,
-    table: &Table,
+    table: &mut Table,
     samples: &[Sample],
 ) -> Result<(), Error> {
     for (index, (asked, key)) in request.keys.iter().zip(&table.keys).enumerate() {
@@ -189,6 +190,9 @@ fn check_string_keys(
             }
         }
         check_converted(listing, &table.keys, index, samples)?;
+        if may_be_numbers(listing, &key.name, samples) {
+            table.guesses.key_types.push(key.name.clone());
+        }
         let alone = Request {
             keys: vec![asked.clone()],
             ..Request::default()
@@ -243,6 +247,26 @@ fn check_converted(
         }
     }
     Ok(())
+}
+
+/// Whether a conversion in `listing` made text of the column `name` unasked, and its bounds are no
+/// words. JSON's strings of digits were meant as text, so there only times count.
+fn may_be_numbers(listing: &Listing, name: &str, samples: &[Sample]) -> bool {
+    let mut conversions = listing
+        .results
+        .iter()
+        .filter(|it| {
+            it.table.keys.iter().all(|key| key.name != name)
+                && parquet::is_inferred_text(&it.profile, name)
+        })
+        .peekable();
+    if conversions.peek().is_none() {
+        return false;
+    }
+    let bounds = Vec::from_iter(samples.iter().flat_map(|it| parquet::bounds(it, name)));
+    !bounds.iter().any(|it| parquet::is_word(it))
+        && (conversions.any(|it| it.table.format != Format::Jsonl)
+            || bounds.iter().any(|it| it.contains(&b':')))
 }
 
 /// The type of key that these `values` would be as fields of CSV, unless they are codes of one

@@ -89,6 +89,9 @@ fn converted_words_and_codes_sort_as_text_with_no_option() {
         csv(&["Other", "$5", "10%"]),
         csv(&["9.0.0.1", "10.0.0.1", "192.168.0.1"]),
         csv(&["A12", "007", "9"]),
+        csv(&["NULL", "00501", "10001"]),
+        csv(&["5:45", "2:30", "3:05"]),
+        csv(&["23:00:00", "09:30:00", "09:30:00.5"]),
         csv(&["Zoo Lane", "1.5", "12 Broadway"]),
         json(&["\"9\"", "\"10\"", "\"100\""]),
     ] {
@@ -96,8 +99,52 @@ fn converted_words_and_codes_sort_as_text_with_no_option() {
         world.run("sort one two --by x").ok();
         assert_eq!(ids(&world, "two"), [2, 3, 1], "{text}");
     }
+    let world = converted(&csv(&["n/a", "10", "9", "A12"]));
+    world.run("sort one two --by x").ok();
+    assert_eq!(ids(&world, "two"), [2, 3, 4, 1]);
     let world = world_with(&[("in", &csv(&["9.0", "10", "5"]))]);
     world.run("sort in one --by x:text --to parquet").ok();
+    world.run("sort one two --by x").ok();
+    assert_eq!(ids(&world, "two"), [2, 3, 1]);
+}
+
+/// Asserts that a sort of `text` by `x`, once converted, names `odd` and goes on only when told how.
+fn refused_for_widths(text: &str, odd: &str) -> World {
+    let world = converted(text);
+    let sort = world.run("sort one two --by x");
+    sort.fails(1, &[odd, "--by x:text", "--by x:number", "--restart"]);
+    assert!(world.names("two/_manifest").is_empty());
+    world.run("sort one two --by x:text --restart").ok();
+    world.run("verify two --input one").ok();
+    world
+}
+
+#[test]
+fn converted_ids_that_outgrew_their_padding_are_not_sorted_as_text_unasked() {
+    let world = refused_for_widths(&csv(&["1000", "001", "999"]), "`001`");
+    world.run("sort one last --by x:number").ok();
+    assert_eq!(ids(&world, "last"), [2, 3, 1]);
+    refused_for_widths(&csv(&["+100", "+999", "+1000"]), "`+1000`");
+}
+
+#[test]
+fn converted_hours_of_two_widths_are_not_sorted_as_text_unasked() {
+    refused_for_widths(&csv(&["0:00", "10:00", "9:00"]), "`10:00`");
+    refused_for_widths(&json(&["\"11:00\"", "null", "\"9:00\""]), "`9:00`");
+}
+
+#[test]
+fn converted_numbers_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
+    refused_for_widths(&csv(&["n/a", "9", "10"]), "`10`");
+    refused_for_widths(&csv(&["NULL", "10.5", "", "9.25"]), "`9.25`");
+    refused_for_widths(&csv(&["n/a", "-5", "-3"]), "`-5`");
+}
+
+#[test]
+fn converted_numbers_that_were_given_the_type_text_sort_as_text() {
+    let world = world_with(&[("in", &csv(&["999", "001", "1000"]))]);
+    let convert = "sort in one --by id --to parquet --type x=text";
+    world.run(convert).ok();
     world.run("sort one two --by x").ok();
     assert_eq!(ids(&world, "two"), [2, 3, 1]);
 }
@@ -203,11 +250,11 @@ fn a_key_of_json_booleans_and_a_late_other_value_is_stored_as_strings() {
     }
 }
 
-/// Sorts `input` by `x`, whose values are in order in the rows 2, 3 and 1.
+/// Sorts `input` by `x`, whose least values are in the rows 2 and 3.
 fn assert_refused_or_by_value(world: &World, input: &str) {
     let sort = world.run(&format!("sort {input} last --by x"));
     if !sort.err.contains("--by x:text") {
-        assert_eq!(ids(world, "last"), [2, 3, 1], "known issue");
+        assert_eq!(ids(world, "last")[..2], [2, 3], "known issue");
     } else {
         sort.fails(1, &[]);
     }
@@ -223,8 +270,20 @@ fn numbers_in_a_result_of_a_converted_result_are_not_sorted_as_text_unasked() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn converted_numbers_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
-    assert_refused_or_by_value(&converted(&csv(&["n/a", "9", "10"])), "one");
+fn numbers_whose_widths_differ_only_between_row_groups_are_not_sorted_as_text_unasked() {
+    let world = world_with(&[
+        ("in/a", "id,x\n1,n/a\n2,9\n"),
+        ("in/b", "id,x\n4,n/a\n3,10\n"),
+    ]);
+    world.run("sort in/a a --by id --to parquet").ok();
+    world.run("sort in/b b --by id --to parquet").ok();
+    assert_refused_or_by_value(&world, "a b");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn converted_prices_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
+    assert_refused_or_by_value(&converted(&csv(&["n/a", "$9", "$10"])), "one");
 }
 
 #[test]
@@ -236,22 +295,8 @@ fn a_double_that_pandas_wrote_with_noise_is_stored_as_a_double() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn converted_ids_that_outgrew_their_padding_are_not_sorted_as_text_unasked() {
-    let world = converted(&csv(&["1000", "001", "999"]));
-    assert_refused_or_by_value(&world, "one");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_key_of_json_booleans_is_stored_as_booleans() {
     let world = world_with(&[("in", &json(&["true", "null", "false"]))]);
     world.run("sort in out --by x,id --to parquet").ok();
     assert_eq!(type_of_x(&world, "out"), "Boolean", "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn converted_hours_of_two_widths_are_not_sorted_as_text_unasked() {
-    let world = converted(&csv(&["11:00", "9:00", "10:00"]));
-    assert_refused_or_by_value(&world, "one");
 }

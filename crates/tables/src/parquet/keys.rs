@@ -15,7 +15,7 @@ const MAX_DECIMAL_BYTES: usize = 128;
 
 /// A key, and where one file has it.
 pub(super) struct KeyColumn {
-    key: Key,
+    pub key: Key,
     /// Which leaf it is.
     pub index: usize,
     leaf: Leaf,
@@ -93,6 +93,14 @@ impl KeyColumn {
                 leaf: Leaf::of(&schema.descriptor.column(index)),
                 meaning,
             }),
+        }
+    }
+
+    /// The string in the `cell` that these bytes start with, if it has one.
+    pub fn string<'a>(&self, mut cell: &'a [u8]) -> Option<&'a [u8]> {
+        match (self.meaning, self.leaf.take_entry(&mut cell)) {
+            (Meaning::Bytes, Entry::Value(value)) => Some(value),
+            _ => None,
         }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skysort_core::table::{Column, FileProfile, Format, Profile, Table};
 
 use super::fault::{self, Fault};
-use super::from_text::{self, Causes, Fields};
+use super::from_text::{self, Breadth, Causes, Fields};
 use super::layouts::Layouts;
 use super::meaning::logical;
 use super::notes::{arrow_fields, for_file};
@@ -93,10 +93,19 @@ impl Seen {
 
 /// Whether `profile` is of text records in which the column `name` has nothing but nulls.
 pub(crate) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
+    has_breadth(profile, name, Breadth::Unknown)
+}
+
+/// Whether it is of text records in which that column is text, though the user gave it no type.
+pub(crate) fn is_inferred_text(profile: &Profile, name: &str) -> bool {
+    has_breadth(profile, name, Breadth::Text)
+}
+
+fn has_breadth(profile: &Profile, name: &str, breadth: Breadth) -> bool {
     let Ok(Some(Seen::Fields(fields) | Seen::Renamed { fields, .. })) = Seen::parse(profile) else {
         return false;
     };
-    fields.is_null(name)
+    fields.breadth_of(name) == Some(breadth)
 }
 
 /// What made text of the column `name` of the records with this `profile`, if it came near to another type.

@@ -35,7 +35,7 @@ pub(in crate::parquet) enum Shape {
 
 /// How far a column is from a type of its own. More values never bring it nearer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Breadth {
+pub(in crate::parquet) enum Breadth {
     Unknown,
     Narrow,
     Text,
@@ -163,9 +163,9 @@ impl Fields {
         }
     }
 
-    /// Whether the one called `name` has had nothing but nulls.
-    pub fn is_null(&self, name: &str) -> bool {
-        (self.0.iter()).any(|(own, shape)| own == name && *shape == Shape::Null)
+    /// That of the one called `name`.
+    pub fn breadth_of(&self, name: &str) -> Option<Breadth> {
+        position(&self.0, name.as_bytes(), 0).map(|index| self.0[index].1.breadth())
     }
 
     pub(super) fn find_or_add(&mut self, name: &str, guess: usize) -> usize {

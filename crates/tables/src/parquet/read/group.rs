@@ -13,6 +13,7 @@ use crate::parquet::cell::append;
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::schema::Schema;
+use crate::parquet::widths::Widths;
 
 /// What a column takes besides its pages: a batch of cells, and the part of a decompressor's
 /// state that is ever touched.
@@ -26,6 +27,8 @@ const MAX_REQUEST_BYTES: u64 = 4 << 20;
 pub(in crate::parquet) struct GroupReader<'a> {
     pub schema: &'a Schema,
     pub keys: &'a [KeyColumn],
+    /// The names of those that were only guessed to be in order as text.
+    pub guessed: &'a [String],
     /// The cells of the schema's last columns, which the file has from its folders.
     pub constants: &'a [Vec<u8>],
     pub memory_bytes: u64,
@@ -85,6 +88,9 @@ impl GroupReader<'_> {
         }
 
         let (mut done, mut buffers) = (0, Default::default());
+        let is_guessed = |it: &KeyColumn| self.guessed.contains(&it.key.name);
+        let mut widths =
+            Vec::from_iter((self.keys.iter()).map(|it| is_guessed(it).then(Widths::default)));
         loop {
             let row = group.first_row + done + 1;
             let mut ready = count - done;
@@ -100,11 +106,21 @@ impl GroupReader<'_> {
                 ready = ready.min(cells as u64);
             }
             if ready == 0 {
-                return Ok(());
+                break;
             }
-            self.assemble(&mut columns, ready as usize, row, &mut buffers, rows)?;
+            self.assemble(
+                &mut columns,
+                ready as usize,
+                row,
+                &mut buffers,
+                &mut widths,
+                rows,
+            )?;
             done += ready;
         }
+        let keys = Vec::from_iter(self.keys.iter().map(|it| it.key.clone()));
+        (widths.into_iter().enumerate())
+            .try_for_each(|(index, it)| it.map_or(Ok(()), |it| it.check(&keys, index)))
     }
 
     /// Gives `rows` the next `count` rows, of which the `columns` have the cells ready.
@@ -114,6 +130,7 @@ impl GroupReader<'_> {
         count: usize,
         first_row: u64,
         [keys, payloads]: &mut [Pieces; 2],
+        widths: &mut [Option<Widths>],
         rows: &mut Rows<'_>,
     ) -> Result<()> {
         let cells: Vec<_> = columns
@@ -124,11 +141,16 @@ impl GroupReader<'_> {
         // With a loop for each step, the processor works on several rows at once.
         keys.drop_pieces();
         for index in 0..count {
-            for column in self.keys {
+            for (column, widths) in self.keys.iter().zip(&mut *widths) {
                 let cell = match cells.get(column.index) {
                     Some((bytes, bounds)) => &bytes[bounds[index] as usize..],
                     None => &self.constants[column.index - cells.len()],
                 };
+                if let Some(widths) = widths
+                    && let Some(text) = column.string(cell)
+                {
+                    widths.add(text);
+                }
                 (column.encode(cell, &mut keys.bytes)).map_err(|fault| place(index, fault))?;
             }
             keys.end_piece();

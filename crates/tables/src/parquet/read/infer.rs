@@ -205,6 +205,7 @@ impl<'a> Known<'a> {
         let reader = GroupReader {
             schema: &self.schema,
             keys: &keys,
+            guessed: &[],
             constants: &self.constants,
             memory_bytes: SAMPLING_MEMORY_BYTES,
         };

@@ -48,6 +48,8 @@ pub(crate) fn align(file: &Arc<dyn File>, offset: u64) -> std::result::Result<u6
 /// Reads the Parquet files of one table.
 pub(crate) struct Decoder {
     keys: Vec<Key>,
+    /// See [`GroupReader::guessed`].
+    guessed: Vec<String>,
     folders: Vec<FolderColumn>,
     memory_bytes: u64,
     /// The last file's. Files that follow each other mostly have the same.
@@ -73,6 +75,7 @@ impl Decoder {
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
         Self {
             keys: table.keys.clone(),
+            guessed: table.guesses.key_types.clone(),
             folders: table.folders.clone(),
             memory_bytes,
             layout: None,
@@ -177,6 +180,7 @@ impl Decoder {
         Ok(GroupReader {
             schema: &layout.schema,
             keys: &layout.keys,
+            guessed: &self.guessed,
             constants: &layout.constants,
             memory_bytes,
         })
