@@ -9,6 +9,7 @@
 - **Ways not taken:** To take any old manifest or outcome for a sign: an OUTPUT that was emptied has those of earlier jobs, and no later job there could be cancelled.
   To read the old version: that needs a permission that skysort does not ask for.
 - **What remains:** A bucket without versions, or a local folder, keeps no trace of such a manifest. The job, which never reported success, is then like one that was killed before its commit, and can be cancelled.
+  `a_result_with_no_sign_of_its_commit_is_not_cancelled` in `crates/cli/tests/jobs/remains.rs` is expected to fail.
 - **Tests:** `a_result_whose_manifest_is_an_old_version_is_not_cancelled` and `nor_does_it_lose_the_versions_of_its_deleted_parts` in `crates/cli/tests/jobs/buckets.rs`, seen to fail without the fix.
   The test after them cancels a job in an emptied OUTPUT.
 - **Cost:** Reasoned: in a versioned bucket, each look for those signs lists the manifest's versions, and the parts' if there is an old one. A job that has committed needs no such look.

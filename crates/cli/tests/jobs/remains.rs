@@ -59,6 +59,18 @@ fn nor_does_its_use_as_input() {
     assert!(!ran.err.contains("skysort cancel"), "known issue");
 }
 
+/// Its driver has died just after the manifest, so no other record tells of the commit.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_result_with_no_sign_of_its_commit_is_not_cancelled() {
+    let world = World::local();
+    lose_records(&world, &[".sweep-", ".session-"]);
+    let parts = world.names("out/part-");
+    assert!(!parts.is_empty());
+    world.run("cancel @out/");
+    assert_eq!(world.names("out/part-"), parts, "known issue");
+}
+
 /// As a resume that fails leaves it, or the `cancel` of an earlier version that is killed.
 #[test]
 fn nor_is_it_cleaned_away_under_another_outcome() {
