@@ -8,3 +8,5 @@
 - **Rejected** (reasoned): To ask that durations be most of the values. `1 Day` may well be in most rows.
 - **Cost** (reasoned): If the sample has only `2 Hours` and `3 Hours`, a later `10 Hours` sorts as text. Labels with two units, such as `1 Week, 2 Month`, still need `:text`.
   Both have since been measured. `a_duration_after_a_sample_of_one_shape_is_not_sorted_as_text_unasked` and `labels_with_two_units_of_time_need_no_option`, in the same file, are expected to fail.
+- **Tried for a sample of one shape, and not kept** (measured): To refuse such a key whenever the sample is not the whole input. That stops the late `10 Hours`, but also refuses 1.5 million rows of `1 Day`, `2 Days` and `3 Days`,
+  which sort rightly. Workers could tell the two apart only if the job's record had the sampled shape, which changes its format (reasoned).

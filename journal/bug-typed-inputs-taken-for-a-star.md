@@ -11,3 +11,5 @@
 - **Cost** (reasoned): As in 0.5.0, `t/*` takes a result in `t/_sorted`, and `t/**/*.csv` takes hidden files that share neither a depth nor a name with the others.
   Nothing tells these from the same paths typed by hand.
   `a_star_takes_no_hidden_result_beside_its_own_input` and `two_stars_take_no_hidden_file_of_another_depth_and_name`, in the same file, are expected to fail: each doubles a row, with exit 0 (measured).
+- **Tried for `t/_sorted`, and not kept** (measured): To doubt a result like any hidden folder. That stops the doubled row, but again refuses the typed `t/_sorted t/new`, with advice that cannot be followed.
+  Only whether the result was made from the files beside it tells the two apart. Its manifest does not name its input, and to read its job's records for that was not tried.
