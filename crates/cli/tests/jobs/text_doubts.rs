@@ -437,3 +437,60 @@ fn a_guess_of_quoting_drops_and_joins_no_rows() {
         "k\tq\n2\t\"a#b\"\n1\t\"\"\n"
     );
 }
+
+#[test]
+fn no_column_of_parquet_gets_the_name_of_another() {
+    for header in ["k,v ,v", "k,\" v\",\"v\""] {
+        let text = format!("{header}\n2,1,3\n1,2,4\n");
+        let words = ["columns 2 and 3", "and `v`", "Rename one"];
+        assert_refused("a.csv", &text, "--by k --to parquet", &words);
+        assert_refused("a.csv", &text, "--by v", &["spaces around a name"]);
+        let kept = format!("{header}\n1,2,4\n2,1,3\n");
+        assert_eq!(sorted("a.csv", &text, "--by k"), kept);
+
+        let world = world_with(&[("in/a.csv", &text)]);
+        world.run("sort in csv --by k").ok();
+        let convert = world.run("sort csv out --by k --to parquet");
+        convert.fails(1, &words);
+    }
+    for (header, last) in [("k,v,v ", "v_3"), ("k, v, v", "v_3"), ("k,v ,w", "w")] {
+        let text = format!("{header}\n1,2,4\n");
+        assert_eq!(
+            sorted("a.csv", &text, "--by k --to parquet"),
+            format!("{{\"k\":1,\"v\":2,\"{last}\":4}}\n")
+        );
+    }
+}
+
+#[test]
+fn a_line_break_in_the_first_name_of_tsv_does_not_make_a_title() {
+    for name in ["\"Total\n(USD)\"", "\"a\r\nb\n\"", "\"a\n\"\"b\"\"\""] {
+        let text = format!("{name}\tk\n3\tb\n1\ta\n");
+        let expected = format!("{name}\tk\n1\ta\n3\tb\n");
+        assert_eq!(sorted("a.tsv", &text, "--by k"), expected);
+        assert_eq!(sorted("a", &text, "--by k"), expected);
+    }
+    let text = "Sales\n\"Total\n(USD)\"\tk\n3\tb\n";
+    assert_eq!(
+        sorted("a.tsv", text, "--by k --to parquet"),
+        "{\"Total\\n(USD)\":3,\"k\":\"b\"}\n"
+    );
+    // These quotes enclose no name.
+    for rows in ["k\tsize\"\n1\t2\n", "k\tsize\n1\t27\"\n"] {
+        assert_eq!(sorted("a.tsv", &format!("\"Sales\n{rows}"), "--by k"), rows);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_second_line_of_a_header_is_not_sorted_as_a_row() {
+    let text = "city,v,y\n,sum,max\nOslo,110,3\nBern,9,2\n";
+    let world = world_with(&[("in/a.csv", text)]);
+    let sort = world.run("sort in out --by city");
+    if world.names("out/_manifest").is_empty() {
+        sort.fails(1, &[",sum,max"]);
+    } else {
+        let text = cat(&world, "out");
+        assert!(!text.ends_with(",sum,max\n"), "known issue: {text}");
+    }
+}

@@ -7,7 +7,7 @@ use skysort_core::table::{
 };
 
 use super::csv::dialect::{Detector, is_made_to_separate};
-use super::csv::{Syntax, escapes, first_line, quoting};
+use super::csv::{Syntax, escapes, first_line, header, quoting};
 use super::earlier;
 use super::fault::excerpt;
 use super::folders::with_columns;
@@ -90,6 +90,9 @@ pub fn infer(
     let names = column_names(&table, request, heads)?;
     let file = heads.first().map_or("the input", Head::name);
     let in_file = |what| Error::Input(format!("{file}: {what}"));
+    if request.to_parquet {
+        header::check_trimmed_names(&table).map_err(in_file)?;
+    }
     table.types = name_types(&table, &request.types, &names).map_err(in_file)?;
     for key in &mut asked {
         key.name = name_column(&table, &key.name, &names).map_err(in_file)?;

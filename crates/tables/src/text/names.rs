@@ -76,9 +76,13 @@ pub fn name_column(table: &Table, wanted: &str, names: &[String]) -> Result<Stri
         )),
         ref columns => {
             let same: Vec<String> = columns.iter().map(|&i| names[i].clone()).collect();
+            let advice = match same.iter().all(|name| *name == same[0]) {
+                true => "Rename one: spaces around a name do not count",
+                false => "Spell it exactly, or rename one",
+            };
             let same = list(&same);
             Err(format!(
-                "`{wanted}` could be any of the columns {same}. Spell it exactly, or rename one"
+                "`{wanted}` could be any of the columns {same}. {advice}"
             ))
         }
     }

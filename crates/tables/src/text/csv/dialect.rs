@@ -185,21 +185,22 @@ impl<'a> Detector<'a> {
     }
 
     /// Whether `header` is read without quoting, though it has a name in quotes and could be read
-    /// with it. A database's names have none.
+    /// with it. A database's names have none. The first name may begin on a line above.
     fn shows_quoting(&self, header: &Candidate<'a>) -> bool {
         let quoted = Syntax {
             quote: Quote::Standard,
             ..header.syntax
         };
-        let is_sound = || {
+        let is_sound = |bytes: &[u8]| {
             let names = vec![String::new(); header.width()];
             let visit = &mut |_: Record<'_>| Ok(());
-            (Scanner::new(quoted, &names, &[]).scan(header.bytes, 0, true, visit)).is_ok()
+            (Scanner::new(quoted, &names, &[]).scan(bytes, 0, true, visit)).is_ok()
         };
+        let ends_alike = |record: &Candidate<'a>| record.next == header.next;
         !header.syntax.has_quotes()
             && self.syntaxes.contains(&quoted)
             && header.bytes.contains(&b'"')
-            && is_sound()
+            && (self.candidates(quoted).filter(ends_alike)).any(|record| is_sound(record.bytes))
     }
 
     /// The line of `header`, which has these `names`, if it is well formed and above all rows.

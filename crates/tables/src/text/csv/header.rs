@@ -1,5 +1,7 @@
 //! The header of a file, and where its rows begin.
 
+use std::collections::HashMap;
+
 use skysort_core::table::{Dialect, Table};
 
 use super::{Field, Syntax, title};
@@ -58,6 +60,30 @@ impl<'a> Candidate<'a> {
         self.fields()
             .map(|field| String::from_utf8_lossy(field.text.trim_ascii()).into_owned())
     }
+}
+
+/// Refuses the header of `table` if a column, once its name has lost its spaces, would take the
+/// name that a later one is written with.
+pub fn check_trimmed_names(table: &Table) -> Result<(), String> {
+    let header = table.dialect.as_ref().and_then(|it| it.header.as_ref());
+    let Some((header, syntax)) = header.zip(Syntax::of(table)) else {
+        return Ok(());
+    };
+    let mut firsts = HashMap::new();
+    for (field, number) in syntax.fields(header.as_bytes()).zip(1..) {
+        let written = String::from_utf8_lossy(&field.text).into_owned();
+        let name = written.trim_ascii().to_owned();
+        let is_bare = !name.is_empty() && name == written;
+        let (first, spelling) = firsts.entry(name).or_insert((number, written.clone()));
+        if is_bare && *spelling != written {
+            return Err(format!(
+                "columns {first} and {number} are named `{spelling}` and `{written}`. A name loses \
+                 the spaces around it in Parquet, so the first would take the second's. Rename one, \
+                 or sort without --to parquet"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Whether `record` has the header's names, as it does in files that were joined, however they are
