@@ -158,7 +158,7 @@ impl<'a> Inspector<'a> {
         crc32: Option<u32>,
         proof: Proof,
     ) -> Verdict {
-        let stored = head.crc.filter(|crc| crc.kind == CrcKind::Crc32);
+        let stored = (head.crc).filter(|crc| crc.kind == CrcKind::Crc32 && !head.may_be_composite);
         match stored.zip(crc32) {
             Some((stored, crc32)) if stored.value != u64::from(crc32) => {
                 return Ok(damaged(CHANGED));

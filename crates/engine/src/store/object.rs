@@ -64,6 +64,8 @@ pub struct Head {
     pub class: StorageClass,
     /// The store's CRC of all its bytes.
     pub crc: Option<Crc>,
+    /// Whether that may be a CRC of its parts' CRCs after all, because the store has not said.
+    pub may_be_composite: bool,
     /// Or else the store's CRC of its parts' CRCs, which [`Store::parts`](super::Store::parts)
     /// gives.
     pub composite: Option<Composite>,

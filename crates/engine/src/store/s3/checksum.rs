@@ -27,6 +27,12 @@ pub(super) fn of_object(
     }
 }
 
+/// Whether `crc`, which has no suffix, may be of the parts' CRCs all the same, as moto's is in
+/// the reply to a HEAD. An `etag` with a dash shows that there are parts.
+pub(super) fn may_be_composite(kind: Option<&ChecksumType>, crc: Crc, etag: &str) -> bool {
+    kind.is_none() && crc.kind != CrcKind::Crc64Nvme && etag.contains('-')
+}
+
 pub(super) fn parse(fields: Fields) -> Option<Crc> {
     let kinds = [CrcKind::Crc64Nvme, CrcKind::Crc32, CrcKind::Crc32c];
     kinds.into_iter().zip(fields).find_map(|(kind, text)| {
@@ -73,5 +79,15 @@ mod tests {
             ),
             composite(None)
         );
+    }
+
+    #[test]
+    fn only_a_crc_with_no_type_of_an_object_in_parts_is_in_doubt() {
+        let crc = |kind| Crc { kind, value: 1 };
+        let (short, whole) = (crc(CrcKind::Crc32), Some(&ChecksumType::FullObject));
+        assert!(may_be_composite(None, short, "\"ab-2\""));
+        assert!(!may_be_composite(None, short, "\"ab\""));
+        assert!(!may_be_composite(whole, short, "\"ab-2\""));
+        assert!(!may_be_composite(None, crc(CrcKind::Crc64Nvme), "\"ab-2\""));
     }
 }

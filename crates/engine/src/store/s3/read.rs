@@ -93,6 +93,9 @@ impl S3 {
             reply.checksum_crc32_c(),
         ];
         let (crc, composite) = checksum::of_object(reply.checksum_type(), fields);
+        let may_be_composite = (crc.zip(reply.e_tag())).is_some_and(|(crc, etag)| {
+            checksum::may_be_composite(reply.checksum_type(), crc, etag)
+        });
         let class = reply.storage_class().map_or("", |class| class.as_str());
         let restored = reply
             .restore()
@@ -112,6 +115,7 @@ impl S3 {
                 None => StorageClass::from_s3(class, restored),
             },
             crc,
+            may_be_composite,
             composite,
             other_checksum: has_checksum && fields == [None; 3],
             is_replicated: reply.replication_status.is_some(),

@@ -323,10 +323,13 @@ async fn request(
 ) -> Result<(Reader, Checksums), StoreError> {
     let open = |range| origin.open(piece, range);
     let is_first = piece.range.start == 0;
-    if piece.is_whole() || is_first && piece.crc.is_some() && piece.bytes() >= HANG_UP_BYTES {
+    let open_whole = || async {
         let reader = open(0..END).await?;
         let checksums = Checksums::of_reader(&reader);
-        return Ok((reader, checksums));
+        Ok((reader, checksums))
+    };
+    if piece.is_whole() || is_first && piece.crc.is_some() && piece.bytes() >= HANG_UP_BYTES {
+        return open_whole().await;
     }
     let range = piece.range.start..piece.range.end.max(head_bytes);
     if piece.crc.is_some() && !is_first {
@@ -334,6 +337,11 @@ async fn request(
     }
     let (reader, head) = futures::future::try_join(open(range), origin.head(&piece.path)).await?;
     match head.filter(|head| head.etag == piece.etag) {
+        // Only the first piece uses the CRC's value, and the reply to a GET says what it is of.
+        Some(head) if is_first && head.may_be_composite => {
+            drop(reader);
+            open_whole().await
+        }
         Some(head) => {
             let checksums = Checksums::of_head(&head).read_by(&reader);
             Ok((reader, checksums))
