@@ -82,6 +82,37 @@ fn an_unfinished_job_can_be_restarted() {
     }
 }
 
+/// Before 0.4.0 a temporary file had no ending of its own, and was named as one of rsync is.
+#[test]
+fn half_written_parts_go_only_with_the_parts_of_a_version_that_named_them_so() {
+    let jobs = VERSIONS.map(|it| [(it, "unfinished"), (it, "committed")]);
+    for (version, state) in jobs.concat() {
+        let world = World::local();
+        world.put_fixture(&format!("{version}/{state}"), "out");
+        let job = world.run("status @out/ --json").ok().json()["job"].clone();
+        let part = format!("out/.part-{}-00000005.dat", job.as_str().unwrap());
+        let mut kept = vec![
+            "out/.part-000000000000-00000005.dat.Z370Cv".to_owned(),
+            format!("{part}.crc"),
+            format!("{part}.my-own"),
+            format!("{part}.old.Z370Cv"),
+        ];
+        let half_written = format!("{part}.Z370Cv");
+        for name in kept.iter().chain([&half_written]) {
+            world.put(name, b"half");
+        }
+        if state == "committed" || !VERSIONS[..3].contains(&version) {
+            kept.push(half_written);
+        }
+        kept.sort();
+        if state == "unfinished" {
+            world.run("cancel @out/").ok();
+        }
+        world.run("clean @out/").ok();
+        assert_eq!(world.names("out/.part-"), kept, "{version} {state}");
+    }
+}
+
 #[test]
 fn an_unfinished_job_is_resumed_only_by_its_own_version() {
     for version in VERSIONS {

@@ -38,6 +38,10 @@ use crate::store::{Condition, NO_BUCKET, StoreError};
 const LOST_RECORDS: &str =
     "has committed, but has lost its manifest and the record of that outcome";
 
+/// The versions whose temporary files have no ending of their own. Those of rsync look the same, so
+/// they are deleted only along with the job's parts.
+const UNMARKED_TEMPORARIES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+
 /// A result of which no file has been found to differ from its entry in the manifest.
 pub(super) struct Whole {
     pub manifest: Manifest,
@@ -389,6 +393,12 @@ impl Output {
             tokio::try_join!(store.tidy(&parts), store.tidy(MANIFEST))?;
         } else {
             deleted += store.delete_where(&parts, is_own).await?;
+            let is_early = |it: &Job| UNMARKED_TEMPORARIES.contains(&it.engine.as_str());
+            if store.is_local() && stored.job().is_ok_and(is_early) {
+                let is_half_written = |name: &str| temporary_of(name).is_some_and(is_own);
+                let hidden = format!(".{parts}");
+                deleted += store.delete_where(&hidden, is_half_written).await?;
+            }
             emptied.push(parts);
         }
         deleted += store.delete_hidden(&emptied, is_own).await?;
@@ -685,6 +695,12 @@ pub(super) fn remade(table: &Table) -> BTreeSet<u32> {
 /// Whether `error`, from a check of a committed job's parts, is one that workers could get past.
 pub(super) fn needs_workers(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Limit)
+}
+
+/// The file that one of the [`UNMARKED_TEMPORARIES`] would have been writing as `name`.
+fn temporary_of(name: &str) -> Option<&str> {
+    let (file, random) = name.strip_prefix('.')?.rsplit_once('.')?;
+    (random.len() == 6 && random.bytes().all(|it| it.is_ascii_alphanumeric())).then_some(file)
 }
 
 /// Whether `error` is that of a file system with no room, which the store passes on as text.
