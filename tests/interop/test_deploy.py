@@ -250,6 +250,33 @@ def test_scratch_buckets_are_private_expiring_encrypted_and_removed(deploy, skys
     assert buckets(moto) == ["data"]
 
 
+def test_no_data_is_put_in_a_scratch_bucket(deploy, skysort, moto):
+    s3 = client("s3", moto)
+    s3.put_object(Bucket="data", Key="raw/a", Body=bytes(100))
+    deploy(*LOCATIONS, "--memory", "384MiB", "--scratch-buckets", 1)
+    scratch = variables(moto)["SKYSORT_SCRATCH"]
+    place = f"s3://{scratch}/kept/"
+    local = ["--local", "--workers", 1]
+
+    for refused in [
+        deploy("--output", place, status=1),
+        deploy("--input", place, status=1),
+        deploy("--function", "other", "--output", place, status=1),
+        skysort(moto, "sort", "s3://data/raw/", place, *local, status=2),
+        skysort(moto, "gen", place, "--size", "1KB", *local, status=2),
+    ]:
+        assert "is a scratch bucket" in refused.stderr
+    assert s3.list_objects_v2(Bucket=scratch)["KeyCount"] == 0
+
+    alike = ["skysort-scratch-0", "skysort-scratch-of-our-data-team-0", f"{scratch}-copy"]
+    for name in alike:
+        s3.create_bucket(Bucket=name)
+        deploy("--output", f"s3://{name}/", "--dry-run")
+        skysort(moto, "gen", f"s3://{name}/made/", "--size", "1KB", *local)
+    skysort(moto, "undeploy")
+    assert buckets(moto) == sorted(["data", *alike])
+
+
 def test_adding_a_location_from_another_build_changes_only_the_policy(deploy, worker, moto, tmp_path):
     functions = client("lambda", moto)
     deploy(*LOCATIONS, "--memory", "512MiB")

@@ -217,7 +217,33 @@ pub struct Scratch {
     pub owner: Option<String>,
 }
 
+/// What the names of the buckets that `deploy` makes start with.
+const DEPLOYED: &str = "skysort-scratch-";
+/// What tells one deployment's buckets from another's.
+type DeploymentHash = [u8; 8];
+
 impl Scratch {
+    /// The prefix of the deployment that has this `hash`.
+    pub fn prefix_of(hash: DeploymentHash) -> String {
+        format!("{DEPLOYED}{}", hex::encode(hash))
+    }
+
+    /// Fails if `bucket` has a name that `deploy` gives, under any function, so that no data is safe there.
+    pub fn check_lasting(bucket: &str) -> Result<(), String> {
+        let parts = (bucket.strip_prefix(DEPLOYED)).and_then(|it| it.split_once('-'));
+        let is_deployed = parts.is_some_and(|(hash, number)| {
+            hex::decode_to_slice(hash, &mut DeploymentHash::default()).is_ok()
+                && number.parse::<u32>().is_ok()
+        });
+        match is_deployed {
+            false => Ok(()),
+            true => Err(format!(
+                "{bucket} is a scratch bucket, whose objects expire within days, and which `skysort \
+                 undeploy` deletes with all that is in it; keep your data in a bucket of your own"
+            )),
+        }
+    }
+
     /// Their names.
     pub fn buckets(&self) -> impl Iterator<Item = String> {
         (0..self.count).map(|number| format!("{}-{number}", self.prefix))

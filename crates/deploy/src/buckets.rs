@@ -62,12 +62,11 @@ impl Buckets {
         // A bucket's name must be unique in the world, and has too little room for these three in
         // full.
         let hash = Sha256::digest(format!("{account}/{region}/{function}"));
-        let digits: String = hash[..8].iter().map(|byte| format!("{byte:02x}")).collect();
         Self {
             s3: Client::from_conf(s3.build()),
             account: account.to_owned(),
             region: region.to_owned(),
-            prefix: format!("skysort-scratch-{digits}"),
+            prefix: Scratch::prefix_of(std::array::from_fn(|at| hash[at])),
         }
     }
 

@@ -63,6 +63,7 @@ impl Deployer {
     /// Plans to create or update the deployment. It only reads.
     pub async fn plan_deploy(&self, request: &Request) -> Result<Plan, Error> {
         for bucket in request.access.buckets() {
+            Scratch::check_lasting(bucket).map_err(Error::InScratch)?;
             self.buckets.check_region(bucket).await?;
         }
         let deployed = self.function.describe().await?;

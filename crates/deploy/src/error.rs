@@ -63,6 +63,8 @@ pub enum Error {
     NotReady(String),
     #[error("the bucket {0} does not exist")]
     NoBucket(String),
+    #[error("{0}")]
+    InScratch(String),
     #[error(
         "the bucket {bucket} is in {bucket_region} and the function would be in {function_region}: each pass over the \
          data would cost about $20 a TB in transfer, and more outside North America and Europe; \

@@ -22,7 +22,7 @@ use super::ledger::Ledger;
 use super::output::{is_harmless, not_empty};
 use super::run::Run;
 
-use super::{Client, check_disk};
+use super::{Client, check_disk, check_lasting};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::{Location, Store};
 
@@ -125,6 +125,7 @@ impl Client {
                 content.record_bytes()
             )));
         }
+        check_lasting(&request.output)?;
         let access = self.access(&request.output, &[]).await?;
         let fleet = self.fleet(&access).await?;
         let workers = self.most_workers(&fleet.platform);

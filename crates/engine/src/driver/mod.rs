@@ -49,7 +49,7 @@ use output::Output;
 use skysort_core::cost::Bill;
 use skysort_core::formats::session::Limit;
 use skysort_core::input::Share;
-use skysort_core::names::JobId;
+use skysort_core::names::{JobId, Scratch};
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
@@ -331,6 +331,12 @@ fn mixed_locations(input: &Location, output: &Location) -> Error {
     ErrorKind::Usage.error(format!(
         "{input} and {output} must both be local or both be in S3; copy the input first: {copy}"
     ))
+}
+
+/// Fails if what is written to `output` would be deleted as intermediates are.
+fn check_lasting(output: &Location) -> Result<()> {
+    (output.bucket_name().map_or(Ok(()), Scratch::check_lasting))
+        .map_err(|cause| ErrorKind::Usage.error(cause))
 }
 
 /// Fails unless a local `folder`, which need not exist yet, has room for `bytes`.

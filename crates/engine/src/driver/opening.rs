@@ -19,7 +19,7 @@ use super::lease::LAPSE;
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
 use super::queue::Queue;
-use super::{Client, Fleet, SortRequest, check_disk, manage};
+use super::{Client, Fleet, SortRequest, check_disk, check_lasting, manage};
 use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
@@ -79,6 +79,7 @@ impl Client {
             Some(_) => RowEstimate::default().into(),
             None => request.layout,
         };
+        check_lasting(&request.output)?;
         if let Some(input) = inputs.holder_of(&request.output) {
             return Err(ErrorKind::Usage.error(format!(
                 "OUTPUT {} is inside INPUT {input}, where it would become input",

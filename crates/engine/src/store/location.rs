@@ -24,6 +24,14 @@ impl Location {
         matches!(self.0, Address::S3 { .. })
     }
 
+    /// The name of its bucket, if it is in S3.
+    pub(crate) fn bucket_name(&self) -> Option<&str> {
+        match &self.0 {
+            Address::Path(_) => None,
+            Address::S3 { bucket, .. } => Some(bucket),
+        }
+    }
+
     /// Stands for S3 as a whole, in a command that names no folder. It cannot be read.
     pub fn any_bucket() -> Self {
         Self::bucket("")
