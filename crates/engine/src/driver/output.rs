@@ -206,15 +206,9 @@ impl Output {
                 && (self.create(&generation.spare_outcome(job), None, &decision)).await?;
         }
         tracing::info!(outcome = ?decision.outcome, is_first, "offered the job's outcome");
-        match decision.outcome {
-            // The write may have been held up until a commit's record had come and gone.
-            outcome @ (Outcome::Cancelled | Outcome::Failed(_)) if is_first => {
-                let judged = self.judge(Ok(Some(outcome.clone())), stored).await?;
-                Ok(judged.or(Some(outcome)))
-            }
-            // A commit is read back: whoever finds its record damaged takes the job to have failed.
-            _ => self.outcome(stored).await,
-        }
+        // Every outcome is read back. If a cancel's record is lost, the job can still commit. If a
+        // commit's is damaged, whoever finds it takes the job to have failed.
+        self.outcome(stored).await
     }
 
     /// Fails if someone has emptied OUTPUT while this driver slept. They may have started another
