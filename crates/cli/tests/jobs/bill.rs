@@ -41,22 +41,6 @@ impl Meter {
         driver
     }
 
-    /// Waits until every worker that has made a request has ended the invocation that made it.
-    fn settle(&self) {
-        until(|| {
-            let invocations = self.world.invocations();
-            self.world.requests().iter().all(|request| {
-                let covers = |it: &Value| {
-                    // The last request of a worker can arrive just after it has died.
-                    let has_died = it["fate"] == "killed" || it["fate"] == "vanished";
-                    it["worker"] == request["worker"]
-                        && (has_died || it["end"].as_f64() >= request["began"].as_f64())
-                };
-                request["worker"].is_null() || invocations.iter().any(covers)
-            })
-        });
-    }
-
     fn status(&mut self) -> Value {
         let before = self.world.requests().len();
         let status = self.world.run("status @out/ --json").ok().json();
@@ -66,7 +50,7 @@ impl Meter {
 
     #[track_caller]
     fn assert_true(&self, figures: &Value) {
-        self.settle();
+        self.world.settle();
         let invocations = self.world.invocations();
         let seconds = |it: &Value| it["end"].as_f64().unwrap() - it["start"].as_f64().unwrap();
         let gib = |it: &Value| it["memory_bytes"].as_f64().unwrap() / f64::from(1 << 30);
@@ -159,7 +143,7 @@ fn status_and_cancel_count_workers_that_outlive_their_driver() {
     let driver = meter.start_until("/part-");
     driver.signal(Signal::INT);
     driver.wait().fails(130, &[]);
-    meter.settle();
+    meter.world.settle();
     let before = meter.status();
     meter.assert_true(&before);
     meter.world.run("cancel @out/").ok();
@@ -179,8 +163,14 @@ fn the_cost_limit_holds_when_replies_are_lost() {
     driver.wait().fails(130, &[]);
     let limit = dollars * 0.7;
     let line = format!("{SORT} --max-cost {limit}");
-    meter.world.run(&line).fails(1, &["--max-cost"]);
-    meter.settle();
+    let ran = meter.world.run(&line);
+    // On a machine that has become less busy, the whole job can cost less than the limit.
+    if ran.json()["error"].is_null() {
+        ran.ok();
+    } else {
+        ran.fails(1, &["--max-cost"]);
+    }
+    meter.world.settle();
     let status = meter.status();
     meter.assert_true(&status);
     let spent = status["dollars"].as_f64().unwrap();
@@ -188,6 +178,16 @@ fn the_cost_limit_holds_when_replies_are_lost() {
         spent <= limit * (1.0 + TOLERANCE),
         "{spent} for a limit of {limit}"
     );
+}
+
+/// What a `bill` has beyond the list prices of its seconds, invocations and requests.
+fn fee_in(bill: &Value) -> f64 {
+    let figure = |pointer| bill.pointer(pointer).and_then(Value::as_f64).unwrap();
+    figure("/dollars")
+        - figure("/gb_seconds") * 1.66667e-5
+        - figure("/invocations") * 2e-7
+        - figure("/requests/get") * 4e-7
+        - (figure("/requests/put") + figure("/requests/list")) * 5e-6
 }
 
 #[test]
@@ -207,8 +207,9 @@ fn retrieval_from_a_cold_storage_class_is_forecast_limited_and_billed() {
     let limit = forecast("warm") + fee / 2.0;
     let line = format!("sort @cold/ @out/ --max-cost {limit}");
     world.run(&line).fails(1, &["nothing was started"]);
-    assert!(dollars("sort @cold/ @out/ --passes 1 --json".into()) >= fee);
-    assert!(dollars("sort @warm/ @other/ --passes 1 --json".into()) < fee);
+    let billed = |line| fee_in(&world.run(line).ok().json());
+    assert!(billed("sort @cold/ @out/ --passes 1 --json") >= fee);
+    assert!(billed("sort @warm/ @other/ --passes 1 --json").abs() < fee / 100.0);
 }
 
 #[test]

@@ -135,7 +135,7 @@ fn clean_keeps_the_versions_of_a_deleted_result_that_no_record_tells_of() {
 fn the_versions_of_a_deleted_result_stay_although_its_outcome_is_damaged() {
     let world = versioned_cloud("--scratch-buckets 0");
     world.input(50_000);
-    world.run(&sort()).ok();
+    world.run_to_rest(&sort()).ok();
     world.put("out/_job/000001.outcome.json", b"{rot");
     world.delete("out/_manifest.json");
     hide_parts(&world);
@@ -147,7 +147,7 @@ fn the_versions_of_a_deleted_result_stay_although_its_outcome_is_damaged() {
 fn known_only_by_old_versions() -> (World, Vec<u8>) {
     let world = versioned_cloud("--scratch-buckets 0");
     let expected = world.input(50_000);
-    world.run(&sort()).ok();
+    world.run_to_rest(&sort()).ok();
     let records = ["_manifest.json", ".outcome.json", ".sweep-", ".session-"];
     delete_all(&world, &records);
     (world, expected)

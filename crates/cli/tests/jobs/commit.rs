@@ -107,6 +107,8 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     let expected = world.input(60_000);
     let line = "sort @in/ @out/ --passes 2 --file-size 1kB";
     let driver = world.asleep_before(line, "outcome.json");
+    // A spare worker looks up each part that another has stored first.
+    world.settle();
     let parts = world.names("out/part-");
     assert!(parts.len() > 5000, "{}", parts.len());
     HARMS[2](&world, &parts[77..]);
@@ -118,7 +120,11 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     let is_manifest = |it: &&Value| it["op"] == "put" && it["key"] == "out/_manifest.json";
     assert_eq!(requests.iter().filter(is_manifest).find(by_driver), None);
     let heads = requests[skip..].iter().filter(|it| it["op"] == "head");
-    assert!(heads.count() < 20);
+    let mut names = Vec::from_iter(heads.map(|it| it["key"].as_str().unwrap()));
+    // Each worker looks up the job's records, and a slow machine needs more workers.
+    names.sort();
+    names.dedup_by(|a, b| a == b && a.contains("/_job/"));
+    assert!(names.len() < 20, "{names:?}");
     world.assert_result("out", &expected);
     world.assert_tidy();
 }

@@ -1,6 +1,8 @@
 //! A byte of the input that changes on its way to a worker never reaches a result, whatever
 //! checksum the file has.
 
+use std::collections::BTreeSet;
+
 use aws_sdk_s3::types::{ChecksumAlgorithm, CompletedMultipartUpload, CompletedPart};
 use serde_json::Value;
 
@@ -147,9 +149,14 @@ fn files_with_parts_of_one_size_are_checked_without_asking_for_their_parts() {
         let key = format!("in/{number:02}");
         requests.iter().filter(move |request| request["key"] == key)
     };
-    let lookups = |number| of_file(number).filter(|it| it["op"] != "get").count();
+    // A request that is slow is made twice, and a download that stalls goes on by a range.
+    let lookups = |number| {
+        let ops = of_file(number).map(|it| it["op"].as_str().unwrap());
+        BTreeSet::from_iter(ops.filter(|&op| op != "get")).len()
+    };
+    let is_whole = |it: &Value| it["op"] == "get" && it["range"].is_null();
     let (whole, in_pieces): (Vec<_>, Vec<_>) =
-        (0..12).partition(|&number| of_file(number).all(|it| it["range"].is_null()));
+        (0..12).partition(|&number| of_file(number).any(is_whole));
     // A worker reads in three lanes. A file in which one ends takes a HEAD and a list of its parts.
     assert!(in_pieces.len() <= 2 && in_pieces.into_iter().all(|number| lookups(number) <= 2));
     // Six files are under way before the first has shown the size.

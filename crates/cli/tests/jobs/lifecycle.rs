@@ -40,7 +40,7 @@ fn the_same_command_resumes_and_then_reports() {
         world
             .run("sort @out/ @again/")
             .fails(1, &["has not finished"]);
-        world.resume_to_rest(&sort()).fails(0, &["resuming"]);
+        world.run_to_rest(&sort()).fails(0, &["resuming"]);
         world.assert_result("out", &expected);
         world.assert_tidy();
 

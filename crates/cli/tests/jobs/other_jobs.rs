@@ -115,7 +115,7 @@ fn a_job_neither_revives_nor_counts_the_sessions_of_an_earlier_one() {
     let request = request.versioning_configuration(enabled.build());
     runtime.block_on(request.send()).unwrap();
     world.input(10_000);
-    world.run(&sort("out")).ok();
+    world.run_to_rest(&sort("out")).ok();
     let mut sessions = world.names("out/_job/000001.session-");
     sessions.retain(|name| !name.contains("lease"));
     let old = Vec::from_iter(sessions.iter().map(|name| (name, world.get(name))));
@@ -250,7 +250,7 @@ fn every_command_takes_a_result_that_was_downloaded() {
 fn job_under_a_late_manifest(records: usize, record: &str) -> (World, Vec<u8>) {
     let mut world = World::cloud("");
     world.put("earlier/a", &DATA.records(records));
-    world.run("sort @earlier/ @out/").ok();
+    world.run_to_rest("sort @earlier/ @out/").ok();
     let manifest = world.get("out/_manifest.json");
     delete_all(&world, "out/");
     let expected = world.input(10_000);

@@ -48,6 +48,8 @@ fn a_resume_that_has_no_worker_of_its_own_notices_a_cancel() {
     interrupt_a_sort(&world);
     let invoked = || world.run("status @out/ --json").ok().json()["invocations"].clone();
     let (before, sessions) = (invoked(), world.names(".session-").len());
+    // A worker that ends frees its slot, and one that took its place would bring the news.
+    world.set_faults("--request-timeout 100% --fault-keys /runs- --role-delay 1h");
     let resume = world.start(&sort("--patience 30s"));
     until(|| world.names(".session-").len() > sessions);
     thread::sleep(Duration::from_secs(1));

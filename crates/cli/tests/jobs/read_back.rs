@@ -176,6 +176,8 @@ fn is_written_over_once_mended(faults: &str) -> bool {
     world.copy("sound", &part);
     world.set_faults("");
     driver.wait().ok();
+    // The job may have ended without the worker that was held up.
+    world.settle();
     world.assert_result("out", &expected);
     let is_stored = |it: &Value| it["op"] == "put" && it["key"] == part && it["status"] == 200;
     world.requests()[before..].iter().any(is_stored)

@@ -107,7 +107,7 @@ fn clean_names_what_stores_the_lost_manifest_of_a_local_table() {
 /// Empties `out` after a job, but for the names that `stay`, as if those had been written later.
 fn empty_but_for(world: &World, stay: impl Fn(&str) -> bool) -> Vec<u8> {
     let expected = world.input(1000);
-    world.run(SORT).ok();
+    world.run_to_rest(SORT).ok();
     let names = world.names("out/");
     let others = names.iter().filter(|name| !stay(name));
     others.for_each(|name| world.delete(name));

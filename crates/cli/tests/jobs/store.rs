@@ -105,6 +105,8 @@ fn uploads_that_always_hang_stop_the_job_with_that_cause() {
     let line = sort("--patience 3s");
     world.run(&line).fails(1, &["an upload stalled"]);
     world.set_faults("");
+    // The resume would adopt workers whose uploads still hang.
+    world.settle();
     world.run(&line).ok();
     world.assert_result("out", &expected);
 }

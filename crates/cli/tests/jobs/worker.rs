@@ -163,12 +163,21 @@ fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
     world.set_faults("--lose-object 100% --damage-keys /part-");
     let expected = world.input(1000);
     let line = "sort @in/ @out/ --memory 32MiB --workers 1";
-    world.run(line).fails(1, &["OutOfMemory", "To resume"]);
+    let ran = world.run(&format!("{line} --log log"));
+    ran.fails(1, &["OutOfMemory", "To resume"]);
 
     let mebibytes = |invocation: Value| invocation["memory_bytes"].as_u64().unwrap() >> 20;
     let mut sizes: Vec<_> = world.invocations().into_iter().map(mebibytes).collect();
     sizes.dedup();
-    assert_eq!(sizes, [384, 512, 640]);
+    // A driver that sees the worker's record before its death goes on to the commit, and then makes
+    // the lost part again, from the smallest size.
+    let log = fs::read_to_string(world.path("log")).unwrap();
+    let repairs = log.matches("making parts again").count();
+    let climbs = Vec::from_iter(sizes.chunk_by(|a, b| a < b));
+    let all = [384, 512, 640];
+    assert!(climbs.len() <= 1 + repairs, "{sizes:?}, {repairs} repairs");
+    assert!(climbs.iter().all(|it| all.starts_with(it)), "{sizes:?}");
+    assert_eq!(climbs[climbs.len() - 1], all);
     world.restart_cloud();
     world.run(line).ok();
     world.assert_result("out", &expected);

@@ -191,8 +191,8 @@ impl World {
         self.start(line).wait()
     }
 
-    /// Runs a sort into `out` that resumes its job, and waits for the workers that outlive it too.
-    pub fn resume_to_rest(&self, line: &str) -> Ran {
+    /// Runs a sort into `out`, and waits for the workers that outlive it too.
+    pub fn run_to_rest(&self, line: &str) -> Ran {
         if self.cloud.is_none() {
             return self.run(line);
         }
@@ -200,11 +200,29 @@ impl World {
             let status = self.run("status @out/ --json").ok().json();
             status["invocations"].as_u64().unwrap() as usize
         };
-        let (ended_before, invoked_before) = (self.invocations().len(), invoked());
+        let is_new = self.names("out/_job/").is_empty();
+        let invoked_before = if is_new { 0 } else { invoked() };
+        let ended_before = self.invocations().len();
         let ran = self.run(line);
         let count = invoked() - invoked_before;
         until(|| self.invocations().len() >= ended_before + count);
         ran
+    }
+
+    /// Waits until every worker that has made a request has ended the invocation that made it.
+    pub fn settle(&self) {
+        until(|| {
+            let invocations = self.invocations();
+            self.requests().iter().all(|request| {
+                let covers = |it: &Value| {
+                    // The last request of a worker can arrive just after it has died.
+                    let has_died = it["fate"] == "killed" || it["fate"] == "vanished";
+                    it["worker"] == request["worker"]
+                        && (has_died || it["end"].as_f64() >= request["began"].as_f64())
+                };
+                request["worker"].is_null() || invocations.iter().any(covers)
+            })
+        });
     }
 
     /// Stores `count` records of [`DATA`] as two files in `in/`, and returns them sorted.

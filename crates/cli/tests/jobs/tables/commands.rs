@@ -1,5 +1,8 @@
 //! What `sort`, `gen`, `verify` and `cat` say and do about tables.
 
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
 use serde_json::Value;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{Compression, Format};
@@ -232,20 +235,21 @@ fn cat_reads_only_the_files_that_can_hold_its_keys() {
         ("--key 0,n////", having(Some(0), Some("n////"))),
         ("--key ,", having(None, None)),
     ] {
-        let before = world.requests().len();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
         assert!(
             cat(&world, options) == files::text(Format::Csv, &expected, "\n"),
             "{options}"
         );
-        let requests = world.requests().split_off(before);
-        let reads = requests
-            .iter()
-            .filter(|it| it["key"].to_string().contains("part-"));
+        // A request is logged when it ends, and one that is slow is made twice.
+        let mut requests = world.requests();
+        requests.retain(|it| it["worker"].is_null() && it["began"].as_f64() >= Some(now));
+        let mut read = BTreeSet::from_iter(requests.iter().map(|it| it["key"].to_string()));
+        read.retain(|name| name.contains("part-"));
         let files = files::assert_rows(&world, Format::Csv, &rows);
         let holding = files
             .iter()
             .filter(|file| file.iter().any(|row| expected.contains(row)));
-        assert!(reads.count() <= holding.count().max(1), "{options}");
+        assert!(read.len() <= holding.count().max(1), "{options}: {read:?}");
     }
     world
         .run("cat @out/ --key seven")
