@@ -46,8 +46,9 @@ fn a_resume_that_has_no_worker_of_its_own_notices_a_cancel() {
     let world = World::cloud("");
     world.input(40_000);
     interrupt_a_sort(&world);
-    let invoked = || world.run("status @out/ --json").ok().json()["invocations"].clone();
-    let (before, sessions) = (invoked(), world.names(".session-").len());
+    let sessions = world.names(".session-").len();
+    let record = world.names("/attempts/").remove(0);
+    let (theirs, _) = record.rsplit_once('-').unwrap();
     // A worker that ends frees its slot, and one that took its place would bring the news.
     world.set_faults("--request-timeout 100% --fault-keys /runs- --role-delay 1h");
     let resume = world.start(&sort("--patience 30s"));
@@ -55,7 +56,13 @@ fn a_resume_that_has_no_worker_of_its_own_notices_a_cancel() {
     thread::sleep(Duration::from_secs(1));
     world.run("cancel @out/").ok();
     resume.wait().fails(1, &["was cancelled"]);
-    assert_eq!(invoked(), before, "it took a worker to tell it");
+    let is_its_own = |it: &&Value| {
+        let key = it["key"].as_str().unwrap();
+        !it["worker"].is_null() && key.contains("/attempts/") && !key.starts_with(theirs)
+    };
+    let requests = world.requests();
+    let own = requests.iter().find(is_its_own);
+    assert_eq!(own, None, "it took a worker to tell it");
 }
 
 #[test]
