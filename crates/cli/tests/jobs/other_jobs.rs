@@ -66,6 +66,7 @@ fn a_late_write_of_a_removed_job_does_not_stop_the_next() {
         let world = World::cloud("");
         let expected = world.input(10_000);
         let first = world.asleep_before(&sort("out"), record);
+        world.settle();
         delete_all(&world, "out/");
         let second = world.asleep_before(&sort("out"), "outcome.json");
         first.wake().fails(1, &["have been removed"]);
@@ -81,6 +82,7 @@ fn a_removed_job_takes_its_manifest_back_although_it_has_lost_the_lease() {
     let world = World::cloud("");
     world.input(10_000);
     let first = world.asleep_before(&sort("out"), "_manifest.json");
+    world.settle();
     let part = world.names("out/part-").remove(0);
     copy_all(&world, "out/", "copy/");
     world.run("clean @copy/").ok();
@@ -101,6 +103,7 @@ fn a_removed_job_does_not_take_the_empty_result_of_the_next() {
     world.input(10_000);
     world.put("none/a", b"");
     let first = world.asleep_before(&sort("out"), "outcome.json");
+    world.settle();
     delete_all(&world, "out/");
     world.run("sort @none/ @out/").ok();
     first.wake().fails(1, &["have been removed"]);

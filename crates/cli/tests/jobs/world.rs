@@ -49,6 +49,8 @@ struct Cloud {
     env: BTreeMap<String, String>,
     s3: aws_sdk_s3::Client,
     runtime: Runtime,
+    /// How many requests of the log were to clouds that have been stopped.
+    earlier_requests: usize,
 }
 
 impl World {
@@ -140,6 +142,7 @@ impl World {
             env,
             s3,
             runtime,
+            earlier_requests: self.requests().len(),
         });
     }
 
@@ -211,9 +214,10 @@ impl World {
 
     /// Waits until every worker that has made a request has ended the invocation that made it.
     pub fn settle(&self) {
+        let earlier = self.cloud.as_ref().unwrap().earlier_requests;
         until(|| {
             let invocations = self.invocations();
-            self.requests().iter().all(|request| {
+            self.requests()[earlier..].iter().all(|request| {
                 let covers = |it: &Value| {
                     // The last request of a worker can arrive just after it has died.
                     let has_died = it["fate"] == "killed" || it["fate"] == "vanished";
