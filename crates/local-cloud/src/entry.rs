@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::{Algorithm, Checksum};
+use crate::{
+    checksum::{Algorithm, Checksum},
+    messages::Holder,
+};
 
 /// The file that holds an object's bytes.
 #[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
@@ -90,9 +93,9 @@ pub struct Change {
     pub action: Action,
     /// Whether the change makes a new version and keeps the old one.
     pub versioned: bool,
-    /// In a fleet that keeps copies, each store that took the new bytes, and its run at that time.
+    /// In a fleet that keeps copies, each store that took the new bytes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub runs: Vec<(usize, u64)>,
+    pub holders: Vec<Holder>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -173,7 +176,7 @@ impl Change {
             condition: Condition::Always,
             action: Action::Delete,
             versioned: false,
-            runs: Vec::new(),
+            holders: Vec::new(),
         }
     }
 

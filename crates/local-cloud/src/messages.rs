@@ -57,10 +57,14 @@ pub enum GroupCall {
         lease: bool,
     },
     Update(Update),
-    /// The number that the store drew when it started, and whether it has been vouched for since.
-    Run,
-    Inventory,
-    /// Copy a blob from another store, and answer with the run that holds it.
+    /// The store as a [`Holder`].
+    Introduce,
+    /// A leader asks for the number that the store drew when it started, and whether it has been
+    /// vouched for since.
+    Examine(Term),
+    /// Only a leader whose term is settled may ask, since the store takes on its lineage.
+    Inventory(Term),
+    /// Copy a blob from another store, and answer as its [`Holder`].
     Fetch {
         blob: BlobId,
         bytes: u64,
@@ -97,6 +101,14 @@ impl Stamp {
     pub fn is_foreign_to(&self, term: Term) -> bool {
         ![0, term.lineage].contains(&self.term.lineage)
     }
+}
+
+/// A store at the time that it took an upload's bytes.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct Holder {
+    pub store: usize,
+    pub run: u64,
+    pub stamp: Stamp,
 }
 
 /// What a replica holds, and what it has promised.

@@ -216,7 +216,7 @@ impl Store {
             summary.etag = assembly.etag;
             summary.checksum = assembly.checksum;
         }
-        let runs = match &self.scheme {
+        let holders = match &self.scheme {
             Scheme::Single(_) => Vec::new(),
             Scheme::Copies(copies) => {
                 let spreading = Box::pin(copies.spread(&put.name, written.blob, written.bytes));
@@ -228,14 +228,14 @@ impl Store {
             summary: summary.clone(),
             labels: put.labels,
             part_table,
-            holders: runs.iter().map(|(store, _)| *store).collect(),
+            holders: holders.iter().map(|holder| holder.store).collect(),
         };
         let change = Change {
             name: put.name,
             condition: put.condition,
             action: Action::Store(Box::new(entry)),
             versioned: put.versioned,
-            runs,
+            holders,
         };
         summary.version = self.change(vec![change]).await?.remove(0).version;
         Ok(summary)

@@ -2,7 +2,10 @@
 
 use std::{
     path::Path,
-    sync::{Arc, Mutex, Once},
+    sync::{
+        Arc, Mutex, Once,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -14,7 +17,7 @@ use super::{Copies, election::Electorate, leader::Leader, repair::Repair, replic
 use crate::{
     entry::BlobId,
     fleet::json,
-    messages::{Errand, GroupCall},
+    messages::{Errand, GroupCall, Holder, Term},
     refusal::{Refusal, Result},
     store::{blobs::Blobs, disk::on_disk, journal::Place},
 };
@@ -30,6 +33,8 @@ pub struct Keeper {
     /// In a large group, most stores are never asked about theirs.
     replica: Arc<Replica>,
     has_vote: bool,
+    /// Whether the folder is of another fleet than the leader that was last heard from.
+    is_foreign: AtomicBool,
     leader: Mutex<Option<Arc<Leader>>>,
 }
 
@@ -46,6 +51,7 @@ impl Keeper {
         Ok(Self {
             replica: Arc::new(Replica::open(dir.into(), place)?),
             has_vote: placement.replicas_of(group).contains(&store),
+            is_foreign: AtomicBool::new(false),
             leader: Mutex::default(),
             copies,
             blobs,
@@ -93,9 +99,11 @@ impl Keeper {
     }
 
     pub async fn answer(&self, call: GroupCall) -> Result<Body> {
+        if let GroupCall::Examine(term) | GroupCall::Inventory(term) = call {
+            self.compare_folder(term);
+        }
         Ok(match call {
             GroupCall::Leads => json(self.leader().is_ok()),
-            GroupCall::TakesUploads => json(!self.blobs.is_failing() && self.has_company()),
             GroupCall::Standing => json(self.replica.standing()?),
             GroupCall::Vote { term, lease } => {
                 // Several come each second, and each could hold a thread.
@@ -107,11 +115,26 @@ impl Keeper {
                 let replica = self.replica.clone();
                 json(on_disk(move || Ok(replica.update(update))).await??)
             }
-            GroupCall::Run => json((self.replica.run, *self.copies.is_caught_up.borrow())),
-            GroupCall::Inventory => json(self.blobs.audit().await?),
+            // The replica tells fleets apart by itself. The other calls are about blobs.
+            _ if self.is_foreign.load(SeqCst) => {
+                return Err(Refusal::unavailable(
+                    "This store's folder is of another fleet.",
+                ));
+            }
+            GroupCall::TakesUploads => json(!self.blobs.is_failing() && self.has_company()),
+            GroupCall::Introduce => json(self.as_holder()),
+            GroupCall::Examine(_) => json((self.replica.run, *self.copies.is_caught_up.borrow())),
+            GroupCall::Inventory(term) => {
+                let held = self.blobs.audit().await?;
+                if !self.has_vote {
+                    let replica = self.replica.clone();
+                    on_disk(move || Ok(replica.adopt(term.lineage))).await??;
+                }
+                json(held)
+            }
             GroupCall::Fetch { blob, bytes, from } => {
                 self.fetch(blob, bytes, from).await?;
-                json(self.replica.run)
+                json(self.as_holder())
             }
             GroupCall::Discard(blobs) => {
                 self.blobs.discard(blobs);
@@ -125,6 +148,25 @@ impl Keeper {
                 json(())
             }
         })
+    }
+
+    fn compare_folder(&self, leader: Term) {
+        let is_foreign = self.replica.stamp().is_foreign_to(leader);
+        let was_foreign = self.is_foreign.swap(is_foreign, SeqCst);
+        if is_foreign && !was_foreign {
+            eprintln!(
+                "this store and its leader hold folders of different fleets, so it takes no part: start it on \
+                 its own --dir, or on an empty one"
+            );
+        }
+    }
+
+    fn as_holder(&self) -> Holder {
+        Holder {
+            store: self.copies.fleet.store_number(),
+            run: self.replica.run,
+            stamp: self.replica.stamp(),
+        }
     }
 
     fn has_company(&self) -> bool {

@@ -23,7 +23,7 @@ use super::election::{Electorate, Mandate, RENEWAL_PERIOD};
 use crate::{
     entry::{Action, BlobId, Change, Changed, Entry},
     fleet::json,
-    messages::{Call, Errand, GroupCall, Page, Query, Stamp, Standing, Term, Update},
+    messages::{Call, Errand, GroupCall, Holder, Page, Query, Stamp, Standing, Term, Update},
     refusal::{Refusal, Result},
     store::table::Table,
 };
@@ -36,7 +36,7 @@ const UPDATE_PAUSE: Duration = Duration::from_millis(5);
 pub const LATEST_ENTRY: Duration = Duration::from_secs(600);
 
 pub struct Leader {
-    term: Term,
+    pub term: Term,
     lease_end: Mutex<Instant>,
     /// A large table is held for seconds. Requests that waited on their threads would leave none to renew
     /// the lease.
@@ -134,9 +134,15 @@ impl Leader {
                 Err(Refusal::unavailable("The upload's entry came too late."))
             }
             // The audit that would have missed these bytes has gone by.
-            _ if !self.has_audited_only(&change.runs) => Err(Refusal::unavailable(
+            _ if !self.has_audited_only(&change.holders) => Err(Refusal::unavailable(
                 "A store has restarted since it took the upload.",
             )),
+            // Such a store takes uploads until it has been examined.
+            _ if (change.holders.iter()).any(|holder| holder.stamp.is_foreign_to(self.term)) => {
+                Err(Refusal::unavailable(
+                    "The upload went to a folder of another fleet.",
+                ))
+            }
             _ => table.apply(change),
         };
         let apply_all = |table: &mut Table| {
@@ -145,9 +151,10 @@ impl Leader {
         self.decide(apply_all).await?.into_iter().collect()
     }
 
-    fn has_audited_only(&self, runs: &[(usize, u64)]) -> bool {
+    fn has_audited_only(&self, holders: &[Holder]) -> bool {
         let audited = self.audited.lock().unwrap();
-        (runs.iter()).all(|(store, run)| audited.get(store).is_none_or(|it| it == run))
+        (holders.iter())
+            .all(|Holder { store, run, .. }| audited.get(store).is_none_or(|it| it == run))
     }
 
     /// The blobs that an audit of this `run` of a store is to judge. From now on no entry is taken

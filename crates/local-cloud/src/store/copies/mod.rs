@@ -32,7 +32,7 @@ pub use self::{keeper::Keeper, placement::Placement};
 use crate::{
     entry::BlobId,
     fleet::Fleet,
-    messages::{Call, GroupCall},
+    messages::{Call, GroupCall, Holder},
     refusal::{Refusal, Result},
 };
 
@@ -125,20 +125,18 @@ impl Copies {
         Err(Refusal::unavailable("None of this key's stores answers."))
     }
 
-    /// Has other stores copy a blob that this one has just written. Returns all its holders, each
-    /// with its run.
-    pub async fn spread(&self, name: &str, blob: BlobId, bytes: u64) -> Result<Vec<(usize, u64)>> {
+    /// Has other stores copy a blob that this one has just written. Returns all its holders.
+    pub async fn spread(&self, name: &str, blob: BlobId, bytes: u64) -> Result<Vec<Holder>> {
         let from = self.fleet.store_number();
         let wanted = self.placement.copies_of(name);
-        let (own_run, _) = self.ask::<(u64, bool)>(from, GroupCall::Run).await?;
-        let mut holders = vec![(from, own_run)];
+        let mut holders = vec![self.ask(from, GroupCall::Introduce).await?];
         for store in self.placement.candidates(name) {
             let fetch = GroupCall::Fetch { blob, bytes, from };
             if holders.len() < wanted
                 && store != from
-                && let Ok(run) = self.ask(store, fetch).await
+                && let Ok(holder) = self.ask(store, fetch).await
             {
-                holders.push((store, run));
+                holders.push(holder);
             }
         }
         match holders.len() < wanted.min(FEWEST_COPIES) {

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     entry::{BlobId, Entry},
-    messages::{GroupCall, Held},
+    messages::{GroupCall, Held, Holder},
     refusal::Result,
     store::table::Table,
 };
@@ -41,7 +41,7 @@ pub struct Repair<'a> {
 
 #[derive(Clone, Copy)]
 struct Health {
-    /// One that cannot read its disk does not.
+    /// One that cannot read its disk does not, nor does one on another fleet's folder.
     answers: bool,
     is_waiting: bool,
     heard: Instant,
@@ -87,7 +87,8 @@ impl<'a> Repair<'a> {
 
     async fn examine(&self, store: usize) -> (usize, Health) {
         let mut health = self.stores[&store];
-        let answer = self.copies.ask::<(u64, bool)>(store, GroupCall::Run).await;
+        let examine = GroupCall::Examine(self.leader.term);
+        let answer = self.copies.ask::<(u64, bool)>(store, examine).await;
         health.answers = answer.is_ok();
         health.is_waiting = matches!(answer, Ok((_, false)));
         if let Ok((run, _)) = answer {
@@ -110,7 +111,8 @@ impl<'a> Repair<'a> {
     async fn audit(&self, store: usize, run: u64) -> Result<()> {
         // Only these are judged, since a later entry's blob could be missing from the inventory.
         let earlier = self.leader.begin_audit(store, run).await?;
-        let held: Vec<Held> = self.copies.ask(store, GroupCall::Inventory).await?;
+        let inventory = GroupCall::Inventory(self.leader.term);
+        let held: Vec<Held> = self.copies.ask(store, inventory).await?;
         let sizes: HashMap<_, _> = held.iter().map(|held| (held.blob, held.bytes)).collect();
         let orphans = self.leader.survey(|table| {
             // An entry may have moved into its history or out of it meanwhile, so it is known by its
@@ -205,7 +207,7 @@ impl<'a> Repair<'a> {
         let (blob, bytes, from) = (job.entry.blob, job.entry.blob_bytes(), job.from);
         for to in job.to {
             let fetch = GroupCall::Fetch { blob, bytes, from };
-            match self.copies.ask::<u64>(to, fetch).await {
+            match self.copies.ask::<Holder>(to, fetch).await {
                 Ok(_) => {
                     let note = |table: &mut Table| self.note(table, job.name, blob, to, true);
                     return self.leader.decide(note).await.is_ok();

@@ -98,11 +98,28 @@ impl Replica {
         Ok(self.describe(&self.state.lock().unwrap()))
     }
 
+    pub fn stamp(&self) -> Stamp {
+        self.state.lock().unwrap().stamp
+    }
+
+    /// Records the lineage in a folder that has none, for a store that gets no updates. It waits for the
+    /// disk.
+    pub fn adopt(&self, lineage: u64) -> Result<()> {
+        let mut contents = self.contents.lock().unwrap();
+        let Contents { journal, entries } = contents.as_mut().ok_or_else(out_of_step)?;
+        let mut stamp = self.stamp();
+        if stamp.term.lineage == 0 {
+            stamp.term.lineage = lineage;
+            *journal = Journal::create(&self.dir, self.place, true, stamp, entries)?;
+            self.state.lock().unwrap().stamp = stamp;
+        }
+        Ok(())
+    }
+
     /// It waits for any update. Nothing after the release.
     pub fn contents(&self) -> Option<(Stamp, HashMap<String, Entry>)> {
         let contents = self.contents.lock().unwrap();
-        let stamp = self.state.lock().unwrap().stamp;
-        Some((stamp, contents.as_ref()?.entries.clone()))
+        Some((self.stamp(), contents.as_ref()?.entries.clone()))
     }
 
     /// Promises to take no update of an earlier term, if it is free to. With `lease` it also binds

@@ -1,6 +1,11 @@
 //! Disks that are replaced, fail or come from elsewhere, beside versions and uploads.
 
-use std::{fs, os::unix::fs::symlink, path::Path, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use aws_sdk_s3::types::{Delete, ObjectIdentifier};
 use futures::future::join_all;
@@ -168,6 +173,53 @@ async fn a_stray_folder_erases_nothing(age: fn(&Path, bool)) {
     assert_eq!(code(rig.front().read(&keys[0]).await), "ServiceUnavailable");
     replace_disk(&mut rig, 2).await;
     holds(&rig.front(), &keys).await;
+}
+
+#[tokio::test]
+async fn a_folder_of_another_fleet_keeps_its_blobs_and_holds_no_copies() {
+    the_last_store_takes_no_part(3).await;
+}
+
+#[tokio::test]
+async fn so_it_is_on_a_store_that_has_no_vote() {
+    the_last_store_takes_no_part(12).await;
+}
+
+/// Stores objects that hold their keys.
+async fn store_all(rig: &Rig, prefix: &str) -> Vec<String> {
+    let bucket = rig.front();
+    let keys = Vec::from_iter((0..40).map(|number| format!("{prefix}-{number}")));
+    for key in &keys {
+        eventually(async || bucket.put(key, key.as_str()).send().await.is_ok()).await;
+    }
+    keys
+}
+
+async fn the_last_store_takes_no_part(stores: usize) {
+    let odd = stores - 1;
+    let mut other = Rig::start(stores, "").await;
+    for store in 0..stores {
+        other.kill(store).await;
+    }
+    let mut rig = Rig::start(stores, "").await;
+    let old_keys = store_all(&rig, "old").await;
+    rig.destroy(odd).await;
+    fs::rename(other.dir(odd), rig.dir(odd)).unwrap();
+    // It is old enough for an audit to remove it.
+    let stray = rig.dir(odd).join(format!("blobs/{:032x}", 1));
+    let file = fs::File::create(&stray).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    rig.boot(odd).await;
+
+    let others_hold_twice = |keys: &[String]| {
+        assert!(stray.exists(), "the other fleet's blob was removed");
+        let files = (0..odd).flat_map(|store| fs::read_dir(rig.dir(store).join("blobs")).unwrap());
+        let blobs = Vec::from_iter(files.flatten().flat_map(|file| fs::read(file.path())));
+        (keys.iter()).all(|key| blobs.iter().filter(|it| *it == key.as_bytes()).count() >= 2)
+    };
+    let new_keys = store_all(&rig, "new").await;
+    assert!(others_hold_twice(&new_keys));
+    eventually(async || others_hold_twice(&old_keys)).await;
 }
 
 #[tokio::test]
