@@ -7,6 +7,7 @@
 //! [`Store`] is how any process of the fleet uses either, and [`Storage`] is what one store keeps.
 
 mod blobs;
+mod clock;
 mod copies;
 mod disk;
 mod index;

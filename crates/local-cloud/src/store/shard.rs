@@ -22,6 +22,7 @@ use tokio::{
 
 use super::{
     blobs::Blobs,
+    clock::since_epoch,
     disk::on_disk,
     journal::{Journal, Place},
     layout::Layout,
@@ -80,7 +81,7 @@ impl Shard {
         }
         let journal = Mutex::new(Journal::create(&dir, place, durable, stamp, &entries)?);
         blobs.sweep(&entries.values().map(|entry| entry.blob).collect())?;
-        let state = Mutex::new(Table::new(stamp.version, entries));
+        let state = Mutex::new(Table::new(stamp.version, entries).with_floor(version_floor()));
         Ok(Self {
             dir,
             place,
@@ -183,7 +184,7 @@ impl Shard {
                     lineage,
                 }) => {
                     eprintln!(
-                        "{} holds {version} of {acknowledged} acknowledged changes",
+                        "{} lacks acknowledged changes: it is at version {version}, and should be at {acknowledged}",
                         self.dir.display()
                     );
                     if !declare_lost {
@@ -192,7 +193,8 @@ impl Shard {
                         );
                         return;
                     }
-                    match self.give_up(acknowledged + LOST_DISK_GAP, lineage) {
+                    let version = acknowledged.max(version_floor()) + LOST_DISK_GAP;
+                    match self.give_up(version, lineage) {
                         Ok(()) => eprintln!("this shard is declared lost and starts empty"),
                         Err(error) => {
                             return eprintln!("cannot empty {}: {error}", self.dir.display());
@@ -280,6 +282,12 @@ impl Shard {
             .discard(old.entries().map(|(_, entry)| entry.blob));
         Ok(())
     }
+}
+
+/// Changes count on from here, so that they outrank those that a restore has abandoned. Until its first
+/// change a shard keeps its version, by which an old disk is found out.
+fn version_floor() -> u64 {
+    since_epoch().as_micros() as u64
 }
 
 /// A lineage for a folder that has none. Its blobs have random names, so only a copy of the folder gets

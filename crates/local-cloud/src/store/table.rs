@@ -14,8 +14,10 @@ use crate::{
 pub struct Table {
     /// Each entry, with the table's version that stored it.
     entries: BTreeMap<String, (u64, Entry)>,
-    /// Counts the changes.
+    /// Grows with each change.
     pub version: u64,
+    /// No change gets a lower version.
+    floor: u64,
     last_delete: u64,
     pub unjournaled: Batch,
     /// Entries whose blobs may go once the unjournaled changes are on disk.
@@ -32,6 +34,10 @@ impl Table {
             version,
             ..Self::default()
         }
+    }
+
+    pub fn with_floor(self, floor: u64) -> Self {
+        Self { floor, ..self }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (&String, &Entry)> {
@@ -172,7 +178,7 @@ impl Table {
 
     /// Returns the entry that was there, whose blob is then the caller's concern.
     fn set(&mut self, name: &str, entry: Option<Entry>) -> Option<Entry> {
-        self.version += 1;
+        self.version = (self.version + 1).max(self.floor);
         self.unjournaled.push((name.to_owned(), entry.clone()));
         let old = match entry {
             Some(entry) => self.entries.insert(name.to_owned(), (self.version, entry)),

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     messages::{GroupCall, Standing, Term},
-    store::table::Table,
+    store::{clock::since_epoch, table::Table},
 };
 
 /// A leader counts on less than it was granted, since clocks differ in speed.
@@ -93,7 +93,8 @@ impl Electorate {
         }
         let highest = voters.iter().chain([&me]).map(|voter| voter.promised);
         Some(Term {
-            number: highest.max()?.number + 1,
+            // Any higher number is safe. This one also outranks the terms that a restore has abandoned.
+            number: (highest.max()?.number + 1).max(since_epoch().as_millis() as u64),
             run: own.run,
             lineage: match me.stamp.term.lineage {
                 0 => rand::random_range(1..=u64::MAX),

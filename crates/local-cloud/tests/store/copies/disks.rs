@@ -185,16 +185,6 @@ async fn so_it_is_on_a_store_that_has_no_vote() {
     the_last_store_takes_no_part(12).await;
 }
 
-/// Stores objects that hold their keys.
-async fn store_all(rig: &Rig, prefix: &str) -> Vec<String> {
-    let bucket = rig.front();
-    let keys = Vec::from_iter((0..40).map(|number| format!("{prefix}-{number}")));
-    for key in &keys {
-        eventually(async || bucket.put(key, key.as_str()).send().await.is_ok()).await;
-    }
-    keys
-}
-
 async fn the_last_store_takes_no_part(stores: usize) {
     let odd = stores - 1;
     let mut other = Rig::start(stores, "").await;
@@ -202,7 +192,7 @@ async fn the_last_store_takes_no_part(stores: usize) {
         other.kill(store).await;
     }
     let mut rig = Rig::start(stores, "").await;
-    let old_keys = store_all(&rig, "old").await;
+    let old_keys = rig.store_all("old").await;
     rig.destroy(odd).await;
     fs::rename(other.dir(odd), rig.dir(odd)).unwrap();
     // It is old enough for an audit to remove it.
@@ -217,7 +207,7 @@ async fn the_last_store_takes_no_part(stores: usize) {
         let blobs = Vec::from_iter(files.flatten().flat_map(|file| fs::read(file.path())));
         (keys.iter()).all(|key| blobs.iter().filter(|it| *it == key.as_bytes()).count() >= 2)
     };
-    let new_keys = store_all(&rig, "new").await;
+    let new_keys = rig.store_all("new").await;
     assert!(others_hold_twice(&new_keys));
     eventually(async || others_hold_twice(&old_keys)).await;
 }

@@ -3,6 +3,7 @@
 mod clients;
 mod disks;
 mod history;
+mod restores;
 mod rig;
 mod single;
 

@@ -191,6 +191,16 @@ impl Rig {
         stores.map(|(&store, _)| count(store)).collect()
     }
 
+    /// Stores objects that hold their keys, however long the fleet refuses them.
+    pub async fn store_all(&self, prefix: &str) -> Vec<String> {
+        let bucket = self.front();
+        let keys = Vec::from_iter((0..40).map(|number| format!("{prefix}-{number:02}")));
+        for key in &keys {
+            eventually(async || bucket.put(key, key.as_str()).send().await.is_ok()).await;
+        }
+        keys
+    }
+
     pub fn through(&self, member: usize) -> Bucket {
         Bucket::new(&self.running[&member].env, "data")
     }
@@ -201,7 +211,7 @@ impl Rig {
 }
 
 /// Leaves out the files that a running store removes meanwhile.
-fn copy_disk(from: &Path, to: &Path) {
+pub fn copy_disk(from: &Path, to: &Path) {
     for folder in ["", "blobs"] {
         fs::create_dir_all(to.join(folder)).unwrap();
         for file in fs::read_dir(from.join(folder)).unwrap().flatten() {

@@ -160,6 +160,11 @@ async fn an_upload_for_a_frozen_store_is_answered() {
 
 #[tokio::test]
 async fn a_folder_of_another_fleet_is_not_served_and_harms_no_other_store() {
+    let mut rig = Rig::start(2, "--copies 1").await;
+    let bucket = rig.front();
+    let keys = bucket.fill(20).await;
+    rig.kill(0).await;
+    declare_lost(&mut rig, 0).await;
     let mut other = Rig::start(2, "--copies 1").await;
     let strays = other.front();
     for number in 0..60 {
@@ -167,11 +172,6 @@ async fn a_folder_of_another_fleet_is_not_served_and_harms_no_other_store() {
         eventually(async || strays.put(&key, "").send().await.is_ok()).await;
     }
     other.kill(1).await;
-    let mut rig = Rig::start(2, "--copies 1").await;
-    let bucket = rig.front();
-    let keys = bucket.fill(20).await;
-    rig.kill(0).await;
-    declare_lost(&mut rig, 0).await;
 
     rig.kill(1).await;
     rig.back_up(1);
@@ -204,6 +204,10 @@ async fn stop_without_lineage(rig: &mut Rig) {
 
 #[tokio::test]
 async fn an_upgraded_fleet_refuses_an_old_folder_of_another_and_takes_its_own_backup() {
+    let mut rig = Rig::start(2, "--copies 1").await;
+    let bucket = rig.front();
+    let keys = bucket.fill(20).await;
+    stop_without_lineage(&mut rig).await;
     let mut other = Rig::start(2, "--copies 1").await;
     let strays = other.front();
     for number in 0..100 {
@@ -211,10 +215,6 @@ async fn an_upgraded_fleet_refuses_an_old_folder_of_another_and_takes_its_own_ba
         eventually(async || strays.put(&key, "").send().await.is_ok()).await;
     }
     stop_without_lineage(&mut other).await;
-    let mut rig = Rig::start(2, "--copies 1").await;
-    let bucket = rig.front();
-    let keys = bucket.fill(20).await;
-    stop_without_lineage(&mut rig).await;
     rig.back_up(1);
     rig.boot(1).await;
     declare_lost(&mut rig, 0).await;
@@ -237,9 +237,6 @@ async fn an_upgraded_fleet_refuses_an_old_folder_of_another_and_takes_its_own_ba
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_folder_of_another_fleet_is_not_served_if_an_earlier_version_wrote_both() {
-    let mut other = Rig::start(2, "--copies 1").await;
-    other.front().fill(100).await;
-    stop_without_lineage(&mut other).await;
     let mut rig = Rig::start(2, "--copies 1").await;
     let bucket = rig.front();
     let keys = Vec::from_iter((0..20).map(|number| format!("own-{number}")));
@@ -247,6 +244,9 @@ async fn a_folder_of_another_fleet_is_not_served_if_an_earlier_version_wrote_bot
         eventually(async || bucket.put(key, "").send().await.is_ok()).await;
     }
     stop_without_lineage(&mut rig).await;
+    let mut other = Rig::start(2, "--copies 1").await;
+    other.front().fill(100).await;
+    stop_without_lineage(&mut other).await;
 
     fs::remove_dir_all(rig.dir(1)).unwrap();
     fs::rename(other.dir(1), rig.dir(1)).unwrap();
