@@ -22,7 +22,7 @@ No failure was a wrong result.
 | `read_back::is_written_over_once_mended` | The expected failure needs a write that can land after the driver has ended. It did not fail. | It waits for the workers before it reads the log. |
 
 **The bill's 5%.** The tests of the bill missed it in 6 of 13 runs beside other tests, with errors of up to 8%. A starved worker is a frozen one, beside which the bill is an estimate.
-Three of them by themselves were at most 1.2% amiss. They are unchanged, and `.ci/run` runs `bill::`, `patience::` and `report::` each by itself, which costs about 4 minutes.
+Three of them by themselves were at most 1.2% amiss. They are unchanged, and `.ci/run` runs `bill::`, `patience::`, `queue::` and `report::` each by itself, which costs about 5 minutes.
 So run, `bill::` passed 15 runs of 15, and `patience::` 13 of 13 (measured).
 
 **Wrong guesses.** The time before a worker's first request and after its last looked like an allowance for the bill, but it is 11% to 23% of it.
@@ -32,4 +32,5 @@ The first wait for workers also waited for those of a cloud that had been restar
 
 - A plain `cargo test` on a starved machine can still fail a test of the bill.
 - A test gives up on a command after 180 s. `evidence::a_part_that_the_store_keeps_damaged…` took longer in 4 of 13 runs, and `memory::a_run_of_long_keys…` in one. Each takes about 30 s when few tests run beside it.
+- In a run by another developer at a load of 200, `commit::a_worker_tallies…` passed the 180 s too, and the job with `--patience 2s` in `queue::a_job_waits_its_turn…` failed. The latter test is unchanged.
 - The changed tests were not run against a product with their fixes taken out.
