@@ -5,12 +5,13 @@ use std::fmt;
 use indicatif::HumanCount;
 use serde::Serialize;
 use skysort_core::cost::{self, Usage};
+use skysort_core::form::Form;
 use skysort_core::formats::frame::Codec;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Encoding;
-use skysort_core::records::{Layout, Totals};
+use skysort_core::records::Totals;
 use skysort_core::scheduler::PassProgress;
-use skysort_core::table::{Compression, Key, KeyType, Table, key};
+use skysort_core::table::{Key, KeyType, Table, key};
 
 use crate::human;
 
@@ -134,23 +135,15 @@ pub fn plan_headline(plan: &Plan) -> String {
     )
 }
 
-/// What each pass of `plan` does to `input_bytes` that have this `layout`, and are a `table` or
-/// else get this `compression`.
-pub fn input_passes(
-    plan: &Plan,
-    input_bytes: u64,
-    layout: Layout,
-    table: Option<&Table>,
-    compression: Compression,
-) -> Vec<String> {
+/// What each pass of `plan` does to `input_bytes` of records in `form`.
+pub fn input_passes(plan: &Plan, input_bytes: u64, form: &Form) -> Vec<String> {
     let mut plan = plan.clone();
     // A plan counts rows, and the result's files are smaller.
-    if let (Layout::Rows { rows }, Some(table), Some(last)) =
-        (layout, table, plan.merges.last_mut())
-    {
-        last.cell_bytes = (last.cell_bytes as f64 / Encoding::of_result(table, rows).ratio) as u64;
+    if let (Form::Rows { rows, table }, Some(last)) = (form, plan.merges.last_mut()) {
+        last.cell_bytes = (last.cell_bytes as f64 / Encoding::of_result(table, *rows).ratio) as u64;
     }
-    let mut passes = plan_passes(&plan, layout.decoded_bytes(input_bytes));
+    let mut passes = plan_passes(&plan, form.layout().decoded_bytes(input_bytes));
+    let compression = form.compression();
     if let Some(last) = passes.last_mut().filter(|_| !compression.is_none()) {
         *last += &format!(", and shrink those with {compression}");
     }
@@ -228,14 +221,11 @@ pub fn skipped(paths: &[String]) -> String {
 }
 
 /// How the input is read and some of its `keys`, as lines with a label each.
-pub fn reading(
-    layout: Layout,
-    table: Option<&Table>,
-    keys: &[Vec<u8>],
-) -> Vec<(&'static str, String)> {
+pub fn reading(form: &Form, keys: &[Vec<u8>]) -> Vec<(&'static str, String)> {
+    let table = form.table();
     let mut lines = vec![match table {
         Some(table) => ("Table", human::printable(&table.to_string())),
-        None => ("Layout", layout.to_string()),
+        None => ("Layout", form.layout().to_string()),
     }];
     for note in table.iter().flat_map(|table| &table.guesses.notes) {
         lines.push(("Note", human::printable(note)));

@@ -9,6 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use skysort_core::input::{Filter, Glob};
 use skysort_core::planner::{MAX_PASSES, Prefer};
+use skysort_core::records::Fixed;
 use skysort_core::records::{Keys, Layout};
 use skysort_engine::{Client, Error, ErrorKind, Inputs, Location, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
@@ -35,7 +36,12 @@ pub struct LayoutFlags {
 impl LayoutFlags {
     /// The layout, if the three flags make one.
     pub fn layout(self) -> Result<Layout, Error> {
-        Layout::new(self.record_size, self.key_offset, self.key_size).map_err(|error| {
+        self.fixed().map(Layout::Fixed)
+    }
+
+    /// The records that the three flags describe.
+    pub fn fixed(self) -> Result<Fixed, Error> {
+        Fixed::new(self.record_size, self.key_offset, self.key_size).map_err(|error| {
             ErrorKind::Usage.error(format!(
                 "{error}; check --record-size, --key-offset and --key-size"
             ))

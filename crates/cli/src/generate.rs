@@ -97,7 +97,7 @@ impl Generate {
                 Some(_) => {
                     Err(ErrorKind::Usage.error("--compress is for tables: pass --format too"))
                 }
-                None => self.layout.layout().map(Content::Records),
+                None => self.layout.fixed().map(Content::Records),
             };
         };
         self.layout.refuse_beside("this --format")?;

@@ -174,7 +174,7 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
             checksum: manifest.checksum,
             dropped: manifest.dropped,
             dropped_nulls: manifest.dropped_nulls,
-            table: manifest.table.as_ref(),
+            table: manifest.form.table(),
             schema: &manifest.schema,
             skipped: &manifest.skipped,
             figures: Figures {
@@ -207,7 +207,7 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
         println!("  That includes {nulls} with a null in the key, since nulls count as equal.");
     }
     let converts = |table: &Table| table.output == Format::Parquet && table.format != table.output;
-    if manifest.table.as_ref().is_some_and(converts) {
+    if manifest.form.table().is_some_and(converts) {
         print_types(&manifest.schema);
     }
     println!("Manifest: {}", sorted.manifest_path);
@@ -261,8 +261,8 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         plan: &'a Plan,
     }
     let plan = &preview.plan;
-    let decoded_bytes = preview.layout.decoded_bytes(preview.bytes);
-    let records = preview.layout.count(decoded_bytes);
+    let decoded_bytes = preview.form.layout().decoded_bytes(preview.bytes);
+    let records = preview.form.layout().count(decoded_bytes);
     let bill = Bill::new(&preview.bill, request.output.is_s3());
     if json {
         return figures::print_json(&Json {
@@ -277,12 +277,12 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
             input_files: preview.files,
             output_files: preview.parts,
             skipped: &preview.skipped,
-            table: preview.table.as_ref(),
+            table: preview.form.table(),
             plan,
         });
     }
     let data = figures::data(records, preview.bytes);
-    let about = if preview.table.is_some() {
+    let about = if preview.form.table().is_some() {
         "about "
     } else {
         ""
@@ -294,17 +294,11 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
     for share in human::shares(&preview.shares) {
         println!("          {share}");
     }
-    for (label, text) in figures::reading(preview.layout, preview.table.as_ref(), &preview.keys) {
+    for (label, text) in figures::reading(&preview.form, &preview.keys) {
         println!("{label:8}{text}");
     }
     println!("Plan    {}", figures::plan_headline(plan));
-    let passes = figures::input_passes(
-        plan,
-        preview.bytes,
-        preview.layout,
-        preview.table.as_ref(),
-        request.compression,
-    );
+    let passes = figures::input_passes(plan, preview.bytes, &preview.form);
     for (pass, number) in passes.iter().zip(1..) {
         println!("          {number}. {pass}");
     }

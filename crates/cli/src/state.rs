@@ -59,7 +59,10 @@ pub fn explanation(status: &Status) -> Option<String> {
 pub fn records(Status { job, manifest, .. }: &Status) -> u64 {
     match manifest {
         Some(manifest) => manifest.records,
-        None => job.layout.count(job.layout.decoded_bytes(job.bytes())),
+        None => job
+            .form
+            .layout()
+            .count(job.form.layout().decoded_bytes(job.bytes())),
     }
 }
 
@@ -110,7 +113,7 @@ impl NextStep {
         });
         let doubt = "The job does not record its INPUTs or patterns, so check those first.";
         let untold = "Nor does it record whether you gave a key its type: if you did, add that.";
-        let caution = caution.or_else(|| match (recorded, &status.job.table) {
+        let caution = caution.or_else(|| match (recorded, &status.job.form.table()) {
             (None, Some(_)) if status.job.engine == UNTOLD_GUESSES => {
                 Some(format!("{doubt} {untold}"))
             }
@@ -137,8 +140,8 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
     words.extend(flags("--exclude", &request.exclude));
     words.extend(flags("--function", &request.function));
     words.extend(flags("--workers", request.workers));
-    let layout = job.layout;
-    if let Some(table) = &job.table {
+    let layout = job.form.layout();
+    if let Some(table) = &job.form.table() {
         // What was guessed is left to be guessed again: a guess is watched, and a given word is not.
         let guessed = || guess_table(table, &job.engine);
         words.extend(table_words(&request.table.clone().unwrap_or_else(guessed)));
@@ -147,8 +150,8 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
         words.extend(flag("--key-offset", layout.key_offset()));
         words.extend(flag("--key-size", layout.key_size()));
     }
-    if !job.compression.is_none() {
-        words.extend(flag("--compress", job.compression));
+    if !job.form.compression().is_none() {
+        words.extend(flag("--compress", job.form.compression()));
     }
     if request.waivers.fixed_format {
         words.extend(flag("--format", "fixed"));

@@ -132,19 +132,13 @@ fn print_text(output: &Location, status: &skysort_engine::Status, history: &Hist
     if !job.skipped.is_empty() {
         row("Skipped", figures::skipped(&job.skipped));
     }
-    for (label, text) in figures::reading(job.layout, job.table.as_ref(), &[]) {
+    for (label, text) in figures::reading(&job.form, &[]) {
         row(label, text);
     }
     row("Plan", figures::plan_headline(&job.plan));
-    for (index, work) in figures::input_passes(
-        &job.plan,
-        job.bytes(),
-        job.layout,
-        job.table.as_ref(),
-        job.compression,
-    )
-    .iter()
-    .enumerate()
+    for (index, work) in figures::input_passes(&job.plan, job.bytes(), &job.form)
+        .iter()
+        .enumerate()
     {
         let progress = status
             .passes

@@ -20,6 +20,7 @@ pub mod commit;
 pub mod cost;
 pub mod cuts;
 pub mod facts;
+pub mod form;
 pub mod formats;
 pub mod group;
 pub mod input;

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::table::{Compression, Table};
+use crate::form::Form;
 
 /// The name of the manifest.
 pub const MANIFEST: &str = "_manifest.json";
@@ -324,24 +324,15 @@ impl Series {
     /// The name of the object of `cell`, unless it is a file of a table or is compressed. Names
     /// sort as their cells do.
     pub fn name(self, job: JobId, cell: u32) -> String {
-        self.file_name(job, cell, None, Compression::None)
+        self.file_name(job, cell, &Form::default())
     }
 
-    /// The name of the object of `cell`, in a job that writes a `table`, or else fixed-width
-    /// records with this `compression`.
-    pub fn file_name(
-        self,
-        job: JobId,
-        cell: u32,
-        table: Option<&Table>,
-        compression: Compression,
-    ) -> String {
-        let extension = match table {
-            _ if self.is_intermediate() => String::new(),
-            Some(table) => table.extension(),
-            None => format!(".dat{}", compression.extension()),
-        };
-        format!("{}{extension}", self.stem(job, cell))
+    /// The name of the object of `cell`, in a job whose records have `form`.
+    pub fn file_name(self, job: JobId, cell: u32, form: &Form) -> String {
+        match self.is_intermediate() {
+            true => self.stem(job, cell),
+            false => self.stem(job, cell) + &form.extension(),
+        }
     }
 
     /// The name of the object of `cell`, without any extension.

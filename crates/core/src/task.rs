@@ -9,14 +9,15 @@ use serde::{Deserialize, Serialize};
 use crate::allowance::Allowance;
 use crate::commit::{CommitTask, InspectTask};
 use crate::facts::SplitFacts;
+use crate::form::Form;
 use crate::formats::digest::Spans;
 use crate::formats::session::Launch;
 pub use crate::group::{Group, Target};
 use crate::input::{Selection, SurveyTask, Waivers};
 use crate::names::{Generation, JobId, Scratch, Series};
-use crate::records::{Generator, Layout, Ties};
+use crate::records::{Generator, Ties};
 use crate::report::Report;
-use crate::table::{Compression, Profile, Table};
+use crate::table::Profile;
 
 /// Long enough for a worker to be stopped many times, if it has only a share of a processor.
 pub const PROBE_TIME: Duration = Duration::from_millis(300);
@@ -101,14 +102,9 @@ pub struct Context {
     /// Whether it has committed, so that the work mends its result and its outcome stops nobody.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_committed: bool,
-    /// How bytes divide into records.
-    pub layout: Layout,
-    /// How those are read and written, if they are rows.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub table: Option<Table>,
-    /// How the result's files are compressed, if the records have a fixed width.
-    #[serde(default, skip_serializing_if = "Compression::is_none")]
-    pub compression: Compression,
+    /// How its records are read and written.
+    #[serde(flatten)]
+    pub form: Form,
     /// The checks of the input that the user has waived.
     pub waivers: Waivers,
     /// The memory that the worker may use.
@@ -131,7 +127,7 @@ impl Context {
 
     /// The name of the job's object for `cell` of `series`.
     pub fn name(&self, series: Series, cell: u32) -> String {
-        series.file_name(self.job, cell, self.table.as_ref(), self.compression)
+        series.file_name(self.job, cell, &self.form)
     }
 }
 

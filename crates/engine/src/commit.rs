@@ -189,7 +189,11 @@ impl Parts {
         manifest: &Manifest,
         earlier: Option<Etags>,
     ) -> Result<Option<Etags>> {
-        let inspector = Inspector::new(&self.store, manifest.layout, self.most_download_bytes);
+        let inspector = Inspector::new(
+            &self.store,
+            manifest.form.layout(),
+            self.most_download_bytes,
+        );
         let checked = inspector.check_result(manifest, earlier, &self.receipts, Proof::Reading);
         let checked = checked.await?.ok();
         Ok(checked.filter(|it| it.unread == 0).map(|it| it.etags))
@@ -302,7 +306,11 @@ impl Parts {
     }
 
     fn inspector(&self) -> Inspector<'_> {
-        Inspector::new(&self.store, self.expected.layout, self.most_download_bytes)
+        Inspector::new(
+            &self.store,
+            self.expected.form.layout(),
+            self.most_download_bytes,
+        )
     }
 
     /// What the `check` of the object with `etag` has shown, if anything.
@@ -400,7 +408,7 @@ impl Parts {
             None => (self.receipts.get(&cell)).is_none_or(|known| known.summary == *summary),
         };
         Damage::unless(
-            fits && summary.file_bytes(&self.expected.layout) == bytes,
+            fits && summary.file_bytes(&self.expected.form.layout()) == bytes,
             CHANGED,
         )?;
         Ok(receipt)

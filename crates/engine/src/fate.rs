@@ -192,7 +192,7 @@ pub(crate) async fn may_have_empty_result(
     if manifest.job.is_some() || job.engine == ENGINE_VERSION {
         return Ok(manifest.job == Some(job.id));
     }
-    if job.bytes() == 0 || job.table.is_none() {
+    if job.bytes() == 0 || job.form.table().is_none() {
         return Ok(job.bytes() == 0);
     }
     // A table can have bytes and no rows. Versions before 0.5.0 left no mark.

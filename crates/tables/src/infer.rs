@@ -118,7 +118,7 @@ pub fn infer_in(
 /// The table that `request` means for a result with no rows, if its `manifest` has the format and
 /// the columns that are asked for.
 pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
-    let own = manifest.table.as_ref()?.of_result();
+    let own = manifest.form.table()?.of_result();
     let names = Vec::from_iter(manifest.schema.iter().map(|it| &it.name));
     let key = |asked: KeyRequest| {
         let name = match find_columns(&names, &asked.name)[..] {

@@ -56,7 +56,7 @@ impl Listing {
                 (listing.folders.links).insert(file.path.clone(), path.to_string());
             }
             let manifest = results.of(file);
-            let table = manifest.and_then(|it| it.table.as_ref());
+            let table = manifest.and_then(|it| it.form.table());
             listing.files += 1;
             listing.has_new_files |= table.is_none();
             if let Some(job) = job_of(&path)

@@ -5,7 +5,7 @@ use skysort_core::table::{Column, Key, KeyType, key};
 
 /// The bytes that the keys of the result start with, if they are the one that is `written`.
 pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
-    match &manifest.table {
+    match &manifest.form.table() {
         Some(table) => {
             // Up to 0.3.0 the manifest's own list calls an enum binary.
             let profile = manifest.profile.as_ref();
@@ -16,7 +16,7 @@ pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
                 written,
             )
         }
-        None => of_records(manifest.layout.key_size(), written),
+        None => of_records(manifest.form.layout().key_size(), written),
     }
 }
 

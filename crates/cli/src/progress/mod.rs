@@ -76,12 +76,11 @@ impl Display {
                 Holding::new(counted, &screen.passes, screen.on_s3).words()
             )),
             Event::Planned {
-                table,
+                form,
                 plan,
                 forecast,
                 bill,
                 shares,
-                layout,
                 keys,
             } => {
                 let price = figures::Bill::new(&bill, screen.on_s3).price_clause();
@@ -91,7 +90,7 @@ impl Display {
                     for share in human::shares(&shares) {
                         eprintln!("Input: {share}");
                     }
-                    for (label, text) in figures::reading(layout, table.as_deref(), &keys) {
+                    for (label, text) in figures::reading(&form, &keys) {
                         eprintln!("{label}: {text}");
                     }
                     eprintln!("Plan: {plan}, in about {time}{price}.");

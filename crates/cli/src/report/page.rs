@@ -18,7 +18,7 @@ pub fn render(output: &Location, status: &Status, is_simulated: bool) -> Markup 
     let state = status.state;
     let history = History::new(&status.sessions, state == State::Committed);
     let stored = status.passes.iter().map(figures::share_done);
-    let record_bytes = job.layout.decoded_bytes(job.bytes()) as f64;
+    let record_bytes = job.form.layout().decoded_bytes(job.bytes()) as f64;
     let passes = Pass::all(&history, stored.map(|share| share * record_bytes));
     let costly = incidents::ranked(&history);
     let result = status.manifest.as_ref().filter(|it| !it.files.is_empty());
@@ -94,7 +94,7 @@ fn headline(output: &Location, status: &Status, history: &History) -> Markup {
         _ => "of work so far".to_owned(),
     };
     let mut records = human::count(state::records(status), "record");
-    if job.table.is_some() && status.manifest.is_none() {
+    if job.form.table().is_some() && status.manifest.is_none() {
         records.insert_str(0, "about ");
     }
     let workers = human::count(history.most_workers(), "worker");
@@ -141,11 +141,11 @@ fn workers(history: &History, numbered: &[&Invocation]) -> Markup {
 }
 
 fn plan(Status { job, manifest, .. }: &Status) -> Markup {
-    let (_, records) = figures::reading(job.layout, job.table.as_ref(), &[]).remove(0);
+    let (_, records) = figures::reading(&job.form, &[]).remove(0);
     html! {
         h2 { "Plan" }
         p { (figures::plan_headline(&job.plan)) ", for " (records) "." }
-        ol { @for pass in figures::input_passes(&job.plan, job.bytes(), job.layout, job.table.as_ref(), job.compression) { li { (pass) } } }
+        ol { @for pass in figures::input_passes(&job.plan, job.bytes(), &job.form,) { li { (pass) } } }
         p.note { "A run is a stretch of sorted records, which is stored until the next pass has merged it." }
         @if let Some(manifest) = manifest {
             p { "The result's checksum is " code { (manifest.checksum) } "." }

@@ -221,7 +221,10 @@ fn the_commands_that_status_gives_resume_and_restart_the_job() {
         assert!(said.contains("had --max-cost 1"), "{said}");
         follow_command(&world, &said).ok();
         let manifest = world.manifest(&output[1..]);
-        assert_eq!((manifest.records, manifest.layout.key_size()), (records, 4));
+        assert_eq!(
+            (manifest.records, manifest.form.layout().key_size()),
+            (records, 4)
+        );
     }
 }
 

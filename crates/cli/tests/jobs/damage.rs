@@ -313,7 +313,7 @@ fn a_wrong_length_of_an_index_is_not_taken_for_long_keys() {
     let line = "sort @in/ @out/ --by k --workers 1";
     world.run_until_upload(line, "/cuts-");
     let job: Job = unseal(&world.get(&world.names("job.json")[0])).unwrap();
-    let most_bytes = Budget::new(job.layout, job.plan.most_memory_bytes()).index_bytes();
+    let most_bytes = Budget::new(job.form.layout(), job.plan.most_memory_bytes()).index_bytes();
     world.edit(&world.names("/runs-")[0], |run| {
         // A run of full size is larger than the room for indexes.
         let length = most_bytes as usize + 1;

@@ -219,7 +219,7 @@ fn status_gives_no_guess_of_an_earlier_version_as_the_users_word() {
         delete_all(&world, &["out/part-"]);
         world.edit("out/_job/000001.job.json", |bytes| {
             let mut job: Job = unseal(bytes).unwrap();
-            let table = job.table.as_mut().unwrap();
+            let table = job.form.table_mut().unwrap();
             (table.format, table.output) = (Format::Tsv, Format::Tsv);
             let dialect = table.dialect.as_mut().unwrap();
             dialect.header = None;

@@ -362,7 +362,7 @@ impl World {
                 "{} is not part of the stable sort",
                 file.path
             );
-            let records = || manifest.layout.records(&bytes);
+            let records = || manifest.form.layout().records(&bytes);
             let checksum: u128 = records()
                 .map(|record| u128::from(crc32fast::hash(record)))
                 .sum();
@@ -370,10 +370,10 @@ impl World {
                 (file.bytes, file.checksum.to_string()),
                 (bytes.len() as u64, format!("{checksum:x}"))
             );
-            assert_eq!(file.first_key, manifest.layout.key(&bytes));
+            assert_eq!(file.first_key, manifest.form.layout().key(&bytes));
             assert_eq!(
                 file.last_key,
-                manifest.layout.key(records().last().unwrap())
+                manifest.form.layout().key(records().last().unwrap())
             );
         }
         assert!(rest.is_empty(), "{} bytes are missing", rest.len());

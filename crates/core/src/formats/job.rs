@@ -7,12 +7,12 @@ use super::Damage;
 use super::session::Request;
 use crate::budget::Budget;
 use crate::cost::Usage;
+use crate::form::Form;
 use crate::input::{Files, Input};
 use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
-use crate::records::{Layout, Model, Ties};
-use crate::table::{Compression, Table};
+use crate::records::{Model, Ties};
 
 /// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the
 /// rest.
@@ -41,14 +41,9 @@ pub struct Job {
     pub files: Files,
     /// The first of the files that hold bytes but are not input.
     pub skipped: Vec<String>,
-    /// How the input divides into records.
-    pub layout: Layout,
-    /// How those are read and written, if they are rows.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub table: Option<Table>,
-    /// How the result's files are compressed, if the records have a fixed width.
-    #[serde(default, skip_serializing_if = "Compression::is_none")]
-    pub compression: Compression,
+    /// How its records are read and written.
+    #[serde(flatten)]
+    pub form: Form,
     /// The buckets that its intermediates are spread over.
     #[serde(default)]
     pub scratch: Scratch,
@@ -144,23 +139,9 @@ impl Job {
     }
 
     /// How a sort of the files in `input` would not be this job, whatever the files are.
-    pub fn difference(
-        &self,
-        layout: &Layout,
-        table: Option<&Table>,
-        compression: Compression,
-        ties: Ties,
-        input: &str,
-    ) -> Option<String> {
-        match (&self.table, table) {
-            (Some(own), Some(other)) if own.is_same_sort(other) => {}
-            (Some(own), Some(other)) => return Some(format!("it sorts {own}, not {other}")),
-            _ if self.layout == *layout => {}
-            _ => return Some(format!("its layout is {}, not {layout}", self.layout)),
-        }
-        if self.compression != compression {
-            let own = self.compression;
-            return Some(format!("its compression is {own}, not {compression}"));
+    pub fn difference(&self, form: &Form, ties: Ties, input: &str) -> Option<String> {
+        if let Some(difference) = self.form.difference(form) {
+            return Some(difference);
         }
         if self.plan.ties != ties {
             return Some(format!("it {}, and this {ties}", self.plan.ties));
@@ -171,14 +152,9 @@ impl Job {
     /// Checks what [`Shape`](crate::shape::Shape) relies on, since a checksum shows only that the
     /// bytes are as written.
     fn check(&self) -> Result<(), Damage> {
-        let Self {
-            files,
-            layout,
-            plan,
-            ..
-        } = self;
+        let Self { files, plan, .. } = self;
         Damage::unless(
-            files.is_sound(layout),
+            files.is_sound(&self.form.layout()),
             "its input cannot be divided into records",
         )?;
         let sized = |merge: &MergePass| {
@@ -190,7 +166,6 @@ impl Job {
                     .is_some_and(|cells| cells < 1 << 31)
         };
         let sound = plan.workers > 0
-            && layout.is_fixed() == self.table.is_none()
             && plan.packs() == self.model.is_some()
             && plan.memory_bytes >= Budget::MIN_MEMORY_BYTES
             && plan.passes() <= MAX_PASSES.into()

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Damage;
 use super::job::Job;
+use crate::form::Form;
 use crate::names::{JobId, Series};
 use crate::records::{Checksum, Edges, Fixed, Layout, Summary, Ties, Totals};
 use crate::safeguard::Safeguard;
@@ -33,16 +34,10 @@ pub struct Manifest {
     pub bytes: u64,
     /// The checksum of all the records.
     pub checksum: Checksum,
-    /// How the files divide into records.
-    #[serde(flatten)]
-    pub layout: Layout,
-    /// How the files are compressed, if the records have a fixed width.
-    #[serde(default, skip_serializing_if = "Compression::is_none")]
-    pub compression: Compression,
-    /// The table that was sorted, if the records are rows. The files are [its
-    /// result](Table::of_result).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub table: Option<Table>,
+    /// How the records were read and written. The files are read as [its
+    /// result](Form::of_result).
+    #[serde(flatten, with = "crate::form::flat")]
+    pub form: Form,
     /// Their columns, if they are known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schema: Vec<Column>,
@@ -100,12 +95,8 @@ pub struct File {
 pub struct Expected {
     /// The job.
     pub job: JobId,
-    /// How the parts divide into records.
-    pub layout: Layout,
-    /// How they are compressed, if the records have a fixed width.
-    pub compression: Compression,
-    /// The table that they are the result of, if any.
-    pub table: Option<Table>,
+    /// How its records are read and written.
+    pub form: Form,
     /// Its columns, if they are known.
     pub schema: Vec<Column>,
     /// What its rows showed of their columns, if the parts are Parquet.
@@ -131,9 +122,7 @@ impl Expected {
     pub fn new(job: &Job, parts: u32, read: Option<Totals>) -> Self {
         Self {
             job: job.id,
-            layout: job.layout,
-            compression: job.compression,
-            table: job.table.clone(),
+            form: job.form.clone(),
             schema: Vec::new(),
             profile: None,
             ties: job.plan.ties,
@@ -166,15 +155,16 @@ impl Expected {
         let dropped: Totals = encoded().map(|encoded| encoded.dropped).sum();
         let dropped_nulls = encoded().fold(0, |sum, it| it.dropped_nulls.saturating_add(sum));
         // A table's rows are summed in another form when they are taken.
-        let adds_up =
-            || !self.layout.is_fixed() || [kept, dropped].into_iter().sum::<Totals>() == taken;
+        let adds_up = || {
+            !self.form.layout().is_fixed() || [kept, dropped].into_iter().sum::<Totals>() == taken
+        };
         Damage::unless(
             kept.records.checked_add(dropped.records) == Some(taken.records) && adds_up(),
             "the records that were kept and dropped are not those that were read",
         )?;
         Damage::unless(
-            !self.layout.is_fixed()
-                || taken.records.checked_mul(self.layout.unit()) == Some(self.bytes),
+            !self.form.layout().is_fixed()
+                || taken.records.checked_mul(self.form.layout().unit()) == Some(self.bytes),
             "the count of records does not match the input's size",
         )?;
         let files = parts.into_iter().zip(0..);
@@ -183,7 +173,7 @@ impl Expected {
             .map(|(part, cell)| self.file(cell, part))
             .collect();
         let manifest = Manifest {
-            format: match self.compression {
+            format: match self.form.compression() {
                 Compression::None if self.is_plain() => PLAIN_FORMAT,
                 Compression::None => ENCODED_FORMAT,
                 _ => COMPRESSED_FORMAT,
@@ -194,9 +184,7 @@ impl Expected {
                 .map(|file| file.bytes)
                 .fold(0, u64::saturating_add),
             checksum: kept.checksum,
-            layout: self.layout,
-            compression: self.compression,
-            table: self.table.clone(),
+            form: self.form.clone(),
             schema: self.schema.clone(),
             profile: self.profile.clone(),
             ties: self.ties,
@@ -224,22 +212,22 @@ impl Expected {
 
     /// Whether the parts are the input's fixed-width records, end to end, and so are never blank.
     pub fn is_plain(&self) -> bool {
-        self.layout.is_fixed() && self.ties.are_ignored() && self.compression.is_none()
+        self.form.is_plain() && self.ties.are_ignored()
     }
 
     /// The name of the part of `cell`.
     pub fn name(&self, cell: u32) -> String {
-        Series::Parts.file_name(self.job, cell, self.table.as_ref(), self.compression)
+        Series::Parts.file_name(self.job, cell, &self.form)
     }
 
     fn file(&self, cell: u32, part: Summary) -> File {
-        let values = |encoded| match &self.table {
+        let values = |encoded| match self.form.table() {
             Some(table) => key::decode_in(&self.schema, &table.keys, encoded),
             None => Vec::new(),
         };
         File {
             path: self.name(cell),
-            bytes: part.file_bytes(&self.layout),
+            bytes: part.file_bytes(&self.form.layout()),
             records: part.totals.records,
             checksum: part.totals.checksum,
             first_values: values(&part.first_key),
@@ -289,7 +277,7 @@ impl Manifest {
 
     /// The layout of the files' own bytes, if those are fixed-width records.
     pub fn stored_layout(&self) -> Option<Layout> {
-        (self.layout.is_fixed() && self.compression.is_none()).then_some(self.layout)
+        self.form.is_plain().then(|| self.form.layout())
     }
 
     /// The entry of the file called `name`.
@@ -348,23 +336,15 @@ impl Manifest {
 
     fn check(&self) -> Result<(), Damage> {
         let holds = |bytes, records: u64| {
-            let record_bytes = records.checked_mul(self.layout.unit());
+            let record_bytes = records.checked_mul(self.form.layout().unit());
             record_bytes.is_some_and(|it| it == bytes || self.stored_layout().is_none())
         };
         Damage::unless(
-            match self.compression {
-                Compression::None => self.format != COMPRESSED_FORMAT,
-                Compression::Gzip => false,
-                Compression::Zstd => self.format == COMPRESSED_FORMAT && self.layout.is_fixed(),
-            },
+            self.form.compression().is_none() != (self.format == COMPRESSED_FORMAT),
             "its compression does not fit its format",
         )?;
         Damage::unless(
-            self.layout.is_fixed() == self.table.is_none(),
-            "its layout does not fit its table",
-        )?;
-        Damage::unless(
-            self.files.is_empty() || self.table.as_ref().is_none_or(has_its_keys),
+            self.files.is_empty() || self.form.table().is_none_or(has_its_keys),
             "a key is none of its columns",
         )?;
         let written: Totals = self.files.iter().map(File::totals).sum();
@@ -386,9 +366,9 @@ impl Manifest {
             let inside =
                 !file.path.contains(['/', '\\']) && !matches!(&file.path[..], "" | "." | "..");
             Damage::unless(inside, "a file lies outside the manifest's folder")?;
-            let whole_keys = [&file.first_key, &file.last_key]
-                .iter()
-                .all(|key| !self.layout.is_fixed() || key.len() == self.layout.key_size());
+            let whole_keys = [&file.first_key, &file.last_key].iter().all(|key| {
+                !self.form.layout().is_fixed() || key.len() == self.form.layout().key_size()
+            });
             Damage::unless(
                 whole_keys && file.first_key <= file.last_key,
                 "a file's keys are not a range",

@@ -6,10 +6,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Proof, Refusal, is_bookkeeping};
+use crate::form::Form;
 use crate::formats::manifest::{File, Manifest};
 use crate::names::{JobId, Series};
 use crate::records::Layout;
-use crate::table::Compression;
 
 /// One input file, pinned to the version that the job began with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,11 +69,12 @@ impl InputFile {
 
     /// Makes it input of `layout`, as the `listed` file of a `manifest`.
     pub(super) fn take_as_part(&mut self, manifest: &Manifest, listed: &File, layout: &Layout) {
-        let is_renamed = !manifest.layout.is_fixed() && split_name(&self.path).1 != listed.path;
+        let is_renamed =
+            !manifest.form.layout().is_fixed() && split_name(&self.path).1 != listed.path;
         let job = JobId::of_part(&listed.path).filter(|_| is_renamed);
         let linked = (listed.crc32.zip(job)).map(|(crc32, (job, _))| Proof::Linked(crc32, job));
         self.proof = linked.or(Proof::of(manifest, listed)).map(Box::new);
-        if manifest.layout.is_fixed() && layout.is_fixed() {
+        if manifest.form.layout().is_fixed() && layout.is_fixed() {
             self.expand(manifest, listed);
         }
     }
@@ -81,9 +82,9 @@ impl InputFile {
     /// Makes it stand for its records, if it is the `listed` file of a `manifest` of compressed
     /// fixed-width records.
     pub fn expand(&mut self, manifest: &Manifest, listed: &File) {
-        if !manifest.compression.is_none() {
+        if !manifest.form.compression().is_none() {
             self.zstd_bytes = Some(listed.bytes);
-            self.bytes = listed.records * manifest.layout.unit();
+            self.bytes = listed.records * manifest.form.layout().unit();
         }
     }
 }
@@ -92,7 +93,7 @@ fn table_path<'a>(path: &'a str, proof: Option<&Proof>) -> Cow<'a, str> {
     let Some(&Proof::Linked(_, job)) = proof else {
         return path.into();
     };
-    let name = Series::Parts.file_name(job, 0, None, Compression::None);
+    let name = Series::Parts.file_name(job, 0, &Form::default());
     [split_name(path).0, &name].concat().into()
 }
 

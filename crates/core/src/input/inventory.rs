@@ -247,7 +247,11 @@ fn check_partitions(root: &str, files: &[InputFile], results: &Results) -> Resul
         }
         let is_it = |other: &str| is_same_name(other, name);
         let is_in_result = |manifest: &Manifest| {
-            let noted = manifest.table.iter().flat_map(|it| &it.folder_values);
+            let noted = manifest
+                .form
+                .table()
+                .into_iter()
+                .flat_map(|it| &it.folder_values);
             let mut names =
                 (noted.map(|it| &it.name)).chain(manifest.schema.iter().map(|it| &it.name));
             names.any(|it| is_it(it))

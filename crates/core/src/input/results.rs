@@ -94,11 +94,11 @@ pub(super) fn check_record_size(
     manifest: &Manifest,
     layout: &Layout,
 ) -> Result<(), Refusal> {
-    let are_fixed = manifest.layout.is_fixed() && layout.is_fixed();
-    if are_fixed && manifest.layout.record_size() != layout.record_size() {
+    let are_fixed = manifest.form.layout().is_fixed() && layout.is_fixed();
+    if are_fixed && manifest.form.layout().record_size() != layout.record_size() {
         return Err(Refusal::RecordSize {
             manifest: format!("{url}{MANIFEST}"),
-            found: manifest.layout.record_size(),
+            found: manifest.form.layout().record_size(),
             wanted: layout.record_size(),
         });
     }

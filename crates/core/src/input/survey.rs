@@ -4,12 +4,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Files, Filter, Refusal, Share, Skipped, StoredList};
+use crate::form::Form;
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
 use crate::formats::packed_block::PackedBlock;
 use crate::planner::Ratios;
 use crate::records::{Fixed, Layout, Model, Packed, Packer, Sorter};
-use crate::table::{self, Table};
+use crate::table::{self, Compression, Table};
 
 /// How many keys a [`Sample`] shows.
 const KEYS: usize = 3;
@@ -21,6 +22,8 @@ pub struct SurveyTask {
     pub inputs: Vec<String>,
     /// Which of their files count.
     pub filter: Filter,
+    /// How they divide into records.
+    pub layout: Layout,
     /// What the user says of them, if they are a table.
     pub table: Option<table::Request>,
     /// The list that an existing job has pinned, to compare with.
@@ -157,6 +160,17 @@ impl Sample {
                 .then(|| Packing::new(layout, blocks, &sorted))
                 .flatten(),
             reread_share: 0.0,
+        }
+    }
+
+    /// The form of a sort of it. `compression` is that of a result of fixed-width records.
+    pub fn form(&self, compression: Compression) -> Form {
+        match self.layout {
+            Layout::Fixed(fixed) => Form::Fixed { fixed, compression },
+            Layout::Rows { rows } => Form::rows(
+                rows,
+                self.table.clone().expect("rows are sampled from a table"),
+            ),
         }
     }
 

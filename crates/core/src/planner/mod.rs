@@ -22,11 +22,13 @@ use serde::{Deserialize, Serialize};
 use skysort_units as units;
 
 use crate::budget::Budget;
+use crate::form::Form;
 use crate::input::Input;
 use crate::plan::Plan;
 use crate::platform::Platform;
+use crate::records::RowEstimate;
 use crate::records::{Layout, Ties};
-use crate::table::{Compression, Format, Table};
+use crate::table::{Format, Table};
 
 /// The most passes that a plan may have.
 pub const MAX_PASSES: u8 = 6;
@@ -161,12 +163,20 @@ impl Problem {
         }
     }
 
-    /// The same sort, of the rows of `table` if there is one.
+    /// The same sort, of records that are read and written in `form`. Its `ratios` must be set.
     #[must_use]
-    pub fn of_table(self, table: Option<&Table>) -> Self {
-        let (Some(table), Layout::Rows { rows }) = (table, self.layout) else {
-            return self;
-        };
+    pub fn in_form(self, form: &Form) -> Self {
+        match form {
+            Form::Rows { rows, table } => self.of_table(*rows, table),
+            Form::Fixed { .. } if form.is_plain() => self,
+            Form::Fixed { .. } => Self {
+                result: self.ratios.of_zstd_result(),
+                ..self
+            },
+        }
+    }
+
+    fn of_table(self, rows: RowEstimate, table: &Table) -> Self {
         let result = Encoding::of_result(table, rows);
         let least_file_bytes = match table.output {
             Format::Parquet => LEAST_PARQUET_BYTES,
@@ -182,18 +192,6 @@ impl Problem {
             result,
             least_part_bytes: (least_file_bytes * result.ratio) as u64,
             ..self
-        }
-    }
-
-    /// The same sort, into fixed-width records with this `compression`. Its `ratios` must be set.
-    #[must_use]
-    pub fn with_compression(self, compression: Compression) -> Self {
-        match compression {
-            Compression::None => self,
-            _ => Self {
-                result: self.ratios.of_zstd_result(),
-                ..self
-            },
         }
     }
 

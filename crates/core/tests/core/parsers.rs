@@ -79,7 +79,7 @@ pub fn job(bytes: &[u8]) -> Result<Job, Damage> {
     let job: Job = unseal(bytes)?;
     // A sound record may describe a job of petabytes, whose steps rightly take much memory.
     if job.bytes() < 50_000 {
-        Shape::new(job.layout, Input::from(&job.files), &job.plan);
+        Shape::new(job.form.layout(), Input::from(&job.files), &job.plan);
     }
     Ok(job)
 }

@@ -5,6 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use skysort_core::budget::Budget;
 use skysort_core::facts::SplitFacts;
+use skysort_core::form::Form;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Files, Input, InputFile};
@@ -97,7 +98,8 @@ proptest! {
             prop_assert!(group.block_bytes == layout.fit(group.block_bytes), "{group:?}");
             prop_assert!(group.block_bytes <= budget.largest_block_bytes(), "{group:?}");
         }
-        let job = Job { files: Files::Inline(files), layout, plan, ..samples::job() };
+        let Layout::Fixed(fixed) = layout else { unreachable!() };
+        let job = Job { files: Files::Inline(files), form: Form::plain(fixed), plan, ..samples::job() };
         prop_assert!(unseal(&seal(&job)) == Ok(job));
     }
 
@@ -120,8 +122,9 @@ proptest! {
         let file = |number| InputFile::new(format!("{number}"), bytes.div_ceil(file_count), "e");
         let files: Vec<_> = (0..file_count).map(file).collect();
         let input = Input::new(&files);
-        let table = Some(json_to_parquet());
-        let problem = Problem::new(layout, &input).of_table(table.as_ref());
+        let Layout::Rows { rows } = layout else { unreachable!() };
+        let form = Form::rows(rows, json_to_parquet());
+        let problem = Problem::new(layout, &input).in_form(&form);
         let plan = planner::plan(&problem, &platform).unwrap();
         prop_assert!(plan.passes() > 1 && plan.workers <= platform.concurrency);
         prop_assert!(plan.merges.iter().all(|merge| merge.fan_in <= platform.streams));
@@ -130,7 +133,7 @@ proptest! {
         let shape = Shape::new(layout, input, &plan);
         let splits: u32 = shape.steps().iter().map(|step| step.cells).sum();
         prop_assert!(splits > 0 && (!whole_files || u64::from(splits) <= file_count));
-        let job = Job { files: Files::Inline(files), layout, table, plan, ..samples::job() };
+        let job = Job { files: Files::Inline(files), form, plan, ..samples::job() };
         prop_assert!(unseal(&seal(&job)) == Ok(job));
     }
 }
@@ -151,7 +154,7 @@ fn gzip_json(files: u64, file_bytes: u64) -> (Problem, Input) {
     };
     let file = |number| InputFile::new(format!("{number}"), file_bytes, "e");
     let input = Input::new(&Vec::from_iter((0..files).map(file)));
-    let problem = Problem::new(rows.into(), &input).of_table(Some(&json_to_parquet()));
+    let problem = Problem::new(rows.into(), &input).in_form(&Form::rows(rows, json_to_parquet()));
     (problem, input)
 }
 

@@ -72,9 +72,7 @@ pub fn job() -> Job {
             file("empty", 0),
         ]),
         skipped: vec!["_notes".into()],
-        layout: Layout::default(),
-        table: None,
-        compression: Default::default(),
+        form: Default::default(),
         model: None,
         plan: Plan {
             ties: Default::default(),

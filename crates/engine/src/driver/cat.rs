@@ -11,9 +11,8 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 
 use skysort_core::cost::download_dollars;
+use skysort_core::form::Form;
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::records::Layout;
-use skysort_core::table::{Compression, Table};
 use tokio::sync::mpsc;
 
 pub use self::bounds::KeyBounds;
@@ -64,9 +63,7 @@ impl Client {
                 Ok(())
             };
             let printer = Printer {
-                layout: manifest.layout,
-                compression: manifest.compression,
-                table: manifest.table.as_ref().map(Table::of_result),
+                form: manifest.form.of_result(),
                 bounds,
                 out,
             };
@@ -92,18 +89,14 @@ impl Client {
 
 /// Writes files that have been checked.
 struct Printer<W> {
-    layout: Layout,
-    /// Of fixed-width records.
-    compression: Compression,
-    /// The table that the files are, if they are one.
-    table: Option<Table>,
+    form: Form,
     bounds: KeyBounds,
     out: W,
 }
 
 impl<W: Write> Printer<W> {
     fn print_all(mut self, mut files: mpsc::Receiver<Result<Held>>) -> Result<()> {
-        let dialect = self.table.as_ref().and_then(|table| table.dialect.as_ref());
+        let dialect = self.form.table().and_then(|table| table.dialect.as_ref());
         if let Some(header) = dialect.and_then(|dialect| dialect.header.as_ref()) {
             writeln!(self.out, "{header}")?;
             self.out.flush()?;
@@ -117,7 +110,7 @@ impl<W: Write> Printer<W> {
 
     fn print(&mut self, held: Held) -> Result<()> {
         let is_wanted = |key: &[u8]| self.bounds.contain(key);
-        if let Some(table) = &self.table {
+        if let Some(table) = self.form.table() {
             let file: Arc<dyn skysort_tables::File> = Arc::new(held);
             return skysort_tables::print(table, &file, is_wanted, &mut self.out).map_err(
                 |error| match error {
@@ -127,9 +120,9 @@ impl<W: Write> Printer<W> {
                 },
             );
         }
-        let mut write =
-            |records: &[u8]| self.out.write_all(self.bounds.slice(&self.layout, records));
-        if self.compression.is_none() {
+        let layout = self.form.layout();
+        let mut write = |records: &[u8]| self.out.write_all(self.bounds.slice(&layout, records));
+        if self.form.is_plain() {
             return Ok(held.chunks().try_for_each(|chunk| write(&chunk?))?);
         }
         let mut file =
@@ -137,7 +130,7 @@ impl<W: Write> Printer<W> {
         let mut records = Vec::new();
         while file
             .by_ref()
-            .take(self.layout.fit(EXPANDED_BYTES))
+            .take(layout.fit(EXPANDED_BYTES))
             .read_to_end(&mut records)?
             > 0
         {

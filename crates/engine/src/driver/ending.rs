@@ -234,7 +234,7 @@ impl Output {
         earlier: Option<Etags>,
         proof: Proof,
     ) -> Result<Checked> {
-        let inspector = Inspector::new(&self.store, manifest.layout, MOST_DOWNLOAD_BYTES);
+        let inspector = Inspector::new(&self.store, manifest.form.layout(), MOST_DOWNLOAD_BYTES);
         let verdict = (inspector.check_result(manifest, earlier, &BTreeMap::new(), proof)).await?;
         verdict.map_err(|damage| ErrorKind::Damaged.error(damage))
     }

@@ -7,14 +7,15 @@ use skysort_core::ENGINE_VERSION;
 use skysort_core::budget::Budget;
 use skysort_core::commit::Label;
 use skysort_core::cost::Bill;
+use skysort_core::form::Form;
 use skysort_core::formats::manifest::KEY_BYTES;
 use skysort_core::input::InputFile;
 use skysort_core::names::{JobId, Series};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
-use skysort_core::records::{Generator, Keys, Layout, RowEstimate, Summary, Totals};
+use skysort_core::records::{Fixed, Generator, Keys, RowEstimate, Summary, Totals};
 use skysort_core::step::{Kind, Span, Step};
-use skysort_core::table::{Compression, Format, Table};
+use skysort_core::table::{Compression, Format};
 use skysort_core::task::Work;
 use tokio::time::Instant;
 
@@ -51,31 +52,25 @@ pub struct GenerateRequest {
 #[derive(Clone, Copy, Debug)]
 pub enum Content {
     /// Fixed-width records.
-    Records(Layout),
+    Records(Fixed),
     /// A table of clicks.
     Clicks(Format, Compression),
 }
 
 impl Content {
-    fn layout(self) -> Layout {
+    fn form(self) -> Form {
         match self {
-            Self::Records(layout) => layout,
-            Self::Clicks(..) => RowEstimate::default().into(),
-        }
-    }
-
-    fn table(self) -> Option<Table> {
-        match self {
-            Self::Records(_) => None,
-            Self::Clicks(format, compression) => {
-                Some(skysort_tables::clicks_table(format, compression))
-            }
+            Self::Records(fixed) => Form::plain(fixed),
+            Self::Clicks(format, compression) => Form::rows(
+                RowEstimate::default(),
+                skysort_tables::clicks_table(format, compression),
+            ),
         }
     }
 
     fn record_bytes(self) -> u64 {
         match self {
-            Self::Records(layout) => layout.unit(),
+            Self::Records(_) => self.form().layout().unit(),
             Self::Clicks(format, _) => Generator::click_bytes(format),
         }
     }
@@ -115,8 +110,8 @@ impl Client {
     async fn generate_all(&self, request: &GenerateRequest) -> Result<Generated> {
         let started = Instant::now();
         let content = request.content;
-        let layout = content.layout();
-        let table = content.table();
+        let form = content.form();
+        let layout = form.layout();
         let bytes = content.floor(request.bytes);
         if bytes == 0 {
             return Err(ErrorKind::Usage.error(format!(
@@ -141,7 +136,7 @@ impl Client {
             seed: request.seed,
             records: bytes / content.record_bytes(),
         };
-        let data = match &table {
+        let data = match form.table() {
             Some(table) => name_of(&(generator, table)),
             None => name_of(&(generator, layout)),
         };
@@ -177,14 +172,13 @@ impl Client {
             let (steps, mut workflow) = ([step], |_: &Span| Work::Generate { generator, files });
             let run = Run {
                 job,
-                table: table.clone(),
                 workers,
                 stored,
-                ..self.new_run(&fleet, &output.store, layout, &steps, &mut workflow)
+                ..self.new_run(&fleet, &output.store, form.clone(), &steps, &mut workflow)
             };
             self.run_once(&fleet, run, &mut ledger).await
         };
-        let name = |cell| Series::Generated.file_name(job, cell, table.as_ref(), Compression::None);
+        let name = |cell| Series::Generated.file_name(job, cell, &form);
         let mut known = make(step.clone(), Vec::new()).await?.summaries;
         // No reply sums up a file that the driver found in the store.
         let found = Vec::from_iter((0..files).filter(|cell| !known.contains_key(cell)));
@@ -238,7 +232,7 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
     let content = request.content;
     let record_bytes = content.record_bytes();
     let bytes = content.floor(request.bytes);
-    let budget = Budget::new(content.layout(), platform.memory_bytes);
+    let budget = Budget::new(content.form().layout(), platform.memory_bytes);
     let timely_bytes = (planner::longest_file_s(platform) * platform.link_bytes_per_s) as u64;
     let most_bytes = |at_once| content.floor(budget.run_bytes(at_once).min(timely_bytes));
     let files = match request

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use skysort_core::form::Form;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
     Files, Finding, InputFile, Refusal, StoredList, Survey, SurveyTask, Waivers, listed_parts,
@@ -111,6 +112,7 @@ impl Listing {
                 .map(Location::to_string)
                 .collect(),
             filter: self.inputs.filter.clone(),
+            layout: self.layout,
             table: self.inputs.table.clone(),
             pinned: pinned.cloned(),
             keep,
@@ -247,7 +249,7 @@ impl Client {
         let steps = [Step::new(Kind::List, 1, 1)];
         let run = Run {
             waivers: listing.waivers,
-            ..self.new_run(fleet, output, listing.layout, &steps, &mut workflow)
+            ..self.new_run(fleet, output, Form::default(), &steps, &mut workflow)
         };
         self.run_once(fleet, run, ledger).await?;
         match workflow.finding {

@@ -47,15 +47,14 @@ pub use jobs::{Listed, Standing};
 pub use manage::{Cleaned, JobHandle, State, Status};
 use output::Output;
 use skysort_core::cost::Bill;
+use skysort_core::form::Form;
 use skysort_core::formats::session::Limit;
 use skysort_core::input::Share;
 use skysort_core::names::{JobId, Scratch};
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::Platform;
-use skysort_core::records::Layout;
 use skysort_core::scheduler::PassProgress;
-use skysort_core::table::Table;
 use skysort_units as units;
 pub use sort::{Preview, SortRequest, Sorted};
 use tokio_util::sync::CancellationToken;
@@ -134,10 +133,8 @@ pub enum Event {
         bill: Bill,
         /// The files and bytes of each INPUT.
         shares: Vec<Share>,
-        /// How the input is taken to divide into records.
-        layout: Layout,
-        /// The table that it is, if it is one.
-        table: Option<Box<Table>>,
+        /// How its records are read and written.
+        form: Form,
         /// The keys of a few of them, by which to tell whether that is right.
         keys: Vec<Vec<u8>>,
     },

@@ -3,7 +3,7 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::Job;
-use skysort_core::input::{self, Files, Input, Sample, Survey};
+use skysort_core::input::{self, Files, Input, Survey};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Problem};
@@ -116,8 +116,9 @@ impl Client {
             .as_ref()
             .filter(|latest| !request.restart || latest.is_committed());
         let resumed_job = resumed.map(StoredJob::job).transpose()?;
-        let same_job = resumed_job
-            .filter(|job| job.layout == layout || job.table.is_some() && inputs.table.is_some());
+        let same_job = resumed_job.filter(|job| {
+            job.form.layout() == layout || job.form.table().is_some() && inputs.table.is_some()
+        });
         let pinning = Pinning {
             output: &output.store,
             pinned: same_job.map(|job| &job.files),
@@ -136,9 +137,8 @@ impl Client {
             file_bytes: request.file_bytes,
             ties: request.ties,
             ..Problem::new(survey.sample.layout, &Input::from(&survey.files))
-                .of_table(survey.sample.table.as_ref())
         }
-        .with_compression(request.compression);
+        .in_form(&survey.sample.form(request.compression));
         let input = FoundInput {
             survey,
             was_compared_with: same_job.map(|job| job.id),
@@ -271,7 +271,7 @@ impl Client {
                 // What one pass reads is deleted only once the next has written it all.
                 check_disk(
                     &request.output,
-                    job.layout.decoded_bytes(job.bytes()) * job.plan.passes().min(2) as u64,
+                    job.form.layout().decoded_bytes(job.bytes()) * job.plan.passes().min(2) as u64,
                 )?;
                 // This write is billed too, and so is the listing that checks the claim.
                 let requests = &mut job.first_usage.insert(ledger.bill().usage).requests;
@@ -338,9 +338,7 @@ impl Client {
             first_usage: None,
             files: input.survey.files.clone(),
             skipped: input.survey.skipped.names.clone(),
-            layout: input.survey.sample.layout,
-            table: input.survey.sample.table.clone(),
-            compression: request.compression,
+            form: input.survey.sample.form(request.compression),
             scratch: fleet.scratch.clone(),
             model: input.model_for(&plan),
             plan,
@@ -407,20 +405,14 @@ impl OpenJob {
                 .any(|files| matches!(files, Files::Stored(_)));
             named.or_else(|| is_other.then(|| "its input has other files".to_owned()))
         };
-        let Sample { layout, table, .. } = &survey.sample;
-        let difference = job
-            .difference(
-                layout,
-                table.as_ref(),
-                request.compression,
-                request.ties,
-                folder,
-            )
-            .or_else(|| match input.was_compared_with {
-                Some(id) if id == job.id => survey.difference.clone(),
-                _ if job.files == survey.files => None,
-                _ => other_files(),
-            });
+        let form = survey.sample.form(request.compression);
+        let difference =
+            job.difference(&form, request.ties, folder)
+                .or_else(|| match input.was_compared_with {
+                    Some(id) if id == job.id => survey.difference.clone(),
+                    _ if job.files == survey.files => None,
+                    _ => other_files(),
+                });
         let Some(difference) = difference else {
             return Ok(());
         };

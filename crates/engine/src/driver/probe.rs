@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use skysort_core::form::Form;
 use skysort_core::planner::{self, Problem};
 use skysort_core::report::Report;
 use skysort_core::step::{Kind, Span, Step, StepId};
@@ -38,7 +39,7 @@ impl Client {
         let steps = [Step::new(Kind::Probe, 1, 1)];
         let run = Run {
             workers: 1,
-            ..self.new_run(fleet, output, problem.layout, &steps, &mut probe)
+            ..self.new_run(fleet, output, Form::default(), &steps, &mut probe)
         };
         // The answer only refines a plan, so it is not worth a wait, and its loss is no failure.
         let answer = timeout(LONGEST_WAIT, self.run_once(fleet, run, ledger)).await;

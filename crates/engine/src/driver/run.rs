@@ -11,12 +11,12 @@ use doubting::Doubting;
 use event_loop::EventLoop;
 pub(super) use outbound::Outbound;
 use skysort_core::commit::{Finding, Inspection, Receipt};
+use skysort_core::form::Form;
 use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId, Scratch, Series};
-use skysort_core::records::{Layout, Summary};
+use skysort_core::records::Summary;
 use skysort_core::report::Report;
 use skysort_core::step::{Step, StepId};
-use skysort_core::table::{Compression, Table};
 use skysort_core::task::Stop;
 
 use super::ledger::Ledger;
@@ -34,9 +34,7 @@ pub(super) struct Run<'a> {
     pub is_committed: bool,
     /// Whether it reads the parts that the passes have made, which only workers can do.
     pub reads_parts: bool,
-    pub layout: Layout,
-    pub table: Option<Table>,
-    pub compression: Compression,
+    pub form: Form,
     pub waivers: Waivers,
     pub memory_bytes: u64,
     pub workers: u32,
@@ -76,7 +74,7 @@ impl Client {
         &self,
         fleet: &Fleet,
         output: &'a Store,
-        layout: Layout,
+        form: Form,
         steps: &'a [Step],
         workflow: &'a mut dyn Workflow,
     ) -> Run<'a> {
@@ -87,9 +85,7 @@ impl Client {
             generation: None,
             is_committed: false,
             reads_parts: false,
-            layout,
-            table: None,
-            compression: Compression::None,
+            form,
             waivers: Waivers::default(),
             memory_bytes: fleet.platform.memory_bytes,
             workers: self.most_workers(&fleet.platform),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
+use skysort_core::form::Form;
 use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Request;
@@ -15,7 +16,7 @@ use skysort_core::planner::{self, Forecast, Prefer};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Layout, Ties};
 use skysort_core::shape::Shape;
-use skysort_core::table::{Compression, Table};
+use skysort_core::table::Compression;
 use skysort_units as units;
 use tokio::time::timeout;
 
@@ -96,10 +97,8 @@ pub struct Preview {
     pub shares: Vec<Share>,
     /// The result's number of files.
     pub parts: u32,
-    /// How it divides into records.
-    pub layout: Layout,
-    /// The table that it is, if it is one.
-    pub table: Option<Table>,
+    /// How its records would be read and written.
+    pub form: Form,
     /// The keys of a few of its records, by which to tell whether the layout is right.
     pub keys: Vec<Vec<u8>>,
     /// What the sort would take with scratch buckets, if it has none and they would help.
@@ -150,8 +149,7 @@ impl Client {
         let Estimate { forecast, bill } =
             Estimate::new(job, &input.problem, &open.fleet.platform, ledger.prices());
         Ok(Preview {
-            layout: job.layout,
-            table: job.table.clone(),
+            form: job.form.clone(),
             keys: input.survey.sample.keys.clone(),
             with_scratch_buckets: planner::with_scratch_buckets(
                 &input.problem,
@@ -165,7 +163,7 @@ impl Client {
             bytes: job.bytes(),
             files: job.files.count(),
             shares: input.survey.shares.clone(),
-            parts: Shape::new(job.layout, Input::from(&job.files), &job.plan).parts(),
+            parts: Shape::new(job.form.layout(), Input::from(&job.files), &job.plan).parts(),
         })
     }
 
@@ -378,8 +376,7 @@ impl Client {
                 forecast,
                 bill,
                 shares: input.survey.shares.clone(),
-                layout: job.layout,
-                table: job.table.clone().map(Box::new),
+                form: job.form.clone(),
                 keys: input.survey.sample.keys.clone(),
             });
         }

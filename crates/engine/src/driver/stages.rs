@@ -64,7 +64,7 @@ impl<'a> Stages<'a> {
             generation,
             job,
             streams,
-            shape: Shape::new(job.layout, Input::from(&job.files), &job.plan),
+            shape: Shape::new(job.form.layout(), Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
             sorted: BTreeSet::new(),
@@ -103,8 +103,8 @@ impl<'a> Stages<'a> {
         let profile = self.shape.profile();
         let schema = self
             .job
-            .table
-            .as_ref()
+            .form
+            .table()
             .map(|table| columns::schema(table, profile));
         Ok(Expected {
             schema: schema.transpose().map_err(Stop::Abort)?.unwrap_or_default(),
@@ -211,7 +211,7 @@ impl<'a> Stages<'a> {
     fn complete(&mut self, mut stage: Stage) {
         let store = self.store.clone();
         let name = self.name(stage.id);
-        let (job, table) = (self.job.id, self.job.table.clone());
+        let (job, table) = (self.job.id, self.job.form.table().cloned());
         let first_split = self.first_split(stage.id);
         let request = async move {
             if let Some(table) = table {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use skysort_core::budget::Budget;
 use skysort_core::cost::Bill;
+use skysort_core::form::Form;
 use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
 use skysort_core::input::{Input, InputFile, Piece, Proof, Selection};
@@ -11,7 +12,6 @@ use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Summary, Ties, Totals};
 use skysort_core::step::{Kind, Span, Step};
-use skysort_core::table::Table;
 use skysort_core::task::{ScanTask, Work};
 use tokio::time::Instant;
 
@@ -41,8 +41,7 @@ const MOST_SCANS: usize = 20;
 /// Records to read and summarize.
 #[derive(Clone)]
 struct Scan<'a> {
-    /// The table that they are, if any.
-    table: Option<Table>,
+    form: Form,
     /// What was done about equal keys, if they are a result.
     result: Option<Ties>,
     cells: u32,
@@ -69,7 +68,7 @@ impl Client {
                 part.proof = crc32.map(|it| Proof::Crc32(it).into());
             }
             let fleet = fleet?;
-            let layout = manifest.layout;
+            let layout = manifest.form.layout();
             let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
             let input = match input {
                 Some(input) => {
@@ -91,7 +90,7 @@ impl Client {
 
             let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
             let scan = Scan {
-                table: manifest.table.as_ref().map(Table::of_result),
+                form: manifest.form.of_result(),
                 result: Some(manifest.ties),
                 cells: parts.len() as u32,
                 weight: Input::new(&parts).weight(),
@@ -120,7 +119,7 @@ impl Client {
                 let splits =
                     input.splits(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
                 let scan = Scan {
-                    table: manifest.table.clone(),
+                    form: manifest.form.clone(),
                     result: None,
                     cells: splits.count(),
                     weight: input.weight(),
@@ -191,14 +190,14 @@ impl Client {
             .into());
         }
         let Scan {
-            table,
+            form,
             result,
             cells,
             weight,
             select,
         } = scan;
         let step = Step::new(Kind::Scan, cells, weight / u64::from(cells.max(1))).naming_input();
-        let budget = Budget::new(manifest.layout, memory_bytes);
+        let budget = Budget::new(manifest.form.layout(), memory_bytes);
         let summary_bytes = budget.summary_bytes(result.map_or(0, |_| ScanTask::KEY_BYTES));
         let step = step.spanning(budget.span_cells(summary_bytes, 0));
         let work = |span: &Span| {
@@ -212,9 +211,8 @@ impl Client {
         let steps = [step];
         let mut workflow = &work;
         let run = Run {
-            table,
             memory_bytes,
-            ..self.new_run(fleet, store, manifest.layout, &steps, &mut workflow)
+            ..self.new_run(fleet, store, form, &steps, &mut workflow)
         };
         let summaries = self.run_once(fleet, run, ledger).await?.summaries;
         if summaries.len() != cells as usize {
@@ -247,7 +245,7 @@ pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFil
 /// before.
 fn compare_all(store: &Store, manifest: &Manifest, found: &[Summary]) -> Result<()> {
     // What a scan reads of compressed fixed-width records has been expanded.
-    let is_as_stored = manifest.compression.is_none();
+    let is_as_stored = manifest.form.compression().is_none();
     for (file, found) in manifest.files.iter().zip(found) {
         compare(store, file, found)?;
         if let Some(encoded) = found.encoded.as_ref().filter(|_| is_as_stored) {

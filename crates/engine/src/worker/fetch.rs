@@ -183,7 +183,8 @@ pub(super) async fn intake(invocation: &Invocation, group: &Group) -> Result<Int
 /// the driver sends thousands over a slow link.
 pub async fn packer(invocation: &Invocation) -> Result<Packer, Stop> {
     let context = &invocation.task.context;
-    let (Some(generation), Some(packed)) = (context.generation, Packed::new(&context.layout))
+    let (Some(generation), Some(packed)) =
+        (context.generation, Packed::new(&context.form.layout()))
     else {
         return Err(Stop::Abort(
             "this job's records cannot be packed".to_owned(),

@@ -85,7 +85,7 @@ impl Invocation {
         if let Some(reads_per_s) = task.reads_per_s {
             stores.pace_reads(reads_per_s);
         }
-        let layout = task.context.layout;
+        let layout = task.context.form.layout();
         Self {
             layout,
             budget: Budget::new(layout, task.context.memory_bytes)

@@ -4,12 +4,13 @@
 use std::ops::Range;
 
 use skysort_core::budget::Budget;
+use skysort_core::form::Form;
 use skysort_core::formats::manifest::KEY_BYTES;
 use skysort_core::names::Series;
 use skysort_core::records::{
     Block, Divider, Encoded, Layout, Merger, Point, Reach, Summary, Ties, Totals,
 };
-use skysort_core::table::{Compression, Profile, Table, key};
+use skysort_core::table::{Profile, key};
 use skysort_core::task::{Group, Stop};
 use skysort_tables::{Compressor, Converter, Duplicates, Encoder};
 
@@ -25,9 +26,8 @@ const STEP_BYTES: usize = 64 << 10;
 /// Writes the files of one span.
 pub(super) struct PartWriter {
     layout: Layout,
-    table: Option<Table>,
+    form: Form,
     profile: Option<Profile>,
-    compression: Compression,
     ties: Ties,
     reach: Reach,
     budget: Budget,
@@ -57,14 +57,12 @@ impl PartWriter {
         pool: &Pool,
         outbox: &Outbox,
     ) -> Option<Self> {
-        let compression = invocation.task.context.compression;
-        let is_plain =
-            invocation.layout.is_fixed() && group.ties.are_ignored() && compression.is_none();
+        let form = &invocation.task.context.form;
+        let is_plain = form.is_plain() && group.ties.are_ignored();
         (group.target.series == Series::Parts && !is_plain).then(|| Self {
             layout: invocation.layout,
-            table: invocation.task.context.table.clone(),
+            form: form.clone(),
             profile: group.profile.clone(),
-            compression,
             ties: group.ties,
             reach: group.reach,
             budget: invocation.budget,
@@ -86,7 +84,7 @@ impl PartWriter {
         B: AsRef<[u8]>,
     {
         let Self { layout, ties, .. } = self;
-        let table = self.table.as_ref();
+        let table = self.form.table();
         let converter = table.map(|table| Converter::new(table, self.profile.as_ref()));
         let mut converter = converter.transpose().map_err(table_stop)?;
         let mut duplicates = table.filter(|_| ties.unique).and_then(Duplicates::new);
@@ -169,7 +167,7 @@ impl PartWriter {
     }
 
     fn first_column<'a>(&self, key: &'a [u8]) -> &'a [u8] {
-        match &self.table {
+        match self.form.table() {
             Some(table) => &key[..key::first_column_bytes(&table.keys[0], key)],
             None => key,
         }
@@ -177,7 +175,7 @@ impl PartWriter {
 
     fn begin(&self) -> Result<Part, Stop> {
         let pages = PageWriter::new(&self.pool);
-        let sink = match &self.table {
+        let sink = match self.form.table() {
             Some(table) => {
                 let encoder = Encoder::new(
                     table,
@@ -188,7 +186,7 @@ impl PartWriter {
                 Sink::Table(Box::new(encoder.map_err(table_stop)?))
             }
             None => {
-                let file = Compressor::new(self.compression, pages).map_err(io_stop)?;
+                let file = Compressor::new(self.form.compression(), pages).map_err(io_stop)?;
                 Sink::Records(file)
             }
         };
@@ -280,9 +278,8 @@ mod tests {
         let (uploads, _queue) = mpsc::unbounded_channel();
         let writer = PartWriter {
             layout,
-            table: None,
+            form: Form::default(),
             profile: None,
-            compression: Compression::None,
             ties: Ties::default(),
             reach: Reach::default(),
             budget: Budget::new(layout, Budget::MIN_MEMORY_BYTES),

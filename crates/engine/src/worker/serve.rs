@@ -231,7 +231,7 @@ fn pool_bytes(invocation: &Invocation) -> u64 {
 
 /// The sizes of the buffers of `task`'s connections.
 fn tuning(task: &Task) -> Tuning {
-    let budget = Budget::new(task.context.layout, task.context.memory_bytes);
+    let budget = Budget::new(task.context.form.layout(), task.context.memory_bytes);
     let buffers = match &task.work {
         Work::Merge(group) => budget.group_buffers(group),
         _ => budget.buffers(READS_AT_ONCE as u32),

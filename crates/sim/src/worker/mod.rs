@@ -111,7 +111,7 @@ pub fn record_bytes(tenant: &Tenant, task: &Task) -> u64 {
                 let list = tenant.read(&(tenant.output() + name))?;
                 Some(list.slice(range.start as usize..range.end as usize))
             });
-            let pieces = splits.pieces(&task.context.layout, &excerpt.unwrap_or_default());
+            let pieces = splits.pieces(&task.context.form.layout(), &excerpt.unwrap_or_default());
             let pieces = pieces.iter().flatten().flatten();
             pieces.map(|piece| tenant.data.record_bytes_in(piece)).sum()
         }

@@ -172,7 +172,7 @@ fn verify_finds_an_order_or_a_uniqueness_that_the_manifest_only_claims() {
     claim(&unique, &|manifest| manifest.ties.unique = true);
     sort(&reversed, Format::Csv, "");
     claim(&reversed, &|manifest| {
-        manifest.table.as_mut().unwrap().keys[1].descending = false
+        manifest.form.table_mut().unwrap().keys[1].descending = false
     });
 }
 

@@ -187,8 +187,8 @@ impl Committer<'_> {
 
     /// The memory that a worker needs for a tally.
     fn tally_bytes(&self) -> u64 {
-        let key_bytes = match self.job.layout.is_fixed() {
-            true => self.job.layout.key_size(),
+        let key_bytes = match self.job.form.layout().is_fixed() {
+            true => self.job.form.layout().key_size(),
             false => KEY_BYTES,
         };
         // Two keys in hexadecimal, in the receipt and in the manifest, each parsed and as text.

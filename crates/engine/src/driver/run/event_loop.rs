@@ -87,9 +87,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             job: run.job,
             generation: run.generation,
             is_committed: run.is_committed,
-            layout: run.layout,
-            table: run.table,
-            compression: run.compression,
+            form: run.form,
             timeout: Duration::try_from_secs_f64(fleet.platform.timeout_s).ok(),
             waivers: run.waivers,
             memory_bytes: run.memory_bytes,
@@ -390,7 +388,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
     fn peek(&mut self, ticket: Ticket, span: Span) {
         let series = self.scheduler.steps()[span.step].series;
         let reads = self.reads.clone();
-        let (job, has_rows) = (self.context.job, self.context.table.is_some());
+        let (job, has_rows) = (self.context.job, self.context.form.table().is_some());
         let spilling = series.filter(|it| has_rows && matches!(it, Series::Runs(_)));
         // Spills count only towards the job's patience, so they are not worth a long wait.
         let deadline = Instant::now() + RECORD_PATIENCE;

@@ -14,7 +14,7 @@ use crate::store::{END, Store, StoreError};
 pub(super) async fn manifest(store: &Store, folder: &str) -> Result<Manifest, StoreError> {
     let mut manifest = fate::trusted_manifest(store, folder).await?;
     let part = (manifest.files.first()).and_then(|file| JobId::of_part(&file.path));
-    let table = manifest.table.as_mut().filter(|it| lacks_spellings(it));
+    let table = manifest.form.table_mut().filter(|it| lacks_spellings(it));
     if let Some((table, (job, _))) = table.zip(part) {
         let files = match input_of(store, folder, job).await {
             Err(error @ StoreError::Unavailable(_)) => return Err(error),

@@ -63,13 +63,7 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
     let survey = async {
         let capacity = Capacity::of_memory(invocation.budget.usable_bytes());
         let waivers = invocation.task.context.waivers;
-        let examined = Examined::find(
-            &invocation.stores,
-            &inputs,
-            &invocation.layout,
-            waivers,
-            capacity,
-        );
+        let examined = Examined::find(&invocation.stores, &inputs, &task.layout, waivers, capacity);
         let Some(examined) = examined.await? else {
             return Ok(Finding::TooMany);
         };

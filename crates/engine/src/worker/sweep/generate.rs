@@ -20,7 +20,7 @@ pub(in crate::worker) async fn generate(
     outbox: Outbox,
 ) -> Result<(), Stop> {
     let Invocation { layout, budget, .. } = *invocation;
-    let table = invocation.task.context.table.clone();
+    let table = invocation.task.context.form.table().cloned();
     let cells = invocation.task.cells.clone();
     let page_bytes = budget.page_bytes();
     let maker = Maker {

@@ -22,7 +22,7 @@ pub(in crate::worker) async fn scan(
     task: &ScanTask,
     outbox: Outbox,
 ) -> Result<(), Stop> {
-    match &invocation.task.context.table {
+    match &invocation.task.context.form.table() {
         Some(table) => scan_table(invocation, table, task, outbox).await,
         None => scan_fixed(invocation, task, outbox).await,
     }

@@ -52,7 +52,7 @@ impl TableReader {
         outbox: &Outbox,
         selection: &Selection,
     ) -> Result<([AbortOnDropHandle<()>; 2], Self), Stop> {
-        let table = invocation.task.context.table.clone();
+        let table = invocation.task.context.form.table().cloned();
         let table = table.ok_or_else(|| Stop::Abort("a task has rows, but no table".to_owned()))?;
         let origin = Origin::new(&invocation.stores, &selection.folder).map_err(store_stop)?;
         let planned = pieces::resolve(invocation, selection).await?;

@@ -46,7 +46,7 @@ pub(in crate::worker) async fn sort(
     };
     let pool = Pool::new(budget.page_bytes(), pool_bytes / budget.page_bytes());
     let mut writer = SplitWriter::new(target, pool);
-    let table = invocation.task.context.table.as_ref();
+    let table = invocation.task.context.form.table();
     let makes_parquet = table.is_some_and(|table| table.output == Format::Parquet);
     let cells = invocation.task.cells.clone();
     compute(move || {

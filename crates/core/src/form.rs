@@ -1,0 +1,184 @@
+//! How a job's records are read from its input and written to its result.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::records::{Fixed, Layout, RowEstimate};
+use crate::table::{Compression, Table};
+
+/// How a job's records are read and written. The survey settles it once, and the job's record, each
+/// task and the manifest carry it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// The records are the input's own bytes, and have one size.
+    Fixed {
+        /// That size, and where the key is.
+        fixed: Fixed,
+        /// How the result's files are compressed.
+        compression: Compression,
+    },
+    /// The records are rows, which the first pass decodes and the last encodes.
+    Rows {
+        /// What they are likely to be.
+        rows: RowEstimate,
+        /// How they are decoded, ordered and encoded.
+        table: Box<Table>,
+    },
+}
+
+impl Form {
+    /// Records of `fixed`, whose result is not compressed.
+    pub fn plain(fixed: Fixed) -> Self {
+        let compression = Compression::None;
+        Self::Fixed { fixed, compression }
+    }
+
+    /// The rows of `table`.
+    pub fn rows(rows: RowEstimate, table: Table) -> Self {
+        let table = Box::new(table);
+        Self::Rows { rows, table }
+    }
+
+    /// What the passes hold between decoding and encoding.
+    pub fn layout(&self) -> Layout {
+        match *self {
+            Self::Fixed { fixed, .. } => Layout::Fixed(fixed),
+            Self::Rows { rows, .. } => rows.into(),
+        }
+    }
+
+    /// The table, if the records are rows.
+    pub fn table(&self) -> Option<&Table> {
+        match self {
+            Self::Fixed { .. } => None,
+            Self::Rows { table, .. } => Some(table),
+        }
+    }
+
+    /// [`table`](Self::table), to change.
+    pub fn table_mut(&mut self) -> Option<&mut Table> {
+        match self {
+            Self::Fixed { .. } => None,
+            Self::Rows { table, .. } => Some(table),
+        }
+    }
+
+    /// How a result of fixed-width records is compressed. A table has a compression of its own.
+    pub fn compression(&self) -> Compression {
+        match *self {
+            Self::Fixed { compression, .. } => compression,
+            Self::Rows { .. } => Compression::None,
+        }
+    }
+
+    /// Whether the result's files are fixed-width records, end to end.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Self::Fixed { compression, .. } if compression.is_none())
+    }
+
+    /// The form in which the result is read back.
+    #[must_use]
+    pub fn of_result(&self) -> Self {
+        match self {
+            Self::Fixed { .. } => self.clone(),
+            Self::Rows { rows, table } => Self::rows(*rows, table.of_result()),
+        }
+    }
+
+    /// How the names of the result's files end, with the dot.
+    pub fn extension(&self) -> String {
+        match self {
+            Self::Fixed { compression, .. } => format!(".dat{}", compression.extension()),
+            Self::Rows { table, .. } => table.extension(),
+        }
+    }
+
+    /// How a sort in the `other` form would give another result than one in this.
+    pub fn difference(&self, other: &Self) -> Option<String> {
+        if let (Some(own), Some(other)) = (self.table(), other.table()) {
+            return (!own.is_same_sort(other)).then(|| format!("it sorts {own}, not {other}"));
+        }
+        let (own_layout, layout) = (self.layout(), other.layout());
+        if own_layout != layout {
+            return Some(format!("its layout is {own_layout}, not {layout}"));
+        }
+        let (own, other) = (self.compression(), other.compression());
+        (own != other).then(|| format!("its compression is {own}, not {other}"))
+    }
+}
+
+impl Default for Form {
+    fn default() -> Self {
+        Self::plain(Fixed::default())
+    }
+}
+
+/// A form as it is stored. `L` has its layout.
+#[derive(Serialize, Deserialize)]
+struct Stored<'a, L> {
+    #[serde(flatten)]
+    layout: L,
+    #[serde(default, skip_serializing_if = "Compression::is_none")]
+    compression: Compression,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    table: Option<Cow<'a, Table>>,
+}
+
+/// A layout in a field of its own.
+#[derive(Serialize, Deserialize)]
+struct Nested {
+    layout: Layout,
+}
+
+impl<'a, L> Stored<'a, L> {
+    fn new(form: &'a Form, wrap: fn(Layout) -> L) -> Self {
+        Self {
+            layout: wrap(form.layout()),
+            compression: form.compression(),
+            table: form.table().map(Cow::Borrowed),
+        }
+    }
+
+    fn into_form<E: serde::de::Error>(self, unwrap: fn(L) -> Layout) -> Result<Form, E> {
+        match (unwrap(self.layout), self.table, self.compression) {
+            (Layout::Fixed(fixed), None, compression @ (Compression::None | Compression::Zstd)) => {
+                Ok(Form::Fixed { fixed, compression })
+            }
+            (Layout::Rows { rows }, Some(table), Compression::None) => {
+                Ok(Form::rows(rows, table.into_owned()))
+            }
+            (Layout::Fixed(_), None, _) | (Layout::Rows { .. }, Some(_), _) => {
+                Err(E::custom("its compression does not fit its format"))
+            }
+            _ => Err(E::custom("its layout does not fit its table")),
+        }
+    }
+}
+
+impl Serialize for Form {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored::new(self, |layout| Nested { layout }).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Form {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Stored::deserialize(deserializer)?.into_form(|Nested { layout }| layout)
+    }
+}
+
+/// A form as a manifest has it, with the layout's fields beside the others.
+pub(crate) mod flat {
+    use std::convert::identity;
+
+    use super::{Deserialize, Deserializer, Form, Serialize, Serializer, Stored};
+
+    pub fn serialize<S: Serializer>(form: &Form, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored::new(form, identity).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Form, D::Error> {
+        Stored::deserialize(deserializer)?.into_form(identity)
+    }
+}
