@@ -3,6 +3,7 @@
 //! ```text
 //! _manifest.json                             the result
 //! part-JOB-00000000.dat                      its files, or .dat.zst, .csv.gz and so on
+//! part-JOB-00000001-1.dat                    a later edition of one, since the first was damaged
 //! _job/000001.job.json                       one generation: what it is,
 //! _job/000001.stage-JOB-1-0.json             how it is merged,
 //! _job/000001.outcome.json                   how it ended,
@@ -351,6 +352,9 @@ impl Series {
         if !self.is_intermediate() {
             digits = without_extension(digits)?;
         }
+        if self == Self::Parts {
+            digits = split_edition(digits).0;
+        }
         digits
             .parse()
             .ok()
@@ -363,6 +367,46 @@ impl Series {
     }
 }
 
+/// The name for the repair of the damaged part `name`. Editions of a part sort between its neighbours.
+pub fn next_edition(name: &str) -> String {
+    with_edition(name, edition_of(name).saturating_add(1))
+}
+
+/// The name that the part `name` had before any repair.
+pub fn first_edition(name: &str) -> String {
+    with_edition(name, 0)
+}
+
+/// How many names the part `name` has had before this one.
+pub fn edition_of(name: &str) -> u32 {
+    split_part(name).1
+}
+
+fn with_edition(name: &str, edition: u32) -> String {
+    match (split_part(name), edition) {
+        ((stem, _, extension), 0) => format!("{stem}{extension}"),
+        ((stem, _, extension), _) => format!("{stem}-{edition}{extension}"),
+    }
+}
+
+/// The name of a part up to its cell, its edition, and its extension with the dot.
+fn split_part(name: &str) -> (&str, u32, &str) {
+    let (stem, extension) = name.split_at(name.find('.').unwrap_or(name.len()));
+    let (stem, edition) = split_edition(stem);
+    (stem, edition, extension)
+}
+
+/// `stem` without the edition that it ends with, and that edition. The number of a cell is none,
+/// since it starts with a zero or has eight digits.
+pub(crate) fn split_edition(stem: &str) -> (&str, u32) {
+    let split = stem.rsplit_once('-').and_then(|(rest, digits)| {
+        let edition: u32 = digits.parse().ok()?;
+        let is_edition = (1..10_000_000).contains(&edition) && edition.to_string() == digits;
+        is_edition.then_some((rest, edition))
+    });
+    split.unwrap_or((stem, 0))
+}
+
 /// `name` without its extension, if that is one that skysort gives its files.
 pub fn without_extension(name: &str) -> Option<&str> {
     let (stem, extension) = name.split_once('.')?;
@@ -371,4 +415,31 @@ pub fn without_extension(name: &str) -> Option<&str> {
         .unwrap_or(extension);
     let is_text = matches!(format, "txt" | "csv" | "tsv" | "jsonl");
     (is_text || matches!(extension, "dat" | "dat.zst" | "parquet")).then_some(stem)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::input::is_part;
+
+    #[test]
+    fn every_edition_is_a_part_of_its_cell_and_sorts_between_its_neighbours() {
+        let job = JobId([0x12; 6]);
+        for cell in [1, 10_000_000] {
+            let [before, first, after] = [cell - 1, cell, cell + 1]
+                .map(|it| format!("{}.dat.zst", Series::Parts.stem(job, it)));
+            let mut name = first.clone();
+            for edition in 0..12 {
+                assert_eq!(edition_of(&name), edition);
+                assert_eq!(first_edition(&name), first);
+                assert_eq!(JobId::of_part(&name), Some((job, cell)));
+                assert!(is_part(&name) && before < name && name < after, "{name}");
+                name = next_edition(&name);
+            }
+        }
+        for edition in ["0", "01", "+1", "", "x", "1-1"] {
+            let name = format!("part-{job}-00000001-{edition}.dat");
+            assert!(JobId::of_part(&name).is_none() && !is_part(&name), "{name}");
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::file::split_name;
 use super::{InputFile, Refusal};
 use crate::formats::manifest::{File, Manifest};
-use crate::names::{MANIFEST, PART, without_extension};
+use crate::names::{MANIFEST, PART, split_edition, without_extension};
 use crate::records::Layout;
 
 /// The manifests of results, without their lists of files, by the job in their parts' names.
@@ -77,6 +77,7 @@ pub fn is_part(name: &str) -> bool {
 /// The 12 digits of the job in `name`, if it is that of a part.
 pub fn job_of_part(name: &str) -> Option<&str> {
     let (job, cell) = without_extension(name.strip_prefix(PART)?)?.split_once('-')?;
+    let cell = split_edition(cell).0;
     let is_job = job.len() == 12 && hex::decode(job).is_ok();
     (is_job && cell.len() >= 8 && cell.parse::<u32>().is_ok()).then_some(job)
 }
