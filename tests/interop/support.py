@@ -20,20 +20,28 @@ REGION = "us-east-1"
 RECORD_BYTES = 100
 KEY_BYTES = 10
 START_SECONDS = 120
+#: Each listens on the port above one that `free_port` has given out.
+CLAIMS = []
 
 
 def free_port():
-    """A port below those that the system hands out, so that nothing is given it before its server has started."""
+    """A port that stays this process's, even while no server listens on it.
+
+    Other test processes pass it over, as the port above it is taken. The system hands out no port this low.
+    """
     while True:
-        port = random.randrange(10_000, 20_000)
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        port = random.randrange(10_000, 20_000, 2)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port + 1)) as claim:
+            socket.create_server(("127.0.0.1", port)).close()
+            CLAIMS.append(claim.dup())
             return port
 
 
 @contextlib.contextmanager
 def running(command, env, port=None, **options):
     """Runs a server for the length of the block, once `port` accepts connections."""
-    with subprocess.Popen(command, env=env, start_new_session=True, text=True, **options) as process:
+    # In a session of its own it would escape the priority of the tests, since Linux schedules sessions as equals.
+    with subprocess.Popen(command, env=env, process_group=0, text=True, **options) as process:
         try:
             deadline = time.monotonic() + START_SECONDS
             while port:
