@@ -26,6 +26,15 @@ const BUFFER_BYTES: usize = 64 << 10;
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Cat {
+    #[command(flatten)]
+    keys: KeyFlags,
+    #[command(flatten)]
+    job: Job,
+}
+
+/// Which of a result's keys are wanted.
+#[derive(Args)]
+pub struct KeyFlags {
     /// Only the records that have this key
     #[arg(long, allow_hyphen_values = true, conflicts_with_all = ["from", "through"])]
     key: Option<String>,
@@ -35,18 +44,16 @@ pub struct Cat {
     /// End with the last record that has this key, or comes before it in the result
     #[arg(long, allow_hyphen_values = true, value_name = "KEY")]
     through: Option<String>,
-    #[command(flatten)]
-    job: Job,
+    /// Each KEY is a JSON list of strings and nulls, such as ["42",null]
+    #[arg(long, hide_short_help = true)]
+    json_keys: bool,
 }
 
 impl Cat {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, output) = self.job.open()?;
-        let from = self.from.or(self.key.clone());
-        let through = self.through.or(self.key);
-        let choose = |manifest: &Manifest| bounds(manifest, from.as_deref(), through.as_deref());
         let out = BufWriter::with_capacity(BUFFER_BYTES, std::io::stdout());
-        match client.cat(&output, choose, out).await {
+        match client.cat(&output, |it| self.keys.bounds(it), out).await {
             // The reader has all that it wants, as `head` soon does.
             Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
             result => Ok(result?),
@@ -54,22 +61,25 @@ impl Cat {
     }
 }
 
-fn bounds(
-    manifest: &Manifest,
-    from: Option<&str>,
-    through: Option<&str>,
-) -> Result<KeyBounds, Error> {
-    let encode = |written: Option<&str>| {
-        let encoded = written.map_or(Ok(Vec::new()), |written| key::encode(manifest, written));
-        encoded.map_err(|why| ErrorKind::Usage.error(why))
-    };
-    let bounds = KeyBounds {
-        from: encode(from)?,
-        through: encode(through)?,
-    };
-    if bounds.are_crossed() {
-        let why = "--from comes after --through in the order of this result; swap them";
-        return Err(ErrorKind::Usage.error(why));
+impl KeyFlags {
+    /// The range that the flags give in the result that has this `manifest`.
+    pub fn bounds(&self, manifest: &Manifest) -> Result<KeyBounds, Error> {
+        let encode = |end: &Option<String>| {
+            let encoded = match end.as_ref().or(self.key.as_ref()) {
+                None => Ok(Vec::new()),
+                Some(list) if self.json_keys => key::encode_json(manifest, list),
+                Some(written) => key::encode(manifest, written),
+            };
+            encoded.map_err(|why| ErrorKind::Usage.error(why))
+        };
+        let bounds = KeyBounds {
+            from: encode(&self.from)?,
+            through: encode(&self.through)?,
+        };
+        if bounds.are_crossed() {
+            let why = "--from comes after --through in the order of this result; swap them";
+            return Err(ErrorKind::Usage.error(why));
+        }
+        Ok(bounds)
     }
-    Ok(bounds)
 }

@@ -5,7 +5,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
-    cat, demo, deploy, generate, job, jobs, local_cloud, report, simulate, sort, status, verify,
+    cat, demo, deploy, files, generate, job, jobs, local_cloud, report, simulate, sort, status,
+    verify,
 };
 
 const EXAMPLES: &str = "\
@@ -27,6 +28,9 @@ pub struct Cli {
     command: Command,
     #[command(flatten)]
     log: LogFlags,
+    /// Write progress, notes and the failure to standard error as JSON objects, one a line
+    #[arg(long, global = true, help_heading = "Log", hide_short_help = true)]
+    events: bool,
 }
 
 #[derive(Subcommand)]
@@ -41,6 +45,8 @@ enum Command {
     Verify(verify::Verify),
     /// Write a result's records to standard output, in order, or those of some keys
     Cat(cat::Cat),
+    /// List a result's files in order, or those that can hold some keys
+    Files(files::Files),
     /// Say how far a job has come, and what it has cost
     Status(status::Status),
     /// List the waiting, running and abandoned jobs of a deployment
@@ -95,6 +101,7 @@ impl Cli {
             Command::Gen(generate) => block_on(generate.run()),
             Command::Verify(verify) => block_on(verify.run()),
             Command::Cat(cat) => block_on(cat.run()),
+            Command::Files(files) => block_on(files.run()),
             Command::Status(status) => block_on(status.run(adviser)),
             Command::Jobs(jobs) => block_on(jobs.run()),
             Command::Report(report) => block_on(report.run()),

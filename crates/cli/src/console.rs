@@ -5,6 +5,8 @@ use std::fmt::Arguments;
 use std::io::{self, Write};
 use std::sync::OnceLock;
 
+use crate::events::{self, Event};
+
 /// Prints a line of a command's result. See [`check`].
 macro_rules! println {
     ($($words:tt)*) => { $crate::console::result(format_args!($($words)*)) };
@@ -27,6 +29,10 @@ pub fn result(line: Arguments) {
 }
 
 pub fn remark(line: Arguments) {
+    if events::are_on() {
+        let text = &line.to_string();
+        return Event::Note { text }.send();
+    }
     let _ = writeln!(anstream::stderr().lock(), "{line}");
 }
 

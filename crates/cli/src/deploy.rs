@@ -8,7 +8,7 @@ use skysort_deploy::{
     Access, Architecture, Deployer, Error, FunctionName, Location, MOST_SCRATCH_BUCKETS, Plan,
     Policy, Request,
 };
-use skysort_engine::aws;
+use skysort_engine::{ErrorKind, aws};
 
 use crate::flags::AwsFlags;
 
@@ -171,6 +171,15 @@ async fn carry_out(
         println!("The function {deployer} {result}.");
     }
     Ok(())
+}
+
+/// A deployment's `error`, with the kind that a program can act on.
+pub fn typed(error: Error) -> skysort_engine::Error {
+    let kind = match error {
+        Error::Unreachable { .. } | Error::Clash(_) => ErrorKind::Outage,
+        _ => ErrorKind::Setup,
+    };
+    kind.error(format!("{:#}", anyhow::Error::from(error)))
 }
 
 fn parse_memory_mib(text: &str) -> Result<i32, &'static str> {

@@ -3,10 +3,12 @@
 use std::process::ExitCode;
 
 use serde_json::json;
+use skysort_engine::aws::ConfigError;
 use skysort_engine::{Error, ErrorKind};
 
 use crate::advice::Adviser;
-use crate::{figures, human};
+use crate::events::{self, Event};
+use crate::{deploy, figures, human};
 
 const FAILURE: u8 = 1;
 const WRONG_USAGE: u8 = 2;
@@ -23,25 +25,16 @@ pub fn fail(failure: anyhow::Error, adviser: &Adviser) -> ExitCode {
     let error = typed(failure);
     let message = adviser.explain(&error);
     tracing::error!(kind = ?error.kind(), "{message}");
-    if error.kind() == ErrorKind::Interrupted {
-        eprintln!("Interrupted.");
+    // The same command would discard what this one has stored.
+    let would_restart = unfinished && adviser.is_set("restart");
+    let resumable = error.is_resumable() && !would_restart;
+    if events::are_on() {
+        send_event(error.kind(), &message, resumable);
     } else {
-        let style = *clap::builder::Styles::styled().get_error();
-        eprintln!("{style}error:{style:#} {}", human::printable(&message));
-    }
-    if unfinished {
-        eprintln!("{}", human::printable(&adviser.resumption(&error)));
-    } else if error.kind() == ErrorKind::Outage {
-        eprintln!("To try again, run the same command.");
+        print_words(&error, &message, unfinished, adviser);
     }
     if adviser.is_set("json") {
-        // The same command would discard what this one has stored.
-        let would_restart = unfinished && adviser.is_set("restart");
-        print_json(
-            error.kind(),
-            &message,
-            error.is_resumable() && !would_restart,
-        );
+        print_json(error.kind(), &message, resumable);
     }
     match error.kind() {
         ErrorKind::Interrupted => INTERRUPTED.into(),
@@ -50,13 +43,34 @@ pub fn fail(failure: anyhow::Error, adviser: &Adviser) -> ExitCode {
     }
 }
 
+fn print_words(error: &Error, message: &str, unfinished: bool, adviser: &Adviser) {
+    if error.kind() == ErrorKind::Interrupted {
+        eprintln!("Interrupted.");
+    } else {
+        let style = *clap::builder::Styles::styled().get_error();
+        eprintln!("{style}error:{style:#} {}", human::printable(message));
+    }
+    if unfinished {
+        eprintln!("{}", human::printable(&adviser.resumption(error)));
+    } else if error.kind() == ErrorKind::Outage {
+        eprintln!("To try again, run the same command.");
+    }
+}
+
 /// Ends a command line that could not be parsed, or that asked for help.
 pub fn refuse(error: &clap::Error) -> ! {
-    if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
-        let text = error.to_string();
-        let first_paragraph = text.split("\n\n").next().unwrap_or_default();
-        let message = first_paragraph.trim_start_matches("error: ");
+    if !error.use_stderr() {
+        error.exit()
+    }
+    let text = error.to_string();
+    let first_paragraph = text.split("\n\n").next().unwrap_or_default();
+    let message = first_paragraph.trim_start_matches("error: ");
+    if std::env::args_os().any(|argument| argument == "--json") {
         print_json(ErrorKind::Usage, message, false);
+    }
+    if events::are_on() {
+        send_event(ErrorKind::Usage, message, false);
+        std::process::exit(WRONG_USAGE.into())
     }
     error.exit()
 }
@@ -67,7 +81,18 @@ fn typed(failure: anyhow::Error) -> Error {
         .downcast()
         .map(|Unfinished(error)| error)
         .or_else(anyhow::Error::downcast)
+        .or_else(|other| other.downcast::<ConfigError>().map(Error::from))
+        .or_else(|other| other.downcast().map(deploy::typed))
         .unwrap_or_else(|other| ErrorKind::Io.error(format!("{other:#}")))
+}
+
+fn send_event(kind: ErrorKind, message: &str, resumable: bool) {
+    let error = Event::Error {
+        kind,
+        message,
+        resumable,
+    };
+    error.send();
 }
 
 fn print_json(kind: ErrorKind, message: &str, resumable: bool) {

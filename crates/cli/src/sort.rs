@@ -112,7 +112,8 @@ impl Sort {
         let display = Display::new(Work::Sort, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
         if self.dry_run {
-            print_preview(&request, &client.preview(&request).await?, self.json);
+            let preview = client.assuming_deployment().preview(&request).await?;
+            print_preview(&request, &preview, display.saw_assumption(), self.json);
             return Ok(());
         }
         let result = display.during(client.sort(&request)).await;
@@ -247,7 +248,7 @@ fn warning_for_spark(column: &Column) -> Option<String> {
     ))
 }
 
-fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
+fn print_preview(request: &SortRequest, preview: &Preview, is_assumed: bool, json: bool) {
     #[derive(Serialize)]
     struct Json<'a> {
         #[serde(flatten)]
@@ -258,6 +259,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
         skipped: &'a [String],
         #[serde(skip_serializing_if = "Option::is_none")]
         table: Option<&'a Table>,
+        assumed_deployment: bool,
         plan: &'a Plan,
     }
     let plan = &preview.plan;
@@ -278,6 +280,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, json: bool) {
             output_files: preview.parts,
             skipped: &preview.skipped,
             table: preview.form.table(),
+            assumed_deployment: is_assumed,
             plan,
         });
     }

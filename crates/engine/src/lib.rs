@@ -17,8 +17,8 @@ pub mod worker;
 
 pub use driver::{
     Check, Cleaned, Client, Content, Environment, Event, Fleet, GenerateRequest, Generated,
-    JobHandle, KeyBounds, Listed, Preview, Progress, Settings, SortRequest, Sorted, Standing,
-    State, Status, Verified,
+    JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles, S3Address, Settings, SortRequest,
+    Sorted, Standing, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
 pub use store::Location;

@@ -5,24 +5,40 @@ use skysort_core::table::{Column, Key, KeyType, key};
 
 /// The bytes that the keys of the result start with, if they are the one that is `written`.
 pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
-    match &manifest.form.table() {
-        Some(table) => {
+    match manifest.form.table() {
+        Some(_) => of_values(manifest, &split(written)?),
+        None => of_values(manifest, &[Some(written.to_owned())]),
+    }
+}
+
+/// The same, for a key whose values are a JSON `list`.
+pub fn encode_json(manifest: &Manifest, list: &str) -> Result<Vec<u8>, String> {
+    let values: Vec<Option<String>> = serde_json::from_str(list)
+        .map_err(|_| format!("{list} is not a JSON list of strings and nulls"))?;
+    of_values(manifest, &values)
+}
+
+fn of_values(manifest: &Manifest, values: &[Option<String>]) -> Result<Vec<u8>, String> {
+    match (manifest.form.table(), values) {
+        (_, []) => Err("a key needs at least one value".to_owned()),
+        (Some(table), _) => {
             // Up to 0.3.0 the manifest's own list calls an enum binary.
             let profile = manifest.profile.as_ref();
             let schema = profile.and_then(|it| skysort_tables::columns(table, it).ok());
             of_table(
                 &table.keys,
                 schema.as_ref().unwrap_or(&manifest.schema),
-                written,
+                values,
             )
         }
-        None => of_records(manifest.form.layout().key_size(), written),
+        (None, [Some(start)]) => of_records(manifest.form.layout().key_size(), start),
+        (None, _) => Err("a key of fixed-width records is one value, and not null".to_owned()),
     }
 }
 
 fn of_records(key_size: usize, written: &str) -> Result<Vec<u8>, String> {
     let start = match written.strip_prefix("0x") {
-        Some(digits) => hexadecimal(digits)?,
+        Some(_) => hexadecimal(written)?,
         None => written.into(),
     };
     if start.len() > key_size {
@@ -33,8 +49,7 @@ fn of_records(key_size: usize, written: &str) -> Result<Vec<u8>, String> {
     Ok(start)
 }
 
-fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, String> {
-    let values = split(written)?;
+fn of_table(keys: &[Key], schema: &[Column], values: &[Option<String>]) -> Result<Vec<u8>, String> {
     if values.len() > keys.len() {
         let (count, keys) = (values.len(), Key::list(keys));
         return Err(format!(
@@ -42,7 +57,7 @@ fn of_table(keys: &[Key], schema: &[Column], written: &str) -> Result<Vec<u8>, S
         ));
     }
     let mut encoded = Vec::new();
-    for (key, value) in keys.iter().zip(&values) {
+    for (key, value) in keys.iter().zip(values) {
         let column = schema.iter().find(|column| column.name == key.name);
         let column_type = column.map_or("", |column| &column.column_type);
         let time = value
@@ -109,9 +124,9 @@ fn split(written: &str) -> Result<Vec<Option<String>>, String> {
     fields.map(value).collect()
 }
 
-/// Hyphens, as in a UUID, are ignored.
+/// A leading `0x` is ignored, and so are hyphens, as in a UUID.
 fn hexadecimal(digits: &str) -> Result<Vec<u8>, String> {
-    hex::decode(digits.replace('-', ""))
+    hex::decode(digits.strip_prefix("0x").unwrap_or(digits).replace('-', ""))
         .map_err(|_| format!("{digits:?} is not pairs of hexadecimal digits"))
 }
 
@@ -141,7 +156,7 @@ mod tests {
             let mut encoded = Vec::new();
             key::instant(i128::from(micros) * 1000, true, &mut encoded);
             let printed = key::decode(&keys, &encoded).remove(0).unwrap();
-            assert_eq!(of_table(&keys, &[], &printed), Ok(encoded));
+            assert_eq!(of_table(&keys, &[], &[Some(printed)]), Ok(encoded));
         }
     }
 

@@ -5,12 +5,13 @@ mod pace;
 
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
-use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
 use skysort_core::formats::session::Limit;
 use skysort_core::scheduler::PassProgress;
 use skysort_engine::{Check, Error, Event, Location, Progress};
 
 use self::pace::Pace;
+use crate::events;
 use crate::holding::Holding;
 use crate::{figures, human};
 
@@ -18,7 +19,10 @@ use crate::{figures, human};
 const LINE_GAP_S: f64 = 5.0;
 
 /// The bars on standard error. Whatever else is written there while they show goes through this.
-pub static TERMINAL: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+pub static TERMINAL: LazyLock<MultiProgress> = LazyLock::new(|| match events::are_on() {
+    true => MultiProgress::with_draw_target(ProgressDrawTarget::hidden()),
+    false => MultiProgress::new(),
+});
 
 /// Shows what the engine reports.
 #[derive(Clone)]
@@ -42,6 +46,7 @@ struct Screen {
     bars: Vec<ProgressBar>,
     next_line_s: f64,
     leftovers: Option<Error>,
+    is_deployment_assumed: bool,
     /// As the last event had them.
     passes: Vec<PassProgress>,
 }
@@ -57,6 +62,7 @@ impl Display {
             bars: Vec::new(),
             next_line_s: LINE_GAP_S,
             leftovers: None,
+            is_deployment_assumed: false,
             passes: Vec::new(),
         })))
     }
@@ -66,6 +72,16 @@ impl Display {
         let mut screen = self.screen();
         match event {
             Event::Notice(notice) => note(&notice),
+            Event::Assumed { cause, platform } => {
+                screen.is_deployment_assumed = true;
+                note(&format!(
+                    "{cause}. So this plan assumes what `skysort deploy` makes by default, {} of \
+                     memory and {}, and a quota of {}",
+                    skysort_units::memory(platform.memory_bytes),
+                    human::count(platform.scratch_buckets, "scratch bucket"),
+                    human::count(platform.concurrency, "worker"),
+                ));
+            }
             Event::OtherDriver => note(
                 "another driver is at work on this job. This one shows its progress, and takes \
                  over if it stops",
@@ -106,6 +122,11 @@ impl Display {
         self.screen().pace.forecast_s.is_some()
     }
 
+    /// Whether a preview has assumed the default deployment.
+    pub fn saw_assumption(&self) -> bool {
+        self.screen().is_deployment_assumed
+    }
+
     /// What kept an ended job's intermediates from being deleted, if anything did.
     pub fn leftovers(&self) -> Option<Error> {
         self.screen().leftovers.clone()
@@ -138,11 +159,40 @@ impl Screen {
         self.pace.note(progress);
         self.passes.clone_from(&progress.passes);
         if !TERMINAL.is_hidden() {
-            self.draw(progress);
-        } else if progress.seconds >= self.next_line_s {
-            self.next_line_s = progress.seconds + LINE_GAP_S.max(progress.seconds / 20.0);
-            eprintln!("{}", self.line(progress));
+            return self.draw(progress);
         }
+        let line = (progress.seconds >= self.next_line_s).then(|| {
+            self.next_line_s = progress.seconds + LINE_GAP_S.max(progress.seconds / 20.0);
+            self.line(progress)
+        });
+        if events::are_on() {
+            self.send(progress, line.as_deref());
+        } else if let Some(line) = line {
+            eprintln!("{line}");
+        }
+    }
+
+    fn send(&self, progress: &Progress, line: Option<&str>) {
+        let pass = |(number, pass): (usize, &PassProgress)| events::Pass {
+            name: self.name(number),
+            done: share_done([pass]),
+        };
+        let event = events::Event::Progress(events::Progress {
+            done: share_done(&progress.passes),
+            passes: progress.passes.iter().enumerate().map(pass).collect(),
+            workers: progress.running,
+            seconds: progress.seconds,
+            seconds_left: self.pace.left_s(progress),
+            dollars: if self.on_s3 {
+                progress.bill.dollars()
+            } else {
+                0.0
+            },
+            limit: progress.limit,
+            waits_for: &progress.waits_for,
+            line,
+        });
+        event.send();
     }
 
     fn line(&self, progress: &Progress) -> String {
@@ -220,6 +270,13 @@ impl Screen {
         }
         words.join(", ")
     }
+}
+
+/// How much of the work of `passes` is done, from 0 to 1.
+fn share_done<'a>(passes: impl IntoIterator<Item = &'a PassProgress>) -> f64 {
+    let add = |(done, total), it: &PassProgress| (done + it.done_bytes, total + it.total_bytes);
+    let (done, total) = passes.into_iter().fold((0, 0), add);
+    (done as f64 / total.max(1) as f64).min(1.0)
 }
 
 /// Whom a job waits for: the first of the jobs `ahead`, and how many more.

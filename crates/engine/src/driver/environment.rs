@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler;
@@ -51,6 +52,20 @@ pub trait Environment: Send + Sync {
     fn tuning(&self) -> scheduler::Tuning {
         scheduler::Tuning::DEFAULT
     }
+
+    /// Where [`stores`](Self::stores) has found S3, if it has been asked for a location there.
+    fn s3_address(&self) -> Option<S3Address> {
+        None
+    }
+}
+
+/// What another client needs, besides credentials, to reach the same S3.
+#[derive(Clone, Debug, Serialize)]
+pub struct S3Address {
+    /// The region that requests are signed for.
+    pub region: Option<String>,
+    /// The endpoint that replaces AWS's own, if one does.
+    pub endpoint_url: Option<String>,
 }
 
 /// The workers of one command.
@@ -143,5 +158,12 @@ impl Environment for Host {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn s3_address(&self) -> Option<S3Address> {
+        self.config.get().map(|config| S3Address {
+            region: config.region().map(ToString::to_string),
+            endpoint_url: aws::endpoint_url(config, "S3"),
+        })
     }
 }

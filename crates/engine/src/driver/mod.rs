@@ -7,13 +7,15 @@
 //!   on them.
 //! - [`leading`] lets one driver at a time do that, by a [`lease`], and [`queue`] lets jobs take turns.
 //! - [`ledger`] holds a command's table of attempts, and [`sessions`] replays other drivers' into it.
-//! - [`sort`], [`generate`], [`verify`], [`cat`], [`jobs`] and [`manage`] are the commands.
+//! - [`sort`], [`generate`], [`verify`], [`cat`], [`files`], [`jobs`] and [`manage`] are the commands.
 
+mod assumed;
 mod cat;
 mod clock;
 mod committing;
 mod ending;
 mod environment;
+mod files;
 mod generate;
 mod input;
 mod jobs;
@@ -40,7 +42,8 @@ use std::time::{Duration, SystemTime};
 
 pub use cat::KeyBounds;
 use environment::Host;
-pub use environment::{Environment, Fleet};
+pub use environment::{Environment, Fleet, S3Address};
+pub use files::ResultFiles;
 use futures::FutureExt;
 pub use generate::{Content, GenerateRequest, Generated};
 pub use jobs::{Listed, Standing};
@@ -138,6 +141,13 @@ pub enum Event {
         /// The keys of a few of them, by which to tell whether that is right.
         keys: Vec<Vec<u8>>,
     },
+    /// A preview can use no function, and goes on with the default deployment.
+    Assumed {
+        /// Why it can use none.
+        cause: Error,
+        /// The workers that it assumes.
+        platform: Box<Platform>,
+    },
     /// Another driver leads the same job. This one shows its progress, and takes over if it stops.
     OtherDriver,
     /// The job has ended, but this kept its intermediates from being deleted.
@@ -185,6 +195,8 @@ pub struct Client {
     interrupt: CancellationToken,
     /// The memory of the function that it last looked up. Zero if its workers are processes.
     function_bytes: AtomicU64,
+    /// Whether the default deployment stands in for a function that cannot be used.
+    assumes_deployment: bool,
 }
 
 /// The way to the store of one command.
@@ -216,6 +228,7 @@ impl Client {
             observer: Arc::new(observer),
             interrupt,
             function_bytes: AtomicU64::new(0),
+            assumes_deployment: false,
         }
     }
 
@@ -223,6 +236,15 @@ impl Client {
     pub fn with_environment(self, environment: Arc<dyn Environment>) -> Self {
         Self {
             environment,
+            ..self
+        }
+    }
+
+    /// The same client, for a [`preview`](Self::preview) that needs no deployment. If the function is
+    /// missing or forbidden, it assumes the default one, and reports [`Event::Assumed`].
+    pub fn assuming_deployment(self) -> Self {
+        Self {
+            assumes_deployment: true,
             ..self
         }
     }
@@ -280,7 +302,16 @@ impl Client {
     /// The environment's workers, with the settings' limits and guesses in place of their own.
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
-        let mut fleet = self.environment.fleet(&access.location).await?;
+        let may_assume = self.assumes_deployment && access.location.is_s3() && !settings.local;
+        let mut fleet = match self.environment.fleet(&access.location).await {
+            Err(cause) if may_assume && cause.kind() == ErrorKind::Setup => {
+                let fleet = assumed::fleet(settings.workers);
+                let platform = Box::new(fleet.platform);
+                (self.observer)(Event::Assumed { cause, platform });
+                fleet
+            }
+            fleet => fleet?,
+        };
         let platform = &mut fleet.platform;
         (self.function_bytes).store(platform.billed_memory_bytes, Relaxed);
         if let Some(memory_bytes) = settings.memory_bytes {

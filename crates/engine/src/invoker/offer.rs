@@ -6,6 +6,11 @@ use std::collections::HashMap;
 use skysort_core::names::Scratch;
 use skysort_core::platform::MemorySizes;
 
+/// The memory that `deploy` gives a new function.
+pub const DEFAULT_MEMORY_MIB: i32 = 2048;
+/// The time limit that `deploy` gives every function.
+pub const TIMEOUT_SECONDS: i32 = 900;
+
 const SIZES: &str = "SKYSORT_SIZES";
 const SCRATCH: &str = "SKYSORT_SCRATCH";
 

@@ -24,7 +24,7 @@ impl KeyBounds {
     }
 
     /// Whether `file` can hold such a key. The manifest may have only the start of its last key.
-    pub(super) fn overlap(&self, file: &File) -> bool {
+    pub(in crate::driver) fn overlap(&self, file: &File) -> bool {
         let last = &file.last_key;
         !self.end_before(&file.first_key) && (self.from <= *last || self.from.starts_with(last))
     }
