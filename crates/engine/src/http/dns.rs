@@ -20,6 +20,8 @@ use tower_service::Service;
 /// As long as S3's own answers live. Each new one names other servers, which spreads the load
 /// further.
 const TIME_TO_LIVE: Duration = Duration::from_secs(5);
+/// For this much longer an answer is used while the next is looked up, so that no connection waits.
+const GRACE: Duration = Duration::from_secs(60);
 /// How many addresses of each IP version a connection tries.
 const ADDRESSES_TRIED: usize = 3;
 
@@ -59,25 +61,42 @@ impl Resolver {
 
     /// The addresses for one connection to try, in order.
     async fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
-        let answer = {
+        let shared = {
             let mut hosts = self.hosts.lock().unwrap_or_else(PoisonError::into_inner);
             hosts.entry(host.to_owned()).or_default().clone()
         };
-        // Those who ask during a lookup wait for its answer.
-        let mut answer = answer.lock().await;
-        if answer.expiry.is_none_or(|expiry| expiry <= Instant::now()) {
-            match (self.lookup)(host.to_owned()).await {
-                Ok(addresses) => answer.addresses = addresses,
-                Err(error) if answer.addresses.is_empty() => return Err(error),
-                Err(error) => tracing::debug!(host, %error, "keeping a host's old addresses"),
+        // Those who ask while there is no usable answer wait for the one lookup.
+        let mut answer = shared.lock().await;
+        let now = Instant::now();
+        let look_up = || (self.lookup)(host.to_owned());
+        match answer.expiry {
+            Some(expiry) if now < expiry => {}
+            Some(expiry) if now < expiry + GRACE => {
+                answer.expiry = Some(now + TIME_TO_LIVE);
+                let (lookup, shared) = (look_up(), shared.clone());
+                tokio::spawn(async move {
+                    let found = lookup.await;
+                    shared.lock().await.renew(found)
+                });
             }
-            answer.expiry = Some(Instant::now() + TIME_TO_LIVE);
+            _ => answer.renew(look_up().await)?,
         }
         Ok(answer.take_turn())
     }
 }
 
 impl Answer {
+    /// Takes in what a lookup has `found`. Old addresses are better than none.
+    fn renew(&mut self, found: io::Result<Vec<IpAddr>>) -> io::Result<()> {
+        match found {
+            Ok(addresses) => self.addresses = addresses,
+            Err(error) if self.addresses.is_empty() => return Err(error),
+            Err(error) => tracing::debug!(%error, "keeping a host's old addresses"),
+        }
+        self.expiry = Some(Instant::now() + TIME_TO_LIVE);
+        Ok(())
+    }
+
     /// The next few addresses of the IP version that the system prefers, and then of the other.
     fn take_turn(&mut self) -> Vec<IpAddr> {
         let preferred = self.addresses.first().map(IpAddr::is_ipv4);
@@ -209,8 +228,24 @@ mod tests {
         for first_tried in [0, 9, 10] {
             let turn = resolver.resolve("s3").await.unwrap();
             assert_eq!(turn[0], IpAddr::from([192, 0, 2, first_tried]));
-            tokio::time::sleep(TIME_TO_LIVE).await;
+            tokio::time::sleep(TIME_TO_LIVE + GRACE).await;
         }
         assert!(resolver.resolve("other").await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_connection_waits_while_an_expired_answer_is_renewed() {
+        let (resolver, lookups) = resolver();
+        resolver.resolve("s3").await.unwrap();
+        tokio::time::sleep(TIME_TO_LIVE).await;
+        let expired = Instant::now();
+        let turns = try_join_all((0..80).map(|_| resolver.resolve("s3")));
+        assert_eq!(turns.await.unwrap()[0][0], IpAddr::from([192, 0, 2, 1]));
+        assert_eq!(expired.elapsed(), Duration::ZERO);
+
+        tokio::time::sleep(TIME_TO_LIVE / 2).await;
+        let turn = resolver.resolve("s3").await.unwrap();
+        assert_eq!(turn[0], IpAddr::from([192, 0, 2, 9]));
+        assert_eq!(lookups.load(Relaxed), 2);
     }
 }
