@@ -206,10 +206,20 @@ impl smithy::HttpConnector for Client {
 }
 
 /// Whether a request that failed in transit may have reached its server. It has not if no
-/// connection could be made.
+/// connection could be made, or if the server turned its HTTP/2 stream away.
 pub(crate) fn was_sent(error: &(dyn Error + 'static)) -> bool {
     let mut causes = std::iter::successors(Some(error), |cause| (*cause).source());
-    !causes.any(|cause| cause.downcast_ref().is_some_and(legacy::Error::is_connect))
+    !causes.any(|cause| {
+        cause.downcast_ref().is_some_and(legacy::Error::is_connect)
+            || cause.downcast_ref().is_some_and(was_turned_away)
+    })
+}
+
+/// RFC 9113, section 8.7, promises that such a stream was not processed. h2 gives a GOAWAY as the
+/// error of only those streams that are above its last id.
+fn was_turned_away(error: &h2::Error) -> bool {
+    let is_refused = error.reason() == Some(h2::Reason::REFUSED_STREAM);
+    error.is_remote() && (error.is_go_away() || is_refused)
 }
 
 /// Every failure in transit is worth a retry, except a certificate or a proxy that this machine will

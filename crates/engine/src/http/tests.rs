@@ -232,3 +232,53 @@ async fn a_request_that_found_no_server_was_not_sent() {
     let (reply, ()) = tokio::join!(call(), hang_up);
     assert!(was_sent(&reply.unwrap_err()));
 }
+
+/// Whether a request counts as sent, if its server answers with this HTTP/2 frame and hangs up.
+async fn is_sent_despite(kind: u8, stream: u8, payload: &[u8]) -> bool {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let serve = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_exact(&mut [0; 24]).await.unwrap();
+        let mut head = [0; 9];
+        while head[3] != HEADERS {
+            socket.read_exact(&mut head).await.unwrap();
+            let mut body = vec![0; head[2].into()];
+            socket.read_exact(&mut body).await.unwrap();
+        }
+        let settings = [0, 0, 0, SETTINGS, 0, 0, 0, 0, 0];
+        let head = [0, 0, payload.len() as u8, kind, 0, 0, 0, 0, stream];
+        let frames = [&settings, &head, payload].concat();
+        socket.write_all(&frames).await.unwrap();
+        socket.shutdown().await.unwrap();
+        socket
+    };
+    let mut client = Client::multiplexed(None);
+    client.pool = pool_builder().http2_only(true).build(Connector {
+        tcp: tcp_connector(Resolver::system()).into(),
+        tls: Tls {
+            ca_bundle: None,
+            offer_http2: true,
+        },
+    });
+    let (reply, _socket) = tokio::join!(client.call(HttpRequest::get(&url).unwrap()), serve);
+    was_sent(&reply.unwrap_err())
+}
+
+#[tokio::test]
+async fn only_a_stream_that_the_server_turned_away_was_not_sent() {
+    let go_away =
+        async |last_id, code| is_sent_despite(7, 0, &[0, 0, 0, last_id, 0, 0, 0, code]).await;
+    let reset = async |code| is_sent_despite(3, 1, &[0, 0, 0, code]).await;
+    let (no_error, internal_error, refused_stream) = (0, 2, 7);
+    for code in [no_error, internal_error] {
+        assert!(!go_away(0, code).await);
+        assert!(go_away(1, code).await);
+    }
+    assert!(!reset(refused_stream).await);
+    assert!(reset(internal_error).await);
+}
