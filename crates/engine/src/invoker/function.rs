@@ -74,6 +74,14 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
         )));
     };
     let memory_bytes = (memory_mib as u64) << 20;
+    if let Some(error) = settings.environment().and_then(|it| it.error()) {
+        return Err(ErrorKind::Setup.error(format!(
+            "the variables of the function {function}, which name its sizes and its scratch buckets, \
+             cannot be read ({} {}); if they have a key of their own, you need kms:Decrypt on it",
+            error.error_code().unwrap_or_default(),
+            error.message().unwrap_or_default()
+        )));
+    }
     let variables = settings.environment().and_then(|it| it.variables());
     let offer = variables.map(Offer::from_variables).unwrap_or_default();
     // The sizes hold the function's latest code, which a version that the user named need not.

@@ -1,20 +1,26 @@
 //! Workers on Lambda, invoked synchronously: the reply says at once that a worker has finished, or
 //! died.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+mod connections;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use aws_sdk_lambda::Client;
 use aws_sdk_lambda::config::http::HttpResponse;
 use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
-use aws_sdk_lambda::operation::invoke::InvokeError;
+use aws_sdk_lambda::operation::invoke::{InvokeError, InvokeOutput};
+use aws_sdk_lambda::types::LogType;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use connections::Connections;
 use serde::Deserialize;
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
-use tokio::time::Instant;
 
 use super::function::{failure, look_up};
 use super::offer::alias;
@@ -23,36 +29,21 @@ use crate::aws::{self, SdkConfig};
 use crate::error::{ErrorKind, Result};
 use crate::http::was_sent;
 
-/// Invocations past the endpoint's limit of 128 streams a connection would wait unseen.
-const INVOCATIONS_PER_CLIENT: usize = 100;
-/// A connection dies without a sign when a laptop changes networks. So one that has been silent for
-/// this long takes no more invocations, until it is heard from.
-const TRUSTED_SILENCE: Duration = Duration::from_secs(2);
 /// How long after its function's timeout an invocation is given up for lost.
 const REPLY_GRACE: Duration = Duration::from_secs(30);
 /// The largest task that Lambda takes.
 const MOST_TASK_BYTES: usize = 6 << 20;
+/// How much of a crashed worker's output its error repeats. The job's records keep each error.
+const MOST_OUTPUT_BYTES: usize = 600;
 
 pub(crate) struct Lambda {
-    config: SdkConfig,
     function: String,
     platform: Platform,
     scratch: Scratch,
-    /// Each invocation holds a clone of the `Arc` that it uses.
-    connections: Mutex<Vec<Arc<Connection>>>,
-}
-
-/// A client, whose invocations share one connection where the endpoint speaks HTTP/2.
-struct Connection {
-    client: Client,
-    /// When it was made, or last had an answer.
-    heard: Mutex<Instant>,
-}
-
-impl Connection {
-    fn is_trusted(&self) -> bool {
-        lock(&self.heard).elapsed() < TRUSTED_SILENCE
-    }
+    connections: Connections,
+    /// Whether a worker has crashed. Only then do replies bring workers' output, since each would
+    /// take up to 5 kB more of the driver's link.
+    has_crashed: AtomicBool,
 }
 
 impl Lambda {
@@ -65,36 +56,54 @@ impl Lambda {
         let client = Client::new(&aws::config_for(config, "Lambda"));
         let (platform, scratch) = look_up(&client, function, patience).await?;
         let lambda = Self {
-            config: config.clone(),
             function: function.to_owned(),
             platform,
             scratch,
-            connections: Mutex::default(),
+            connections: Connections::new(config, platform.concurrency),
+            has_crashed: AtomicBool::new(false),
         };
         Ok((lambda, platform))
     }
 
-    /// One with room for another invocation. Those whose replies never come keep their room, so
-    /// there is no bound.
-    fn connection(&self) -> Arc<Connection> {
-        let mut all = lock(&self.connections);
-        all.retain(|it| Arc::strong_count(it) > 1 || it.is_trusted());
-        let is_usable = |it: &&Arc<Connection>| {
-            Arc::strong_count(it) <= INVOCATIONS_PER_CLIENT && it.is_trusted()
-        };
-        all.iter().find(is_usable).cloned().unwrap_or_else(|| {
-            let connection = Arc::new(Connection {
-                client: aws::lambda_client(&self.config),
-                heard: Mutex::new(Instant::now()),
-            });
-            all.push(connection.clone());
-            connection
-        })
+    /// Why the worker of `reply` died, with the end of its output if that was asked for.
+    fn cause_of_death(&self, reply: &InvokeOutput) -> String {
+        #[derive(Default, Deserialize)]
+        #[serde(default, rename_all = "camelCase")]
+        struct Cause {
+            error_type: String,
+            error_message: String,
+        }
+        let Cause {
+            error_type,
+            error_message,
+        } = serde_json::from_slice(payload(reply)).unwrap_or_default();
+        let cause = format!("the worker died: {error_type} {error_message}");
+        let was_killed = error_message.contains("signal: killed");
+        if error_type == "Runtime.ExitError" && !was_killed {
+            self.has_crashed.store(true, Relaxed);
+        }
+        match reply.log_result().and_then(last_output) {
+            Some(output) => format!("{cause}; its last output: {output}"),
+            None => cause,
+        }
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+fn payload(reply: &InvokeOutput) -> &[u8] {
+    reply.payload().map_or(&[][..], AsRef::as_ref)
+}
+
+/// The end of what a worker wrote to this log, which is in base 64, as one line.
+fn last_output(log: &str) -> Option<String> {
+    let log = BASE64_STANDARD.decode(log).ok()?;
+    let log = String::from_utf8_lossy(&log);
+    let is_lambdas = |line: &&str| line.contains("RequestId: ") || line.starts_with("INIT_");
+    let words = (log.lines().filter(|line| !is_lambdas(line)))
+        .flat_map(|line| line.split(|it: char| it.is_whitespace() || it.is_control()))
+        .filter(|word| !word.is_empty());
+    let output = Vec::from_iter(words).join(" ");
+    let start = output.ceil_char_boundary(output.len().saturating_sub(MOST_OUTPUT_BYTES));
+    Some(output[start..].to_owned()).filter(|it| !it.is_empty())
 }
 
 #[async_trait]
@@ -102,25 +111,23 @@ impl Invoker for Lambda {
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
         let size = self.platform.billed_bytes(memory_bytes);
         let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));
-        let (connection, bytes) = (self.connection(), task.len());
+        let (connection, bytes) = (self.connections.take(), task.len());
         let invoke = (connection.client)
             .invoke()
             .function_name(&self.function)
             .set_qualifier(qualifier.clone())
+            .set_log_type(self.has_crashed.load(Relaxed).then_some(LogType::Tail))
             .payload(task.into());
         let longest = Duration::from_secs_f64(self.platform.timeout_s) + REPLY_GRACE;
         let answer = tokio::time::timeout(longest, invoke.send()).await;
         if matches!(answer, Ok(Ok(_) | Err(SdkError::ServiceError(_)))) {
-            *lock(&connection.heard) = Instant::now();
+            connection.note_answer();
         }
         match answer {
-            Ok(Ok(reply)) => {
-                let payload = reply.payload().map_or(&[][..], AsRef::as_ref);
-                Ok(match reply.function_error {
-                    Some(_) => Reply::Died(cause_of_death(payload)),
-                    None => reported(payload),
-                })
-            }
+            Ok(Ok(reply)) => Ok(match reply.function_error {
+                Some(_) => Reply::Died(self.cause_of_death(&reply)),
+                None => reported(payload(&reply)),
+            }),
             Ok(Err(error)) => match qualifier {
                 Some(alias) => unserved(&error, &format!("{}:{alias}", self.function), bytes),
                 None => unserved(&error, &self.function, bytes),
@@ -171,62 +178,4 @@ fn unserved(
 /// Whether Lambda says that the worker was killed for the memory that it took.
 pub(crate) fn ran_out_of_memory(reply: &Reply) -> bool {
     matches!(reply, Reply::Died(cause) if cause.contains("Runtime.OutOfMemory"))
-}
-
-fn cause_of_death(payload: &[u8]) -> String {
-    #[derive(Default, Deserialize)]
-    #[serde(default, rename_all = "camelCase")]
-    struct Cause {
-        error_type: String,
-        error_message: String,
-    }
-    let Cause {
-        error_type,
-        error_message,
-    } = serde_json::from_slice(payload).unwrap_or_default();
-    format!("the worker died: {error_type} {error_message}")
-}
-
-#[cfg(test)]
-mod tests {
-    use aws_sdk_lambda::error::ErrorMetadata;
-
-    use super::*;
-
-    fn answer(status: u16, code: Option<&str>) -> Result<Reply, Stop> {
-        answer_to(1000, status, code)
-    }
-
-    fn answer_to(task_bytes: usize, status: u16, code: Option<&str>) -> Result<Reply, Stop> {
-        let mut metadata = ErrorMetadata::builder();
-        if let Some(code) = code {
-            metadata = metadata.code(code);
-        }
-        let response = HttpResponse::new(status.try_into().unwrap(), "".into());
-        let error = SdkError::service_error(InvokeError::generic(metadata.build()), response);
-        unserved(&error, "f", task_bytes)
-    }
-
-    #[test]
-    fn only_an_answer_that_may_hide_a_worker_counts_as_a_lost_reply() {
-        for (status, code) in [
-            (502, "ResourceNotReadyException"),
-            (409, "CodeArtifactUserPendingException"),
-        ] {
-            let reply = answer(status, Some(code));
-            assert!(matches!(reply, Ok(Reply::NotStarted(_))), "{code}");
-        }
-        for (status, code) in [(500, Some("ServiceException")), (502, None)] {
-            assert!(matches!(answer(status, code), Ok(Reply::Lost(_))));
-        }
-    }
-
-    #[test]
-    fn a_task_that_is_refused_as_too_large_does_not_end_its_job() {
-        for code in [None, Some("RequestTooLargeException")] {
-            assert!(matches!(answer(413, code), Ok(Reply::NotStarted(_))));
-            let reply = answer_to(MOST_TASK_BYTES + 1, 413, code);
-            assert!(matches!(reply, Err(Stop::Halt(_))));
-        }
-    }
 }
