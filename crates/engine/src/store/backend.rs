@@ -128,12 +128,23 @@ pub enum Fault {
     Unanswered(String),
     /// Worth a few more tries, but likely to need a person.
     Doubtful(String),
-    /// A write was denied. A permission that has just been given takes some seconds to spread.
+    /// It lacks a permission (403). One that has just been given takes up to a minute to spread.
     Denied(String),
     /// No further try can succeed.
     Refused(String),
     /// The try was not made, because the client may spend no more.
     Unaffordable,
+}
+
+impl Fault {
+    /// The same, if a denial is not expected to pass.
+    #[must_use]
+    pub fn lasting(self) -> Self {
+        match self {
+            Self::Denied(cause) => Self::Refused(cause),
+            other => other,
+        }
+    }
 }
 
 /// A read that the store has begun to serve.

@@ -74,6 +74,9 @@ type Result<T, E = StoreError> = std::result::Result<T, E>;
 /// The cause of a [`StoreError::Refused`] whose bucket is gone.
 pub(crate) const NO_BUCKET: &str = "the bucket does not exist";
 
+/// What the cause of a request's failure starts with, if it lacks a permission.
+pub(crate) const DENIED: &str = "access is denied";
+
 /// Nothing in place of the error that an object is missing.
 pub fn optional<T>(result: Result<T>) -> Result<Option<T>> {
     match result {

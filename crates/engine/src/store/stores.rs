@@ -1,6 +1,7 @@
 //! Opening folders.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use skysort_core::cost::{Requests, Usage};
@@ -78,6 +79,12 @@ impl Stores {
     /// goes no faster than its last stream.
     pub fn start_reads_together(&self, reads: u32) {
         self.policy.start_reads_together(reads as usize);
+    }
+
+    /// Repeats denied reads for up to a minute from now on. This is for workers on Lambda, whose role
+    /// a deployment may just have changed. The user's own denied read needs a person at once.
+    pub fn await_permissions(&self) {
+        self.policy.awaits_permission.store(true, Relaxed);
     }
 
     /// Starts reads no faster than `reads_per_s`, after a small burst. A rate of zero sets no

@@ -42,6 +42,7 @@ pub fn serve_lambda() -> Result<()> {
         let limits = Limits {
             time_left: left,
             memory_bytes: (event.context.env_config.memory as u64) << 20,
+            has_role: true,
         };
         let worker = &worker;
         async move { Ok::<_, lambda_runtime::Error>(worker.handle(event.payload.get(), limits).await) }
@@ -106,12 +107,15 @@ fn runtime() -> io::Result<tokio::runtime::Runtime> {
 struct Limits {
     time_left: Duration,
     memory_bytes: u64,
+    /// Whether its rights are those of the function's role, and not the user's.
+    has_role: bool,
 }
 
 impl Limits {
     const NONE: Self = Self {
         time_left: Duration::MAX,
         memory_bytes: u64::MAX,
+        has_role: false,
     };
 }
 
@@ -182,6 +186,10 @@ impl Worker {
         } else {
             Stores::local(patience, Box::new(drop))
         };
+        // A survey also looks where it may have no right to, and so decides for itself.
+        if limits.has_role && !matches!(task.work, Work::List(_)) {
+            stores.await_permissions();
+        }
         Ok(Invocation::new(task, stores, &output))
     }
 }

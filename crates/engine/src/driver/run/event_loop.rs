@@ -27,6 +27,7 @@ use crate::driver::workflow::{Change, Workflow};
 use crate::driver::{Check, Client, Event, Fleet, Progress};
 use crate::error::Result;
 use crate::invoker::ran_out_of_memory;
+use crate::store::DENIED;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
 /// A worker learns that it is stopped at its next record, and may then wait for the store.
@@ -476,6 +477,13 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         self.workflow.handle_report(invocation.step, report);
         self.results.add(report);
         report.notices.iter().for_each(|it| self.show_notice(it));
+        if let Some(denial) = report.trouble.as_ref().filter(|it| it.contains(DENIED))
+            && !self.notices.iter().any(|it| it.contains(DENIED))
+        {
+            self.show_notice(&format!(
+                "workers keep trying for up to a minute, in case a permission is new: {denial}"
+            ));
+        }
     }
 
     fn show_notice(&mut self, notice: &str) {

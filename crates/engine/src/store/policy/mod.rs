@@ -17,7 +17,7 @@ mod window;
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -85,6 +85,8 @@ pub(super) struct Policy {
     notify: Notify,
     /// Whether the user has been told of the present trouble.
     notified: AtomicBool,
+    /// Whether a denied read is repeated, as a denied write always is.
+    pub awaits_permission: AtomicBool,
     window: Window,
     pub pacer: Pacer,
     /// How many have been begun.
@@ -107,6 +109,7 @@ impl Policy {
             patience,
             notify,
             notified: AtomicBool::new(false),
+            awaits_permission: AtomicBool::new(false),
             window: Window::new(),
             pacer: Pacer::default(),
             requests: AtomicU64::new(0),
@@ -187,8 +190,18 @@ impl Policy {
                     backoff.succeed();
                     return Ok(value);
                 }
-                Err(fault) => backoff.after(fault, took, &url).await?,
+                Err(fault) if self.repeats_denied(op) => backoff.after(fault, took, &url).await?,
+                Err(fault) => backoff.after(fault.lasting(), took, &url).await?,
             }
+        }
+    }
+
+    /// A denied deletion is not repeated, since no result depends on one.
+    fn repeats_denied(&self, op: Op) -> bool {
+        match op {
+            Op::Put => true,
+            Op::Get | Op::List => self.awaits_permission.load(Relaxed),
+            Op::Delete { .. } | Op::Chore => false,
         }
     }
 

@@ -5,7 +5,7 @@ use aws_sdk_s3::error::{ConnectorError, ProvideErrorMetadata, SdkError};
 
 use crate::error::describe;
 use crate::http::was_sent;
-use crate::store::Fault;
+use crate::store::{DENIED, Fault};
 
 /// An answer that is an error.
 #[derive(Debug, Default)]
@@ -90,7 +90,7 @@ impl Refusal {
             )),
             // A request that was signed before the laptop slept arrives stale.
             (403, "RequestTimeTooSkewed", _) => Fault::Doubtful(text),
-            (403, "AccessDenied" | "", _) => denied(permission, &text),
+            (403, "AccessDenied" | "", _) => Fault::Denied(denial(permission, &text)),
             (403, "InvalidObjectState", _) => {
                 Fault::Refused("it is archived; restore it first".to_owned())
             }
@@ -100,11 +100,11 @@ impl Refusal {
     }
 }
 
-pub(super) fn denied(permission: &str, answer: &str) -> Fault {
-    Fault::Refused(format!(
-        "access is denied ({answer}): the credentials are wrong, or lack the permission {permission}. Workers on Lambda \
+pub(super) fn denial(permission: &str, answer: &str) -> String {
+    format!(
+        "{DENIED} ({answer}): the credentials are wrong, or lack the permission {permission}. Workers on Lambda \
          have it only for the inputs and outputs that their function was deployed with"
-    ))
+    )
 }
 
 fn elsewhere(region: &str) -> Fault {

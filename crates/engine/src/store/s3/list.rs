@@ -94,7 +94,9 @@ impl S3 {
             .set_version_id_marker(after.and_then(|after| after.id.clone()))
             .send()
             .await
-            .map_err(fault("s3:ListBucketVersions"))?;
+            .map_err(fault("s3:ListBucketVersions"))
+            // A job can do without this permission, so nobody waits for it.
+            .map_err(Fault::lasting)?;
         let version = |key: Option<&str>, id: Option<&str>, bytes: Option<i64>| {
             let name = self.listed_name(key?, reply.encoding_type())?;
             Some(Version {

@@ -10,7 +10,7 @@ use http::Method;
 use http_body::Frame;
 use http_body_util::StreamBody;
 
-use super::fault::{denied, fault, incomplete};
+use super::fault::{denial, fault, incomplete};
 use super::signed::{read_refusal, text};
 use super::{LABEL, S3};
 use crate::store::{Condition, Fault, Payload, Version};
@@ -72,7 +72,7 @@ impl S3 {
             Err(fault) => return Err(fault),
         };
         match refusal.fault(PUT_PERMISSIONS) {
-            Fault::Refused(cause) if refusal.code == "AccessDenied" => {
+            Fault::Denied(cause) => {
                 let key = self.key(name);
                 Box::pin(encryption.try_others(&named, &self.client, &self.bucket.name, &key))
                     .await;
@@ -112,7 +112,7 @@ impl S3 {
         for error in reply.errors() {
             let message = error.message().unwrap_or_default();
             match error.code().unwrap_or_default() {
-                "AccessDenied" => return Err(denied(permission, message)),
+                "AccessDenied" => return Err(Fault::Denied(denial(permission, message))),
                 // MinIO says the first of an object under Object Lock.
                 code @ ("InvalidRequest" | "InvalidArgument" | "MethodNotAllowed") => {
                     return Err(Fault::Refused(format!("{code} {message}")));

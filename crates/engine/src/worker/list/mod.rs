@@ -60,7 +60,7 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
         filter: task.filter.clone(),
         table: task.table.clone(),
     };
-    let survey = async {
+    let survey = async || {
         let capacity = Capacity::of_memory(invocation.budget.usable_bytes());
         let waivers = invocation.task.context.waivers;
         let examined = Examined::find(&invocation.stores, &inputs, &task.layout, waivers, capacity);
@@ -71,7 +71,13 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
         let survey = examined.pin(&invocation.output, pinned.as_ref(), task.keep);
         Ok(Finding::Sound(Box::new(survey.await?)))
     };
-    let finding = match survey.await {
+    let mut surveyed = survey().await;
+    // The first try does not wait for a permission, since it can do without some that it asks for.
+    if matches!(surveyed, Err(SurveyError::Store(StoreError::Refused(..)))) {
+        invocation.stores.await_permissions();
+        surveyed = survey().await;
+    }
+    let finding = match surveyed {
         Ok(finding) => finding,
         Err(SurveyError::Refused(refusal)) => Finding::Refused(refusal),
         Err(SurveyError::Store(error)) => return Err(super::input_stop(error)),
