@@ -8,6 +8,7 @@ from .gate import Exchange, Matcher, Trap
 from .history import LEASE, SESSION, TICKET
 from .job import Job, Run
 from .processes import wait_until
+from .record import Command
 from .stores import Bucket
 from .trial import Trial
 
@@ -97,3 +98,17 @@ def spoil(trial: Trial, job: Job, keys: list[str]) -> None:
         sound = job.store.get(key) or b""
         flipped = sound[:-1] + bytes(byte ^ 1 for byte in sound[-1:])
         alter(trial, job, key, trial.rng.choice((None, flipped, sound[: len(sound) // 2])))
+
+
+def lose_a_part(trial: Trial, job: Job) -> None:
+    """Lets a job be given up although it had stored all its parts."""
+    alter(trial, job, job.keys("part-")[0], None)
+
+
+def cancel_in_time(trial: Trial, job: Job) -> Command:
+    """Cancels a job that has no driver, and whose workers may have stored its last part."""
+    cancel = job.run("cancel")
+    if "too late to give up" in cancel.stderr:
+        lose_a_part(trial, job)
+        return job.run("cancel")
+    return cancel

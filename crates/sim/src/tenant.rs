@@ -1,13 +1,14 @@
 //! One user of the cloud: an INPUT, an OUTPUT, a bill, and a log of what was done to them.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use skysort_core::cost::Usage;
-use skysort_core::names::Series;
+use skysort_core::names::{PART, Series};
 use skysort_core::plan::Blocks;
 use skysort_core::queue::QUEUE;
 
@@ -150,6 +151,22 @@ impl Tenant {
         match &self.objects.lock().get(key)?.content {
             Content::Bytes(bytes) => Some(bytes.clone()),
             _ => None,
+        }
+    }
+
+    /// The keys and sizes of the parts in its output.
+    pub fn parts(&self) -> Vec<(String, u64)> {
+        let (prefix, objects) = (self.output() + PART, self.objects.lock());
+        let from = objects.starting_at(Bound::Included(&prefix));
+        let parts = from.take_while(|(key, _)| key.starts_with(&prefix));
+        (parts.map(|(key, part)| (key.to_owned(), part.bytes))).collect()
+    }
+
+    /// Deletes the first `count` of them, as a user might.
+    pub fn lose_parts(&self, count: usize) {
+        for (key, _) in self.parts().into_iter().take(count) {
+            self.objects.lock().remove(&key);
+            self.note(|| Event::Deleted { key });
         }
     }
 

@@ -5,7 +5,7 @@ import time
 
 from ..gate import Trap
 from ..processes import wait_until
-from ..steps import STEPS, changing, reaches
+from ..steps import STEPS, cancel_in_time, changing, reaches
 from ..trial import Trial, scenario
 
 
@@ -66,7 +66,7 @@ def drivers_die_with_scratch_buckets(trial: Trial) -> None:
         wait_until(lambda: run.ended() or job.keys(pattern), every=0.1)  # noqa: B023 (called at once)
         run.kill()
     if trial.seed % 3 == 1:
-        job.run("cancel")
+        cancel_in_time(trial, job)
         job.settle()
     else:
         job.finish(job.start("sort", "--restart" if trial.seed % 3 else ""))

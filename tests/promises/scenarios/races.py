@@ -4,10 +4,10 @@ import signal
 import time
 
 from ..gate import Trap
-from ..job import Job
+from ..job import Job, Run
 from ..processes import wait_until
 from ..record import Command
-from ..steps import STEPS, before_commit, changing, reaches
+from ..steps import STEPS, before_commit, changing, lose_a_part, reaches
 from ..trial import Trial, scenario
 
 
@@ -40,29 +40,51 @@ def _ended_for_good(job: Job, sort: Command) -> None:
     job.finish(job.start("sort", "--restart"))
 
 
+def _rival_and_commit_on_their_way(job: Job, verb: str, extra: str = "") -> tuple[Run, Run]:
+    """The rival saw a job that lacked parts. Then a driver made them, and each is about to write the outcome."""
+    first = job.start("sort", trap=STEPS["second-invoke"]())
+    first.trapped()
+    first.kill()
+    rival = job.start(verb, extra, trap=before_commit())
+    job.expect(rival.trapped(), f"{verb} {extra} should offer to cancel a job that has no parts")
+    run = job.start("sort", trap=before_commit())
+    job.expect(run.trapped(), "the driver should offer to commit")
+    return rival, run
+
+
 @scenario(repeats=4)
 def cancel_and_clean_beat_the_commit(trial: Trial) -> None:
     """The driver's commit is already on its way when its result files are deleted."""
     job = trial.staged_job()
-    run = job.start("sort", trap=before_commit())
-    run.trapped()
-    job.succeeds(job.run("cancel"))
+    cancel, run = _rival_and_commit_on_their_way(job, "cancel")
+    job.succeeds(cancel.wait())
     job.succeeds(job.run("clean"))
     _ended_for_good(job, run.wait())
 
 
-@scenario(repeats=6)
+@scenario(repeats=4)
 def commit_beats_the_rival(trial: Trial) -> None:
     """The rival saw an open job, and its first write is on its way when the job commits."""
     job = trial.staged_job()
-    run = job.start("sort", trap=before_commit())
-    run.trapped()
-    verb, extra = (("cancel", ""), ("sort", "--restart"), ("clean", ""))[trial.seed % 3]
-    rival = job.start(verb, extra, trap=before_commit())
-    if rival.trapped():
-        job.succeeds(run.wait())
+    rival, run = _rival_and_commit_on_their_way(job, *(("cancel", ""), ("sort", "--restart"))[trial.seed % 2])
+    job.succeeds(run.wait())
     rival.wait()
     job.finish(run)
+
+
+@scenario(repeats=6)
+def rival_comes_after_the_last_part(trial: Trial) -> None:
+    """The job has no outcome yet, but its parts are all there, so nothing may give it up."""
+    job = trial.staged_job()
+    run = job.start("sort", trap=before_commit())
+    run.trapped()
+    parts = job.keys("part-")
+    if trial.seed % 3:
+        job.fails(job.run(("cancel", "clean")[trial.seed % 3 - 1]), "too late")
+    else:
+        job.succeeds(job.run("sort", "--restart"))
+    job.finish(run)
+    job.expect(job.keys("part-") == parts, "the result should be the parts that were there")
 
 
 @scenario(repeats=6)
@@ -89,8 +111,11 @@ def cancel_mid_job(trial: Trial) -> None:
 def restart_overtakes(trial: Trial) -> None:
     """The old driver wakes after the new job has committed, or while that is running."""
     job = trial.staged_job()
-    old = job.start("sort", trap=STEPS[trial.rng.choice(("first-reply", "eighth-reply", "before-outcome"))]())
+    step = trial.rng.choice(("first-reply", "eighth-reply", "before-outcome"))
+    old = job.start("sort", trap=STEPS[step]())
     old.trapped()
+    if step == "before-outcome":
+        lose_a_part(trial, job)
     new = job.start("sort", f"--restart {trial.options('2')}")
     if trial.seed % 2:
         new.wait()
@@ -126,6 +151,9 @@ def rival_killed_halfway(trial: Trial) -> None:
     old = job.start("sort", trap=STEPS[trial.rng.choice(("eighth-reply", "before-outcome"))]())
     old.trapped()
     old.kill()
+    if job.keys("part-"):
+        trial.cloud.wait_for_workers()
+        lose_a_part(trial, job)
     verb, extra = (("cancel", ""), ("sort", "--restart"))[trial.seed % 2]
     rival = job.start(verb, extra, trap=Trap("after", changing, trial.rng.randint(1, 3)))
     trial.struck["trapped"] += rival.trapped()

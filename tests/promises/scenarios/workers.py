@@ -13,7 +13,7 @@ from ..data import KEY_SHAPES, STANDARD
 from ..gate import Exchange, Trap
 from ..job import Job
 from ..processes import wait_until
-from ..steps import invoking, reaches
+from ..steps import cancel_in_time, invoking, reaches
 from ..trial import Trial, scenario
 
 # Each must cost time only: (the fault as the invocation log names it, the stand-in's options).
@@ -76,7 +76,7 @@ def zombies_wake_after_the_end(trial: Trial) -> None:
     frozen = freeze_workers(trial, job, trial.rng.choice(("runs-", "part-", "part-")))
     ending = trial.rng.choice(("commit", "commit", "cancel", "restart"))
     if ending == "cancel":
-        job.succeeds(job.run("cancel"))
+        job.succeeds(cancel_in_time(trial, job))
         job.succeeds(job.run("clean"))
     else:
         job.succeeds(job.run("sort", "--restart" if ending == "restart" else ""))

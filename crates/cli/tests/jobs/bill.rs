@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::evidence::delete_all;
 use crate::world::{Running, World, until};
 
 /// Each invocation lasts a second or two, as its link allows.
@@ -146,6 +147,8 @@ fn status_and_cancel_count_workers_that_outlive_their_driver() {
     meter.world.settle();
     let before = meter.status();
     meter.assert_true(&before);
+    // They may have stored the last part.
+    delete_all(&meter.world, &["-00000000.dat"]);
     meter.world.run("cancel @out/").ok();
     assert_eq!(meter.status()["dollars"], before["dollars"]);
 }

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use skysort_units as units;
 
 use crate::evidence::delete_all;
+use crate::lifecycle::lose_a_part;
 use crate::world::{SMALL_CELLS, World, until};
 
 fn sort() -> String {
@@ -87,6 +88,7 @@ fn cancel_and_clean_delete_every_version_that_the_job_made_and_no_other() {
     world.put("out/part-of-mine", b"mine");
     world.delete("out/part-of-mine");
     let part = world.names("out/part-").remove(0);
+    lose_a_part(&world);
 
     world.run("cancel @out").ok();
     assert_eq!(held_bytes(&world), 4);
@@ -156,11 +158,12 @@ fn known_only_by_old_versions() -> (World, Vec<u8>) {
 #[test]
 fn a_result_whose_manifest_is_an_old_version_is_not_cancelled() {
     let (world, expected) = known_only_by_old_versions();
-    for line in ["cancel @out", &format!("{} --restart", sort())] {
-        world.run(line).fails(1, &["its files are kept"]);
-        assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
-    }
-    world.run(&sort()).ok();
+    let parts = world.names("out/part-");
+    lose_a_part(&world);
+    world.run("cancel @out").fails(1, &["its files are kept"]);
+    assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
+    world.run(&format!("{} --restart", sort())).ok();
+    assert_eq!(world.names("out/part-"), parts);
     world.assert_result("out", &expected);
 }
 
@@ -181,6 +184,7 @@ fn the_old_manifest_of_an_emptied_output_keeps_no_later_job_from_being_cancelled
     delete_all(&world, &["out/"]);
     world.run_until_upload(&sort(), ".outcome.json");
     assert_eq!(stored_bytes(&world, "out/part-"), 10_000_000);
+    lose_a_part(&world);
     world.run("cancel @out").ok();
     assert_eq!(stored_bytes(&world, "out/part-"), 5_000_000);
 }
@@ -196,6 +200,7 @@ fn clean_does_not_say_that_nothing_is_left_where_parts_stay() {
 #[test]
 fn versions_that_cannot_be_deleted_are_counted() {
     let world = stopped_before_its_commit();
+    lose_a_part(&world);
     lock(&world);
     for line in ["cancel @out", "clean @out"] {
         let ran = world.run(line);
@@ -278,6 +283,7 @@ fn a_rule_that_replicates_only_the_intermediates_is_noticed() {
 #[test]
 fn a_cancel_does_not_wait_for_old_sessions_to_go_before_it_cleans_up() {
     let world = stopped_before_its_commit();
+    lose_a_part(&world);
     let session = world.names(".session-").remove(0);
     world.edit(&session, |_| {});
     world.set_faults("--failed-delete 100% --fault-keys .session-");

@@ -5,6 +5,7 @@ use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 
 use crate::evidence::{delete_all, run_until_mark};
+use crate::lifecycle::lose_a_part;
 use crate::world::{DATA, SMALL_CELLS, World, until};
 
 #[test]
@@ -33,6 +34,8 @@ fn a_job_that_was_moved_out_of_a_deleted_bucket_is_cleared() {
     driver.signal(Signal::INT);
     driver.wait().fails(130, &[]);
     world.set_faults("");
+    world.settle();
+    lose_a_part(&world);
     let move_from = |original: &str| {
         world.edit("out/_job/000001.job.json", |bytes| {
             let output = Some(original.to_owned());

@@ -182,11 +182,43 @@ fn cancel_cannot_undo_a_commit() {
     }
 }
 
+/// Lets a job in `out` be given up although it had stored all its parts.
+pub fn lose_a_part(world: &World) {
+    world.delete(&world.names("out/part-")[0]);
+}
+
+#[test]
+fn it_is_too_late_to_cancel_once_the_last_part_is_stored() {
+    for options in ["", "--unique --file-size 50kB"] {
+        let mut world = World::cloud("");
+        world.input(10_000);
+        let line = format!("{} {options}", sort());
+        world.run_until_upload(&line, "outcome.json");
+        assert_eq!(world.names("/blanks/").is_empty(), options.is_empty());
+        let before = world.snapshot();
+        world.run("cancel @out/").fails(1, &["too late"]);
+        assert_eq!(world.snapshot(), before);
+
+        let (part, parts) = (&world.names("out/part-")[0], world.names("out/part-"));
+        world.copy(part, "aside");
+        world.delete(part);
+        world.set_faults("--lose-object 100% --damage-keys outcome");
+        world.run("cancel @out/").fails(1, &["does not keep"]);
+        world.set_faults("");
+        world.copy("aside", part);
+        world.run(&format!("{line} --restart")).ok();
+        assert_eq!(world.names("out/part-"), parts);
+        world.run("verify @out/ --input @in/").ok();
+    }
+}
+
 #[test]
 fn a_driver_that_slept_through_a_cancel_cannot_commit() {
     let world = World::cloud("");
     world.input(10_000);
     let driver = world.asleep_before(&sort(), "outcome.json");
+    world.settle();
+    lose_a_part(&world);
     assert!(!world.names("out/part-").is_empty());
     world.run("cancel @out/").ok();
     driver.wake().fails(1, &["was cancelled"]);

@@ -1,6 +1,7 @@
 //! A job is given up only by a record that the store has kept. Without one its driver can still
 //! commit, so nothing of it may be deleted.
 
+use crate::lifecycle::lose_a_part;
 use crate::world::{SMALL_CELLS, World};
 
 #[test]
@@ -10,6 +11,7 @@ fn a_job_is_not_given_up_by_a_record_that_the_store_loses() {
         let mut world = World::cloud("");
         let expected = world.input(10_000);
         world.run_until_upload(&sort, "outcome");
+        lose_a_part(&world);
         let parts = world.names("out/part-");
         assert_ne!(parts, [""; 0]);
         world.set_faults("--lose-object 100% --damage-keys outcome");

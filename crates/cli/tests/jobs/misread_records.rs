@@ -39,17 +39,16 @@ fn so_does_a_restart_if_the_job_commits_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_restart_does_not_hide_an_empty_result_that_is_being_published() {
     let world = World::cloud("");
     world.put("none/a", b"");
     world.input(10_000);
     let first = world.asleep_before("sort @none/ @out/", "_manifest.json");
     world.edit(OUTCOME, |bytes| bytes[0] ^= 1);
-    let _second = world.asleep_before(&format!("{} --restart", sort()), ".stage-");
+    let restart = world.run(&format!("{} --restart", sort()));
+    restart.fails(1, &["its files are kept", "delete all of OUTPUT"]);
     first.wake().ok();
-    let ran = world.run("cat @out/");
-    assert!(!ran.err.contains("lists no files"), "known issue");
+    world.run("cat @out/").ok();
 }
 
 #[test]

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::sealed::{seal, unseal};
 
+use crate::lifecycle::lose_a_part;
 use crate::world::{DATA, SMALL_CELLS, World, until};
 
 fn sort(output: &str) -> String {
@@ -53,6 +54,7 @@ fn a_late_cancel_leaves_a_result_whose_records_were_deleted() {
     let mut world = World::cloud("");
     let expected = world.input(10_000);
     world.run_until_upload(&sort("out"), "outcome.json");
+    lose_a_part(&world);
     let cancel = world.asleep_before("cancel @out/", "outcome.json");
     world.run(&sort("out")).ok();
     delete_all(&world, "out/_job/");
@@ -154,6 +156,8 @@ fn cancel_a_copy(world: World) {
         names
     };
     let before = progress();
+    world.settle();
+    lose_a_part(&world);
     copy_all(&world, "out/", "copy/");
     world.run("cancel @copy/").ok();
     assert_eq!(progress(), before);
@@ -394,6 +398,7 @@ fn a_late_cancel_or_restart_leaves_a_result_that_is_being_moved() {
         let mut world = World::cloud("");
         world.input(10_000);
         world.run_until_upload(&sort("out"), "outcome.json");
+        lose_a_part(&world);
         let late = world.asleep_before(line, "outcome.json");
         world.run(&sort("out")).ok();
         let parts = world.names("out/part-");
@@ -434,6 +439,7 @@ fn a_late_restart_does_not_hide_a_job_that_has_begun_since() {
     let mut world = World::cloud("");
     let expected = world.input(10_000);
     world.run_until_upload(&sort("out"), "outcome.json");
+    lose_a_part(&world);
     let late = world.asleep_before(&format!("{} --restart", sort("out")), "job.json");
     delete_all(&world, "out/");
     let next = world.asleep_before(&sort("out"), "outcome.json");
@@ -451,6 +457,8 @@ fn a_job_does_not_commit_beside_a_manifest_that_has_come_since_it_began() {
     let driver = world.asleep_before(&sort("out"), ".stage-");
     copy_all(&world, "old/_manifest", "out/_manifest");
     driver.wake().fails(1, &["other files", "_manifest.json"]);
+    world.settle();
+    lose_a_part(&world);
     world.run("cancel @out/").ok();
     until(|| world.names("out/part-").is_empty());
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::evidence::delete_all;
 use crate::world::{Running, SMALL_CELLS, World, until};
 
 const CLOUD: &str = "--scratch-buckets 2";
@@ -110,6 +111,8 @@ fn a_job_whose_driver_sleeps_is_passed_and_listed_until_it_is_cancelled() {
     assert_eq!(listed(&world), ["first abandoned"]);
     assert!(jobs(&world)[0]["held_bytes"].as_u64().unwrap() >= expected.len() as u64);
 
+    // Its workers may have stored the last part.
+    delete_all(&world, &["first/part-"]);
     world.run("cancel @first/").ok();
     first.wake().fails(1, &["cancelled"]);
     assert_eq!(tickets(&world), [""; 0]);

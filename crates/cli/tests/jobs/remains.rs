@@ -19,19 +19,43 @@ fn lose_records(world: &World, also: &[&str]) -> Vec<u8> {
     expected
 }
 
+/// With neither a mark nor a session, its driver has died just after the manifest.
 #[test]
-fn a_result_without_manifest_and_outcome_is_not_cancelled() {
+fn a_result_without_manifest_and_outcome_is_not_given_up() {
+    for also in [&[".sweep-"][..], &[".session-"], &[".sweep-", ".session-"]] {
+        for options in ["", "--unique --file-size 5kB"] {
+            let world = World::local();
+            let sort = format!("{SORT} {options}");
+            world.input(1000);
+            world.run(&sort).ok();
+            let manifest = world.get(MANIFEST);
+            delete_all(&world, &[MANIFEST, OUTCOME]);
+            delete_all(&world, also);
+            let before = world.snapshot();
+            for line in ["cancel @out/", "clean @out/", "sort @in/a @out/ --restart"] {
+                world.run(line).fails(1, &["its files are kept"]);
+                assert_eq!(world.snapshot(), before);
+            }
+            let preview = world.run(&format!("{sort} --restart --dry-run"));
+            preview.fails(0, &["would be resumed"]);
+            assert_eq!(world.snapshot(), before);
+            world.run(&format!("{sort} --restart")).ok();
+            assert_eq!(world.get(MANIFEST), manifest);
+            world.run("verify @out/ --input @in/").ok();
+        }
+    }
+}
+
+#[test]
+fn nor_is_one_that_has_lost_a_part_too_if_a_later_record_tells_of_it() {
     for also in [".sweep-", ".session-"] {
         let world = World::local();
-        let expected = lose_records(&world, &[also]);
+        world.input(1000);
+        world.run(&format!("{SORT} --file-size 25kB")).ok();
+        delete_all(&world, &[MANIFEST, OUTCOME, also, "-00000001.dat"]);
         let before = world.snapshot();
-        let preview = "sort @in/ @out/ --restart --dry-run";
-        for line in ["cancel @out/", "sort @in/ @out/ --restart", preview] {
-            world.run(line).fails(1, &["its files are kept"]);
-            assert_eq!(world.snapshot(), before);
-        }
-        world.run(SORT).ok();
-        world.assert_result("out", &expected);
+        world.run("cancel @out/").fails(1, &["its files are kept"]);
+        assert_eq!(world.snapshot(), before);
     }
 }
 
@@ -41,13 +65,13 @@ fn no_error_about_it_advises_what_would_be_refused() {
     lose_records(&world, &[]);
     world.put("in/more", &[7; 100]);
     for line in [SORT, "sort @in/ @out/ --dry-run", "clean @out/"] {
-        let ran = world.run(line).fails(1, &["delete all of OUTPUT"]);
+        let ran = world.run(line).fails(1, &["first delete", "out/part-"]);
         assert!(!ran.err.contains("pass --restart") && !ran.err.contains("cancel"));
     }
     let status = String::from_utf8(world.run("status @out/").ok().out).unwrap();
-    assert!(status.contains("it has committed"), "{status}");
-    delete_all(&world, &["out/"]);
-    world.run(SORT).ok();
+    assert!(status.contains("manifest is not stored"), "{status}");
+    delete_all(&world, &["out/part-"]);
+    world.run("sort @in/ @out/ --restart").ok();
 }
 
 #[test]
@@ -57,18 +81,6 @@ fn nor_does_its_use_as_input() {
     lose_records(&world, &[]);
     let ran = world.run("sort @out/ @next/").fails(1, &[]);
     assert!(!ran.err.contains("skysort cancel"), "known issue");
-}
-
-/// Its driver has died just after the manifest, so no other record tells of the commit.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_result_with_no_sign_of_its_commit_is_not_cancelled() {
-    let world = World::local();
-    lose_records(&world, &[".sweep-", ".session-"]);
-    let parts = world.names("out/part-");
-    assert!(!parts.is_empty());
-    world.run("cancel @out/");
-    assert_eq!(world.names("out/part-"), parts, "known issue");
 }
 
 /// As a resume that fails leaves it, or the `cancel` of an earlier version that is killed.

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::formats::session::Session;
 
+use crate::lifecycle::lose_a_part;
 use crate::world::{SMALL_CELLS, World};
 
 fn sort() -> String {
@@ -50,6 +51,10 @@ fn a_job_with_a_damaged_stage_is_not_called_resumable() {
     let expected = world.input(10_000);
     world.run_until_upload(&sort(), "outcome.json");
     world.edit(&world.names(".stage-")[0], |stage| stage.truncate(100));
+    let kept = world.run(&format!("{} --restart", sort()));
+    let kept = kept.fails(1, &["damaged", "its files are kept"]);
+    assert_eq!(kept.json()["error"]["resumable"], false);
+    lose_a_part(&world);
     let failed = world.run(&sort()).fails(1, &["damaged", "--restart"]);
     assert_eq!(failed.json()["error"]["resumable"], false);
     world.run(&format!("{} --restart", sort())).ok();

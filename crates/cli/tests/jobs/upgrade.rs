@@ -24,6 +24,22 @@ fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
     (world, expected)
 }
 
+/// The unfinished job of 0.2.0 has all its parts, and is given up only without its last.
+fn lose_the_last_part(world: &World) {
+    delete_all(world, &["-00000002.dat"]);
+}
+
+#[test]
+fn an_unfinished_job_that_has_all_its_parts_is_left_to_its_own_version() {
+    let (world, _) = world_with("0.2.0", "unfinished");
+    let before = world.snapshot();
+    for line in ["cancel @out/", "sort @in/ @out/ --restart"] {
+        let words = ["its files are kept", "with skysort 0.2.0"];
+        world.run(line).fails(1, &words);
+        assert_eq!(world.snapshot(), before);
+    }
+}
+
 #[test]
 fn every_command_takes_a_committed_result() {
     for version in VERSIONS {
@@ -58,6 +74,7 @@ fn every_command_takes_a_committed_result() {
 fn an_unfinished_job_can_be_cancelled_and_cleaned() {
     for version in VERSIONS {
         let (world, _) = world_with(version, "unfinished");
+        lose_the_last_part(&world);
         assert_eq!(
             world.run("status @out/ --json").ok().json()["state"],
             "unfinished"
@@ -76,6 +93,7 @@ fn an_unfinished_job_can_be_cancelled_and_cleaned() {
 fn an_unfinished_job_can_be_restarted() {
     for version in VERSIONS {
         let (world, expected) = world_with(version, "unfinished");
+        lose_the_last_part(&world);
         world.run("sort @in/ @out/ --restart").ok();
         world.assert_result("out", &expected);
         world.assert_tidy();
@@ -106,6 +124,7 @@ fn half_written_parts_go_only_with_the_parts_of_a_version_that_named_them_so() {
         }
         kept.sort();
         if state == "unfinished" {
+            lose_the_last_part(&world);
             world.run("cancel @out/").ok();
         }
         world.run("clean @out/").ok();
@@ -117,6 +136,7 @@ fn half_written_parts_go_only_with_the_parts_of_a_version_that_named_them_so() {
 fn an_unfinished_job_is_resumed_only_by_its_own_version() {
     for version in VERSIONS {
         let (world, _) = world_with(version, "unfinished");
+        lose_the_last_part(&world);
         for line in ["sort @in/ @out/", "sort @in/ @out/ --dry-run"] {
             world.run(line).fails(1, &[version, "--restart"]);
         }

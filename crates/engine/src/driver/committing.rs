@@ -25,10 +25,9 @@ use skysort_core::task::Stop;
 use tokio::time::Instant;
 
 use self::tallying::DOWNLOAD_BYTES;
-use super::ending::Whole;
 use super::ledger::Ledger;
 use super::opening::OpenJob;
-use super::output::{Output, StoredJob, load, not_empty};
+use super::output::{Output, StoredJob, Whole, load, not_empty};
 use super::run::Run;
 use super::stages::Stages;
 use super::workflow::Workflow;
@@ -201,7 +200,10 @@ impl<'a> Committer<'a> {
     async fn work(&mut self, start: Start) -> Result<Phase> {
         match self.run_stages(start, false).await? {
             Ok(()) => Ok(Phase::Decide),
-            Err(Stop::Abort(error)) => self.fail(Cause::Input, error).await,
+            Err(Stop::Abort(error)) => match self.output.is_complete(self.stored).await? {
+                true => Err(ErrorKind::Input.error(error)),
+                false => self.fail(Cause::Input, error).await,
+            },
             Err(Stop::Ended) => {
                 let outcome = self.output.outcome(self.stored).await?;
                 outcome

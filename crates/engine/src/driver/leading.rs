@@ -15,10 +15,10 @@ use skysort_core::scheduler::PassProgress;
 use tokio::time::sleep;
 
 use super::committing::{Committer, Ending};
-use super::ending::needs_workers;
 use super::lease::{Lease, PERIOD};
 use super::ledger::Ledger;
 use super::opening::OpenJob;
+use super::output::needs_workers;
 use super::sessions::{Purpose, Sessions};
 use super::{Client, Event};
 use crate::error::Result;

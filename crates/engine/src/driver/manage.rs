@@ -43,8 +43,8 @@ pub enum State {
     Running,
     /// No driver is. The same sort resumes it.
     Abandoned,
-    /// It is decided that it commits, but its manifest or one of its files is not stored, and no
-    /// driver is at work.
+    /// It has committed or has all its parts, but its manifest or one of its files is not stored, and
+    /// no driver is at work.
     Publishing,
     /// Its manifest is stored.
     Committed,
@@ -127,7 +127,7 @@ impl JobHandle<'_> {
                 _ if manifest.is_some() => State::Committed,
                 _ if silence.is_some_and(|silence| silence < sessions.lapse()) => State::Running,
                 Some(Outcome::Committed { .. }) => State::Publishing,
-                None if output.has_lost_records(stored).await? => State::Publishing,
+                None if output.is_complete(stored).await? => State::Publishing,
                 None => State::Abandoned,
             };
             let sessions = sessions.with_rows(&table);

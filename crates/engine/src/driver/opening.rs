@@ -112,9 +112,18 @@ impl Client {
         let (mut fleet, queue) = fleet?;
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         ledger.queue = queue;
-        let resumed = latest
-            .as_ref()
-            .filter(|latest| !request.restart || latest.is_committed());
+        let is_resumed = match &latest {
+            Some(latest) if request.restart && !latest.is_committed() => {
+                output.of(latest).is_complete(latest).await?
+            }
+            _ => true,
+        };
+        let resumed = latest.as_ref().filter(|_| is_resumed);
+        if let Some(stored) = resumed
+            && let Err(error) = stored.job()
+        {
+            return Err(Box::pin(output.of(stored).reconsider(stored, error)).await);
+        }
         let resumed_job = resumed.map(StoredJob::job).transpose()?;
         let same_job = resumed_job.filter(|job| {
             job.form.layout() == layout || job.form.table().is_some() && inputs.table.is_some()
@@ -145,7 +154,7 @@ impl Client {
             problem,
         };
         let (stored, is_new, previous) = match latest {
-            Some(latest) if !request.restart || latest.is_committed() => (latest, false, None),
+            Some(latest) if is_resumed => (latest, false, None),
             previous => {
                 let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
                 if let Some(table) = input.survey.sample.table.as_ref()
@@ -288,12 +297,15 @@ impl Client {
         open.check_same(request, input)
     }
 
-    /// Cancels the job that a new one follows, and returns it if it has committed after all.
+    /// Cancels the job that a new one follows, and returns it if it has a result after all.
     async fn end_previous(&self, open: &mut OpenJob) -> Result<Option<StoredJob>> {
         let Some(mut previous) = open.previous.take() else {
             return Ok(None);
         };
         let output = open.output.of(&previous);
+        if output.is_complete(&previous).await? {
+            return Ok(Some(previous));
+        }
         let outcome = output.cancel(&previous).await?;
         previous.outcome = Some(outcome.clone());
         if previous.is_committed() {

@@ -1,7 +1,9 @@
 //! The records under a job's OUTPUT that say what it is and how it ended. Each is created once, so
 //! those who race for one agree on the winner.
 
+mod parts;
 mod probe;
+mod result;
 
 use futures::future::try_join_all;
 use serde::Serialize;
@@ -14,6 +16,8 @@ use skysort_core::input::{InputFile, is_list};
 use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Scratch, Series, WORK};
 use skysort_core::step::{Kind, Step, StepId};
 
+pub(super) use self::parts::StoredParts;
+pub(super) use self::result::{Whole, needs_workers, remade};
 use super::stages::Stages;
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;

@@ -255,12 +255,16 @@ impl Client {
             manifest,
             etags,
             at,
-        } = ending.map_err(
-            |error| match ledger.recorder.has_job() && !error.is_final() {
-                true => error.resumable(),
-                false => error,
-            },
-        )?;
+        } = match ending {
+            Ok(ending) => ending,
+            Err(error) if ledger.recorder.has_job() && !error.is_final() => {
+                return Err(error.resumable());
+            }
+            Err(error) => {
+                let advised = Box::pin(output.reconsider(&open.stored, error));
+                return self.interruptible(async { Err(advised.await) }).await;
+            }
+        };
         let seconds = ledger.seconds() - at.elapsed().as_secs_f64();
         if matches!(outcome, Outcome::Committed { .. }) {
             ledger.note_commit(seconds);
@@ -362,7 +366,7 @@ impl Client {
                 ledger.replay(&mut sessions, Purpose::Look).await?;
                 return Ok(ending);
             }
-            (None, Err(error)) => return Err(Box::pin(output.reconsider(stored, error)).await),
+            (None, Err(error)) => return Err(error),
             (ending, _) => ending,
         };
         let estimate = input.map(|it| Estimate::new(job, &it.problem, platform, ledger.prices()));

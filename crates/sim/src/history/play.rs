@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::pin::pin;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use skysort_core::cost::{Bill, Usage};
+use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::names::{MANIFEST, PART, WORK};
-use skysort_engine::{Result, Sorted};
+use skysort_core::formats::sealed::unseal;
+use skysort_core::names::{Generation, MANIFEST, PART, WORK};
+use skysort_engine::{Error, Result, Sorted};
 
 use super::draw::{Action, Mishap, Script, Turn};
 use super::judge::Judge;
@@ -33,6 +35,8 @@ pub struct Play<'a> {
     script: &'a Script,
     pub tenant: Arc<Tenant>,
     input_version: AtomicU8,
+    /// Whether a `cancel` or a restart has begun while a part may have been missing.
+    may_be_cancelled: AtomicBool,
     /// What the command that finished the job said it had used.
     reported: OnceLock<Bill>,
     broken: Mutex<BTreeSet<String>>,
@@ -44,6 +48,7 @@ impl<'a> Play<'a> {
             script,
             tenant,
             input_version: AtomicU8::new(0),
+            may_be_cancelled: AtomicBool::new(false),
             reported: OnceLock::new(),
             broken: Mutex::default(),
         }
@@ -65,6 +70,15 @@ impl<'a> Play<'a> {
     pub async fn conclude(&self) {
         let mut result = self.act(&self.command(), Action::Sort).await;
         if is_final(&result) {
+            result = self.act(&self.command(), Action::Restart).await;
+        }
+        // A job that has all its parts, but no longer its input, leaves them for the user to delete.
+        let is_kept = |error: &Error| error.to_string().contains("too late to give up");
+        if self.script.has(Action::ReplaceInput) && result.as_ref().is_err_and(is_kept) {
+            if self.has_all_parts() == Some(false) {
+                self.fail("a job that lacked a part could not be given up".to_owned());
+            }
+            self.tenant.lose_parts(usize::MAX);
             result = self.act(&self.command(), Action::Restart).await;
         }
         // A committed result stays, even if its input has changed since.
@@ -96,6 +110,11 @@ impl<'a> Play<'a> {
     pub fn verdict(self) -> BTreeSet<String> {
         if let Some(reported) = self.reported.get().filter(|_| self.script.judges_bill) {
             self.check_bill(reported);
+        }
+        let outcome = self.tenant.output() + &Generation(1).outcome();
+        let outcome = self.tenant.read(&outcome).and_then(|it| unseal(&it).ok());
+        if outcome == Some(Outcome::Cancelled) && !self.may_be_cancelled.load(Ordering::Relaxed) {
+            self.fail("a job that had all its parts was cancelled".to_owned());
         }
         let mut broken = self.broken.into_inner();
         broken.extend(Judge::verdict(&self.tenant).into_iter().map(str::to_owned));
@@ -131,6 +150,10 @@ impl<'a> Play<'a> {
 
     async fn act(&self, command: &Command, action: Action) -> Result<()> {
         tracing::debug!(?action, "a command begins");
+        if matches!(action, Action::Cancel | Action::Restart) && self.has_all_parts() != Some(true)
+        {
+            self.may_be_cancelled.store(true, Ordering::Relaxed);
+        }
         let run = async {
             match action {
                 Action::Sort | Action::Restart => {
@@ -198,6 +221,14 @@ impl<'a> Play<'a> {
         };
         meddling.into_iter().any(|action| self.script.has(action))
             || self.tenant.log().iter().any(is_garbled)
+    }
+
+    /// Whether the parts are as large as the input. That shows nothing of a table or a compressed result.
+    fn has_all_parts(&self) -> Option<bool> {
+        let (scenario, data) = (&self.script.scenario, &self.tenant.data);
+        let stored: u64 = self.tenant.parts().iter().map(|(_, bytes)| bytes).sum();
+        let input = (0..data.files()).map(|file| data.file_bytes(file)).sum();
+        (scenario.table.is_none() && scenario.compression.is_none()).then_some(stored >= input)
     }
 
     /// The manifest that is in the store.

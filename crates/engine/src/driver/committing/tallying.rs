@@ -12,7 +12,7 @@ use skysort_core::task::{Stop, Work};
 
 use super::{Committer, MAX_REPAIRS};
 use crate::commit::Tally;
-use crate::driver::ending::remade;
+use crate::driver::output::remade;
 use crate::driver::run::{Run, RunResults};
 use crate::driver::sessions::RECORDS_AT_ONCE;
 use crate::error::{ErrorKind, Result};

@@ -16,10 +16,12 @@ fn cancelled_job_stores_a_result() -> bool {
             let (sorter, canceller) = (Command::new(&job), Command::new(&job));
             let mut sort = pin!(sorter.sort(false));
             within(commit - Duration::from_millis(early_ms), &mut sort).await;
+            // A job that has all its parts is not cancelled.
+            job.lose_parts(1);
             let output = canceller.output();
-            let told = canceller.client.job(&output).cancel().await.unwrap();
+            let told = canceller.client.job(&output).cancel().await;
             drop(sort.await);
-            told == Outcome::Cancelled && job.read(&(job.output() + MANIFEST)).is_some()
+            told == Ok(Outcome::Cancelled) && job.read(&(job.output() + MANIFEST)).is_some()
         })
     })
 }

@@ -1,0 +1,260 @@
+//! Checking the result of a job that has committed, and storing its manifest, without workers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryFutureExt;
+use skysort_core::ENGINE_VERSION;
+use skysort_core::attempts::Table;
+use skysort_core::commit::{Etags, Finding};
+use skysort_core::formats::job::Job;
+use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::input::InputFile;
+use skysort_core::names::{Generation, JobId, PART, Series};
+use skysort_core::scheduler::Reason;
+
+use super::{Output, StoredJob, load};
+use crate::commit::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Parts, Proof};
+use crate::driver::input::result_files;
+use crate::driver::sessions::{Purpose, Sessions};
+use crate::driver::stages::Stages;
+use crate::error::{Error, ErrorKind, Result};
+use crate::fate;
+
+/// A result of which no file has been found to differ from its entry in the manifest.
+pub struct Whole {
+    pub manifest: Manifest,
+    /// Those of its files, or of none if some are `unread`.
+    pub etags: Etags,
+    /// How many are known only to have their sizes.
+    pub unread: usize,
+}
+
+impl Whole {
+    /// One whose files have all been checked.
+    pub fn new(manifest: Manifest, etags: Etags) -> Self {
+        Self {
+            manifest,
+            etags,
+            unread: 0,
+        }
+    }
+}
+
+impl Output {
+    /// The result of a job that has committed. Its manifest is stored, if that is still to do.
+    pub async fn result(&self, stored: &StoredJob, crc32: u32) -> Result<Whole> {
+        let damaged = match self.whole(stored, crc32).await? {
+            Some(whole) => return Ok(whole),
+            None => match self.publish(stored, crc32).await {
+                Err(error) if needs_workers(&error) => error,
+                published => return published,
+            },
+        };
+        // Another driver may have finished meanwhile. Its clean-up takes away blanks and labels.
+        self.whole(stored, crc32).await?.ok_or(damaged)
+    }
+
+    /// The same, or nothing if the manifest is not stored.
+    pub async fn whole(&self, stored: &StoredJob, crc32: u32) -> Result<Option<Whole>> {
+        let (manifest, earlier) = match stored.id() {
+            Some(job) => tokio::try_join!(
+                self.published(job, crc32),
+                fate::checked_etags(&self.store, stored.generation, job).err_into()
+            )?,
+            None => (self.manifest_with(crc32).await?, None),
+        };
+        let Some(manifest) = manifest else {
+            return Ok(None);
+        };
+        let Checked { etags, unread } = self.check_result(&manifest, earlier, Proof::Crc).await?;
+        Ok(Some(Whole {
+            manifest,
+            etags,
+            unread,
+        }))
+    }
+
+    /// Reads those files of `manifest` that were made again, which may have been after all were
+    /// read back. Gives how many are too much to download.
+    pub async fn read_remade(
+        &self,
+        stored: &StoredJob,
+        manifest: &Manifest,
+        reader: u32,
+    ) -> Result<usize> {
+        let mut sessions = Sessions::new(&self.store, stored.generation, stored.job()?.id);
+        let cells = remade(&sessions.table(reader, Purpose::Look).await?);
+        if cells.is_empty() {
+            return Ok(0);
+        }
+        let mut some = manifest.clone();
+        (some.files)
+            .retain(|it| JobId::of_part(&it.path).is_some_and(|(_, cell)| cells.contains(&cell)));
+        Ok(self.check_result(&some, None, Proof::Reading).await?.unread)
+    }
+
+    /// Fails if a file of `manifest` is found not to be as it is listed.
+    async fn check_result(
+        &self,
+        manifest: &Manifest,
+        earlier: Option<Etags>,
+        proof: Proof,
+    ) -> Result<Checked> {
+        let inspector = Inspector::new(&self.store, manifest.form.layout(), MOST_DOWNLOAD_BYTES);
+        let verdict = (inspector.check_result(manifest, earlier, &BTreeMap::new(), proof)).await?;
+        verdict.map_err(|damage| ErrorKind::Damaged.error(damage))
+    }
+
+    /// Tells the user if a result that is taken as it stands has files that were not read.
+    pub fn note_unread(&self, whole: &Whole) {
+        if whole.unread > 0 {
+            let (url, unread) = (self.url(), whole.unread);
+            self.store.notify(format!(
+                "{unread} of the result's files have their sizes, but no checksum to compare in the \
+                 store, and are too much to download; `skysort verify {url}` reads them on the workers"
+            ));
+        }
+    }
+
+    /// The error of a command that has no workers to read so many `parts` of a committed job.
+    pub fn unread(&self, stored: &StoredJob, parts: usize) -> Error {
+        let engine = stored.job().map_or(ENGINE_VERSION, |job| &job.engine);
+        ErrorKind::Limit.error(format!(
+            "the job at {} has committed, but {parts} of its files are yet to be checked, and are \
+             too much to download; run the same sort again with skysort {engine}, which finishes it",
+            self.url()
+        ))
+    }
+
+    /// Fails if files beside the result are named as parts, but are not in its manifest. Whoever
+    /// reads `part-*` would take them for a part of it.
+    pub async fn check_no_strays(&self) -> Result<()> {
+        let (manifest, strays) =
+            tokio::try_join!(self.manifest(), self.store.list(PART).err_into())?;
+        let is_listed = |name| {
+            manifest
+                .as_ref()
+                .is_none_or(|it: &Manifest| it.file(name).is_some())
+        };
+        let strays = Vec::from_iter(
+            (strays.iter()).filter(|it| JobId::of_part(&it.path).is_some() && !is_listed(&it.path)),
+        );
+        let Some(first) = strays.first() else {
+            return Ok(());
+        };
+        Err(ErrorKind::Output.error(format!(
+            "{} is named as a part, but is not in the manifest ({} such in all); no job here made \
+             them, so they are left for you to delete",
+            self.store.url(&first.path),
+            strays.len()
+        )))
+    }
+
+    /// The files that `manifest` lists, if they all exist and have their sizes.
+    pub async fn check_files(&self, manifest: &Manifest) -> Result<Vec<InputFile>> {
+        self.files(manifest, self.store.list("").await?)
+    }
+
+    /// Likewise, out of `all` that a listing of this folder gave.
+    pub fn files(&self, manifest: &Manifest, all: Vec<InputFile>) -> Result<Vec<InputFile>> {
+        result_files(&self.store, manifest, &all)
+    }
+
+    /// Stores the manifest of a job whose driver committed but did not get that far.
+    async fn publish(&self, stored: &StoredJob, crc32: u32) -> Result<Whole> {
+        let job = stored.job()?;
+        let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
+        parts.takes_unlabelled = true;
+        parts.load_receipts().await?;
+        let tally = parts.publish(crc32, None).await?;
+        match (tally.finding, tally.manifest) {
+            (Finding::Sound { etags, .. }, Some(manifest)) => Ok(Whole::new(manifest, etags)),
+            (finding, _) => {
+                self.confirm_or_withdraw(stored).await?;
+                Err(match finding {
+                    Finding::Unread(cells) => self.unread(stored, cells.len()),
+                    Finding::Damaged { error, .. } if job.engine != ENGINE_VERSION => {
+                        ErrorKind::Damaged.error(format!(
+                            "the job at {} has committed, but {error}; the same sort makes it again, \
+                             but only with skysort {}, which began the job",
+                            self.url(),
+                            job.engine
+                        ))
+                    }
+                    finding @ Finding::Damaged { .. } => ErrorKind::Damaged.error(format!(
+                        "{}; the same sort makes it again, and stores the manifest",
+                        self.incomplete(&finding)
+                    )),
+                    finding => self.incomplete(&finding),
+                })
+            }
+        }
+    }
+
+    /// What the parts of a committed `job` must add up to.
+    async fn expected(&self, generation: Generation, job: &Job) -> Result<Expected> {
+        let mut stages = Stages::new(&self.store, generation, job, 0);
+        load(&mut stages, true).await?;
+        if stages.shape().is_planned() {
+            return Ok(stages.expected()?);
+        }
+        // Version 0.1 stored no stages.
+        let listed = self.store.list(&Series::Parts.prefix(job.id)).await?;
+        let cells = listed
+            .iter()
+            .filter_map(|it| Series::Parts.cell(job.id, &it.path));
+        let count = cells.max().map_or(0, |last| last + 1);
+        Ok(Expected::new(job, count, None))
+    }
+
+    /// The stored manifest, which must be the one with `crc32` that `job` committed.
+    pub async fn published(&self, job: JobId, crc32: u32) -> Result<Option<Manifest>> {
+        let manifest = self.manifest_with(crc32).await?;
+        let prefix = Series::Parts.prefix(job);
+        let mut files = manifest.iter().flat_map(|manifest| &manifest.files);
+        if files.all(|file| file.path.starts_with(&prefix)) {
+            Ok(manifest)
+        } else {
+            Err(self.removed())
+        }
+    }
+
+    /// The error of a job that has committed to parts that are not all there.
+    pub fn incomplete(&self, finding: &Finding) -> Error {
+        let cause = match finding {
+            Finding::Damaged { error, .. } | Finding::Disproved(error) | Finding::Unfit(error) => {
+                error
+            }
+            Finding::Sound { .. } | Finding::Unread(_) => "its manifest could not be made",
+        };
+        let url = self.url();
+        ErrorKind::Damaged.error(format!("the job at {url} has committed, but {cause}"))
+    }
+}
+
+/// The cells whose parts may have been made again, going by the attempts in `table`: as a repair, or
+/// afresh by a second run or driver. Such a part can have the ETag of the one before it, and so seem to have
+/// been read back.
+pub fn remade(table: &Table) -> BTreeSet<u32> {
+    let passes = table.passes();
+    let (mut begun, mut remade) = (BTreeSet::new(), BTreeSet::new());
+    let mut makers = BTreeMap::new();
+    for session in table.sessions() {
+        let mut entries = table.entries_of(session);
+        entries.retain(|it| it.kind.is_bulk() && usize::from(it.pass) + 1 == passes);
+        for entry in entries {
+            let cells = entry.first_cell..entry.first_cell.saturating_add(entry.cells);
+            remade.extend(cells.filter(|&cell| {
+                *makers.entry(cell).or_insert(session) != session
+                    || entry.reason == Reason::Repair
+                    || entry.reason == Reason::First && !begun.insert(cell)
+            }));
+        }
+    }
+    remade
+}
+
+/// Whether `error`, from a check of a committed job's parts, is one that workers could get past.
+pub fn needs_workers(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Limit)
+}
