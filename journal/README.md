@@ -158,7 +158,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 ### The commit, and clearing up
 
 - [Advice went in circles for a result without manifest and outcome](bug-advice-for-a-lost-result-goes-in-circles.md)
-- [`cancel` deleted a result that had lost its manifest and its outcome](bug-cancel-deletes-a-swept-result.md)
+- [`cancel` deleted a result that had lost its manifest and its outcome](bug-cancel-deletes-a-swept-result.md); now [the parts are the evidence](parts-as-evidence.md)
 - [A changed part was committed when its evidence was lacking](bug-changed-part-commits.md)
 - [A driver that woke deleted the record of a job that another was running](bug-claim-taken-from-a-running-job.md)
 - [`clean` deleted what could have mended a lost part](bug-clean-makes-loss-final.md)
