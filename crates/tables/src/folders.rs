@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use percent_encoding::percent_decode_str;
-use skysort_core::table::{ColumnType, FolderValues, is_same_name};
+use skysort_core::table::{ColumnType, FolderColumn, FolderValues, KeyType, Request, is_same_name};
 
+use crate::types::{Types, value};
 use crate::{Error, Sample};
 
 /// What stands for a null.
@@ -35,6 +36,8 @@ pub(crate) struct Folder {
     pub is_unpadded: bool,
     /// Whether some file gets no value from them.
     pub has_null: bool,
+    /// Whether one of them is `NULL`, and that is a null.
+    pub has_null_word: bool,
 }
 
 impl Folder {
@@ -44,6 +47,7 @@ impl Folder {
             values: BTreeSet::new(),
             is_unpadded: false,
             has_null: false,
+            has_null_word: false,
         }
     }
 
@@ -120,6 +124,26 @@ impl Folders {
         }
     }
 
+    /// Takes `NULL` for a null where the other values, with the `earlier` ones of results, are all
+    /// numbers, times or booleans. Among text, or in a column that `request` calls text, it is a word.
+    pub(crate) fn settle_null_words(&mut self, earlier: &[&FolderValues], request: &Request) {
+        for folder in &mut self.all {
+            if !folder.values.iter().any(|it| is_null_word(it)) {
+                continue;
+            }
+            let is_own = |name: &str| is_same_name(name, &folder.name);
+            let is_told_text = (request.types.iter())
+                .any(|it| is_own(&it.name) && it.column_type == ColumnType::Text);
+            let earlier = earlier.iter().filter(|it| is_own(&it.name));
+            let earlier = earlier.flat_map(|it| it.parsed.iter().chain(&it.strings));
+            let own = (folder.values.iter()).filter(|it| !it.is_empty() && !is_null_word(it));
+            if !is_told_text && are_typed(&Vec::from_iter(own.chain(earlier))) {
+                folder.values.retain(|it| !is_null_word(it));
+                (folder.has_null, folder.has_null_word) = (true, true);
+            }
+        }
+    }
+
     /// The columns with these `names`, whether or not a folder gives them, and then the others.
     pub(crate) fn after(&self, names: &[String]) -> Self {
         let named = names.iter().map(|name| Folder {
@@ -165,6 +189,16 @@ impl Values {
         Ok(values)
     }
 
+    /// Makes a null of each `NULL` that is one in its column among `columns`.
+    pub fn with_nulls(mut self, columns: &[FolderColumn]) -> Self {
+        for column in columns.iter().filter(|it| it.has_null_word) {
+            for (name, value) in &mut self.0 {
+                value.take_if(|it| is_same_name(name, &column.name) && is_null_word(it));
+            }
+        }
+        self
+    }
+
     /// Whether a folder is called `name`.
     pub fn has(&self, name: &str) -> bool {
         self.0.iter().any(|(own, _)| is_same_name(own, name))
@@ -175,6 +209,20 @@ impl Values {
         let (_, value) = self.0.iter().find(|(own, _)| is_same_name(own, name))?;
         value.as_deref()
     }
+}
+
+/// Whether `value` is what DuckDB wrote for a null in its first versions, and still reads as one.
+fn is_null_word(value: &str) -> bool {
+    value.eq_ignore_ascii_case("NULL")
+}
+
+/// Whether there are `values`, and they are all numbers, all times or all booleans.
+fn are_typed(values: &[&String]) -> bool {
+    let types = (values.iter()).fold(Types::OF_KEY, |types, it| types.fitting(it.as_bytes()));
+    let are_booleans = values
+        .iter()
+        .all(|it| value::boolean(it.as_bytes()).is_some());
+    !values.is_empty() && (types.key_type() != KeyType::Text || are_booleans)
 }
 
 fn is_digit(value: &str) -> bool {

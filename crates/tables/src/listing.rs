@@ -74,6 +74,13 @@ impl Listing {
                 });
             }
         }
+        let earlier = Vec::from_iter(
+            listing
+                .results
+                .iter()
+                .flat_map(|it| &it.table.folder_values),
+        );
+        listing.folders.settle_null_words(&earlier, request);
         Ok(listing)
     }
 

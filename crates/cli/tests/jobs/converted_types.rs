@@ -40,9 +40,8 @@ fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
         "2026-01-05T07:00:00Z",
     ];
     for (text, key_type) in [
-        (json(&["1234567.8899999999", "9.5", "100.25"]), "number"),
-        (json(&["56652288932208410.0", "9.5", "100.25"]), "number"),
-        (csv(&["99", "9.0", "10"]), "number"),
+        (json(&["1.0e999", "9.5", "100.25"]), "number"),
+        (csv(&["99.1", "9.10", "10"]), "number"),
         (csv(&["100", "007", "12"]), "number"),
         (csv(&["+100", "+9", "+12"]), "number"),
         (csv(&["+100000000", "-90000000", "+12000000"]), "number"),
@@ -168,13 +167,7 @@ fn a_negative_nan_and_a_fraction_alone_are_doubles() {
         assert_eq!(type_of_x(&world, "key"), "Float64");
         assert_eq!([ids(&world, "two"), ids(&world, "key")], [[2, 3, 1]; 2]);
     }
-    for values in [
-        [".5", "0.5"],
-        [".5", "."],
-        [".5", ".x"],
-        [".5", ".50"],
-        [".5", "-"],
-    ] {
+    for values in [[".5", "."], [".5", ".x"], [".5", ".50"], [".5", "-"]] {
         assert_eq!(type_of_x(&converted(&csv(&values)), "one"), "Utf8");
     }
 }
@@ -207,16 +200,16 @@ fn a_key_of_json_booleans_is_converted_in_order_with_nulls_last() {
         ("in/a", &json(&["true", "null", "false"])),
         ("in/b", "{\"id\":4}"),
     ]);
-    for (output, by, order) in [
-        ("up", "x,id", [3, 1, 2, 4]),
-        ("down", "x:desc,id", [1, 3, 2, 4]),
-        ("told", "x:text,id", [3, 1, 2, 4]),
+    for (output, by, order, stored) in [
+        ("up", "x,id", [3, 1, 2, 4], "Boolean"),
+        ("down", "x:desc,id", [1, 3, 2, 4], "Boolean"),
+        ("told", "x:text,id", [3, 1, 2, 4], "Utf8"),
     ] {
         let sort = format!("sort in {output} --by {by} --to parquet");
         world.run(&sort).ok();
         world.run(&sort).ok();
         world.run(&format!("verify {output} --input in")).ok();
-        assert_eq!(type_of_x(&world, output), "Utf8");
+        assert_eq!(type_of_x(&world, output), stored);
         assert_eq!(ids(&world, output), order);
         assert_eq!(ids(&world, &format!("{output} --key true")), [1]);
     }
@@ -225,28 +218,65 @@ fn a_key_of_json_booleans_is_converted_in_order_with_nulls_last() {
 }
 
 #[test]
-fn weeks_with_a_key_of_json_booleans_merge_with_those_of_strings_nulls_and_words() {
+fn weeks_with_a_key_of_json_booleans_merge_once_they_are_given_one_type() {
     let world = world_with(&[
         ("in/a", &json(&["true", "false"])),
         ("in/b", &json(&["null"])),
         ("in/c", &json(&["true", "\"maybe\""])),
     ]);
-    world.run("sort in/a old --by x:text,id --to parquet").ok();
-    for week in ["a", "b", "c"] {
-        let sort = format!("sort in/{week} {week} --by x,id --to parquet");
+    let convert = |week: &str, output: &str, options: &str| {
+        let sort = format!("sort in/{week} {week}-{output} --to parquet {options}");
         world.run(&sort).ok();
+    };
+    for week in ["a", "b", "c"] {
+        convert(week, "guessed", "--by x,id");
+        convert(week, "text", "--by x:text,id");
     }
-    world.run("sort old a b c all --by x,id").ok();
-    assert_eq!(ids(&world, "all"), [2, 2, 2, 1, 1, 1, 1]);
+    let merge = world.run("sort a-guessed b-guessed all --by x,id");
+    merge.fails(1, &["--type 'x=boolean'"]);
+    convert("b", "told", "--by x,id --type x=boolean");
+    world.run("sort a-guessed b-told booleans --by x,id").ok();
+    assert_eq!(type_of_x(&world, "booleans"), "Boolean");
+    assert_eq!(ids(&world, "booleans"), [2, 1, 1]);
+    world
+        .run("sort a-text b-guessed c-guessed words --by x,id")
+        .ok();
+    assert_eq!(ids(&world, "words"), [2, 2, 1, 1, 1]);
 }
 
 #[test]
-fn a_key_of_json_booleans_and_a_late_other_value_is_stored_as_strings() {
+fn a_key_of_json_booleans_and_a_late_other_value_is_stored_as_strings_when_asked() {
     for late in ["\"true\"", "7"] {
         let world = unsampled("a", json(&[late]).as_bytes(), &json(&["true", "false"]));
-        world.run("sort in out --by x --to parquet").ok();
-        world.run("verify out --input in").ok();
-        assert_eq!(type_of_x(&world, "out"), "Utf8");
+        let sort = world.run("sort in out --by x --to parquet");
+        sort.fails(1, &[late, "not true or false", "--by x:text"]);
+        world.run("sort in told --by x:text --to parquet").ok();
+        world.run("verify told --input in").ok();
+        assert_eq!(type_of_x(&world, "told"), "Utf8");
+    }
+}
+
+#[test]
+fn weeks_of_decimals_merge_with_those_of_other_numbers_as_the_error_says() {
+    for (other, given) in [
+        ("1", "decimal(38,9)"),
+        ("1.00000000000000001", "decimal(38,18)"),
+        ("0.5", "double"),
+    ] {
+        let world = world_with(&[
+            ("a", &csv(&["1767225600.123456789"])),
+            ("b", &csv(&[other])),
+        ]);
+        for week in ["a", "b"] {
+            let sort = format!("sort {week} --by x --to parquet");
+            world.run(&format!("{sort} {week}-guessed")).ok();
+            world
+                .run(&format!("{sort} {week}-told --type x={given}"))
+                .ok();
+        }
+        let merge = world.run("sort a-guessed b-guessed both --by x");
+        merge.fails(1, &[&format!("--type 'x={given}'")]);
+        world.run("sort a-told b-told both --by x").ok();
     }
 }
 
@@ -263,7 +293,7 @@ fn assert_refused_or_by_value(world: &World, input: &str) {
 #[test]
 #[should_panic(expected = "known issue")]
 fn numbers_in_a_result_of_a_converted_result_are_not_sorted_as_text_unasked() {
-    let world = converted(&csv(&["99", "9.0", "10"]));
+    let world = converted(&csv(&["99.1", "9.10", "10"]));
     world.run("sort one two --by id:desc").ok();
     assert_refused_or_by_value(&world, "two");
 }
@@ -287,16 +317,7 @@ fn converted_prices_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_double_that_pandas_wrote_with_noise_is_stored_as_a_double() {
     let world = converted(&json(&["1234567.8899999999", "9.5"]));
-    assert_eq!(type_of_x(&world, "one"), "Float64", "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_key_of_json_booleans_is_stored_as_booleans() {
-    let world = world_with(&[("in", &json(&["true", "null", "false"]))]);
-    world.run("sort in out --by x,id --to parquet").ok();
-    assert_eq!(type_of_x(&world, "out"), "Boolean", "known issue");
+    assert_eq!(type_of_x(&world, "one"), "Float64");
 }

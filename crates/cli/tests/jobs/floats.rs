@@ -30,9 +30,9 @@ fn either_spelling_of_a_double_is_stored_as_one() {
         world.run("sort one two --by x").ok();
         assert_eq!(ids(&world, "two"), [3, 1, 2]);
     }
-    let world = world_with(&[("in", "id,x\n1,89.27029418945311\n2,0.10000000000000001\n")]);
+    let world = world_with(&[("in", "id,x\n1,89.270294189453119\n2,0.10000000000000001\n")]);
     world.run("sort in out --by id --to parquet").ok();
-    assert_eq!(type_of(&world, "out", "x"), "Utf8");
+    assert_eq!(type_of(&world, "out", "x"), "Decimal128(38, 18)");
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn both_spellings_of_a_key_are_one_double_only_if_the_user_says_so() {
     let text = format!("id,x\n1,{UP}\n2,{EVEN}\n3,{UP}\n4,9.5\n5,{EVEN}\n");
     for (option, stored, order) in [
         ("--type x=double", "Float64", [4, 1, 2, 3, 5]),
-        ("", "Utf8", [4, 2, 5, 1, 3]),
+        ("", "Decimal128(38, 18)", [4, 2, 5, 1, 3]),
     ] {
         let world = world_with(&[("in", &text)]);
         let sort = format!("sort in out --by x --to parquet {option}");
@@ -142,7 +142,7 @@ fn a_late_value_that_does_not_fit_is_named_with_its_line() {
     let padding = "x".repeat(100);
     for (usual, late, options, advice) in [
         ("2026-01-01", "soon", "--by id --type x=date", "x=date"),
-        (EVEN, "0.10000000000000001", "--by x", "--by x:number"),
+        (EVEN, "0.10000000000000002222", "--by x", "--by x:number"),
     ] {
         let rows = format!("1,{usual},{padding}\n").repeat(40_000);
         let world = world_with(&[("in", &format!("id,x,pad\n{rows}2,{late},x\n"))]);

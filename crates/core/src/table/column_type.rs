@@ -55,10 +55,10 @@ impl ColumnType {
     /// How a key of this type is ordered, unless it cannot be a key.
     pub fn key_type(self) -> Option<KeyType> {
         match self {
-            Self::Text => Some(KeyType::Text),
+            Self::Text | Self::Boolean => Some(KeyType::Text),
             Self::Int64 | Self::Double | Self::Decimal { .. } => Some(KeyType::Number),
             Self::Date | Self::Timestamp | Self::TimestampMicros => Some(KeyType::Timestamp),
-            Self::Boolean | Self::Json => None,
+            Self::Json => None,
         }
     }
 

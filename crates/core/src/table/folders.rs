@@ -18,6 +18,22 @@ pub struct FolderColumn {
     /// Whether it has a time before 1900, on which Spark's two calendars may differ.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_early: bool,
+    /// Whether the value `NULL` is a null, as it is among numbers, times or booleans.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_null_word: bool,
+}
+
+impl FolderColumn {
+    /// Whether `other` takes the same values from the same folders. Releases differ in how a profile
+    /// describes those.
+    pub(super) fn reads_as(&self, other: &Self) -> bool {
+        let profile = self.profile.clone();
+        *self
+            == Self {
+                profile,
+                ..other.clone()
+            }
+    }
 }
 
 /// Enough of the values that the folders of one name have had for a merge to tell how they were

@@ -191,6 +191,12 @@ pub struct Guesses {
     /// Those of them that are sorted as doubles, and so must be stored as doubles.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub doubles: Vec<String>,
+    /// Those of them that are booleans, and are stored as booleans.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub booleans: Vec<String>,
+    /// The names of the given types that are paths into JSON objects, since no column had them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub nested_types: Vec<String>,
     /// Those of them that are times like `09:30:00`, which are in order as text.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub times: Vec<String>,
@@ -393,17 +399,21 @@ impl Table {
     /// Whether `other` gives the same result, whichever of its parts were guessed.
     pub fn is_same_sort(&self, other: &Self) -> bool {
         let guesses = self.guesses.clone();
-        *self
-            == Self {
-                guesses,
-                is_quoted: self.is_quoted,
-                no_folder_columns: self.no_folder_columns,
-                folder_values: self.folder_values.clone(),
-                has_all_notes: self.has_all_notes,
-                parts: self.parts.clone(),
-                columns_of_no_rows: self.columns_of_no_rows.clone(),
-                ..other.clone()
-            }
+        let reads_alike = |(a, b): (&FolderColumn, &FolderColumn)| a.reads_as(b);
+        self.folders.len() == other.folders.len()
+            && self.folders.iter().zip(&other.folders).all(reads_alike)
+            && *self
+                == Self {
+                    guesses,
+                    folders: self.folders.clone(),
+                    is_quoted: self.is_quoted,
+                    no_folder_columns: self.no_folder_columns,
+                    folder_values: self.folder_values.clone(),
+                    has_all_notes: self.has_all_notes,
+                    parts: self.parts.clone(),
+                    columns_of_no_rows: self.columns_of_no_rows.clone(),
+                    ..other.clone()
+                }
     }
 
     /// The type that the user gave the column `name`.

@@ -4,7 +4,7 @@ use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
 use super::cell::{ID_BYTES, Leaf};
-use super::from_text::Shredder;
+use super::from_text::{Shredder, check_nested_types};
 use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
 use super::widen::Widener;
@@ -35,6 +35,7 @@ impl Converter {
             Seen::Fields(fields) | Seen::Renamed { fields, .. }
                 if table.format != Format::Parquet =>
             {
+                check_nested_types(table, fields).map_err(of_input)?;
                 Source::Text(Box::new(Shredder::new(table, fields, &result)))
             }
             _ => Source::Parquet {

@@ -24,6 +24,7 @@ use super::union::rebuild;
 use super::{Converter, Profiler, notes};
 use crate::Error;
 use crate::folders::{Folder, Folders, Values};
+use crate::types::given::typed_twice;
 use crate::types::{self, Types};
 
 /// The column called `name` that has these `values`. It has the type that files have it as, if that
@@ -81,6 +82,7 @@ pub(crate) fn column_of_type(
         profile,
         is_literal: false,
         is_early: values.iter().any(|value| is_early(value)),
+        has_null_word: false,
     })
 }
 
@@ -98,10 +100,17 @@ pub(super) fn columns<'a>(
     let columns = folders.all.iter().map(|folder| {
         let Folder { name, values, .. } = folder;
         let own = schemas.clone().find_map(|schema| find(schema, name));
-        let given = request.types.iter().find(|it| is_same_name(&it.name, name));
+        let mut types = request
+            .types
+            .iter()
+            .filter(|it| is_same_name(&it.name, name));
+        let given = types.next();
+        if types.next().is_some() {
+            return Err(Error::Input(typed_twice(name)));
+        }
         let is_text_key =
             |key: &KeyRequest| key.key_type == Some(KeyType::Text) && is_same_name(&key.name, name);
-        match (own, given) {
+        let column = match (own, given) {
             (Some(own), None) => column_beside(own, folder),
             (Some(_), Some(_)) => Err(Error::Input(format!(
                 "the files have a column `{name}`, which keeps its type. Leave out its --type"
@@ -111,7 +120,11 @@ pub(super) fn columns<'a>(
                 let is_text = request.keys.iter().any(is_text_key);
                 column(name, values, is_text.then_some(ColumnType::Text))
             }
-        }
+        };
+        Ok(FolderColumn {
+            has_null_word: folder.has_null_word,
+            ..column?
+        })
     });
     columns.collect()
 }
@@ -130,6 +143,7 @@ fn column_beside(own: &TypePtr, folder: &Folder) -> std::result::Result<FolderCo
             profile: Seen::Schemas(vec![schema.map_err(of_input)?]).into_profile(),
             is_literal: false,
             is_early: false,
+            has_null_word: false,
         };
         if keeps_apart(&column, values).unwrap_or(false) {
             return Ok(column);
@@ -274,6 +288,8 @@ impl Typed {
 /// The columns that the files with one schema lack, and get from their folders.
 pub(super) struct Missing {
     missing: Vec<Typed>,
+    /// All the columns that folders give.
+    columns: Vec<FolderColumn>,
     /// Whether Spark would move the early dates of the files' rows.
     is_legacy: bool,
 }
@@ -292,22 +308,37 @@ impl Missing {
         let missing = missing.map(|column| Typed::new(column).map_err(Fault::from));
         let missing: Vec<Typed> = missing.collect::<Result<_>>()?;
         let is_legacy = notes::has_legacy_calendar(&own.notes);
+        let columns = columns.to_vec();
         if missing.is_empty() {
             own.notes.extend(modern);
-            return Ok((Self { missing, is_legacy }, own));
+            return Ok((
+                Self {
+                    missing,
+                    columns,
+                    is_legacy,
+                },
+                own,
+            ));
         }
         let fields = missing.iter().map(|typed| typed.field.clone());
         let all = own.columns().iter().cloned().chain(fields).collect();
         let mut schema = Schema::new(all, Vec::new())?;
         schema.notes = notes::with_columns(&own, &schema)?;
         schema.notes.extend(modern);
-        Ok((Self { missing, is_legacy }, schema))
+        Ok((
+            Self {
+                missing,
+                columns,
+                is_legacy,
+            },
+            schema,
+        ))
     }
 
     /// The cell that each has in every row of the file at `path`.
     pub fn cells(&mut self, path: &str) -> Result<Vec<Vec<u8>>> {
         let cells = self.missing.iter_mut().map(|typed| {
-            let values = Values::in_path(path)?;
+            let values = Values::in_path(path)?.with_nulls(&self.columns);
             let (name, value) = (typed.field.name(), values.get(typed.field.name()));
             let is_time = natural_type(Meaning::of(&typed.field)) == Some(KeyType::Timestamp);
             if let Some(early) = value.filter(|it| self.is_legacy && is_time && is_early(it)) {

@@ -1,6 +1,6 @@
 //! The keys of Parquet rows.
 
-use parquet::basic::LogicalType;
+use parquet::basic::{LogicalType, Type as Physical};
 use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
 use skysort_core::table::{Key, KeyType, key};
@@ -8,7 +8,8 @@ use skysort_core::table::{Key, KeyType, key};
 use super::cell::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
-use super::schema::Schema;
+use super::schema::{Schema, physical};
+use crate::types::value::boolean_as_text;
 
 /// Far more than the 76 digits that any engine has.
 const MAX_DECIMAL_BYTES: usize = 128;
@@ -54,7 +55,8 @@ pub(super) fn sorting_columns(keys: &[Key], schema: &Schema) -> Option<Vec<Sorti
         let KeyColumn { index, meaning, .. } = KeyColumn::new(key, schema).ok()?;
         // The format leaves the order of NaN and of INT96 undefined.
         let is_defined = !matches!(meaning, Meaning::Float { .. } | Meaning::Int96);
-        (natural_type(meaning) == Some(key.key_type) && is_defined).then_some(SortingColumn {
+        let field = schema.columns().iter().find(|it| it.name() == key.name)?;
+        (has_own_order(field, key.key_type) && is_defined).then_some(SortingColumn {
             column_idx: index as i32,
             descending: key.descending,
             nulls_first: false,
@@ -80,7 +82,7 @@ impl KeyColumn {
             .filter(|_| meaning != Meaning::Unordered);
         let index = index.ok_or_else(|| refuse("which has no order. Give --by another column"))?;
         match natural_type(meaning) {
-            Some(natural) if natural != key.key_type && !can_be_parsed(field) => {
+            Some(natural) if !has_own_order(field, key.key_type) && !can_be_parsed(field) => {
                 Err(refuse(&format!(
                     "so it sorts as `{natural}` and not as `{}`. Pass --by {name}:{natural}, or if the \
                  files differ, sort the two kinds separately",
@@ -120,6 +122,9 @@ impl KeyColumn {
             }
             Meaning::Bytes if key::value(&self.key, value, out) => {}
             Meaning::Bytes => return Err(self.not_of_type(value)),
+            Meaning::Unsigned if self.key.key_type == KeyType::Text => {
+                boolean_as_text(bits() != 0, descending, out);
+            }
             Meaning::Unsigned => key::integer(bits().into(), descending, out),
             Meaning::Signed { bytes, scale } => {
                 key::decimal(
@@ -163,6 +168,12 @@ impl KeyColumn {
             "{shown:?} in column `{name}` is not {form}. To sort it as text, pass --by {name}:text"
         ))
     }
+}
+
+/// Whether `key_type` orders `field` as Parquet does. Booleans are in that order as text too.
+fn has_own_order(field: &Type, key_type: KeyType) -> bool {
+    let is_boolean = physical(field) == Some(Physical::BOOLEAN);
+    natural_type(Meaning::of(field)) == Some(key_type) || is_boolean && key_type == KeyType::Text
 }
 
 /// Whether `field` holds strings, which may be written numbers or timestamps.

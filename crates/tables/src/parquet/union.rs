@@ -16,6 +16,7 @@ use super::meaning::{Meaning, describe, logical};
 use super::notes::{Notes, are_alike};
 use super::schema::{Schema, physical, repetition, stored_bytes};
 use crate::listing::job_of;
+use crate::types::DECIMAL_DIGITS;
 
 /// What some files add up to. Each costs time once, and little room.
 #[derive(Default)]
@@ -120,16 +121,25 @@ fn way_on(a: &Type, b: &Type) -> Option<String> {
     let given = |field: &Type| match (Meaning::of(field), physical(field)) {
         (_, Some(Physical::BOOLEAN)) => ColumnType::Boolean,
         (Meaning::Signed { scale: 0, .. }, _) => ColumnType::Int64,
+        (Meaning::Decimal { scale }, _) => ColumnType::Decimal {
+            precision: DECIMAL_DIGITS,
+            scale: scale.clamp(0, DECIMAL_DIGITS.into()) as u8,
+        },
         (Meaning::Float { .. }, _) => ColumnType::Double,
         (Meaning::Date, _) => ColumnType::Date,
         (Meaning::Timestamp { .. }, _) => ColumnType::Timestamp,
         _ => ColumnType::Text,
     };
     let shared = {
-        use ColumnType::{Date, Double, Int64, Text, Timestamp};
+        use ColumnType::{Date, Decimal, Double, Int64, Text, Timestamp};
         match (given(&ours), given(&theirs)) {
             (Text, other) | (other, Text) => other,
-            (Int64 | Double, Int64 | Double) => Double,
+            (Decimal { precision, scale }, Decimal { scale: other, .. }) => Decimal {
+                precision,
+                scale: scale.max(other),
+            },
+            (decimal @ Decimal { .. }, Int64) | (Int64, decimal @ Decimal { .. }) => decimal,
+            (Int64 | Double | Decimal { .. }, Int64 | Double | Decimal { .. }) => Double,
             (Date | Timestamp, Date | Timestamp) => Timestamp,
             _ => Text,
         }

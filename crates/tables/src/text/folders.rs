@@ -48,6 +48,7 @@ pub fn with_columns(
         }
         let known = own_type.filter(|&it| folder.may_be(it));
         let mut column = column(&name, &folder.values, known)?;
+        column.has_null_word = folder.has_null_word;
         let typed = Typed::new(&column)?;
         let wants_literals = match own_type {
             Some(own_type) => own_type != ColumnType::Text,
@@ -277,6 +278,7 @@ impl Completer {
         }
         let in_folders = if table.no_folder_columns { "" } else { path };
         let values = Values::in_path(in_folders).map_err(|error| error.to_string())?;
+        let values = values.with_nulls(&table.folders);
         let (form, added): (_, Result<_, String>) = match (table.format, Syntax::of(table)) {
             (Format::Jsonl, _) => (Form::Json, members(table, &values)),
             (_, Some(syntax)) => {

@@ -14,7 +14,7 @@ use crate::folders::Folder;
 use crate::listing::{Earlier, job_of};
 use crate::parquet::folders::Typed;
 use crate::types::lookalike::{self, Clock};
-use crate::types::{Type, Types, value};
+use crate::types::{Type, Types};
 use crate::{Error, Listing};
 
 /// What one value says about its column.
@@ -121,10 +121,6 @@ struct Sighting {
 struct Column {
     /// The types that they all fit.
     types: Types,
-    /// Those that they could all be stored as.
-    stored: Types,
-    /// Whether one is a double in the [other](value::is_other_spelling) of its two spellings.
-    has_other_spelling: bool,
     seen: BTreeMap<Kind, Sighting>,
     /// Whether one is a duration that can be no label.
     has_duration: bool,
@@ -147,8 +143,6 @@ impl Column {
     fn new(is_complete: bool) -> Self {
         Self {
             types: Types::OF_KEY,
-            stored: Types::OF_COLUMN,
-            has_other_spelling: false,
             seen: BTreeMap::new(),
             has_duration: false,
             label_shapes: BTreeSet::new(),
@@ -169,9 +163,7 @@ impl Column {
         place: impl FnOnce() -> String,
     ) {
         self.types = value.fitting(self.types);
-        self.stored = value.fitting(self.stored);
         if let Value::Untyped(text) | Value::String(text) = value {
-            self.has_other_spelling = self.has_other_spelling || value::is_other_spelling(text);
             if lookalike::is_duration(text.trim_ascii()) {
                 let shape = lookalike::label_shape(text.trim_ascii());
                 self.has_duration |= shape.is_none();
@@ -327,15 +319,6 @@ pub fn guess_types(
             column.types = Types::TEXT;
         }
         table.keys[*index].key_type = column.types.key_type();
-        if column.has_other_spelling
-            && column.stored.has(Type::Double)
-            && column.types.has(Type::Numeral)
-            && table.output == Format::Parquet
-            && listing.folders.get(&name).is_none()
-        {
-            // Workers must know that from the start, to sort each value as it will be stored.
-            table.guesses.doubles.push(name.clone());
-        }
         if column.is_of_times() && !column.is_complete {
             table.guesses.times.push(name.clone());
         }

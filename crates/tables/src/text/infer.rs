@@ -14,8 +14,11 @@ use super::folders::with_columns;
 use super::guess::guess_types;
 use super::head::Head;
 use super::keys::RowMaker;
-use super::names::{check_spellings, column_names, key_type, name_column, name_types};
+use super::names::{
+    check_spellings, column_names, key_type, name_column, name_types, nested_types,
+};
 use super::scanner::Record;
+use super::stored::guess_stored_keys;
 use crate::{Error, Inferred, Listing};
 
 /// How many bytes of rows are returned, from all the files together.
@@ -94,6 +97,7 @@ pub fn infer(
         header::check_trimmed_names(&table).map_err(in_file)?;
     }
     table.types = name_types(&table, &request.types, &names).map_err(in_file)?;
+    table.guesses.nested_types = nested_types(&table, &names);
     for key in &mut asked {
         key.name = name_column(&table, &key.name, &names).map_err(in_file)?;
         key.key_type = key_type(key, table.given_type(&key.name)).map_err(Error::Input)?;
@@ -106,6 +110,7 @@ pub fn infer(
     }
     check_spellings(&table).map_err(in_file)?;
     guess_types(&mut table, &asked, request.header, listing, heads)?;
+    guess_stored_keys(&mut table, listing, heads)?;
     let (rows, expansion) = sample_rows(&table, heads)?;
     let is_compressed = compressed.is_some();
     Ok(Inferred {

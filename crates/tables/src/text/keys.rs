@@ -13,6 +13,7 @@ use super::scanner::Record;
 use super::source::BOM;
 use crate::listing::job_of;
 use crate::types::lookalike::{self, Clock};
+use crate::types::value::boolean_as_text;
 use crate::types::{Type, Types, given, value};
 
 /// The value of a key in one record.
@@ -69,16 +70,26 @@ impl<'a> Value<'a> {
                 key::null(out);
                 true
             }
-            (Self::Nested, _) | (Self::String(_), Rule::NoStrings | Rule::GuessedDouble) => false,
+            (Self::Nested, _)
+            | (Self::String(_), Rule::NoStrings | Rule::GuessedDouble | Rule::GuessedBoolean) => {
+                false
+            }
             (Self::Untyped(text) | Self::String(text), Rule::Micros) => {
                 let time = given::timestamp(ColumnType::TimestampMicros, text);
                 (time.map(|time| key::instant(time.nanoseconds, key.descending, out))).is_some()
             }
             (Self::Untyped(text) | Self::String(text), Rule::Double | Rule::GuessedDouble)
-                if value::is_other_spelling(text) =>
+                if !value::is_short(text) =>
             {
                 let double = value::double(text.trim_ascii());
                 (double.map(|double| key::float(double, key.descending, out))).is_some()
+            }
+            (Self::Untyped(text) | Self::String(text), Rule::Boolean) => {
+                let bit = given::number(ColumnType::Boolean, text);
+                (bit.map(|bit| boolean_as_text(bit == 1, key.descending, out))).is_some()
+            }
+            (Self::Untyped(text), Rule::GuessedBoolean) => {
+                (value::boolean(text).map(|it| boolean_as_text(it, key.descending, out))).is_some()
             }
             (Self::Untyped(text) | Self::String(text), _) => key::value(key, text, out),
         }
@@ -97,6 +108,10 @@ enum Rule {
     Double,
     /// Both [`Double`](Self::Double) and [`NoStrings`](Self::NoStrings).
     GuessedDouble,
+    /// Its column was given the type of booleans, which keep no spelling.
+    Boolean,
+    /// It was guessed to be of booleans.
+    GuessedBoolean,
     /// It was guessed to be of times that are in order as text.
     Times,
 }
@@ -117,6 +132,8 @@ impl RowMaker {
     pub fn new(table: &Table) -> Self {
         let rule = |key: &Key| match (key.key_type, table.given_type(&key.name)) {
             (_, Some(ColumnType::Double)) => Rule::Double,
+            (_, Some(ColumnType::Boolean)) => Rule::Boolean,
+            _ if table.guesses.booleans.contains(&key.name) => Rule::GuessedBoolean,
             _ if table.guesses.doubles.contains(&key.name) => Rule::GuessedDouble,
             _ if table.guesses.times.contains(&key.name) => Rule::Times,
             (KeyType::Number, _) if table.guesses.key_types.contains(&key.name) => Rule::NoStrings,
@@ -216,6 +233,13 @@ impl RowMaker {
                      another column"
                 );
             }
+            _ if matches!(self.rules[index], Rule::Boolean) => {
+                return format!(
+                    "`{name}` is {shown}, which does not fit --type {name}=boolean. Correct it, or \
+                     give the column another type"
+                );
+            }
+            _ if matches!(self.rules[index], Rule::GuessedBoolean) => "true or false",
             Value::String(text) if Types::OF_KEY.fitting(text).key_type() == *key_type => {
                 let [text, number] = [KeyType::Text, KeyType::Number]
                     .map(|key_type| by_with(&self.table.keys, index, key_type));

@@ -23,6 +23,7 @@ pub(crate) mod lines;
 mod names;
 mod scanner;
 mod source;
+mod stored;
 mod window;
 
 pub(crate) use align::align;

@@ -12,6 +12,7 @@ use super::scanner::Record;
 use super::{json, lines};
 use crate::Error;
 use crate::folders::ADVICE;
+use crate::types::given::typed_twice;
 
 /// The names of the columns of `table`. Of JSON, they are those in its `heads`, as far as is needed
 /// to find all that the `request` names.
@@ -118,11 +119,19 @@ pub fn name_types(
             _ => name_column(table, &given.name, names)?,
         };
         if types.iter().any(|earlier| earlier.name == name) {
-            return Err(format!("--type names `{name}` twice. Give it one type"));
+            return Err(typed_twice(&name));
         }
         types.push(GivenType { name, ..*given });
     }
     Ok(types)
+}
+
+/// The names of the given types of `table` that are paths, such as `cart.price`. One of the `names`
+/// of its columns is no path.
+pub fn nested_types(table: &Table, names: &[String]) -> Vec<String> {
+    let given = table.types.iter().map(|given| &given.name);
+    let paths = given.filter(|name| name.contains('.') && !names.contains(name));
+    paths.cloned().collect()
 }
 
 /// The type that the user gave `key`, directly or as the `given` type of its column.

@@ -26,8 +26,7 @@ pub fn types(given: ColumnType) -> Types {
     })
 }
 
-/// Those of the [`types`] that hold the `written` value. A key must not be rounded, or it would not
-/// read back as it was sorted.
+/// Those of the [`types`] that hold the `written` value. A key must read back as it was sorted.
 pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
     let fits = match given {
         ColumnType::Text => str::from_utf8(written).is_ok(),
@@ -37,10 +36,6 @@ pub fn fitting(given: ColumnType, written: &[u8], is_key: bool) -> Types {
         }
         ColumnType::Timestamp | ColumnType::TimestampMicros => {
             return fitting_time(given, written).unwrap_or(Types::NONE);
-        }
-        ColumnType::Double if is_key => {
-            double(written).is_some_and(|value| value::reads_back(value, written))
-                || value::is_filled_double(written)
         }
         ColumnType::Date if is_key => {
             let is_in_utc = |time: Timestamp| time.offset_seconds.unwrap_or(0) == 0;
@@ -102,5 +97,10 @@ fn double(written: &[u8]) -> Option<f64> {
     let written = written.trim_ascii();
     let value = value::double(written)?;
     let may_round = value.is_normal() && written.iter().any(|byte| b".eE".contains(byte));
-    (may_round || value::reads_back(value, written)).then_some(value)
+    (may_round || value::keeps(value, written)).then_some(value)
+}
+
+/// The fault of a request that gives the column `name` two types.
+pub fn typed_twice(name: &str) -> String {
+    format!("--type names `{name}` twice. Give it one type")
 }

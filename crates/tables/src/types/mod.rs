@@ -15,9 +15,10 @@ use skysort_core::table::KeyType;
 use skysort_core::table::key::{self, Timestamp};
 
 use self::Type::{
-    Boolean, Date, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed, Text, Unsigned,
-    UtcMicros, UtcNanos,
+    Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed, Text,
+    Unsigned, UtcMicros, UtcNanos,
 };
+use self::value::Printed;
 
 /// What a value can be. Manifests store sets of these, so their numbers are fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,14 +39,17 @@ pub enum Type {
     Numeral,
     /// Likewise as a timestamp.
     Instant,
+    /// A number of [`DECIMAL_DIGITS`] digits, of which [`Types::scale`] follow the point.
+    Decimal,
 }
 
 /// The types that store a value, the narrowest first.
-const STORED: [Type; 10] = [
+const STORED: [Type; 11] = [
     Boolean,
     Signed,
     Unsigned,
     Double,
+    Decimal,
     Date,
     LocalMicros,
     LocalNanos,
@@ -54,12 +58,11 @@ const STORED: [Type; 10] = [
     Text,
 ];
 
-/// A set of types, and of the ways in which a column of doubles may be written.
+/// A set of types, and of the ways in which a column of fractions may be written and stored.
 ///
-/// A double does not keep `4.1` and `4.10` apart. So a column of text can be one only if it spells
-/// each number in one way: all fractions are padded with zeros to the same least number of places,
-/// whole numbers either all have a point or all lack one, `0.5` is not beside `.5`, and all
-/// [ties](value::Tie) go one way.
+/// No number keeps the versions `4.1` and `4.10` apart, so short fractions must all be padded with
+/// zeros to the same number of places, if at all. No double keeps the two sides of a
+/// [tie](value::Tie) apart, so all ties must go one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Types(u64);
 
@@ -79,34 +82,28 @@ impl BitOr for Types {
     }
 }
 
-/// A padding up to this is a least number of places, and a longer one is the number that all have.
-/// The shortest of many measurements differs from split to split, so to track that further would
-/// give nearly every split a profile of its own.
-const SHORT_PLACES: usize = 9;
-/// The longest padding. With it, the bits of a set still fit a double, in which readers of JSON may
-/// hold them.
-const MAX_PLACES: usize = 30;
+/// The most places that the part of a version has. Zeros at the end of a longer fraction say nothing.
+const VERSION_PLACES: usize = 3;
+
+/// The precision of a decimal that is inferred, which is the most that Spark and DuckDB allow.
+pub const DECIMAL_DIGITS: u8 = 38;
+/// The scales that it can have. They are few, so that results of like data agree and can be merged.
+const SCALES: [u8; 4] = [0, 9, 18, 27];
 
 impl Types {
     pub const NONE: Self = Self(0);
     pub const TEXT: Self = Self::of(&[Text]);
     /// Those that a column may be stored as.
-    pub const OF_COLUMN: Self = Self(Self::of(&STORED).0 | Self::SPELLINGS.0 | Self::TIES.0);
+    pub const OF_COLUMN: Self =
+        Self(Self::of(&STORED).0 | Self::PADDINGS.0 | Self::TIES.0 | Self::SCALES.0);
     /// Those that a key may be ordered as.
     pub const OF_KEY: Self = Self::of(&[Numeral, Instant, Text]);
     pub const TIMES: Self = Self::of(&[Date, LocalMicros, LocalNanos, UtcMicros, UtcNanos]);
     /// Those that JSON writes without quotes.
-    const BARE: Self = Self::of(&[Boolean, Signed, Unsigned, Double]);
+    const BARE: Self = Self::of(&[Boolean, Signed, Unsigned, Double, Decimal]);
 
-    const PADDINGS: Self = Self(Self::padded_within(SHORT_PLACES).0 | Self::LONG_PADDINGS.0);
-    const LONG_PADDINGS: Self = Self(((1 << (MAX_PLACES - SHORT_PLACES)) - 1) << 32);
-    const WHOLE_WITHOUT_POINT: Self = Self(1 << 30);
-    const WHOLE_WITH_POINT: Self = Self(1 << 31);
-    const WHOLES: Self = Self(Self::WHOLE_WITHOUT_POINT.0 | Self::WHOLE_WITH_POINT.0);
-    const ZERO_BEFORE_POINT: Self = Self(1 << 26);
-    const NOTHING_BEFORE_POINT: Self = Self(1 << 27);
-    const STARTS: Self = Self(Self::ZERO_BEFORE_POINT.0 | Self::NOTHING_BEFORE_POINT.0);
-    const SPELLINGS: Self = Self(Self::PADDINGS.0 | Self::WHOLES.0 | Self::STARTS.0);
+    const PADDINGS: Self = Self::padded_within(VERSION_PLACES);
+    const SCALES: Self = Self(((1 << SCALES.len()) - 1) << 32);
     const TIES_EVEN: Self = Self(1 << 28);
     const TIES_UP: Self = Self(1 << 29);
     const TIES: Self = Self(Self::TIES_EVEN.0 | Self::TIES_UP.0);
@@ -124,19 +121,34 @@ impl Types {
 
     /// The padding to so many `places`.
     const fn padded_to(places: usize) -> Self {
-        match places {
-            _ if places <= SHORT_PLACES => Self(1 << (16 + places)),
-            _ if places <= MAX_PLACES => Self(1 << (32 + places - SHORT_PLACES - 1)),
-            _ => Self::NONE,
-        }
+        Self(1 << (16 + places))
     }
 
     /// The paddings that add no zero to a fraction of so many `places`.
     const fn padded_within(places: usize) -> Self {
-        match places {
-            _ if places <= SHORT_PLACES => Self(((2 << places) - 1) << 16),
-            _ => Self(Self::padded_within(SHORT_PLACES).0 | Self::padded_to(places).0),
-        }
+        Self(((2 << places) - 1) << 16)
+    }
+
+    /// The scales that have room for so many digits before and after the point.
+    #[inline]
+    fn scales_for((whole, places): (i64, i64)) -> Self {
+        let has_room =
+            |scale: u8| places <= scale.into() && whole <= (DECIMAL_DIGITS - scale).into();
+        let bits = (32..).zip(SCALES);
+        Self(bits.fold(0, |all, (bit, scale)| {
+            all | u64::from(has_room(scale)) << bit
+        }))
+    }
+
+    /// The least scale of a [`Decimal`] whose values all fit these.
+    pub fn scale(self) -> Option<u8> {
+        let least = (self & Self::SCALES).0.trailing_zeros() - 32;
+        SCALES.get(least as usize).copied()
+    }
+
+    /// These, other than `one`.
+    pub fn without(self, one: Type) -> Self {
+        self.shared_with(Self(!Self::when(one, true).0))
     }
 
     /// Whether `one` is among them.
@@ -169,11 +181,13 @@ impl Types {
     #[inline]
     pub fn shared_with(self, others: Self) -> Self {
         let shared = self & others;
-        let ways = [Self::PADDINGS, Self::WHOLES, Self::STARTS, Self::TIES];
-        if shared.has(Double) && ways.into_iter().all(|ways| shared.meets(ways)) {
-            return shared;
-        }
-        Self(shared.0 & !(Self::of(&[Double]) | Self::SPELLINGS | Self::TIES).0)
+        let kept = |one: Type, ways: Self| {
+            let fits = shared.has(one) && shared.meets(ways) && shared.meets(Self::PADDINGS);
+            Self(u64::from(fits) * (Self::when(one, true) | ways | Self::PADDINGS).0)
+        };
+        let of_fractions =
+            Self::of(&[Double, Decimal]) | Self::PADDINGS | Self::TIES | Self::SCALES;
+        shared & (Self(!of_fractions.0) | kept(Double, Self::TIES) | kept(Decimal, Self::SCALES))
     }
 
     /// Those of these that fit a field that is `written` so. Text always does.
@@ -181,7 +195,7 @@ impl Types {
     pub fn fitting(self, written: &[u8]) -> Self {
         let mut fits = self.fitting_string(written);
         if self.meets(Self::BARE) {
-            fits = fits | self.fitting_bare(written, spellings);
+            fits = fits | self.fitting_bare(written, paddings);
         }
         if self.has(Numeral) {
             fits = fits | Self::when(Numeral, key::number(written, false, &mut Vec::new()));
@@ -192,12 +206,9 @@ impl Types {
     /// Those of these that fit a field that is `written` so in a column that is known to be of
     /// doubles. There `4.1` and `4.10` are one number, but `007` may still be a code.
     pub fn fitting_double(self, written: &[u8]) -> Self {
-        if value::is_filled_double(written) {
-            return self.shared_with(Self::of(&[Double, Text]) | Self::SPELLINGS | Self::TIES);
-        }
-        let any = |written: &[u8]| match spellings(written) {
-            Self::NONE => Self::NONE,
-            _ => Self::SPELLINGS,
+        let any = |number: &Printed<'_>| match number.may_be_code() {
+            true => Self::NONE,
+            false => Self::PADDINGS,
         };
         self.shared_with(self.fitting_bare(written, any) | Self::TEXT)
     }
@@ -214,37 +225,37 @@ impl Types {
     /// its spelling says nothing.
     #[inline]
     pub fn fitting_literal(self, written: &[u8]) -> Self {
-        self.shared_with(self.fitting_bare(written, |_| Self::SPELLINGS))
+        self.shared_with(self.fitting_bare(written, |_| Self::PADDINGS))
     }
 
     #[inline]
-    fn fitting_bare(self, written: &[u8], spellings: impl Fn(&[u8]) -> Self) -> Self {
-        let integer = value::integer(written);
-        let is_short = integer.is_some_and(|value| value.abs() <= 1 << f64::MANTISSA_DIGITS);
-        let double = if is_short {
-            Self::of(&[Double])
+    fn fitting_bare(self, written: &[u8], paddings: impl Fn(&Printed<'_>) -> Self) -> Self {
+        if let Some(value) = value::integer(written) {
+            let digits = written.len() - usize::from(value < 0);
+            return Self::when(Signed, i64::try_from(value).is_ok())
+                | Self::when(Unsigned, u64::try_from(value).is_ok())
+                | Self::when(Double, value::equals_double(value))
+                | Self::of(&[Decimal])
+                | Self::scales_for((digits as i64, 0))
                 | Self::PADDINGS
-                | Self::WHOLE_WITHOUT_POINT
-                | Self::STARTS
-                | Self::TIES
-        } else if self.has(Double) && value::is_exact_double(written) {
-            let ties = match value::tie(written) {
-                Some(value::Tie::Even) => Self::TIES_EVEN,
-                Some(value::Tie::Up) => Self::TIES_UP,
-                None => Self::TIES,
-            };
-            Self::of(&[Double]) | spellings(written) | ties
-        } else {
-            Self::NONE
+                | Self::TIES;
+        }
+        let Some(number) = Printed::parse(written) else {
+            return Self::when(Boolean, value::boolean(written).is_some())
+                | Self::when(Double, value::is_named_double(written))
+                | Self::PADDINGS
+                | Self::TIES;
         };
-        double
-            | match integer {
-                Some(value) => {
-                    Self::when(Signed, i64::try_from(value).is_ok())
-                        | Self::when(Unsigned, u64::try_from(value).is_ok())
-                }
-                None => Self::when(Boolean, value::boolean(written).is_some()),
-            }
+        let fits = Self::of(&[Decimal]) | Self::scales_for(number.digits()) | paddings(&number);
+        if !self.has(Double) || !number.fits_double() {
+            return fits;
+        }
+        let ties = match value::tie(written) {
+            Some(value::Tie::Even) => Self::TIES_EVEN,
+            Some(value::Tie::Up) => Self::TIES_UP,
+            None => Self::TIES,
+        };
+        fits | Self::of(&[Double]) | ties
     }
 
     fn of_time(time: Timestamp) -> Self {
@@ -259,27 +270,17 @@ impl Types {
     }
 }
 
-/// The ways of spelling doubles that could give the number that is `written`.
+/// The paddings that could give `number` in a field. One that may be a code has none.
 #[inline]
-fn spellings(written: &[u8]) -> Types {
-    let (whole, rest) = value::split_digits(written.strip_prefix(b"-").unwrap_or(written));
-    let (fraction, exponent) = value::split_digits(rest.strip_prefix(b".").unwrap_or(rest));
-    let zeros = fraction.iter().rev().take_while(|&&b| b == b'0').count();
-    let places = fraction.len();
-    let starts = match whole {
-        _ if places == 0 => Types::STARTS,
-        [] => Types::NOTHING_BEFORE_POINT,
-        [b'0'] => Types::ZERO_BEFORE_POINT,
-        _ => Types::STARTS,
-    };
-    let ends = match (fraction, exponent) {
-        ([], []) => Types::PADDINGS | Types::WHOLE_WITHOUT_POINT,
-        (_, []) if zeros == places => Types::padded_to(places) | Types::WHOLE_WITH_POINT,
-        (_, []) if zeros > 0 => Types::padded_to(places) | Types::WHOLES,
-        (_, []) => Types::padded_within(places) | Types::WHOLES,
-        // Programs write an exponent with a sign, or after a fraction. `12E3` may be a code.
-        ([], [b'e' | b'E', b'0'..=b'9', ..]) => return Types::NONE,
-        _ => return Types::SPELLINGS,
-    };
-    starts | ends
+fn paddings(number: &Printed<'_>) -> Types {
+    let fraction = number.fraction;
+    let is_whole = || fraction.iter().all(|&digit| digit == b'0');
+    match fraction {
+        _ if number.may_be_code() => Types::NONE,
+        _ if fraction.len() > VERSION_PLACES || number.has_exponent() || is_whole() => {
+            Types::PADDINGS
+        }
+        [.., b'0'] => Types::padded_to(fraction.len()),
+        _ => Types::padded_within(fraction.len()),
+    }
 }

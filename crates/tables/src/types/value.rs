@@ -23,6 +23,11 @@ pub fn boolean(written: &[u8]) -> Option<bool> {
     }
 }
 
+/// Appends the key of a boolean that is sorted as text, which is the same for all its spellings.
+pub fn boolean_as_text(value: bool, descending: bool, out: &mut Vec<u8>) {
+    key::text(if value { b"true" } else { b"false" }, descending, out);
+}
+
 /// The integer that is `written` just as it would be printed. `007` and `+44` may be codes.
 #[inline]
 pub fn integer(written: &[u8]) -> Option<i128> {
@@ -41,52 +46,111 @@ pub fn double(written: &[u8]) -> Option<f64> {
     str::from_utf8(written).ok()?.parse().ok()
 }
 
-/// Whether `written` is a number as JSON has them or like `.5`, or a usual name of NaN or infinity, and the
-/// nearest double would be printed as the same number.
-pub fn is_exact_double(written: &[u8]) -> bool {
-    let unsigned = written.strip_prefix(b"-").unwrap_or(written);
-    let (whole, rest) = split_digits(unsigned);
-    match (whole, rest) {
-        ([b'0', _, ..], _) | (_, [b'.']) => false,
-        ([], _) if !rest.starts_with(b".") => {
-            matches!(rest, b"inf" | b"Infinity" | b"nan") || written == b"NaN"
-        }
-        (_, [b'.', fraction @ ..])
-            if fraction.iter().all(u8::is_ascii_digit)
-                && whole.len() + fraction.len() <= f64::DIGITS as usize =>
-        {
-            true
-        }
-        _ => double(written).is_some_and(|value| reads_back(value, written)),
+/// A number as programs print one: as JSON has it, or like `.5`. `007`, `+44` and `1.` are not.
+pub struct Printed<'a> {
+    written: &'a [u8],
+    whole: &'a [u8],
+    /// The digits after its point.
+    pub fraction: &'a [u8],
+    exponent: Option<i32>,
+}
+
+impl<'a> Printed<'a> {
+    #[inline]
+    pub fn parse(written: &'a [u8]) -> Option<Self> {
+        let (whole, rest) = split_digits(written.strip_prefix(b"-").unwrap_or(written));
+        let (fraction, suffix) = match (whole, rest) {
+            ([b'0', _, ..], _) => return None,
+            (_, [b'.', rest @ ..]) => Some(split_digits(rest)).filter(|it| !it.0.is_empty())?,
+            ([], _) => return None,
+            _ => (&[][..], rest),
+        };
+        let exponent = match suffix {
+            [] => None,
+            [b'e' | b'E', exponent @ ..] => Some(str::from_utf8(exponent).ok()?.parse().ok()?),
+            _ => return None,
+        };
+        Some(Self {
+            written,
+            whole,
+            fraction,
+            exponent,
+        })
+    }
+
+    pub fn has_exponent(&self) -> bool {
+        self.exponent.is_some()
+    }
+
+    /// Whether it is like `12E3`. Programs write an exponent with a sign, or after a fraction.
+    pub fn may_be_code(&self) -> bool {
+        self.has_exponent()
+            && matches!(
+                split_digits(unsigned(self.written)).1,
+                [b'e' | b'E', b'0'..=b'9', ..]
+            )
+    }
+
+    /// How many digits a decimal needs for it, before and after the point.
+    #[inline]
+    pub fn digits(&self) -> (i64, i64) {
+        let places = self.fraction.iter().rposition(|&digit| digit != b'0');
+        let places = places.map_or(0, |last| last + 1);
+        let exponent = i64::from(self.exponent.unwrap_or(0));
+        (self.whole.len() as i64 + exponent, places as i64 - exponent)
+    }
+
+    /// Whether a double [keeps](keeps) it.
+    #[inline]
+    pub fn fits_double(&self) -> bool {
+        is_short(self.written) || double(self.written).is_some_and(|it| keeps(it, self.written))
     }
 }
 
-/// Whether `value` would be printed as the number that is `written`. A whole number without an
-/// exponent may be an id or a count, so it must also equal `value`, whose last digits are printed as
-/// zeros.
-pub fn reads_back(value: f64, written: &[u8]) -> bool {
-    let (mut exact, mut rounded) = (Vec::new(), Vec::new());
-    key::float(value, false, &mut rounded);
-    let is_long = value.is_finite() && value.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64;
-    let equals = |exact: &[u8]| {
-        let mut whole = Vec::new();
-        key::number(format!("{value:.0}").as_bytes(), false, &mut whole) && whole == exact
-    };
-    key::number(written, false, &mut exact)
-        && (exact == rounded || is_other_spelling(written))
-        && (!is_long || written.iter().any(|byte| b"eE".contains(byte)) || equals(&exact))
+fn unsigned(written: &[u8]) -> &[u8] {
+    written.strip_prefix(b"-").unwrap_or(written)
 }
 
-/// Whether `written` is a double's shortest digits, filled with zeros up to a `.0`, as DuckDB's JSON has
-/// a large one. Only where doubles are expected is that no count that a double would round.
-pub fn is_filled_double(written: &[u8]) -> bool {
-    let (mut exact, mut rounded) = (Vec::new(), Vec::new());
-    let unsigned = written.strip_prefix(b"-").unwrap_or(written);
-    matches!(split_digits(unsigned), (whole @ [b'1'..=b'9', ..], b".0") if whole.len() > f64::DIGITS as usize)
-        && double(written).is_some_and(|value| {
-            key::float(value, false, &mut rounded);
-            key::number(written, false, &mut exact) && exact == rounded
-        })
+/// Whether `written` is a usual name of NaN or infinity.
+pub fn is_named_double(written: &[u8]) -> bool {
+    matches!(unsigned(written), b"inf" | b"Infinity" | b"nan") || written == b"NaN"
+}
+
+/// Whether a glance shows that the `written` number is the shortest spelling of its double.
+#[inline]
+pub fn is_short(written: &[u8]) -> bool {
+    written.len() <= f64::DIGITS as usize && !written.iter().any(|byte| b"eE".contains(byte))
+}
+
+/// Whether a double equals the integer `value`.
+#[inline]
+pub fn equals_double(value: i128) -> bool {
+    let magnitude = value.unsigned_abs();
+    magnitude.leading_zeros() + magnitude.trailing_zeros() >= u128::BITS - f64::MANTISSA_DIGITS
+}
+
+/// Whether `value` could be printed as the number that is `written`: in its shortest digits, or
+/// rounded to more, as `%.17g` does. Digits alone may be an id or a count, so they must equal it.
+pub fn keeps(value: f64, written: &[u8]) -> bool {
+    match written.iter().any(|byte| b".eE".contains(byte)) {
+        true => key::is_rounding_of(value, written) || is_shortest(value, written),
+        false => is_same_number(format!("{value:.0}").as_bytes(), written),
+    }
+}
+
+fn is_shortest(value: f64, written: &[u8]) -> bool {
+    is_same_number(format!("{value:e}").as_bytes(), written)
+}
+
+fn is_same_number(a: &[u8], b: &[u8]) -> bool {
+    let (mut of_a, mut of_b) = (Vec::new(), Vec::new());
+    key::number(a, false, &mut of_a) && key::number(b, false, &mut of_b) && of_a == of_b
+}
+
+/// Whether the `written` number has another key than its double, which sorts as its shortest digits.
+#[inline]
+pub fn is_other_spelling(written: &[u8]) -> bool {
+    !is_short(written) && double(written).is_some_and(|value| !is_shortest(value, written))
 }
 
 /// Which of its two shortest decimals a double that lies halfway between them is written as.
@@ -117,12 +181,6 @@ pub fn tie(written: &[u8]) -> Option<Tie> {
         true => Tie::Even,
         false => Tie::Up,
     })
-}
-
-/// Whether `written` is the spelling of such a double that its key is not.
-#[inline]
-pub fn is_other_spelling(written: &[u8]) -> bool {
-    tie(written) == Some(Tie::Even)
 }
 
 /// The number that is `written` in any form, times 10^`scale`, if that is a whole one.

@@ -39,16 +39,18 @@ fn column(request: &Request, files: &[Bytes]) -> Result<(String, String), String
 }
 
 #[test]
-fn a_column_is_a_double_only_if_each_number_has_one_spelling() {
+fn numbers_are_doubles_unless_they_may_be_versions_or_codes() {
     let cases: &[(&[&str], &str)] = &[
         (&["2.1", "2.10"], "Utf8"),
         (&["2.10", "2.100"], "Utf8"),
-        (&["2", "2.0"], "Utf8"),
-        (&["2.0", "2.00"], "Utf8"),
-        (&["2.5", "2.500000000000"], "Utf8"),
-        (&["2.123456789", "2.1234567890"], "Utf8"),
-        (&["2.1234567891", "2.12345678910"], "Utf8"),
-        (&["2.5000000000", "2.50000000000"], "Utf8"),
+        (&["4.9", "4.10"], "Utf8"),
+        (&["4.1", "4.10", "1e-400"], "Utf8"),
+        (&["4.1", "4.10", "0.1234567890123456789"], "Utf8"),
+        (&["2", "2.0", "2.00", "2.5"], "Float64"),
+        (&["2.0", "2.50"], "Float64"),
+        (&["2.5", "2.500000000000"], "Float64"),
+        (&["2.123456789", "2.1234567890"], "Float64"),
+        (&[".5", "0.25"], "Float64"),
         (&["2.500000000000", "2.123456789012", "3"], "Float64"),
         (&["2.5", "2.1234567891", "2.123456789012"], "Float64"),
         (&["10", "1e1"], "Utf8"),
@@ -196,12 +198,22 @@ fn a_key_is_ordered_as_its_given_type() {
         sorted("v", "v=decimal(30,1)", &["010", "-9.5"]).unwrap().1,
         "-9.5 10.0"
     );
+    let rounded = ["0.10000000000000000002", "0.1", "0.09999999999999999"];
+    assert_eq!(
+        sorted("v", "v=double", &rounded).unwrap().1,
+        "0.09999999999999999 0.1 0.1"
+    );
+    assert_eq!(
+        sorted("v", "v=boolean", &["Yes", "f", "1"]).unwrap().1,
+        "false true true"
+    );
     let times = sorted("v", "v=timestamp[us]", &["2026-01-05 09:30:00.1234567"]);
     assert_eq!(times.unwrap().1, r#""2026-01-05T09:30:00.123456""#);
     for (by, given, values, cause) in [
-        ("v", "v=double", &["0.10000000000000001"], "does not fit"),
+        ("v", "v=double", &["9007199254740993"], "does not fit"),
         ("v:text", "v=int64", &["1"], "sorts `v` as text"),
-        ("v", "v=boolean", &["true"], "is a key"),
+        ("v", "v=json", &["true"], "is a key"),
+        ("v", "v=boolean", &["maybe"], "does not fit"),
         ("v", "w=text", &["1"], "no column is named `w`"),
     ] {
         let message = sorted(by, given, values).unwrap_err();
@@ -223,18 +235,22 @@ fn json_strings_are_numbers_if_the_user_says_so() {
 fn a_whole_number_is_a_double_only_if_it_equals_one() {
     // The nearest double ends in 064, but is printed like this.
     let rounded = "1767225600123000000";
-    for value in [
-        rounded,
-        "-1767225600123000000.0",
-        "123450000000000000000000000",
-    ] {
+    for value in [rounded, "123450000000000000000000000"] {
         let [files, _] = divisions(&[value, "NaN"]);
         assert_eq!(column(&request("k"), &files).unwrap().0, "Utf8", "{value}");
+        let [files, _] = divisions(&[value, "0.5"]);
+        let (_, values) = column(&request("k"), &files).unwrap();
+        assert_eq!(values, format!("{value}.000000000 0.500000000"));
     }
     let [files, _] = divisions(&[rounded]);
     let message = column(&typed("k", "v=double"), &files).unwrap_err();
     assert!(message.contains("does not fit"), "{message}");
-    let [files, _] = divisions(&["100000000000000000000", "NaN", "1.767225600123e18"]);
+    let [files, _] = divisions(&[
+        "100000000000000000000",
+        "NaN",
+        "1.767225600123e18",
+        "-1767225600123000000.0",
+    ]);
     assert_eq!(column(&request("k"), &files).unwrap().0, "Float64");
 }
 
@@ -264,6 +280,8 @@ fn a_value_is_not_forced_into_the_type_of_others() {
         ("k,v\n1,0.5\n", "k,v\n1,9007199254740993\n"),
         ("k,v\n1,0.5\n", "k,v\n1,0.50000000000000000001\n"),
         ("k,v\n1,7.5\n", "k,v\n1,007.5\n"),
+        ("k,v\n1,123456789012345678901\n", "k,v\n1,007\n"),
+        ("k,v\n1,123456789012345678901\n", "k,v\n1,0.5\n"),
         (r#"{"k":1,"v":"1"}"#, r#"{"k":1,"v":1}"#),
         (r#"{"k":1,"v":[true]}"#, r#"{"k":1,"v":["true"]}"#),
         (r#"{"k":1,"v":"{}"}"#, r#"{"k":1,"v":{}}"#),

@@ -363,3 +363,47 @@ fn the_type_that_other_files_have_makes_no_two_folders_equal() {
         "{\"n\":1,\"z\":\"007\"}\n{\"n\":0,\"z\":5}\n{\"n\":1,\"z\":\"7\"}\n"
     );
 }
+
+#[test]
+fn the_folder_null_is_a_null_among_numbers_and_a_word_among_text() {
+    let world = World::local();
+    for (id, shop) in [(1, "10"), (2, "NULL"), (3, "9")] {
+        world.put(
+            &format!("csv/shop={shop}/a.csv"),
+            format!("id\n{id}\n").as_bytes(),
+        );
+        world.put(
+            &format!("json/shop={shop}/a.jsonl"),
+            format!("{{\"id\":{id}}}\n").as_bytes(),
+        );
+    }
+    put(&world, &[("late/shop=null/a.jsonl", "{\"id\":4}\n")]);
+    put(
+        &world,
+        &[
+            ("words/shop=NULL/a.csv", "id\n1\n"),
+            ("words/shop=Oslo/a.csv", "id\n2\n"),
+        ],
+    );
+    assert_eq!(
+        sort(&world, &["csv"], "a", "--by shop"),
+        "id,shop\n3,9\n1,10\n2,\n"
+    );
+    let rows = "{\"id\":3,\"shop\":9}\n{\"id\":1,\"shop\":10}\n{\"id\":2,\"shop\":null}\n";
+    assert_eq!(sort(&world, &["json"], "b", "--by shop"), rows);
+    let merged = sort(&world, &["b", "late"], "c", "--by shop");
+    assert_eq!(merged, format!("{rows}{{\"id\":4,\"shop\":null}}\n"));
+    sort(&world, &["csv"], "d", "--by id --to parquet");
+    assert_eq!(types(&world, "d"), ["id Int64", "shop Int64"]);
+    let told = sort(
+        &world,
+        &["csv"],
+        "e",
+        "--by id --to parquet --type shop=text",
+    );
+    assert!(told.contains(r#""shop":"NULL""#), "{told}");
+    assert_eq!(
+        sort(&world, &["words"], "f", "--by id"),
+        "id,shop\n1,NULL\n2,Oslo\n"
+    );
+}

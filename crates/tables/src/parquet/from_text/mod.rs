@@ -10,7 +10,7 @@ mod scalar;
 mod shape;
 mod shredder;
 
-use skysort_core::table::{Format, KeyType, Table};
+use skysort_core::table::{Format, GivenType, KeyType, Table};
 
 pub(super) use self::causes::Causes;
 pub use self::profiler::Profiler;
@@ -43,9 +43,10 @@ pub(super) fn least_fields(table: &Table) -> Fields {
 }
 
 /// Makes sure that `fields` has the columns that the user named, with the types that were given.
-/// Keys that sort as text stay text.
+/// Keys that sort as text stay text, unless they are booleans.
 fn add_named(table: &Table, fields: &mut Fields) {
-    for given in table.types.iter().filter(|_| table.dialect.is_none()) {
+    let is_column = |given: &&GivenType| !table.guesses.nested_types.contains(&given.name);
+    for given in (table.types.iter().filter(is_column)).filter(|_| table.dialect.is_none()) {
         let index = fields.find_or_add(&given.name, 0);
         if fields.0[index].1 == Shape::Null {
             fields.0[index].1 = Shape::given(given.column_type);
@@ -53,7 +54,9 @@ fn add_named(table: &Table, fields: &mut Fields) {
     }
     for key in &table.keys {
         let index = fields.find_or_add(&key.name, 0);
-        if key.key_type == KeyType::Text && table.given_type(&key.name).is_none() {
+        let has_type =
+            table.given_type(&key.name).is_some() || table.guesses.booleans.contains(&key.name);
+        if key.key_type == KeyType::Text && !has_type {
             fields.0[index].1 = Shape::Scalar(Types::TEXT);
         }
     }
@@ -81,6 +84,18 @@ pub(super) fn check_doubles(table: &Table, fields: &Fields) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Refuses `fields`, which are those of all the records of `table`, if a nested `--type` names none.
+pub(super) fn check_nested_types(table: &Table, fields: &Fields) -> Result<()> {
+    let mut paths = table.guesses.nested_types.iter();
+    match paths.find(|path| !fields.has_given(path)) {
+        Some(path) => Err(Fault::Refused(format!(
+            "--type names `{path}`, but no record has that field, or the object that has it is kept \
+             as JSON. Spell it as the records do, or leave that --type out"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// The fault of the key `name`, which is sorted as doubles and has `what`.

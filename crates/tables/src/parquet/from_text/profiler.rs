@@ -107,41 +107,30 @@ impl Profiler {
             ));
         }
         let (table, causes) = (&self.table, &mut self.causes);
-        let mut misfit = Ok(());
-        let outcome = observe_object(
+        let mut walk = Walk {
+            table,
+            spare_fields: &mut self.spare_fields,
+            misfit: Ok(()),
+        };
+        let outcome = walk.object(
             &mut self.fields,
             record,
             MAX_LEAVES,
-            &mut self.spare_fields,
-            |name, shape, written, spare| {
+            |walk, name, shape, written| {
                 let was = shape.breadth();
                 if was == Breadth::Unknown {
                     match given_type(table, name) {
                         Ok(Some(given)) => *shape = Shape::given(given),
                         Ok(None) => {}
-                        Err(doubt) => misfit = Err(doubt),
+                        Err(doubt) => walk.misfit = Err(doubt),
                     }
                 }
                 if let Shape::Given(given, types) = shape {
-                    let text = match written {
-                        [b'n', ..] => return,
-                        [b'"', ..] if *given != ColumnType::Json => json::unescape(written),
-                        _ => written.into(),
-                    };
-                    if misfit.is_ok() {
-                        misfit = observe_given(table, name, *given, types, &text);
-                    }
-                    return;
+                    return walk.given(name, *given, types, written);
                 }
-                if table.guesses.doubles.iter().any(|it| it == name)
-                    && value::is_filled_double(written)
-                {
-                    shape.narrow(|types| types.fitting_double(written));
-                } else {
-                    observe_value(shape, written, 0, spare);
-                }
-                if misfit.is_ok() {
-                    misfit = keep_order_of_key(table, name, shape, written);
+                walk.value(shape, written, 0, walk.path(Some(""), name));
+                if walk.misfit.is_ok() {
+                    walk.misfit = keep_order_of_key(table, name, shape, written);
                 }
                 let key = || table.keys.iter().find(|key| key.name == name);
                 // A key must read back as it was, so one that no narrower type holds is text, not
@@ -158,7 +147,7 @@ impl Profiler {
                 }
             },
         );
-        misfit?;
+        walk.misfit?;
         if self.spare_fields == 0 {
             self.spare_fields = MAX_TRACKED_FIELDS.saturating_sub(self.fields.leaf_count());
             if self.spare_fields < MAX_LEAVES {
@@ -203,7 +192,7 @@ fn keep_order_of_key(
         && table.keys.iter().any(|key| key.name == name)
         && value::is_other_spelling(written)
     {
-        shape.narrow(|types| types.shared_with(Types::TEXT));
+        shape.narrow(|types| types.without(Type::Double));
     }
     Ok(())
 }
@@ -236,68 +225,120 @@ fn observe_given(
     }
 }
 
-/// Calls `observe` with the name, shape and value of each member of `object`. Those that are new to
-/// `fields` are added, up to `max_fields`, and counted against `spare`.
-#[inline]
-fn observe_object(
-    fields: &mut Fields,
-    object: &[u8],
-    max_fields: usize,
-    spare: &mut usize,
-    mut observe: impl FnMut(&str, &mut Shape, &[u8], &mut usize),
-) -> Result<(), Unfit> {
-    let (mut next, mut seen) = (0, SeenFields::default());
-    for (name, written) in json::members(object) {
-        let index = match position(&fields.0, &name, next) {
-            Some(index) => index,
-            None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
-            None => {
-                *spare = spare.saturating_sub(1);
-                fields.find_or_add(&String::from_utf8_lossy(&name), 0)
-            }
-        };
-        let (name, shape) = &mut fields.0[index];
-        if !seen.insert(index) {
-            return Err(Unfit::Repeats(name.clone()));
-        }
-        observe(name, shape, written, spare);
-        next = index + 1;
-    }
-    Ok(())
+/// The way through one JSON record.
+struct Walk<'a> {
+    table: &'a Table,
+    /// Each new field is counted against this.
+    spare_fields: &'a mut usize,
+    /// The first value that its column cannot hold.
+    misfit: Result<(), String>,
 }
 
-/// Takes the `written` JSON value into `shape`. It is inside `depth` others.
-fn observe_value(shape: &mut Shape, written: &[u8], depth: usize, spare: &mut usize) {
-    match (written.first(), &mut *shape) {
-        (None | Some(b'n'), _) | (_, Shape::Scalar(Types::NONE)) => {}
-        (Some(b'"'), _) => shape.narrow(|types| types.fitting_string(&json::unescape(written))),
-        (Some(&bracket @ (b'{' | b'[')), Shape::Null) if depth < MAX_DEPTH => {
-            *shape = match bracket {
-                b'{' => Shape::Struct(Fields::default()),
-                _ => Shape::List(Box::default()),
+impl<'a> Walk<'a> {
+    /// Calls `observe` with the name, shape and value of each member of `object`. Those that are new
+    /// to `fields` are added, up to `max_fields`.
+    #[inline]
+    fn object(
+        &mut self,
+        fields: &mut Fields,
+        object: &[u8],
+        max_fields: usize,
+        mut observe: impl FnMut(&mut Self, &str, &mut Shape, &[u8]),
+    ) -> Result<(), Unfit> {
+        let (mut next, mut seen) = (0, SeenFields::default());
+        for (name, written) in json::members(object) {
+            let index = match position(&fields.0, &name, next) {
+                Some(index) => index,
+                None if fields.0.len() == max_fields => return Err(Unfit::TooManyFields),
+                None => {
+                    *self.spare_fields = self.spare_fields.saturating_sub(1);
+                    fields.find_or_add(&String::from_utf8_lossy(&name), 0)
+                }
             };
-            observe_value(shape, written, depth, spare);
-        }
-        (Some(b'{'), Shape::Struct(fields)) => {
-            let outcome = observe_object(
-                fields,
-                written,
-                MAX_STRUCT_FIELDS,
-                spare,
-                |_, shape, written, spare| {
-                    observe_value(shape, written, depth + 1, spare);
-                },
-            );
-            if outcome.is_err() {
-                *shape = Shape::JSON;
+            let (name, shape) = &mut fields.0[index];
+            if !seen.insert(index) {
+                return Err(Unfit::Repeats(name.clone()));
             }
+            observe(self, name, shape, written);
+            next = index + 1;
         }
-        (Some(b'['), Shape::List(element)) => {
-            json::elements(written)
-                .for_each(|written| observe_value(element, written, depth + 1, spare));
+        Ok(())
+    }
+
+    /// Takes the `written` value into `shape`. It is inside `depth` others, at this [`path`](Self::path).
+    fn value(&mut self, shape: &mut Shape, written: &[u8], depth: usize, path: Option<&'a str>) {
+        match (written.first(), &mut *shape) {
+            (None | Some(b'n'), _) | (_, Shape::Scalar(Types::NONE)) => {}
+            (Some(b'"'), _) => shape.narrow(|types| types.fitting_string(&json::unescape(written))),
+            (Some(&bracket @ (b'{' | b'[')), Shape::Null) if depth < MAX_DEPTH => {
+                *shape = match bracket {
+                    b'{' => Shape::Struct(Fields::default()),
+                    _ => Shape::List(Box::default()),
+                };
+                self.value(shape, written, depth, path);
+            }
+            (Some(b'{'), Shape::Struct(fields)) => {
+                let member = |walk: &mut Self, name: &str, shape: &mut Shape, written: &[u8]| {
+                    walk.member(shape, written, depth + 1, walk.path(path, name));
+                };
+                if self
+                    .object(fields, written, MAX_STRUCT_FIELDS, member)
+                    .is_err()
+                {
+                    *shape = Shape::JSON;
+                }
+            }
+            (Some(b'['), Shape::List(element)) => {
+                json::elements(written).for_each(|it| self.value(element, it, depth + 1, path));
+            }
+            (Some(b'{' | b'['), _) => *shape = Shape::JSON,
+            _ => shape.narrow(|types| types.fitting_literal(written)),
         }
-        (Some(b'{' | b'['), _) => *shape = Shape::JSON,
-        _ => shape.narrow(|types| types.fitting_literal(written)),
+    }
+
+    /// As [`value`](Self::value), for a member of a nested object, which may have been given a type.
+    #[inline]
+    fn member(&mut self, shape: &mut Shape, written: &[u8], depth: usize, path: Option<&'a str>) {
+        let nested_types = &self.table.guesses.nested_types;
+        let named = path.filter(|path| nested_types.iter().any(|it| it == path));
+        let Some((path, given)) = named.and_then(|it| Some((it, self.table.given_type(it)?)))
+        else {
+            return self.value(shape, written, depth, path);
+        };
+        if *shape == Shape::Null {
+            *shape = Shape::given(given);
+        }
+        shape.narrow(|mut types| {
+            self.given(path, given, &mut types, written);
+            types
+        });
+    }
+
+    /// The path of the member `name` of the object at `outer`, which is empty for the record. Only
+    /// what a nested `--type` names, or lies in, has a path.
+    #[inline]
+    fn path(&self, outer: Option<&str>, name: &str) -> Option<&'a str> {
+        let outer = outer?;
+        self.table.guesses.nested_types.iter().find_map(|whole| {
+            let inner = match outer {
+                "" => whole,
+                _ => whole.strip_prefix(outer)?.strip_prefix('.')?,
+            };
+            let rest = inner.strip_prefix(name)?;
+            (rest.is_empty() || rest.starts_with('.')).then(|| &whole[..whole.len() - rest.len()])
+        })
+    }
+
+    /// Narrows the `types` of the field `name`, which has a `given` type, by the `written` value.
+    fn given(&mut self, name: &str, given: ColumnType, types: &mut Types, written: &[u8]) {
+        let text = match written {
+            [b'n', ..] => return,
+            [b'"', ..] if given != ColumnType::Json => json::unescape(written),
+            _ => written.into(),
+        };
+        if self.misfit.is_ok() {
+            self.misfit = observe_given(self.table, name, given, types, &text);
+        }
     }
 }
 

@@ -8,10 +8,11 @@ use skysort_core::table::key::Timestamp;
 
 use crate::parquet::cell::Leaf;
 use crate::types::Type::{
-    self, Boolean, Date, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed, Text,
-    Unsigned, UtcMicros, UtcNanos,
+    self, Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed,
+    Text, Unsigned, UtcMicros, UtcNanos,
 };
-use crate::types::{given, value};
+use crate::types::value::Printed;
+use crate::types::{DECIMAL_DIGITS, Types, given, value};
 
 /// The most digits that a decimal can have in 64 bits.
 const MAX_SHORT_PRECISION: u8 = 18;
@@ -22,16 +23,17 @@ pub(super) struct Scalar {
     pub stored_as: Type,
     /// What the user asked for, if it was not inferred.
     pub given: Option<ColumnType>,
+    /// That of an inferred [`Decimal`].
+    scale: u8,
 }
 
 impl Scalar {
-    pub const TEXT: Self = Self::inferred(Text);
-    pub const JSON: Self = Self::inferred(Json);
-
-    pub const fn inferred(stored_as: Type) -> Self {
+    /// That of values which all fit `types`, and may have been `given` a type.
+    pub fn new(types: Types, given: Option<ColumnType>) -> Self {
         Self {
-            stored_as,
-            given: None,
+            stored_as: types.best(),
+            given,
+            scale: types.scale().unwrap_or(0),
         }
     }
 
@@ -40,17 +42,19 @@ impl Scalar {
         let of = |physical| Field::primitive_type_builder(name, physical);
         let annotated = |physical, logical| of(physical).with_logical_type(Some(logical));
         let time = |is_utc, unit| annotated(Physical::INT64, LogicalType::timestamp(is_utc, unit));
+        let decimal = |precision: u8, scale: u8| {
+            let field = match precision {
+                ..=MAX_SHORT_PRECISION => of(Physical::INT64),
+                _ => of(Physical::FIXED_LEN_BYTE_ARRAY).with_length(size_of::<i128>() as i32),
+            };
+            field
+                .with_logical_type(Some(LogicalType::decimal(scale.into(), precision.into())))
+                .with_precision(precision.into())
+                .with_scale(scale.into())
+        };
         let field = match (self.stored_as, self.given) {
-            (_, Some(ColumnType::Decimal { precision, scale })) => {
-                let field = match precision {
-                    ..=MAX_SHORT_PRECISION => of(Physical::INT64),
-                    _ => of(Physical::FIXED_LEN_BYTE_ARRAY).with_length(size_of::<i128>() as i32),
-                };
-                field
-                    .with_logical_type(Some(LogicalType::decimal(scale.into(), precision.into())))
-                    .with_precision(precision.into())
-                    .with_scale(scale.into())
-            }
+            (_, Some(ColumnType::Decimal { precision, scale })) => decimal(precision, scale),
+            (Decimal, _) => decimal(DECIMAL_DIGITS, self.scale),
             (Boolean, _) => of(Physical::BOOLEAN),
             (Signed, _) => of(Physical::INT64),
             (Unsigned, _) => annotated(Physical::INT64, LogicalType::integer(64, false)),
@@ -71,6 +75,12 @@ impl Scalar {
     pub fn put(self, written: &[u8], leaf: Leaf, out: &mut Vec<u8>) -> Option<()> {
         match (self.stored_as, self.given) {
             (Text | Json, _) => leaf.put_bytes(written, out),
+            (Decimal, _) => {
+                Printed::parse(written)?;
+                let (precision, scale) = (DECIMAL_DIGITS, self.scale);
+                let digits = given::number(ColumnType::Decimal { precision, scale }, written)?;
+                leaf.put_bytes(&digits.to_be_bytes(), out);
+            }
             (_, None | Some(ColumnType::Timestamp)) => leaf.put_number(self.bits(written)?, out),
             (_, Some(given)) => {
                 if given == ColumnType::TimestampMicros {
@@ -89,7 +99,7 @@ impl Scalar {
         Some(())
     }
 
-    /// The bits that store the `written` value, unless it does not fit or is stored as text.
+    /// The bits that store the `written` value, unless it does not fit or is stored as bytes.
     #[inline]
     fn bits(self, written: &[u8]) -> Option<u64> {
         Some(match self.stored_as {
@@ -97,11 +107,11 @@ impl Scalar {
             Signed => i64::try_from(value::integer(written)?).ok()? as u64,
             Unsigned => value::integer(written)?.try_into().ok()?,
             Double => {
-                let is_short =
-                    value::integer(written).is_some_and(|it| it.abs() <= 1 << f64::MANTISSA_DIGITS);
-                let is_exact =
-                    is_short || value::is_exact_double(written) || value::is_filled_double(written);
-                value::double(written).filter(|_| is_exact)?.to_bits()
+                let fits = match Printed::parse(written) {
+                    Some(number) => number.fits_double(),
+                    None => value::is_named_double(written),
+                };
+                value::double(written).filter(|_| fits)?.to_bits()
             }
             Date => {
                 let day = Timestamp::parse(written).filter(|time| !time.has_time)?;
@@ -109,7 +119,7 @@ impl Scalar {
             }
             LocalMicros | UtcMicros => value::micros(self.time(written)?)? as u64,
             LocalNanos | UtcNanos => i64::try_from(self.time(written)?.nanoseconds).ok()? as u64,
-            Text | Json | Numeral | Instant => return None,
+            Decimal | Text | Json | Numeral | Instant => return None,
         })
     }
 
@@ -128,7 +138,10 @@ impl Scalar {
     /// Whether a JSON value that is a string, or is not, can have this type.
     #[inline]
     pub fn suits_json(self, is_string: bool) -> bool {
-        let is_bare = matches!(self.stored_as, Boolean | Signed | Unsigned | Double);
+        let is_bare = matches!(
+            self.stored_as,
+            Boolean | Signed | Unsigned | Double | Decimal
+        );
         self.given.is_some() || self.stored_as == Json || is_string != is_bare
     }
 }

@@ -118,16 +118,26 @@ impl Shape {
 
     /// The type of the one leaf that holds it, unless it is nested in the result.
     pub(super) fn scalar(&self) -> Option<Scalar> {
-        match self {
-            Self::Null => Some(Scalar::TEXT),
-            Self::Scalar(types) => Some(Scalar::inferred(types.best())),
-            &Self::Given(given, types) => Some(Scalar {
-                stored_as: types.best(),
-                given: Some(given),
-            }),
+        let json = Scalar::new(Types::NONE, None);
+        match *self {
+            Self::Null => Some(Scalar::new(Types::TEXT, None)),
+            Self::Scalar(types) => Some(Scalar::new(types, None)),
+            Self::Given(given, types) => Some(Scalar::new(types, Some(given))),
             // Parquet has no struct without fields.
-            Self::Struct(fields) if fields.0.is_empty() => Some(Scalar::JSON),
-            _ => (self.leaf_count() > MAX_COLUMN_LEAVES).then_some(Scalar::JSON),
+            Self::Struct(ref fields) if fields.0.is_empty() => Some(json),
+            _ => (self.leaf_count() > MAX_COLUMN_LEAVES).then_some(json),
+        }
+    }
+
+    /// Whether the result has a value of a given type at this `path` below it, such as `.cart.price`.
+    fn has_given(&self, path: &str) -> bool {
+        match (self, self.scalar()) {
+            (Self::Given(..), _) => path.is_empty(),
+            (Self::List(element), None) => element.has_given(path),
+            (Self::Struct(fields), None) => {
+                (path.strip_prefix('.')).is_some_and(|path| fields.has_given(path))
+            }
+            _ => false,
         }
     }
 
@@ -166,6 +176,14 @@ impl Fields {
     /// That of the one called `name`.
     pub fn breadth_of(&self, name: &str) -> Option<Breadth> {
         position(&self.0, name.as_bytes(), 0).map(|index| self.0[index].1.breadth())
+    }
+
+    /// Whether the result has a value of a given type at this `path`, such as `cart.price`.
+    pub(super) fn has_given(&self, path: &str) -> bool {
+        let is_inside = |(name, shape): &(String, Shape)| {
+            (path.strip_prefix(name.as_str())).is_some_and(|rest| shape.has_given(rest))
+        };
+        self.0.iter().any(is_inside)
     }
 
     pub(super) fn find_or_add(&mut self, name: &str, guess: usize) -> usize {

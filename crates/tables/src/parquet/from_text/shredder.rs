@@ -61,7 +61,7 @@ impl Shredder {
     /// For records of `table` that have these `fields`, which gave this `schema`.
     pub fn new(table: &Table, fields: &Fields, schema: &Schema) -> Self {
         let flat = fields.0.iter().map(|(name, shape)| Flat {
-            scalar: shape.scalar().unwrap_or(Scalar::TEXT),
+            scalar: shape.scalar().expect("a field is a single value"),
             is_key: table.keys.iter().any(|key| key.name == *name),
         });
         let records = match (table.format, Syntax::of(table)) {

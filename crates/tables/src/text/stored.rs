@@ -1,0 +1,83 @@
+//! Guessing which keys a conversion will store in a type that keeps no spelling.
+//!
+//! A key must read back from the result as it was sorted. So workers must know from the start that
+//! `True` is sorted as `true`, and `9.0999999999999996` as 9.1. Every row is then held to the guess.
+
+use skysort_core::table::{Format, KeyType, Table};
+
+use super::head::Head;
+use super::keys::Value;
+use super::scanner::Record;
+use crate::parquet::folders::Typed;
+use crate::types::{Type, Types, value};
+use crate::{Error, Listing};
+
+/// What the values of one key have shown.
+#[derive(Clone)]
+struct Stored {
+    /// The types that could store them all.
+    types: Types,
+    has_values: bool,
+    /// Whether one has [another key](value::is_other_spelling) than its double.
+    has_other_spelling: bool,
+}
+
+impl Stored {
+    fn add(&mut self, value: &Value<'_>) {
+        self.has_values |= !matches!(value, Value::Null);
+        let Value::Untyped(text) = value else {
+            self.types = value.fitting(self.types);
+            return;
+        };
+        self.types = self.types.fitting_double(text);
+        self.has_other_spelling = self.has_other_spelling
+            || self.types.has(Type::Double) && value::is_other_spelling(text);
+    }
+}
+
+/// Notes the keys of `table` that its `heads` show to be booleans, or doubles that are not all in their
+/// shortest digits. A key that the user gave a type is sorted as it is written.
+pub fn guess_stored_keys(
+    table: &mut Table,
+    listing: &Listing,
+    heads: &[Head<'_>],
+) -> Result<(), Error> {
+    if table.output != Format::Parquet {
+        return Ok(());
+    }
+    let unseen = Stored {
+        types: Types::OF_COLUMN,
+        has_values: false,
+        has_other_spelling: false,
+    };
+    let mut all = vec![unseen; table.keys.len()];
+    for head in heads {
+        head.scan(table, |record: Record<'_>| {
+            for (stored, written) in all.iter_mut().zip(record.values()) {
+                stored.add(&Value::new(written, table, KeyType::Number));
+            }
+            Ok(())
+        })?;
+    }
+    for (key, mut stored) in table.keys.iter().zip(all) {
+        if let Some(folder) = table.folders.iter().find(|it| it.name == key.name) {
+            let values = listing.folders.get(&key.name).map(|it| &it.values);
+            // Only text keeps the folders `true` and `True` apart.
+            let are_strings = Typed::new(folder)?.is_text();
+            for text in values.into_iter().flatten().filter(|it| !it.is_empty()) {
+                stored.add(&match are_strings {
+                    true => Value::String(text.as_bytes().into()),
+                    false => Value::Untyped(text.as_bytes().into()),
+                });
+            }
+        }
+        let guesses = &mut table.guesses;
+        match stored.types.best() {
+            _ if !stored.has_values || !guesses.key_types.contains(&key.name) => {}
+            Type::Boolean => guesses.booleans.push(key.name.clone()),
+            Type::Double if stored.has_other_spelling => guesses.doubles.push(key.name.clone()),
+            _ => {}
+        }
+    }
+    Ok(())
+}
