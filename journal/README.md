@@ -192,6 +192,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A misread outcome let `clean`, `cancel` and the driver delete a result](bug-misread-outcome-deletes-parts.md)
 - [Misreads of a stage's record made a committed job count as failed](bug-misread-stage-ends-a-job.md)
 - [A file with another extension passed for a part](bug-other-extension-passes-for-a-part.md)
+- [Workers that always ran out of memory were tried again for the whole patience](bug-out-of-memory-taken-for-bad-luck.md)
 - [A part that the store kept damaged was committed](bug-part-kept-damaged.md)
 - [Another tool's partial download was taken for a stage](bug-partial-download-taken-for-a-stage.md)
 - [`--dry-run` and `clean` overlooked parts that may be a result](bug-preview-and-clean-overlook-kept-parts.md)

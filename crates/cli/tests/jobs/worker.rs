@@ -169,13 +169,14 @@ fn a_worker_that_runs_out_of_memory_is_followed_by_a_larger_one() {
     let mebibytes = |invocation: Value| invocation["memory_bytes"].as_u64().unwrap() >> 20;
     let mut sizes: Vec<_> = world.invocations().into_iter().map(mebibytes).collect();
     sizes.dedup();
-    // A driver that sees the worker's record before its death goes on to the commit, and then makes
-    // the lost part again, from the smallest size.
+    // A driver that takes the part to be stored goes on to the commit. That may have the part read,
+    // or made again, each time from the smallest size.
     let log = fs::read_to_string(world.path("log")).unwrap();
-    let repairs = log.matches("making parts again").count();
+    let later_runs = ["making parts again", "workers read the parts"];
+    let runs = 1 + later_runs.iter().flat_map(|it| log.matches(it)).count();
     let climbs = Vec::from_iter(sizes.chunk_by(|a, b| a < b));
     let all = [384, 512, 640];
-    assert!(climbs.len() <= 1 + repairs, "{sizes:?}, {repairs} repairs");
+    assert!(climbs.len() <= runs, "{sizes:?} in {runs} runs");
     assert!(climbs.iter().all(|it| all.starts_with(it)), "{sizes:?}");
     assert_eq!(climbs[climbs.len() - 1], all);
     world.restart_cloud();

@@ -70,7 +70,9 @@ impl Scheduler<'_> {
     /// Takes in that the worker of `ticket` has run out of memory, before its reply is handled.
     pub fn handle_out_of_memory(&mut self, ticket: Ticket) {
         if let Some(attempt) = self.table.open.get(&ticket) {
-            (self.headroom).on_out_of_memory(attempt.span.clone(), attempt.launch.memory_bytes);
+            let span = attempt.span.clone();
+            self.patience.on_out_of_memory(span.step, span.cells.start);
+            (self.headroom).on_out_of_memory(span, attempt.launch.memory_bytes);
         }
     }
 

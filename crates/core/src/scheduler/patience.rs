@@ -26,6 +26,8 @@ pub(super) struct Patience {
     /// When the next probe is due, and how many have been sent since an invocation was answered.
     probes: (Duration, u32),
     failures: BTreeMap<(StepId, u32), u32>,
+    /// How many of each cell's failures were for want of memory.
+    out_of_memory: BTreeMap<(StepId, u32), u32>,
     timeouts: BTreeMap<(StepId, u32), u32>,
     repairs: BTreeMap<(StepId, u32), u32>,
     /// The most spills that each split has been seen to have.
@@ -64,6 +66,7 @@ impl Patience {
             starved: None,
             probes: (patience / 2, 0),
             failures: BTreeMap::new(),
+            out_of_memory: BTreeMap::new(),
             timeouts: BTreeMap::new(),
             repairs: BTreeMap::new(),
             spills: BTreeMap::new(),
@@ -126,9 +129,15 @@ impl Patience {
     /// Takes in that some of `cells` of `step` have just been stored.
     pub fn on_stored(&mut self, step: StepId, cells: &[u32]) {
         for &cell in cells {
-            self.has_recovered |= self.failures.remove(&(step, cell)).is_some();
+            self.has_recovered |= self.forget_failures(step, cell);
         }
         self.on_progress();
+    }
+
+    /// Returns whether workers had failed at `cell`.
+    fn forget_failures(&mut self, step: StepId, cell: u32) -> bool {
+        self.out_of_memory.remove(&(step, cell));
+        self.failures.remove(&(step, cell)).is_some()
     }
 
     /// Takes in that an earlier run has got past a worker's death.
@@ -143,7 +152,7 @@ impl Patience {
         if count > *most {
             *most = count;
             self.has_recovered = true;
-            self.failures.remove(&(step, cell));
+            self.forget_failures(step, cell);
             self.on_progress();
         }
     }
@@ -224,12 +233,19 @@ impl Patience {
         )))
     }
 
+    /// Takes in that a worker which began at `cell` ran out of memory, before its death is handled.
+    pub fn on_out_of_memory(&mut self, step: StepId, cell: u32) {
+        count(&mut self.out_of_memory, step, cell);
+    }
+
     /// Takes in that a worker died at a cell. Once the job has got past such a death, more of them in
     /// a row may be bad luck, which is the likelier the longer a cell takes. So they have all the
-    /// patience.
+    /// patience, unless the workers keep running out of memory.
     pub fn on_death(&mut self, step: StepId, cell: u32, error: &str) -> Result<(), Stop> {
         let verdict = self.on_failure(step, cell, error);
-        match self.has_recovered && self.since_progress < self.patience {
+        let out_of_memory = self.out_of_memory.get(&(step, cell)).unwrap_or(&0);
+        let may_be_bad_luck = self.has_recovered && *out_of_memory < self.tuning.most_failures;
+        match may_be_bad_luck && self.since_progress < self.patience {
             true => Ok(()),
             false => verdict,
         }

@@ -195,20 +195,33 @@ fn a_cell_that_has_outlasted_the_guess_gets_its_records_less_often() {
     assert_eq!(periods, [0, 4]);
 }
 
+/// Kills the latest worker, and waits for the next one or for the verdict.
+fn kill(rig: &mut Rig) {
+    let before = rig.invoked.len();
+    let reply = Reply::Died("killed".to_owned());
+    (rig.scheduler).handle_reply(rig.now, rig.invoked[before - 1].ticket, reply);
+    while rig.verdict.is_none() && rig.invoked.len() == before {
+        rig.run(0.1);
+    }
+}
+
+#[test]
+fn running_out_of_memory_again_and_again_is_not_taken_for_bad_luck() {
+    let mut rig = Rig::new(1, 1);
+    rig.scheduler.patience.on_earlier_recovery();
+    rig.run(0.1);
+    for _ in 0..TUNING.most_failures {
+        assert_eq!(rig.verdict, None);
+        let ticket = rig.invoked.last().unwrap().ticket;
+        rig.scheduler.handle_out_of_memory(ticket);
+        kill(&mut rig);
+    }
+    assert!(matches!(rig.verdict, Some(Err(Stop::Retry(_)))));
+}
+
 /// The reading of a result's parts is a run of its own, and may be a single long cell.
 #[test]
 fn deaths_have_all_the_patience_if_an_earlier_run_got_past_one() {
-    let kill = |rig: &mut Rig| {
-        let before = rig.invoked.len();
-        let (ticket, reply) = (
-            rig.invoked[before - 1].ticket,
-            Reply::Died("killed".to_owned()),
-        );
-        rig.scheduler.handle_reply(rig.now, ticket, reply);
-        while rig.verdict.is_none() && rig.invoked.len() == before {
-            rig.run(0.1);
-        }
-    };
     for has_died in [false, true] {
         let mut first = Rig::new(1, 1);
         first.run(0.1);
