@@ -1,6 +1,7 @@
 //! Fault histories. A seed draws a small job, a set of faults, and commands that race and die. Then
 //! the faults stop, and the job must end, with a result that is right or an error that was earned.
 
+mod aftermath;
 mod draw;
 mod judge;
 mod play;
@@ -9,6 +10,7 @@ use std::ops::{Bound, Range};
 
 use futures::future::{join, join_all};
 
+pub use self::aftermath::{Aftermath, aftermaths};
 use self::draw::Script;
 use self::play::Play;
 use crate::tenant::Tenant;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::records::Marker;
 
 /// Objects by key. A key starts with its bucket.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Objects {
     /// Keys share long prefixes, which makes looking one up in order slow.
     #[expect(clippy::disallowed_types, reason = "it is never iterated over")]
