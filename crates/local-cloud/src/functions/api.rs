@@ -1,6 +1,8 @@
 //! The Lambda API as clients see it: which requests exist, their limits, and the shapes of answers
 //! and errors.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use percent_encoding::percent_decode_str;
@@ -11,6 +13,7 @@ use super::function::{self, Function, Version};
 /// The limit on a synchronous request, and on any response.
 pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 const MAX_EVENT_BYTES: usize = 1 << 20;
+const MAX_VARIABLES_BYTES: usize = 4 << 10;
 
 pub type Answer = Response<Bytes>;
 
@@ -76,6 +79,19 @@ pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
         (&Method::GET, ["2015-03-31", "functions", _, "configuration"]) => {
             found(function.configuration(version))
         }
+        (&Method::PUT, ["2015-03-31", "functions", _, "configuration"]) => {
+            match new_variables(&payload) {
+                Some(variables) => {
+                    function.set_variables(variables);
+                    found(function.configuration(version))
+                }
+                None => error(
+                    StatusCode::BAD_REQUEST,
+                    "InvalidParameterValueException",
+                    "The stand-in cloud can change only the variables, of which it takes 4 KB",
+                ),
+            }
+        }
         (&Method::GET, ["2015-03-31", "functions", _]) => {
             found(json!({"Configuration": function.configuration(version)}))
         }
@@ -93,6 +109,14 @@ pub fn parse(request: Request<Bytes>, function: &Function) -> Operation {
             error(StatusCode::NOT_FOUND, "UnknownOperationException", &message)
         }
     })
+}
+
+/// The variables in an UpdateFunctionConfiguration, if it sets nothing else and they fit.
+fn new_variables(payload: &[u8]) -> Option<BTreeMap<String, String>> {
+    let mut settings: BTreeMap<String, Value> = serde_json::from_slice(payload).ok()?;
+    let variables = settings.remove("Environment")?.get("Variables")?.clone();
+    let fits = variables.to_string().len() <= MAX_VARIABLES_BYTES;
+    (fits && settings.is_empty()).then(|| serde_json::from_value(variables).ok())?
 }
 
 fn parse_invoke(kind: &[u8], version: Version, payload: Bytes) -> Operation {

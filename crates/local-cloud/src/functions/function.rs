@@ -1,6 +1,9 @@
 //! The one function as `deploy` would make it: its name, its versions and aliases, and its
 //! configuration.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
 use serde_json::{Value, json};
 use skysort_core::{cost::Architecture, platform::MemorySizes};
 
@@ -22,6 +25,8 @@ pub struct Function {
     conditions: Conditions,
     /// The smallest first, and the function itself last.
     versions: Vec<Version>,
+    /// The variables that a client has set, in place of the first ones.
+    updated: Mutex<Option<BTreeMap<String, String>>>,
 }
 
 impl Version {
@@ -49,6 +54,7 @@ impl Function {
         });
         Self {
             conditions: conditions.clone(),
+            updated: Mutex::default(),
             versions: published
                 .chain([Version {
                     number: None,
@@ -82,7 +88,16 @@ impl Function {
     }
 
     /// The function's own environment variables.
-    pub fn variables(&self) -> Vec<(&'static str, String)> {
+    pub fn variables(&self) -> BTreeMap<String, String> {
+        let updated = self.updated.lock().unwrap().clone();
+        updated.unwrap_or_else(|| self.first_variables())
+    }
+
+    pub fn set_variables(&self, variables: BTreeMap<String, String>) {
+        *self.updated.lock().unwrap() = Some(variables);
+    }
+
+    fn first_variables(&self) -> BTreeMap<String, String> {
         let published = self
             .versions
             .iter()
@@ -96,7 +111,7 @@ impl Function {
         ]
         .into_iter()
         .filter(|(_, values)| !values.is_empty())
-        .map(|(name, values)| (name, values.join(",")))
+        .map(|(name, values)| (name.to_owned(), values.join(",")))
         .collect()
     }
 
@@ -118,7 +133,7 @@ impl Function {
             "Architectures": [limits.arch.unwrap_or(host)],
             "MemorySize": version.memory_mib(),
             "Timeout": limits.timeout.as_secs_f64().ceil() as u64,
-            "Environment": {"Variables": Value::from_iter(self.variables())},
+            "Environment": {"Variables": self.variables()},
             "State": "Active",
             "LastUpdateStatus": "Successful",
         })

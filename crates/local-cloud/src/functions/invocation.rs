@@ -113,7 +113,8 @@ impl Invocation {
             1.0
         });
         if conditions.limit_cpu {
-            let processors = worker.version.memory_bytes as f64 / PROCESSOR_BYTES as f64;
+            let share = worker.version.memory_bytes as f64 / PROCESSOR_BYTES as f64;
+            let processors = share * conditions.cpu_speed;
             self.pace
                 .limit_cpu(processors, worker.usage.cpu_time, Instant::now());
         }

@@ -1,6 +1,7 @@
 //! One execution environment: a worker process with its own Runtime API and its own identity at the
 //! store.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Mutex;
@@ -39,7 +40,7 @@ pub struct Blueprint<'a> {
     pub program: &'a Path,
     pub version: Version,
     /// The function's own environment variables.
-    pub variables: Vec<(&'static str, String)>,
+    pub variables: BTreeMap<String, String>,
     pub other_version: bool,
     pub process_group: i32,
     pub pass: WorkerPass,

@@ -30,6 +30,10 @@ pub struct Conditions {
     #[arg(long, default_value = "unlimited", value_parser = parse_rate, value_name = "RATE")]
     #[serde(with = "rate")]
     pub stream_rate: f64,
+    /// Bytes a second at which the store makes one copy
+    #[arg(long, default_value = "80MB", value_parser = parse_rate, value_name = "RATE")]
+    #[serde(with = "rate")]
+    pub copy_rate: f64,
     /// Round trip between workers and the store; a download moves one TCP window in each
     #[arg(long, default_value = "0ms", value_parser = parse_time, value_name = "TIME")]
     pub round_trip: Duration,

@@ -22,6 +22,10 @@ pub struct FunctionConditions {
     #[arg(long)]
     pub limit_cpu: bool,
 
+    /// Make processors this fast, by holding each worker to so much of that share
+    #[arg(long, value_name = "SHARE", default_value = "100%", value_parser = parse_speed, requires = "limit_cpu")]
+    pub cpu_speed: f64,
+
     /// The architecture that the function reports, which sets its price
     #[arg(long, value_name = "x86_64|arm64", value_parser = parse_architecture)]
     pub arch: Option<Architecture>,
@@ -111,6 +115,13 @@ impl Default for FunctionConditions {
     fn default() -> Self {
         from_arguments([]).expect("the defaults parse")
     }
+}
+
+fn parse_speed(text: &str) -> Result<f64, String> {
+    let share = parse_share(text).map_err(|error| error.to_string())?;
+    (share >= 0.01)
+        .then_some(share)
+        .ok_or_else(|| format!("`{text}` is under 1%"))
 }
 
 fn parse_architecture(name: &str) -> Result<Architecture, String> {

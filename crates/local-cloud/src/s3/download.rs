@@ -147,6 +147,15 @@ impl Wanted {
         Err(Refusal::unavailable("The object's bytes cannot be opened."))
     }
 
+    /// Opens the source of a copy, and waits for as long as copying it takes.
+    pub async fn open_to_copy(&self, exchange: &Exchange) -> Result<(Found, Chunks)> {
+        let (found, chunks) = self.open(exchange).await?;
+        let bytes = (found.range.end - found.range.start) as f64;
+        let rate = exchange.shared.state.conditions.copy_rate;
+        sleep(Duration::from_secs_f64(bytes / rate)).await;
+        Ok((found, chunks))
+    }
+
     async fn entry(&self, exchange: &Exchange) -> Result<Entry> {
         match exchange.bucket(&self.bucket).await {
             // An object can be read while the index, which knows the buckets, is down.

@@ -130,7 +130,7 @@ pub async fn copy_part(
         range,
         ..copy_source!(input)
     }
-    .open(exchange)
+    .open_to_copy(exchange)
     .await?;
     let summary = exchange
         .shared

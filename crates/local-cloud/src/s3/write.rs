@@ -177,7 +177,7 @@ pub async fn copy(
     let input = request.input;
     let mut put = new_object!(input).approve(exchange).await?;
     put.condition = condition_in(&request.headers)?;
-    let (source, chunks) = copy_source!(input).open(exchange).await?;
+    let (source, chunks) = copy_source!(input).open_to_copy(exchange).await?;
     if input
         .metadata_directive
         .is_none_or(|directive| directive.as_str() != MetadataDirective::REPLACE)

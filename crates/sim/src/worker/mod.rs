@@ -74,7 +74,7 @@ pub async fn run(host: &Host, task: Task) -> Report {
     let vcpus = if scenario.whole_cores {
         1.0
     } else {
-        costs::vcpus(host.memory_bytes)
+        costs::vcpus(host.memory_bytes) * scenario.conditions.functions.cpu_speed
     };
     let model = async move |invocation: &Invocation, outbox| {
         let worker = Worker {
