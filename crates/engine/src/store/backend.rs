@@ -6,6 +6,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::PartCopy;
 use super::object::{Composite, Condition, Crc, Head, Page, Part, Payload, Query, Version};
 use crate::http::Arrivals;
 
@@ -87,6 +88,26 @@ pub trait Backend: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Opens a multipart upload whose parts get a CRC-64/NVME, and returns its id.
+    async fn open_upload(&self, _name: &str) -> Result<String, Fault> {
+        Err(no_uploads())
+    }
+
+    /// Copies an object into a part of the upload `id`, and returns the part's CRC if it has one.
+    async fn copy_part(
+        &self,
+        _name: &str,
+        _id: &str,
+        _part: PartCopy<'_>,
+    ) -> Result<Option<Crc>, Fault> {
+        Err(no_uploads())
+    }
+
+    /// Deletes the upload `id` with its parts. One that is not there counts as deleted.
+    async fn abort_upload(&self, _name: &str, _id: &str) -> Result<(), Fault> {
+        Err(no_uploads())
+    }
+
     /// Has the store refuse each later request for this bucket, unless `account` owns it.
     fn expect_owner(&self, _account: &str) {}
 
@@ -106,6 +127,10 @@ pub trait Backend: Send + Sync {
     async fn tidy(&self, _prefix: &str) -> Result<(), Fault> {
         Ok(())
     }
+}
+
+fn no_uploads() -> Fault {
+    Fault::Refused("this kind of storage has no multipart uploads".to_owned())
 }
 
 /// Why one try failed.

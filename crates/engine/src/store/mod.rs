@@ -5,6 +5,7 @@
 //! the driver and the workers use.
 
 mod backend;
+mod copies;
 mod deletion;
 mod files;
 mod folder;
@@ -22,6 +23,7 @@ mod stores;
 mod stripes;
 
 pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
+pub use copies::{Copies, PartCopy};
 pub(crate) use files::TEMPORARY;
 pub use folder::Store;
 pub use location::Location;

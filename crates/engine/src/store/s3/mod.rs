@@ -4,6 +4,7 @@
 //! refuses any other.
 
 mod checksum;
+mod copy;
 mod encryption;
 mod fault;
 mod list;
@@ -24,7 +25,9 @@ use encryption::Encryption;
 use signed::{Address, Sender};
 use tokio::sync::OnceCell;
 
-use super::{Backend, Condition, Download, Fault, Head, Page, Part, Payload, Query, Version};
+use super::{
+    Backend, Condition, Crc, Download, Fault, Head, Page, Part, PartCopy, Payload, Query, Version,
+};
 use crate::aws::{self, SdkConfig};
 use crate::http::Tuning;
 
@@ -179,6 +182,23 @@ impl Backend for S3 {
     async fn delete_versions(&self, versions: &[Version]) -> Result<Vec<Version>, Fault> {
         self.delete_objects(versions, "s3:DeleteObjectVersion")
             .await
+    }
+
+    async fn open_upload(&self, name: &str) -> Result<String, Fault> {
+        self.create_multipart_upload(name).await
+    }
+
+    async fn copy_part(
+        &self,
+        name: &str,
+        id: &str,
+        part: PartCopy<'_>,
+    ) -> Result<Option<Crc>, Fault> {
+        self.upload_part_copy(name, id, part).await
+    }
+
+    async fn abort_upload(&self, name: &str, id: &str) -> Result<(), Fault> {
+        self.abort_multipart_upload(name, id).await
     }
 
     fn expect_owner(&self, account: &str) {
