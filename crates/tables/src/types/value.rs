@@ -100,10 +100,30 @@ impl<'a> Printed<'a> {
         (self.whole.len() as i64 + exponent, places as i64 - exponent)
     }
 
-    /// Whether a double [keeps](keeps) it.
+    /// Whether a double [`keeps`] it.
     #[inline]
     pub fn fits_double(&self) -> bool {
-        is_short(self.written) || double(self.written).is_some_and(|it| keeps(it, self.written))
+        let is_kept = |value| self.is_near(value) == Some(true) || keeps(value, self.written);
+        is_short(self.written) || double(self.written).is_some_and(is_kept)
+    }
+
+    /// Whether it is a fraction within less than half a unit in its last place of `value`, if 128 bits
+    /// can tell. Then a double keeps it, and printing that double to see so takes five times as long.
+    #[inline]
+    fn is_near(&self, value: f64) -> Option<bool> {
+        const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
+        let places = self.fraction.len() as i32 - self.exponent.unwrap_or(0).clamp(-999, 999);
+        let places = u32::try_from(places).ok().filter(|&places| places > 0)?;
+        let digits = (self.whole.iter().chain(self.fraction)).try_fold(0u64, |sum, digit| {
+            sum.checked_mul(10)?.checked_add((digit - b'0').into())
+        })?;
+        // A normal double is `mantissa` / 2^`halvings`. Times 10^`places`, it is `scaled` / `unit`.
+        let bits = value.abs().to_bits();
+        let mantissa = bits & ((1 << FRACTION_BITS) - 1) | 1 << FRACTION_BITS;
+        let halvings = (1023 + FRACTION_BITS).checked_sub((bits >> FRACTION_BITS) as u32)?;
+        let scaled = 5u128.checked_pow(places)?.checked_mul(mantissa.into())?;
+        let unit = 1u128.checked_shl(halvings.checked_sub(places)?)?;
+        Some(unit.checked_mul(digits.into())?.abs_diff(scaled) < unit / 2)
     }
 }
 
@@ -207,4 +227,26 @@ pub fn unscaled(written: &[u8], scale: u8) -> Option<i128> {
     })?;
     let power = whole.len() as i64 - count as i64 + i64::from(exponent) + i64::from(scale);
     (sign * magnitude).checked_mul(10i128.checked_pow(power.try_into().ok()?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn arithmetic_and_printing_agree_on_which_numbers_a_double_keeps() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        let mut kept = 0;
+        for _ in 0..20_000 {
+            let digits = rng.random::<u64>() >> rng.random_range(0..16);
+            let written = format!("{digits}e{}", rng.random_range(-40..4));
+            let number = Printed::parse(written.as_bytes()).unwrap();
+            let is_kept = keeps(written.parse().unwrap(), written.as_bytes());
+            assert_eq!(number.fits_double(), is_kept, "{written}");
+            kept += usize::from(is_kept);
+        }
+        assert!((2_000..18_000).contains(&kept), "{kept}");
+    }
 }
