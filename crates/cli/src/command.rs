@@ -5,8 +5,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
-    cat, demo, deploy, files, generate, job, jobs, local_cloud, report, simulate, sort, status,
-    verify,
+    cat, demo, deploy, files, generate, job, jobs, local_cloud, repeats, report, simulate, sort,
+    status, verify,
 };
 
 const EXAMPLES: &str = "\
@@ -21,8 +21,7 @@ Examples:
 /// on this machine
 #[derive(Parser)]
 #[command(name = "skysort", version, max_term_width = 120, after_help = EXAMPLES)]
-// So that a flag that an error advises can simply be added to the command.
-#[command(args_override_self = true)]
+#[command(mut_args = repeats::allow_for, mut_subcommands = repeats::allow)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,

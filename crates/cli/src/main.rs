@@ -23,6 +23,7 @@ mod jobs;
 mod local_cloud;
 mod log;
 mod progress;
+mod repeats;
 mod report;
 mod side_files;
 mod simulate;
@@ -47,7 +48,7 @@ fn main() -> ExitCode {
         false => Cli::command().try_get_matches(),
     };
     let parsed = matches.and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
-    let (cli, matches) = parsed.unwrap_or_else(|error| exit::refuse(&error));
+    let (cli, matches) = parsed.unwrap_or_else(|error| exit::refuse(&repeats::with_advice(error)));
     let (_, arguments) = matches.subcommand().expect("a subcommand is required");
     let adviser = Adviser::new(arguments);
     let checked = side_files::check(arguments).map_err(anyhow::Error::from);

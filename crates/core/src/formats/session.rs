@@ -136,6 +136,9 @@ pub struct Request {
     pub max_dollars: Option<f64>,
     /// The most workers that were to run at once.
     pub workers: Option<u32>,
+    /// The size that the result's files were to have.
+    #[serde(skip_serializing_if = "is_default")]
+    pub file_bytes: Option<u64>,
 }
 
 /// All that is needed to find the files that a job has made.

@@ -425,7 +425,18 @@ impl OpenJob {
                     _ if job.files == survey.files => None,
                     _ => other_files(),
                 });
-        let Some(difference) = difference else {
+        // A resume keeps the job's plan, which has decided the size of its files.
+        let is_resumed = !self.is_new && !self.stored.is_committed();
+        let own_size = job
+            .request
+            .as_ref()
+            .filter(|_| is_resumed)
+            .map(|it| it.file_bytes);
+        let other_size = || {
+            let is_other = request.file_bytes.is_some() && request.file_bytes != own_size?;
+            is_other.then(|| "it was begun without this --file-size".to_owned())
+        };
+        let Some(difference) = difference.or_else(other_size) else {
             return Ok(());
         };
         let facts = format!("{} holds a different job: {difference}", self.output.url());

@@ -410,6 +410,7 @@ impl Client {
             function: self.settings.function.clone(),
             max_dollars: request.max_dollars,
             workers: self.settings.workers,
+            file_bytes: request.file_bytes,
         }
     }
 }

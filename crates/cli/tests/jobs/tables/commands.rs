@@ -43,6 +43,25 @@ fn cat(world: &World, options: &str) -> String {
 }
 
 #[test]
+fn an_option_that_names_a_key_is_refused_twice_and_a_setting_is_replaced() {
+    let world = World::local();
+    world.put("in", b"user,hour\n2,10\n1,10\n");
+    for (line, way_on) in [
+        ("sort in out --by user --by hour --unique", "--by user,hour"),
+        ("sort in out --key-offset 0 --key-offset 8", "one range"),
+        ("sort in out --key-size 4 --key-size 8", "one range"),
+        ("cat out --key 1 --key 2", "another key"),
+        ("cat out --from 1 --from 2", "another key"),
+        ("cat out --through 1 --through 2", "another key"),
+    ] {
+        world.run(line).fails(2, &["multiple times", way_on]);
+    }
+    let sort = "sort in out --by user --compress gzip --compress zstd --unique --unique";
+    world.run(sort).ok();
+    assert!(world.manifest("out").files[0].path.ends_with(".zst"));
+}
+
+#[test]
 fn flags_that_contradict_each_other_are_named() {
     let world = World::local();
     for (line, words) in [

@@ -269,11 +269,13 @@ fn an_interrupted_job_resumes_only_with_the_same_keys_and_does_not_read_its_inpu
         world.put("in/a", &files::file(format, Compression::None, &rows, 1));
         let line = format!("sort @in/ @out/ --by amount --to parquet --passes 2 {SMALL_CELLS}");
         world.run_until_parts(&line);
-        for other in ["--by amount:desc", "--unique", "--compress gzip"] {
+        for other in [":desc", " --unique", " --compress gzip"] {
             world
-                .run(&format!("{line} {other}"))
+                .run(&line.replace("--by amount", &format!("--by amount{other}")))
                 .fails(1, &["--restart"]);
         }
+        let resized = world.run(&format!("{line} --file-size 77MB"));
+        resized.fails(1, &["--file-size", "--restart"]);
         let before = world.requests().len();
         world.run(&line).ok();
         let stores_run = |request: &serde_json::Value| {
