@@ -22,7 +22,7 @@
 - **Tests:** `a_result_that_an_earlier_version_sorted_again_keeps_its_folders_apart`, which was expected to fail, and the two after it in the same file.
 - **Cost** (reasoned): One listing and one or two reads for each earlier result of JSON or Parquet. After a sound merge by 0.5.0 or earlier, or a sort whose `_job/` is gone, `--unique` by a folder of fractions is refused too.
 - **What is left:** If *neither* side shows that the column was a folder, as with two such results, nothing does. To doubt those would refuse `--unique` by any number in every merge of earlier merges.
-  The job's record names its inputs, but they may be gone, and a sort reads nothing that it was not given. `two_results_that_an_earlier_version_sorted_again_keep_their_folders_apart` is expected to fail.
+  The job's record names its inputs, but they may be gone, and a sort reads nothing that it was not given. The docs state it: stored numbers are equal by value.
   Without `--unique` no row is lost: the two values sort as one number, as they are stored.
 - **Checked** by an [auditor](checking-the-changed-tests.md#changes-since-050) (a model): Agreed that the two results do not show it. Their merge drops a row with exit 0 (measured). But to leave that is a choice.
   **A small fix is left to try:** refuse `--unique` by a key of doubles if one of several inputs is a result whose notes are not complete. That spares whole numbers, though not `012` beside `12`, and loses no row.

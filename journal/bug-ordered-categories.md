@@ -3,7 +3,7 @@
 - **Found by:** the developers, who documented it. An auditor (a model) saw that it had no fix and no test.
 - **How it showed** (measured): pandas read `small < medium < large` back from a result as a category with no order, and without its unused values.
 - **Cause:** Arrow's note says only that there is an order. Readers take it from each dictionary page, and a result's dictionaries followed its rows, so the [claim was dropped](parquet-rows.md).
-- **Not fixed.** The values are right. `test_an_ordered_category_keeps_its_order` in `tests/interop/test_engines.py` is expected to fail.
+- **Not fixed.** The values are right. [DuckDB keeps less](numbers-stay-numbers.md#compared-with-duckdb-and-left-as-it-is), so the docs state it as a rule.
 
 ## A fix that took unbounded memory was undone
 
