@@ -385,6 +385,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Two known limits that break no promise](bug-one-name-or-no-queue.md)
 - [Checking the changed tests](checking-the-changed-tests.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-fixes.md)
+- [Five limits, checked against other tools](limits-that-peers-share.md)
 - [Limits that stay](limits-that-stay.md)
 - [Why a fleet answers 503 after one store is destroyed and another restarts](stand-in-two-stores-out.md)
 - [Where the documents disagreed](where-the-documents-disagreed.md)
@@ -392,6 +393,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 ## Design decisions and measurements
 
 - [A queue for the quota](a-queue-for-the-quota.md)
+- [A record size is given, or shown](a-record-size-must-be-shown.md)
 - [A worker keeps to its own allowance](a-workers-allowance.md)
 - [Why small workers ran out of memory](a-workers-memory.md)
 - [Across machines](across-machines.md)
@@ -415,6 +417,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Columns from folder names](folder-columns.md)
 - [Guessing about text](guessing-about-text.md)
 - [Hedged reads](hedged-reads.md)
+- [Hidden INPUTs are judged by their paths alone](hidden-inputs.md)
 - [Carrying on without part of the store](homes.md)
 - [When a worker's links are idle](idle-links.md)
 - [Keeping a merge's streams useful](idle-streams.md)

@@ -20,7 +20,7 @@ These two calls of pandas write the same 21 bytes, `Obst,Farbe\nApfel,Rot\n` (me
 
 One command on the same bytes has one outcome. The second file is used as documented, since numbered keys are how a user says that there is no header, and it sorts rightly today.
 An [auditor](checking-the-changed-tests.md) noted that both could be refused. That would stop the second, and with it every list of words or names, to catch a command that says the wrong thing of the first.
-So there is no fix that keeps clear input working with no new option. `a_header_whose_words_are_like_its_values_is_no_row` is expected to fail.
+So there is no fix that keeps clear input working with no new option. [Other tools do no better](limits-that-peers-share.md), so the manual states it.
 
 **Checked** by another [auditor](checking-the-changed-tests.md#changes-since-050) (a model). The bytes are the same, and the header is sorted as a row with exit 0 (measured). That shows that no guess can be right, and not that no fix exists.
 **A small, safe fix is left to try:** with numbered keys and two or more columns that are all text, ask for `--header` or `--no-header`, as is done for `0,1`. Lists of one column would go on working, and such tables would need `--no-header`.

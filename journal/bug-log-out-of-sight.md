@@ -23,4 +23,4 @@
 
 Delta's files are plain Parquet with the names that Spark gives any output. If the user may not see the log either, they look just like a sound folder under a narrow role, so any rule that refused
 one would refuse the other (reasoned). Other writers of Iceberg, such as Trino, were not run, and may have signs of their own.
-`a_table_whose_log_lies_elsewhere_is_refused` in `crates/cli/tests/jobs/known_issues_input.rs` is expected to fail.
+[Other tools do no better](limits-that-peers-share.md), so the manual states it.

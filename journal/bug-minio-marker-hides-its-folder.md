@@ -17,6 +17,6 @@ it has no extension, and no file with bytes has its name but for the digits. Oth
 An OUTPUT that has such an object is [refused](bug-minio-object-hides-the-output.md).
 
 **Tests.** `test_a_marker_that_hides_its_folder_is_refused` and `test_empty_files_are_not_taken_for_markers`, on MinIO.
-`test_a_file_below_the_name_of_another_is_sorted` is expected to fail.
+[Other tools do no better](limits-that-peers-share.md), so the manual states it.
 
 **Cost.** No requests. On MinIO an empty flag such as `DONE` needs `--exclude`, and one empty file is sorted only by naming its folder.

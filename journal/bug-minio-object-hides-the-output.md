@@ -7,5 +7,8 @@
 - **What remains:** The old error, if the user may not read that object, or it comes during the job.
 - **Test:** `test_an_output_that_an_object_hides_is_refused` in `tests/interop/test_minio.py`, seen to fail without the fix.
 - **Cost:** Reasoned: one more request for each new job, on MinIO only.
-- **Still open,** found by another tester (a model): In a versioned bucket the deleted object's marker hides the folder too, and the check does not see it. The sort fails with "still damaged".
-  With a marker `out/` as well it exits 0, but no part is listed and `verify` fails (measured). No fix was tried. `test_an_output_that_a_deleted_object_hides_is_refused` is expected to fail.
+- **A second case,** found by another tester (a model): In a versioned bucket the deleted object's marker hides the folder too, and a HEAD does not see it.
+  With a marker `out/` as well the sort exited 0, but no part was listed (measured).
+- **Its fix:** The probe that a new job stores must show in a listing of all of OUTPUT. That asks for the property itself, on any store, and not for one of its causes.
+  The listing runs beside the probe's conditional writes, so it adds a request and no round trip. The HEAD stays for `--dry-run`, which may write nothing.
+  `test_an_output_that_a_deleted_object_hides_is_refused` tests it.

@@ -12,5 +12,7 @@
 
 **Cost.** None: the sizes are in a listing that was made already.
 
-**What is left.** A Parquet file's size can depend on its writer's memory (reasoned), so a sound one could be refused, and only an empty one is. `nor_a_truncated_parquet_file` is expected to fail.
-`gen` does not read the files that it finds, so it misses damage that keeps the size.
+**The second fix.** Sizes missed a changed byte, and a truncated Parquet file, whose size can depend on its writer's memory. So `gen` now has the workers read
+the files that it finds, as `verify` does, and compares their records' count and checksum. To compare the files' CRCs would have been cheaper, but a local folder keeps no
+labels, and Parquet cannot be made again byte for byte. To replace a damaged file unasked was reasoned and not built: someone may have changed it on purpose.
+A repeated `gen` costs one reading of what is there. `it_reads_the_files_that_it_finds` tests it.

@@ -27,7 +27,7 @@ These two writers give the same bytes, `k\tq\n1\t""\n2\t"#1"\n3\t!\n` (measured)
 | one that never quotes, as databases do; here Polars with `quote_style="never"` | `""`, `"#1"`, `!` | 3, 1, 2 |
 
 One command on the same bytes has one outcome. The first file is DuckDB's default, and sorts rightly today. A refusal of both would stop every TSV of DuckDB or Polars that has an empty string in a key,
-or in any column under `--to parquet`. So there is no fix that keeps those working with no new option. `two_quotes_that_a_database_wrote_between_tabs_are_a_value` is expected to fail.
+or in any column under `--to parquet`. So there is no fix that keeps those working with no new option. [Other tools do no better](limits-that-peers-share.md), so the manual states it.
 
 **Checked** by another [auditor](checking-the-changed-tests.md#changes-since-050) (a model). The bytes are the same, and are sorted as DuckDB's with exit 0 (measured). That shows that no guess can be right, and not that no fix exists.
 **A small, safe fix is left to try:** ask for `--quote` if `""` in a key or a Parquet value is all that shows the quoting, as is done beside `\N`. Those files of DuckDB and Polars would need `--quote standard`.

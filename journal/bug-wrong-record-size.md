@@ -7,4 +7,4 @@
   result is what was asked for: the input's records of the given size, each once, in key order.
 - **What is checked:** every case that has evidence. That is a size that does not divide a file, lines of another length, the
   signature of another format, and the record size in an earlier result's manifest. The plan prints the first keys.
-- **Test:** `half_the_true_record_size_is_refused` in `crates/cli/tests/jobs/known_issues_input.rs` is expected to fail.
+- [Other tools do no better](limits-that-peers-share.md), so the manual states it.

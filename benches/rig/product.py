@@ -31,6 +31,10 @@ class Skysort:
     def run(self, command: str) -> Json:
         """Runs a command whose words have no spaces, and returns its figures."""
         binary = self.generator if self.generator and command.startswith("gen ") else self.binary
+        is_told = "--by" in command or "--record-size" in command
+        if self.generator and command.startswith("sort ") and not is_told:
+            # An earlier build's `gen` does not name its files by the size of their records.
+            command += " --record-size 100"
         done = subprocess.run([binary, *command.split(), "--json"], env=self.env, capture_output=True, text=True)
         if done.returncode:
             raise RuntimeError(f"skysort {command}: {done.stderr}")

@@ -119,11 +119,14 @@ def temporary_keys(env, **options):
 
 
 def upload_records(s3, bucket, names, records_each):
-    """Stores random records, a third of them under one key, and returns them stably sorted."""
+    """Stores random records, a third of them under one key, and returns them stably sorted.
+
+    Each ends with a line feed, which shows their size.
+    """
     rng = random.Random(1)
     records = []
     for name in sorted(names, key=str.encode):
-        batch = [rng.randbytes(RECORD_BYTES) for _ in range(records_each)]
+        batch = [rng.randbytes(RECORD_BYTES - 1) + b"\n" for _ in range(records_each)]
         batch[::3] = [b"hot-key-00" + record[KEY_BYTES:] for record in batch[::3]]
         s3.put_object(Bucket=bucket, Key=name, Body=b"".join(batch))
         records += batch

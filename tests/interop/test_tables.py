@@ -354,7 +354,8 @@ def test_the_manuals_code_finds_one_user(skysort, isolated, raw, tmp_path, monke
 def test_the_manuals_code_reads_compressed_records(skysort, isolated, raw, tmp_path, monkeypatch, capsys):
     records = random.Random(1).randbytes(1_000_000)
     (raw / "a.dat").write_bytes(records)
-    skysort(isolated, "sort", raw, tmp_path / "sorted", "--compress", "zstd", "--file-size", "300kB")
+    options = ["--record-size", 100, "--compress", "zstd", "--file-size", "300kB"]
+    skysort(isolated, "sort", raw, tmp_path / "sorted", *options)
     manual = (Path(__file__).parents[2] / "docs/manifest.md").read_text()
     [code] = [code for code in re.findall(r"```python\n(.*?)```", manual, re.DOTALL) if "zstd" in code]
 

@@ -22,9 +22,10 @@ use crate::progress::Display;
 #[derive(Args, Clone, Copy, Debug)]
 #[command(next_help_heading = "Fixed-width records")]
 pub struct LayoutFlags {
-    /// Bytes in each record, counting any line ending
-    #[arg(long, default_value_t = 100, value_name = "BYTES")]
-    record_size: usize,
+    /// Bytes in each record, counting any line ending [default: 100; to sort, each file must then
+    /// show that]
+    #[arg(long, value_name = "BYTES")]
+    record_size: Option<usize>,
     /// Bytes in a record before its key
     #[arg(long, default_value_t = 0, value_name = "BYTES")]
     key_offset: usize,
@@ -41,11 +42,17 @@ impl LayoutFlags {
 
     /// The records that the three flags describe.
     pub fn fixed(self) -> Result<Fixed, Error> {
-        Fixed::new(self.record_size, self.key_offset, self.key_size).map_err(|error| {
+        let size = self.record_size.unwrap_or(Layout::default().record_size());
+        Fixed::new(size, self.key_offset, self.key_size).map_err(|error| {
             ErrorKind::Usage.error(format!(
                 "{error}; check --record-size, --key-offset and --key-size"
             ))
         })
+    }
+
+    /// Whether the size of the records is only the default.
+    pub fn assumes_size(self) -> bool {
+        self.record_size.is_none()
     }
 
     /// Fails if the three flags describe records, although the `other` flag says that they are
@@ -80,7 +87,6 @@ impl FilterFlags {
         Inputs {
             table: None,
             locations,
-            typed: Vec::new(),
             filter: Filter { include, exclude },
         }
     }

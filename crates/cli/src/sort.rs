@@ -2,7 +2,7 @@
 
 use clap::{Args, ValueHint};
 use serde::Serialize;
-use skysort_core::input::{Share, Waivers};
+use skysort_core::input::{Share, Waivers, hidden_input};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::{Checksum, Ties, Totals};
@@ -73,6 +73,9 @@ pub struct Sort {
     /// the way
     #[arg(long, hide_short_help = true)]
     allow_unchecked_input: bool,
+    /// Take an INPUT such as t/_old beside others, though a shell's * may have named it
+    #[arg(long, hide_short_help = true)]
+    allow_hidden: bool,
     #[command(flatten)]
     table: TableFlags,
     #[command(flatten)]
@@ -88,9 +91,8 @@ pub struct Sort {
 impl Sort {
     pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
         let (inputs, output) = self.locations()?;
-        let typed = self.typed_inputs().cloned().collect();
+        self.check_hidden()?;
         let mut request = SortRequest::new(self.filter.select(inputs), output);
-        request.inputs.typed = typed;
         request.inputs.table = self.table.request(self.layout)?;
         request.layout = self.layout.layout()?;
         if request.inputs.table.is_none() {
@@ -108,6 +110,7 @@ impl Sort {
         request.waivers = Waivers {
             fixed_format: self.table.insist_on_fixed(),
             unchecked_input: self.allow_unchecked_input,
+            assumed_record_size: self.layout.assumes_size() && request.inputs.table.is_none(),
         };
         let display = Display::new(Work::Sort, &request.output);
         let client = self.access.client(self.workers, display.clone())?;
@@ -136,6 +139,18 @@ impl Sort {
     fn typed_inputs(&self) -> impl Iterator<Item = &String> {
         let (_, more_inputs) = self.output.split_last().expect("clap requires one");
         [&self.input].into_iter().chain(more_inputs)
+    }
+
+    /// Fails if one of several INPUTs is hidden, and the user has not said that it is meant.
+    fn check_hidden(&self) -> Result<(), Error> {
+        let typed = Vec::from_iter(self.typed_inputs().cloned());
+        match hidden_input(&typed).filter(|_| !self.allow_hidden) {
+            Some(hidden) => Err(ErrorKind::Input.error(format!(
+                "{hidden} has a name that starts with _, as hidden copies do, and a shell's `*` \
+                 may have named it; leave it out of the INPUTs, or pass --allow-hidden to sort it too"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// The INPUTs and the OUTPUT.

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::session::Request;
+use skysort_core::input::hidden_input;
 use skysort_core::records::Layout;
 use skysort_core::table::{self, Format, KeyRequest, KeyType, Quote, Separator, Table};
 use skysort_engine::{Location, State, Status};
@@ -145,10 +146,14 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
         // What was guessed is left to be guessed again: a guess is watched, and a given word is not.
         let guessed = || guess_table(table, &job.engine);
         words.extend(table_words(&request.table.clone().unwrap_or_else(guessed)));
-    } else if layout != Layout::default() {
-        words.extend(flag("--record-size", layout.record_size()));
-        words.extend(flag("--key-offset", layout.key_offset()));
-        words.extend(flag("--key-size", layout.key_size()));
+    } else {
+        if !request.waivers.assumed_record_size {
+            words.extend(flag("--record-size", layout.record_size()));
+        }
+        if layout != Layout::default() {
+            words.extend(flag("--key-offset", layout.key_offset()));
+            words.extend(flag("--key-size", layout.key_size()));
+        }
     }
     if !job.form.compression().is_none() {
         words.extend(flag("--compress", job.form.compression()));
@@ -160,6 +165,7 @@ fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
         ("--unique", job.plan.ties.unique),
         ("--keep-together", job.plan.ties.keep_together),
         ("--allow-unchecked-input", request.waivers.unchecked_input),
+        ("--allow-hidden", hidden_input(&request.inputs).is_some()),
     ];
     let set = switches.into_iter().filter(|(_, is_set)| *is_set);
     words.extend(set.map(|(name, _)| name.to_owned()));

@@ -36,6 +36,8 @@ pub const WORK: &str = "_work/";
 pub const FLAGS: &str = "flags/";
 /// What a second worker with the same task adds to the name of its record.
 pub const DUPLICATE_SUFFIX: &str = "-again";
+/// What follows the size of the records in the name of a file of test data.
+const SIZED_EXTENSION: &str = "B.dat";
 /// What comes between the name of an intermediate and the number of a home other than its first.
 pub const HOME_MARK: &str = ".home";
 
@@ -330,9 +332,14 @@ impl Series {
 
     /// The name of the object of `cell`, in a job whose records have `form`.
     pub fn file_name(self, job: JobId, cell: u32, form: &Form) -> String {
-        match self.is_intermediate() {
-            true => self.stem(job, cell),
-            false => self.stem(job, cell) + &form.extension(),
+        let stem = self.stem(job, cell);
+        match (self, form.table()) {
+            _ if self.is_intermediate() => stem,
+            // No manifest says what these hold.
+            (Self::Generated, None) => {
+                format!("{stem}.{}{SIZED_EXTENSION}", form.layout().record_size())
+            }
+            _ => stem + &form.extension(),
         }
     }
 
@@ -350,7 +357,8 @@ impl Series {
     pub fn cell(self, job: JobId, name: &str) -> Option<u32> {
         let mut digits = name.strip_prefix(&self.prefix(job))?;
         if !self.is_intermediate() {
-            digits = without_extension(digits)?;
+            let sized = split_record_size(digits).filter(|_| self == Self::Generated);
+            digits = sized.map(|(stem, _)| stem).or(without_extension(digits))?;
         }
         if self == Self::Parts {
             digits = split_edition(digits).0;
@@ -405,6 +413,20 @@ pub(crate) fn split_edition(stem: &str) -> (&str, u32) {
         is_edition.then_some((rest, edition))
     });
     split.unwrap_or((stem, 0))
+}
+
+/// The size of the records in the file called `name`, if that is a name of test data.
+pub fn generated_record_size(name: &str) -> Option<usize> {
+    let mut job = JobId([0; 6]);
+    hex::decode_to_slice(name.split('-').nth(1)?, &mut job.0).ok()?;
+    Series::Generated.cell(job, name)?;
+    Some(split_record_size(name)?.1)
+}
+
+/// The stem of a `name` such as `x.100B.dat`, and the size in it.
+fn split_record_size(name: &str) -> Option<(&str, usize)> {
+    let (stem, size) = name.strip_suffix(SIZED_EXTENSION)?.split_once('.')?;
+    Some((stem, size.parse().ok()?))
 }
 
 /// `name` without its extension, if that is one that skysort gives its files.

@@ -40,7 +40,7 @@ pub fn write_clicks(
     memory_bytes: u64,
     out: impl Write + Send,
 ) -> Result<Totals, Error> {
-    let profile = profile(table)?;
+    let profile = clicks_profile(table);
     let mut converter = Converter::new(table, profile.as_ref())?;
     let mut encoder = Encoder::new(table, profile.as_ref(), memory_bytes, out)?;
     let mut totals = Totals::default();
@@ -56,11 +56,11 @@ pub fn write_clicks(
     Ok(totals)
 }
 
-/// The types of the columns, if the file is Parquet. They come from a fixed sample, so that all
+/// The types of the columns of a [`clicks_table`], if it is Parquet. They come from a fixed sample, so that all
 /// files agree.
-fn profile(table: &Table) -> Result<Option<Profile>, Error> {
+pub fn clicks_profile(table: &Table) -> Option<Profile> {
     if table.output != Format::Parquet {
-        return Ok(None);
+        return None;
     }
     let sample = Generator {
         keys: Keys::Uniform,
@@ -71,7 +71,7 @@ fn profile(table: &Table) -> Result<Option<Profile>, Error> {
     for number in 0..sample.records {
         let mut line = Vec::new();
         sample.write_click(table.format, number, &mut line);
-        profiler.observe(&line).map_err(Error::Input)?;
+        profiler.observe(&line).expect("a click is well formed");
     }
-    merge_profiles(table, &[&profiler.take()]).map(Some)
+    Some(merge_profiles(table, &[&profiler.take()]).expect("one profile agrees with itself"))
 }

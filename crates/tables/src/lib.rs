@@ -26,7 +26,7 @@ pub use compressor::Compressor;
 pub use decoder::{Decoder, align};
 pub use encoder::{Converter, Encoder};
 pub use error::Error;
-pub use generate::{clicks_table, write_clicks};
+pub use generate::{clicks_profile, clicks_table, write_clicks};
 pub use infer::{Inferred, Sample, infer, infer_empty, infer_in};
 pub use io::{File, Rows};
 pub use listing::Listing;

@@ -305,7 +305,7 @@ fn a_folder_that_may_be_hidden_is_neither_sorted_nor_skipped_in_silence() {
         assert_refused(&world, "in", &[own, hidden, "--exclude", "INPUTs"]);
         assert_eq!(rows(&world, &format!("--exclude {hidden}* in")).len(), 1);
         world.run(&format!("sort in/{hidden} alone --by k")).ok();
-        assert_eq!(rows(&world, &format!("in/{own} alone")).len(), 2);
+        assert_eq!(rows(&world, &format!("in/{own} alone --allow-hidden")).len(), 2);
     }
 }
 
@@ -359,7 +359,7 @@ fn a_star_of_a_shell_takes_no_hidden_copy_of_a_partition() {
         world.put(&format!("t/{folder}/a.csv"), b"k\n1\n");
     }
     for input in ["t/_backup_dt=1 t/dt=1", "t/_backup_dt=1/a.csv t/dt=1/a.csv"] {
-        assert_refused(&world, input, &["t/_backup_dt=1/", "by itself"]);
+        assert_refused(&world, input, &["t/_backup_dt=1", "--allow-hidden"]);
     }
     for input in ["t/_SCRATCH0.1234 t/dt=1", "t/_SCRATCH0.1234/dt=1 t/dt=1"] {
         assert_refused(&world, input, &["t/_SCRATCH0.1234", "no data"]);
@@ -379,7 +379,7 @@ fn a_deeper_star_takes_no_hidden_copy_of_an_inner_partition() {
         "t/y=1/_backup_dt=1 t/y=1/dt=1 t/y=2/dt=1",
         "t/y=1/_backup_dt=1/a.csv t/y=1/dt=1/a.csv t/y=2/dt=1/a.csv",
     ] {
-        assert_refused(&world, input, &["t/y=1/_backup_dt=1/", "t/y=1/dt=1/"]);
+        assert_refused(&world, input, &["t/y=1/_backup_dt=1", "--allow-hidden"]);
     }
     for folder in ["y=1/_h=1", "y=1/_h=2", "y=2/_h=1"] {
         world.put(&format!("u/{folder}/a.csv"), b"k\n1\n");
@@ -396,49 +396,58 @@ fn world_of(files: &str) -> World {
     world
 }
 
+/// Checks that the `hidden` one of `input` is sorted with the others only on purpose.
+#[track_caller]
+fn assert_taken_on_purpose(world: &World, input: &str, hidden: &str) {
+    assert_refused(world, input, &[hidden, "`*`", "--allow-hidden"]);
+    let taken = rows(world, &format!("{input} --allow-hidden --no-folder-columns"));
+    assert_eq!(taken.len(), input.split(' ').count(), "{input}");
+}
+
 #[test]
-fn a_star_of_a_shell_takes_no_hidden_folder_beside_other_input() {
-    for (files, input, folder) in [
-        ("t/a.csv t/_v=1/a.csv", "t/_v=1 t/a.csv", "t/_v=1/"),
-        ("a.csv _old/a.csv", "_old a.csv", "/_old/"),
-        ("t/_d=1/a.csv t/_old/a.csv", "t/_d=1/ t/_old/", "t/_old/"),
+fn a_hidden_input_beside_others_is_sorted_only_on_purpose() {
+    for (files, input) in [
+        ("t/a.csv t/_v=1/a.csv", "t/_v=1 t/a.csv"),
+        ("a.csv _old/a.csv", "_old a.csv"),
+        ("t/_d=1/a.csv t/_old/a.csv", "t/_d=1/ t/_old/"),
+        ("t/_a/a.csv t/_b/a.csv", "t/_a t/_b"),
+        ("t/a/a.csv t/_b/a.csv t/c/a.csv", "t/_b t/a"),
+        ("t/a.csv t/_b/c/a.csv", "t/_b/c t/a.csv"),
+        ("t/_b/a.csv u/a/a.csv", "t/_b u/a"),
         (
             "t/y=1/dt=1/a.csv t/y=1/_old/dt=1/a.csv t/y=2/dt=1/a.csv",
             "t/y=1/_old t/y=1/dt=1 t/y=2/dt=1",
-            "t/y=1/_old/",
-        ),
-        (
-            "t/dt=1/a.csv t/_old/b.csv t/docs/read.me",
-            "t/_old/b.csv t/dt=1/a.csv",
-            "t/_old/",
-        ),
-        (
-            "t/a.csv t/_old/dt=1/a.csv",
-            "t/_old/dt=1/a.csv t/a.csv",
-            "t/_old/",
         ),
     ] {
-        let world = world_of(files);
-        assert_refused(&world, input, &[folder, "`*`", "by itself"]);
-        assert_eq!(rows(&world, folder.trim_start_matches('/')).len(), 1);
+        let (world, hidden) = (world_of(files), input.split(' ').next().unwrap());
+        assert_taken_on_purpose(&world, input, hidden);
+        assert_eq!(rows(&world, hidden).len(), 1);
     }
+    for input in [
+        "t/_notes.csv t/a.csv",
+        "t/_old/b.csv t/dt=1/a.csv",
+        "t/_old/dt=1/a.csv t/a.csv",
+        "t/_old/monday/b.csv t/a.csv",
+        "t/_old/a.csv t/_old/c.csv t/b.csv t/c.csv",
+        "t/_old/a.csv t/b.csv t/x/c.csv",
+    ] {
+        let hidden = input.split(' ').next().unwrap();
+        assert_taken_on_purpose(&world_of(input), input, hidden);
+    }
+    let world = World::cloud("");
+    for name in ["t/a/a.csv", "t/_b/a.csv"] {
+        world.put(name, b"k\n1\n");
+    }
+    assert_taken_on_purpose(&world, "@t/a/ @t/_b/", "t/_b/");
 }
 
 #[test]
-fn neither_a_link_nor_a_result_beside_it_hides_that_star() {
-    let world = world_of("t/a/a.csv t/_old/a.csv u/a.csv");
-    link(&world, "t/b", "u");
-    world.run("sort t/a t/out --by k").ok();
-    assert_refused(&world, "t/_old t/a t/b", &["t/_old/", "`*`"]);
-}
-
-#[test]
-fn a_star_takes_no_hidden_folder_if_that_or_its_neighbour_is_a_link() {
+fn a_link_is_judged_by_its_own_name() {
     for (real, linked) in [("_old", "dt=1"), ("dt=1", "_old")] {
         let world = world_of(&format!("t/{real}/a.csv disk/dt=1/a.csv"));
         link(&world, &format!("t/{linked}"), "disk/dt=1");
         for input in ["t/_old t/dt=1", "t/_old/a.csv disk/../t/dt=1/a.csv"] {
-            assert_refused(&world, input, &["t/_old/", "`*`"]);
+            assert_refused(&world, input, &["t/_old", "`*`"]);
         }
         assert_eq!(rows(&world, "t").len(), 1);
         assert_eq!(rows(&world, "t/_old").len(), 1);
@@ -446,74 +455,26 @@ fn a_star_takes_no_hidden_folder_if_that_or_its_neighbour_is_a_link() {
 }
 
 #[test]
-fn a_result_can_be_named_whatever_its_folder_is_called() {
-    let world = world_of("raw/a.csv t/new/a.csv u/w/new/a.csv");
-    for (result, beside) in [("t/_sorted", "t/new"), ("u/_w/done", "u/w/new")] {
-        world.run(&format!("sort raw {result} --by k")).ok();
-        assert_eq!(rows(&world, &format!("{result} {beside}")).len(), 2);
-    }
-    // It vouches for nothing beside it.
-    world.put("u/_w/new/a.csv", b"k\n1\n");
-    assert_refused(&world, "u/_w/done u/_w/new u/w/new", &["u/_w/", "`*`"]);
-}
-
-#[test]
-fn files_at_different_depths_come_from_a_star_only_if_they_share_a_name() {
-    let input = "t/_work/project/a.csv t/new.csv";
-    assert_eq!(rows(&world_of(input), input).len(), 2);
-    for input in [
-        "t/_old/dt=1/a.csv t/dt=1/b.csv",
-        "t/_old/a.csv t/_old/c.csv t/b.csv t/c.csv",
-        "t/_old/a.csv t/b.csv t/x/c.csv",
-    ] {
-        assert_refused(&world_of(input), input, &["t/_old/", "`*`"]);
-    }
-}
-
-/// `input` is what a shell makes of a pattern in a table of one row.
-fn assert_refused_or_not_doubled(world: &World, input: &str) {
-    world.run(&format!("sort {input} last --by k"));
-    if !world.names("last/_manifest").is_empty() {
-        let text = String::from_utf8(world.run("cat last").ok().out).unwrap();
-        assert_ne!(text, "k\n1\n1\n", "known issue: the row is doubled");
-        assert_eq!(text, "k\n1\n");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_star_takes_no_hidden_result_beside_its_own_input() {
     let world = world_of("t/a.csv");
     world.run("sort t/a.csv t/_sorted --by k").ok();
-    assert_refused_or_not_doubled(&world, "t/_sorted t/a.csv");
+    assert_taken_on_purpose(&world, "t/_sorted t/a.csv", "t/_sorted");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn two_stars_take_no_hidden_file_of_another_depth_and_name() {
-    let input = "t/_old/monday/b.csv t/a.csv";
-    assert_refused_or_not_doubled(&world_of(input), input);
-}
-
-#[test]
-fn a_hidden_folder_that_no_star_has_named_is_sorted() {
+fn what_no_star_could_have_brought_in_needs_no_option() {
     for (files, input) in [
-        ("t/a/a.csv t/_b/a.csv t/c/a.csv", "t/_b t/a"),
         ("t/a/a.csv t/.b/a.csv", "t/.b t/a"),
-        ("t/_a/a.csv t/_b/a.csv", "t/_a t/_b"),
-        ("t/a.csv t/_b/c/a.csv", "t/_b/c t/a.csv"),
-        ("t/_b/a.csv u/a/a.csv", "t/_b u/a"),
-        ("_b/w1/a.csv _b/w2/a.csv a/w1/a.csv", "_b/w2 a/w1"),
-        ("t/_d=1/a.csv t/x/_d=2/a.csv", "t/_d=1 t/x"),
+        ("_b/w1/a.csv _b/w2/a.csv", "_b/w1 ./_b/w2"),
+        ("t/_d=1/a.csv t/x/_d=2/a.csv", "t/_d=1 t/x/_d=2"),
     ] {
         assert_eq!(rows(&world_of(files), input).len(), 2, "{input}");
     }
+}
+
+#[test]
+fn a_hidden_partition_can_be_merged_with_an_earlier_result() {
     let world = world_of("_d=1/a.csv _d=2/a.csv");
     world.run("sort _d=1 week1 --by k").ok();
-    assert_eq!(rows(&world, "_d=2 week1").len(), 2);
-    let world = World::cloud("");
-    for name in ["t/a/a.csv", "t/_b/a.csv"] {
-        world.put(name, b"k\n1\n");
-    }
-    assert_eq!(rows(&world, "@t/_b/ @t/a/").len(), 2);
+    assert_eq!(rows(&world, "_d=2 week1 --allow-hidden").len(), 2);
 }

@@ -62,12 +62,40 @@ fn it_does_not_take_a_truncated_file_for_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn nor_a_truncated_parquet_file() {
-    let world = World::local();
-    let line = "gen data --size 100kB --workers 1 --format parquet";
+fn it_reads_the_files_that_it_finds() {
+    let flip: fn(&mut Vec<u8>) = |bytes| bytes[150] ^= 1;
+    for (format, harm) in [
+        ("", flip),
+        ("--format csv", flip),
+        ("--format jsonl --compress gzip", flip),
+        ("--format parquet", flip),
+        ("--format parquet", |bytes| bytes.truncate(100)),
+    ] {
+        let world = World::local();
+        let line = format!("gen data --size 300kB --file-size 100kB --workers 1 {format}");
+        world.run(&line).ok();
+        let (files, name) = (world.snapshot(), &world.names("data/data-")[1]);
+        world.edit(name, harm);
+        world.run(&line).fails(1, &[name]);
+        world.delete(name);
+        world.run(&line).ok();
+        assert_eq!(world.snapshot(), files);
+    }
+}
+
+#[test]
+fn a_label_does_not_vouch_for_a_file_in_the_cloud() {
+    let world = World::cloud("");
+    let line = "gen @data/ --size 100kB --workers 1";
     world.run(line).ok();
-    world.edit(&world.names("data/data-")[0], |bytes| bytes.truncate(100));
-    let status = world.command(line).output().unwrap().status;
-    assert!(!status.success(), "known issue: it exits 0");
+    let name = &world.names("data/data-")[0];
+    let (s3, runtime) = world.s3();
+    let head = s3.head_object().bucket("bucket").key(name).send();
+    let label = runtime.block_on(head).unwrap().metadata;
+    let mut bytes = world.get(name);
+    bytes[150] ^= 1;
+    let put = s3.put_object().bucket("bucket").key(name);
+    let put = put.set_metadata(label).body(bytes.into()).send();
+    runtime.block_on(put).unwrap();
+    world.run(line).fails(1, &[name, "not as it was written"]);
 }

@@ -298,7 +298,7 @@ fn several_inputs_are_taken_in_the_order_of_their_arguments() {
         }
         world.put("a/.hidden", b"not records");
         world
-            .run("sort @z/ @_one @a @out/")
+            .run("sort @z/ @_one @a @out/ --allow-hidden")
             .fails(0, &["a/.hidden"]);
         assert_eq!(world.assert_result("out", &input).skipped, ["a/.hidden"]);
         world
@@ -309,7 +309,7 @@ fn several_inputs_are_taken_in_the_order_of_their_arguments() {
             .fails(1, &["the input has 40 records"]);
 
         world
-            .run("sort @a @_one @z/ @out/")
+            .run("sort @a @_one @z/ @out/ --allow-hidden")
             .fails(1, &["a/x/1 comes later"]);
         world
             .run("sort @a @z/ @a/x/1 @other/")

@@ -3,27 +3,6 @@
 
 use crate::text_doubts::{cat, world_with};
 
-/// Whether sorting `text` is refused or gives `expected`.
-fn is_right(text: &str, options: &str, expected: &str) -> bool {
-    let world = world_with(&[("in", text)]);
-    world.run(&format!("sort in out {options}"));
-    world.names("_manifest").is_empty() || cat(&world, "out") == expected
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_header_whose_words_are_like_its_values_is_no_row() {
-    let text = "Obst,Farbe\nApfel,Rot\n";
-    assert!(is_right(text, "--by 1", text), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn two_quotes_that_a_database_wrote_between_tabs_are_a_value() {
-    let text = "k\tq\n1\t\"\"\n2\tx\n";
-    assert!(is_right(text, "--by q", text), "known issue");
-}
-
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_row_may_equal_a_header_of_numbers() {

@@ -270,7 +270,7 @@ fn an_interrupted_run_shows_its_requests_its_progress_and_how_to_resume() {
         "unfinished, abandoned",
         "sort: 100% stored",
         "merge: 0% stored",
-        "<pre>skysort sort s3://bucket/in s3://bucket/out --workers 16</pre>",
+        "<pre>skysort sort s3://bucket/in s3://bucket/out --workers 16 --record-size 100</pre>",
     ] {
         assert!(page.0.contains(words), "no {words:?} in {}", page.0);
     }

@@ -175,3 +175,15 @@ fn records_of_one_key_that_have_changed_places_are_noticed() {
         }
     }
 }
+
+#[test]
+fn verify_names_a_part_that_no_manifest_lists() {
+    for world in World::both() {
+        world.put("in/a.csv", b"k\n2\n1\n");
+        world.run("sort @in/ @out/ --by k").ok();
+        assert!(!world.run("verify @out/").ok().err.contains("part-"));
+        let late = "out/part-0123456789ab-00000000.csv";
+        world.put(late, b"k\n1\n2\n");
+        world.run("verify @out/").fails(0, &["no manifest lists", late]);
+    }
+}

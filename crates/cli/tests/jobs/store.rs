@@ -303,7 +303,7 @@ fn a_sort_that_could_not_read_a_file_works_after_chmod() {
         if is_root {
             command = Command::new(world.path("skysort"));
             command
-                .args(["sort", "in", "out"])
+                .args(["sort", "in", "out", "--record-size", "100"])
                 .current_dir(world.path(""));
             command.env_clear().uid(NOBODY);
         }

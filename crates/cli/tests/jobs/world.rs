@@ -162,7 +162,18 @@ impl World {
 
     /// The program with the words of `line`, where `@` stands for the bucket, or for nothing on
     /// local paths. Nothing in its environment leads to an AWS account.
+    ///
+    /// Records of [`DATA`] do not show their size, so a sort that has no other is given theirs.
     pub fn command(&self, line: &str) -> Command {
+        let is_told = line.contains("--by") || line.contains("--record-size");
+        match line.starts_with("sort ") && !is_told {
+            true => self.bare_command(&format!("{line} --record-size {}", DATA.record_size)),
+            false => self.bare_command(line),
+        }
+    }
+
+    /// A [`command`](Self::command) that has only the words of `line`.
+    pub fn bare_command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(line.split_whitespace().map(|word| self.location(word)));
         command

@@ -32,6 +32,7 @@ mod splits;
 mod survey;
 mod table_log;
 mod waivers;
+mod width;
 mod writers;
 
 use std::iter::Sum;
@@ -60,7 +61,10 @@ pub use table_log::{
     is_log_folder, may_be_hudis, sure_hive_folder,
 };
 pub use waivers::Waivers;
-pub use writers::{UNLOAD_HEAD_BYTES, is_bookkeeping, is_unload_manifest, may_be_unload_manifest};
+pub use width::shown_record_size;
+pub use writers::{
+    UNLOAD_HEAD_BYTES, hidden_input, is_bookkeeping, is_unload_manifest, may_be_unload_manifest,
+};
 
 use crate::records::Totals;
 

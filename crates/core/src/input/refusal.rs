@@ -57,14 +57,6 @@ pub enum Refusal {
         "{folder} may be hidden or a partition, since {beside} is in no partition of that name; leave it out with --exclude, or to sort it too, sort it by itself first and name that result and the others as separate INPUTs"
     )]
     MayBeHidden { folder: String, beside: String },
-    #[error(
-        "{folder} may be a hidden copy, since {beside} is a partition of another name; leave it out of the INPUTs, or sort it by itself first and name that result in its place"
-    )]
-    MayBeCopy { folder: String, beside: String },
-    #[error(
-        "{folder} is hidden, and a shell's `*` may have named it along with {beside}; leave it out of the INPUTs, or to sort it too, rename it, or sort it by itself first and name that result in its place"
-    )]
-    MayBeStarred { folder: String, beside: String },
     #[error("{0} is the manifest of Redshift's UNLOAD, and no data; leave it out with --exclude")]
     UnloadManifest(String),
     #[error("{file} cannot be read: {cause}")]
@@ -77,6 +69,12 @@ pub enum Refusal {
         found: usize,
         wanted: usize,
     },
+    #[error("{file} has records of {found} bytes")]
+    ShownRecordSize { file: String, found: usize },
+    #[error(
+        "nothing shows how many bytes each record of {0} has, and a wrong size would cut them up; pass --record-size BYTES"
+    )]
+    NoRecordSize(String),
     #[error("{0} is in the manifest, but does not exist")]
     MissingPart(String),
     #[error("{file} has {found} bytes, but the manifest says {listed}")]

@@ -44,7 +44,6 @@ impl Roster {
     pub fn check_names(&self) -> Result<(), Refusal> {
         table_log::check_hive(&self.folder, &self.files)?;
         writers::check_unstaged(&self.folder, &self.files)?;
-        writers::check_unhidden(&self.folder, &self.files)?;
         writers::check_complete(&self.folder, &self.files)
     }
 

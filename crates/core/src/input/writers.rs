@@ -1,12 +1,9 @@
 //! Recognising what writers leave beside their data, which would pass for rows.
 
-use std::collections::BTreeMap;
-
 use super::databricks::{COMMITTED, STARTED};
 use super::file::{folders, split_name};
 use super::{InputFile, Refusal};
 use crate::names::{MANIFEST, RECORDS};
-use crate::table::is_same_name;
 
 /// Where Hadoop and Spark keep what a job has not committed.
 const TEMPORARY: &str = "_temporary";
@@ -53,34 +50,31 @@ pub(super) fn check_unstaged(root: &str, files: &[InputFile]) -> Result<(), Refu
     Ok(())
 }
 
-/// Refuses `files` if a folder `_name=value/` below their `root` lies beside a partition that has
-/// no such column, as `_backup_dt=1/` beside `dt=1/`. A shell's `*` names both.
-pub(super) fn check_unhidden(root: &str, files: &[InputFile]) -> Result<(), Refusal> {
-    let raw = files.iter().filter(|it| it.bytes > 0 && it.proof.is_none());
-    let paths = raw.map(|file| file.path.as_str());
-    let mut hidden = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (parent, name, folder) in paths.clone().flat_map(partitions) {
-        if name.starts_with('_') {
-            hidden.entry(parent).or_default().insert(name, folder);
-        }
-    }
-    for path in paths {
-        for (parent, _, beside) in partitions(path) {
-            let lacks = |name| !partitions(path).any(|(_, other, _)| is_same_name(other, name));
-            let mut neighbours = hidden.get(parent).into_iter().flatten();
-            if let Some((_, folder)) = neighbours.find(|(name, _)| lacks(name)) {
-                let [folder, beside] = [folder, beside].map(|it| format!("{root}{it}"));
-                return Err(Refusal::MayBeCopy { folder, beside });
-            }
-        }
-    }
-    Ok(())
-}
-
-/// For each folder `name=value/` in `path`: the path of its parent, that name, and its own path.
-fn partitions(path: &str) -> impl Iterator<Item = (&str, &str, &str)> {
-    let pairs = folders(path).zip(folders(path).skip(1));
-    pairs.filter_map(|(parent, own)| Some((parent, own[parent.len()..].split_once('=')?.0, own)))
+/// The first of several INPUTs, as they were written, that has a hidden name which the others do not
+/// share. A shell's `*` gives such names, and leaves no other trace.
+///
+/// A folder `_name=value/` is not hidden if they all lie in a partition of that name. What writers
+/// keep beside their data is left to the checks that know it.
+pub fn hidden_input(inputs: &[String]) -> Option<&str> {
+    let paths =
+        Vec::from_iter(inputs.iter().map(|input| {
+            Vec::from_iter(input.split('/').filter(|name| !matches!(*name, "" | ".")))
+        }));
+    let first = paths.first()?;
+    let is_shared = |at: &usize| paths.iter().all(|path| path.get(*at) == first.get(*at));
+    let shared = (0..first.len()).take_while(is_shared).count();
+    let column = |name: &str| Some(name.split_once('=')?.0.to_lowercase());
+    let is_partition = |name: &str| {
+        let has_it = |path: &Vec<&str>| path.iter().any(|other| column(other) == column(name));
+        column(name).is_some() && paths.iter().all(has_it)
+    };
+    let is_hidden = |path: &Vec<&str>| {
+        let own = &path[shared..];
+        let is_known =
+            own.iter().any(|it| is_staging(it)) || own.last().is_some_and(|it| is_bookkeeping(it));
+        !is_known && (own.iter()).any(|name| name.starts_with('_') && !is_partition(name))
+    };
+    Some(&inputs[paths.iter().position(is_hidden)?])
 }
 
 /// Whether `file` is named as the manifest that Redshift's UNLOAD writes beside its files.

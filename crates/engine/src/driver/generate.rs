@@ -13,7 +13,7 @@ use skysort_core::input::InputFile;
 use skysort_core::names::{JobId, Series};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
-use skysort_core::records::{Fixed, Generator, Keys, RowEstimate, Summary, Totals};
+use skysort_core::records::{Fixed, Generator, Keys, RowEstimate, Summary, Ties, Totals};
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::table::{Compression, Format};
 use skysort_core::task::Work;
@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use super::ledger::Ledger;
 use super::output::{is_harmless, not_empty};
 use super::run::Run;
-
+use super::verify::Written;
 use super::{Client, check_disk, check_lasting};
 use crate::error::{ErrorKind, Remedy, Result};
 use crate::store::{Location, Store};
@@ -102,7 +102,7 @@ pub struct Generated {
 }
 
 impl Client {
-    /// Makes test data. Running it again completes what an interrupted run left.
+    /// Makes test data. Running it again checks the files that are there, and adds the others.
     pub async fn generate(&self, request: &GenerateRequest) -> Result<Generated> {
         self.interruptible(self.generate_all(request)).await
     }
@@ -136,10 +136,7 @@ impl Client {
             seed: request.seed,
             records: bytes / content.record_bytes(),
         };
-        let data = match form.table() {
-            Some(table) => name_of(&(generator, table)),
-            None => name_of(&(generator, layout)),
-        };
+        let data = name_of(&(generator, &form));
 
         let output = access.output();
         // The quota may have changed since an interrupted run chose its number of files.
@@ -195,15 +192,39 @@ impl Client {
             let stored = known.keys().map(|&cell| (0, cell)).collect();
             known.extend(make(step, stored).await?.summaries);
         }
-        let sizes = BTreeMap::from_iter(stored.into_iter().map(|file| (file.path, file.bytes)));
-        let is_sound = |cell: &u32| match (known.get(cell), sizes.get(&name(*cell))) {
+        let sizes = BTreeMap::from_iter(stored.iter().map(|file| (&file.path, file.bytes)));
+        let damaged = |name: &str| {
+            let url = output.store.url(name);
+            ErrorKind::Damaged.error(format!(
+                "{url} is not as it was written; delete it, and the same command makes it again"
+            ))
+        };
+        let is_whole = |cell: &u32| match (known.get(cell), sizes.get(&name(*cell))) {
             (None, _) | (_, Some(0)) => false,
             (Some(it), Some(&size)) if content.has_one_size() => size == it.file_bytes(&layout),
             _ => true,
         };
-        if let Some(cell) = (0..files).find(|cell| !is_sound(cell)) {
-            let url = output.store.url(&name(cell));
-            return Err(ErrorKind::Damaged.error(format!("{url} is not as it was written")));
+        if let Some(cell) = (0..files).find(|cell| !is_whole(cell)) {
+            return Err(damaged(&name(cell)));
+        }
+        // Only a reading shows that the files of an earlier run still hold their records.
+        let summary_of = |file: &InputFile| known.get(&Series::Generated.cell(job, &file.path)?);
+        let (kept, expected): (Vec<_>, Vec<_>) = (stored.iter())
+            .filter_map(|file| Some((file.clone(), summary_of(file)?.totals)))
+            .unzip();
+        if !kept.is_empty() {
+            let written = Written {
+                store: &output.store,
+                files: &kept,
+                form: &form,
+                profile: form.table().and_then(skysort_tables::clicks_profile),
+                ties: Ties::default(),
+            };
+            ledger.reset_progress();
+            let found = self.read_back(&fleet, written, &mut ledger).await?;
+            if let Some(at) = (0..kept.len()).find(|&at| found[at].totals != expected[at]) {
+                return Err(damaged(&kept[at].path));
+            }
         }
         let totals = known.values().map(|summary| summary.totals).sum();
         let size = |(&cell, summary): (&u32, &Summary)| {

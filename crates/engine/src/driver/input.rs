@@ -302,7 +302,9 @@ impl From<Refusal> for Error {
         match refusal {
             Refusal::Unfinished(folder) => error.with_remedy(Remedy::FinishOrCancel(folder)),
             Refusal::Uncommitted { folder, .. } => error.with_remedy(Remedy::Clean(folder)),
-            Refusal::RecordSize { found, .. } => error.with_remedy(Remedy::RecordSize(found)),
+            Refusal::RecordSize { found, .. } | Refusal::ShownRecordSize { found, .. } => {
+                error.with_remedy(Remedy::RecordSize(found))
+            }
             Refusal::Foreign { foreign, .. } => {
                 let remedies = [
                     foreign.likely_record_size.map(Remedy::RecordSize),

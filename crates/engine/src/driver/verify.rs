@@ -1,5 +1,6 @@
 //! `verify`: reading a committed result back, on the workers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use skysort_core::budget::Budget;
@@ -7,11 +8,12 @@ use skysort_core::cost::Bill;
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::{File, KEY_BYTES, Manifest};
 use skysort_core::input::Waivers;
-use skysort_core::input::{Input, InputFile, Piece, Proof, Selection};
+use skysort_core::input::{Input, InputFile, Piece, Proof, Selection, is_part};
 use skysort_core::planner::{self, PlanError};
 use skysort_core::platform::Platform;
 use skysort_core::records::{Summary, Ties, Totals};
 use skysort_core::step::{Kind, Span, Step};
+use skysort_core::table::Profile;
 use skysort_core::task::{ScanTask, Work};
 use tokio::time::Instant;
 
@@ -42,12 +44,26 @@ const MOST_SCANS: usize = 20;
 #[derive(Clone)]
 struct Scan<'a> {
     form: Form,
+    /// Their columns, if they are Parquet or are converted to it.
+    profile: Option<Profile>,
     /// What was done about equal keys, if they are a result.
     result: Option<Ties>,
     cells: u32,
     /// Of all the cells.
     weight: u64,
     select: &'a (dyn Fn(Range<u32>) -> Selection + Sync),
+}
+
+/// Files that a job has written.
+pub(super) struct Written<'a> {
+    pub store: &'a Store,
+    pub files: &'a [InputFile],
+    /// That job's form.
+    pub form: &'a Form,
+    /// Their columns, if they are Parquet.
+    pub profile: Option<Profile>,
+    /// What it did about equal keys.
+    pub ties: Ties,
 }
 
 impl Client {
@@ -59,8 +75,15 @@ impl Client {
             let locations = input.map_or(&[][..], |input| &input.locations);
             let access = self.access(output, locations).await?;
             let output = access.output();
-            let (result, fleet) = tokio::join!(committed(&output), self.fleet(&access));
-            let (manifest, mut parts) = result?;
+            let (result, fleet) = tokio::join!(list_result(&output), self.fleet(&access));
+            let (manifest, mut parts, unlisted) = result?;
+            for name in unlisted {
+                self.notice(format!(
+                    "no manifest lists {}, so it is no part of the result; delete it before you \
+                     read the folder by a pattern",
+                    output.store.url(&name)
+                ));
+            }
             for (part, listed) in parts.iter_mut().zip(&manifest.files) {
                 part.expand(&manifest, listed);
                 // Only this tells damage from a misread in a file that is not read slot by slot.
@@ -88,23 +111,20 @@ impl Client {
             let classes = parts.iter().map(|part| (part.class, part.bytes));
             ledger.set_prices(ledger.prices().with_input(classes));
 
-            let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
-            let scan = Scan {
-                form: manifest.form.of_result(),
-                result: Some(manifest.ties),
-                cells: parts.len() as u32,
-                weight: Input::new(&parts).weight(),
-                select: &|cells| {
-                    let parts = &parts[cells.start as usize..cells.end as usize];
-                    Selection::new(output.url(), parts.iter().map(whole).collect())
-                },
+            let Manifest {
+                form,
+                profile,
+                ties,
+                ..
+            } = &manifest;
+            let written = Written {
+                store: &output.store,
+                files: &parts,
+                form,
+                profile: profile.clone(),
+                ties: *ties,
             };
-            let found = self.scan(&fleet, &output.store, &manifest, scan, &mut ledger);
-            let found = found.await.map_err(|error| match error.kind() {
-                // To the workers, a file that they cannot decode is bad input.
-                ErrorKind::Input => ErrorKind::Damaged.error(error),
-                _ => error,
-            })?;
+            let found = self.read_back(&fleet, written, &mut ledger).await?;
             compare_all(&output.store, &manifest, &found)?;
 
             if let Some((folder, files)) = input {
@@ -120,6 +140,7 @@ impl Client {
                     input.splits(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
                 let scan = Scan {
                     form: manifest.form.clone(),
+                    profile: manifest.profile.clone(),
                     result: None,
                     cells: splits.count(),
                     weight: input.weight(),
@@ -137,6 +158,34 @@ impl Client {
         .await
     }
 
+    /// The summary of what each of the `written` files now holds.
+    pub(super) async fn read_back(
+        &self,
+        fleet: &Fleet,
+        written: Written<'_>,
+        ledger: &mut Ledger,
+    ) -> Result<Vec<Summary>> {
+        let Written { store, files, .. } = written;
+        let whole = |file: &InputFile| vec![Piece::new(file, 0..file.bytes)];
+        let scan = Scan {
+            form: written.form.of_result(),
+            profile: written.profile,
+            result: Some(written.ties),
+            cells: files.len() as u32,
+            weight: Input::new(files).weight(),
+            select: &|cells| {
+                let files = &files[cells.start as usize..cells.end as usize];
+                Selection::new(store.url(""), files.iter().map(whole).collect())
+            },
+        };
+        let found = self.scan(fleet, store, scan, ledger).await;
+        found.map_err(|error| match error.kind() {
+            // To the workers, a file that they cannot decode is bad input.
+            ErrorKind::Input => ErrorKind::Damaged.error(error),
+            _ => error,
+        })
+    }
+
     /// Fails unless `scan` of the input finds what the `manifest` says. Nothing proves the reading
     /// of a piece of a file, so a difference is believed only once each split has given its answer
     /// twice.
@@ -151,7 +200,7 @@ impl Client {
         let mut answers = vec![Vec::<Totals>::new(); scan.cells as usize];
         let mut repeated = vec![None; answers.len()];
         for _ in 0..MOST_SCANS {
-            let found = self.scan(fleet, store, manifest, scan.clone(), ledger);
+            let found = self.scan(fleet, store, scan.clone(), ledger);
             let mut read = Vec::new();
             for (cell, Summary { totals, .. }) in found.await?.into_iter().enumerate() {
                 if answers[cell].contains(&totals) {
@@ -177,7 +226,6 @@ impl Client {
         &self,
         fleet: &Fleet,
         store: &Store,
-        manifest: &Manifest,
         scan: Scan<'_>,
         ledger: &mut Ledger,
     ) -> Result<Vec<Summary>> {
@@ -191,19 +239,20 @@ impl Client {
         }
         let Scan {
             form,
+            profile,
             result,
             cells,
             weight,
             select,
         } = scan;
         let step = Step::new(Kind::Scan, cells, weight / u64::from(cells.max(1))).naming_input();
-        let budget = Budget::new(manifest.form.layout(), memory_bytes);
+        let budget = Budget::new(form.layout(), memory_bytes);
         let summary_bytes = budget.summary_bytes(result.map_or(0, |_| ScanTask::KEY_BYTES));
         let step = step.spanning(budget.span_cells(summary_bytes, 0));
         let work = |span: &Span| {
             Work::Scan(ScanTask {
                 splits: select(span.cells.clone()),
-                profile: manifest.profile.clone(),
+                profile: profile.clone(),
                 result,
             })
             .lightened()
@@ -226,6 +275,12 @@ impl Client {
 
 /// The manifest in `output` and its files, all of which exist and have their sizes.
 pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFile>)> {
+    let (manifest, files, _) = list_result(output).await?;
+    Ok((manifest, files))
+}
+
+/// What [`committed`] gives, and the other files in `output` that are named as parts.
+async fn list_result(output: &Output) -> Result<(Manifest, Vec<InputFile>, Vec<String>)> {
     let (manifest, all) = tokio::join!(output.manifest(), output.store.list(""));
     let Some(manifest) = manifest? else {
         let url = output.url();
@@ -233,12 +288,17 @@ pub(super) async fn committed(output: &Output) -> Result<(Manifest, Vec<InputFil
             "{url} has no manifest, so no job has committed there"
         )));
     };
+    let all = all?;
+    let listed = BTreeSet::from_iter(manifest.files.iter().map(|file| &file.path));
+    let names = all.iter().map(|file| &file.path);
+    let unlisted = names.filter(|name| is_part(name) && !listed.contains(name));
+    let unlisted = unlisted.cloned().collect();
     // A job may have committed since the listing began.
-    let files = match output.files(&manifest, all?) {
+    let files = match output.files(&manifest, all) {
         Ok(files) => files,
         Err(_) => output.check_files(&manifest).await?,
     };
-    Ok((manifest, files))
+    Ok((manifest, files, unlisted))
 }
 
 /// Fails unless what was `found` in the files is what the `manifest` says, and each follows the one

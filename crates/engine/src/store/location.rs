@@ -86,11 +86,6 @@ impl Location {
         (!self.is_s3()).then(|| Path::new(self.name()))
     }
 
-    /// The absolute path of a local file or folder as it was `typed`, with its links left in.
-    pub(crate) fn unresolved(typed: &str) -> Option<PathBuf> {
-        Some(resolve(&std::path::absolute(typed).ok()?, |_, _| false))
-    }
-
     fn name(&self) -> &str {
         let (Address::Path(name) | Address::S3 { key: name, .. }) = &self.0;
         name

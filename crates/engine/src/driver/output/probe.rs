@@ -17,6 +17,16 @@ const LONGEST_WRITE: Duration = Duration::from_secs(5);
 /// An ETag that no object has.
 const NO_ETAG: &str = "\"00000000000000000000000000000001\"";
 
+/// What the store has done with an empty object.
+enum Probe {
+    /// All that a job needs.
+    Sound(Head),
+    /// It has taken writes that it must refuse.
+    Overwritten,
+    /// It has left it out of a listing of OUTPUT.
+    Unlisted,
+}
+
 pub(super) fn probe_name(folder: &str) -> String {
     format!("{folder}.probe")
 }
@@ -67,16 +77,16 @@ impl Output {
         }
     }
 
-    /// Fails if the store ignores the conditions of writes, or would harm the intermediates of
-    /// `job`. Only an object shows either, so an empty one is stored for a moment. It has
-    /// one name, so the next driver removes one that a killed driver has left.
+    /// Fails if the store ignores the conditions of writes, hides the folder from listings, or would
+    /// harm the intermediates of `job`. Only an object shows those, so an empty one is stored for a
+    /// moment. It has one name, so the next driver removes one that a killed driver has left.
     pub async fn check_store(&self, job: &Job) -> Result<()> {
         if self.store.is_local() {
             return Ok(());
         }
         let holds_intermediates = job.scratch.count < 2 && job.plan.passes() > 1;
         let probe = probe_name(RECORDS);
-        let head = self.probe(&probe, holds_intermediates).await?;
+        let found = self.probe(&probe, holds_intermediates).await?;
         if holds_intermediates {
             self.store.delete(&[probe]).await?;
         } else if let Ok(folder) = self.url().parse() {
@@ -88,12 +98,23 @@ impl Output {
             }
         }
         let url = self.url();
-        let Some(head) = head else {
-            return Err(ErrorKind::Setup.error(format!(
-                "the store of {url} ignores conditional writes (If-None-Match or If-Match), so \
-                 nothing would keep a result from being overwritten; use a store that honours \
-                 them, and no proxy that drops them"
-            )));
+        let head = match found {
+            Probe::Sound(head) => head,
+            Probe::Overwritten => {
+                return Err(ErrorKind::Setup.error(format!(
+                    "the store of {url} ignores conditional writes (If-None-Match or If-Match), so \
+                     nothing would keep a result from being overwritten; use a store that honours \
+                     them, and no proxy that drops them"
+                )));
+            }
+            Probe::Unlisted => {
+                let error = ErrorKind::Output.error(format!(
+                    "a listing of OUTPUT {url} does not show what is written there, so nobody \
+                     would find the result. On MinIO, an object that has a folder's name hides \
+                     that folder until all its versions are deleted"
+                ));
+                return Err(error.with_remedy(Remedy::OtherOutput));
+            }
         };
         // Either costs many times what a job does, and deleting the intermediates undoes neither.
         let harm = if head.is_locked || self.store.has_met_a_lock() {
@@ -114,30 +135,34 @@ impl Output {
             return Ok(false);
         }
         let probe = probe_name(WORK);
-        let head = self.probe(&probe, true).await?;
+        let found = self.probe(&probe, true).await?;
         self.store.delete(&[probe]).await?;
-        Ok(head.is_some_and(|head| head.is_replicated))
+        Ok(matches!(found, Probe::Sound(head) if head.is_replicated))
     }
 
-    /// Stores the object `name`, and describes it if it `is_examined`. Gives nothing if the store
-    /// takes writes of it that it must refuse.
-    async fn probe(&self, name: &str, is_examined: bool) -> Result<Option<Head>> {
+    /// Stores the object `name`, and describes it if it `is_examined`.
+    async fn probe(&self, name: &str, is_examined: bool) -> Result<Probe> {
         let empty = Payload::from(Vec::new());
         let put = async |condition| self.store.put(name, &empty, &condition).await;
+        let mut fault = Probe::Overwritten;
         for _ in 0..MOST_TRIES {
             let is_new = put(Condition::Absent).await?;
             let other = Condition::Matches(NO_ETAG.to_owned());
-            if tokio::try_join!(put(Condition::Absent), put(other))? != (false, false) {
-                continue;
-            }
-            // S3 offers locks and replication only with versioning, which a write shows.
-            if !is_examined || is_new && !self.store.keeps_versions() {
-                return Ok(Some(Head::default()));
-            }
-            if let Some(head) = self.store.head(name).await? {
-                return Ok(Some(head));
-            }
+            // A store may list a longer prefix although it hides the folder.
+            let listing = self.store.find(|file| file.path == name);
+            fault = match tokio::try_join!(put(Condition::Absent), put(other), listing)? {
+                (true, ..) | (_, true, _) => Probe::Overwritten,
+                (.., None) => Probe::Unlisted,
+                // S3 offers locks and replication only with versioning, which a write shows.
+                _ if !is_examined || is_new && !self.store.keeps_versions() => {
+                    return Ok(Probe::Sound(Head::default()));
+                }
+                _ => match self.store.head(name).await? {
+                    Some(head) => return Ok(Probe::Sound(head)),
+                    None => fault,
+                },
+            };
         }
-        Ok(None)
+        Ok(fault)
     }
 }

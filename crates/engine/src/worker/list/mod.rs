@@ -13,7 +13,6 @@ mod parents;
 mod roster;
 mod sample;
 mod settle;
-mod stars;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -56,7 +55,6 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
     let locations = task.inputs.iter().map(|url| url.parse());
     let inputs = Inputs {
         locations: locations.collect::<Result<_, _>>().map_err(Stop::Abort)?,
-        typed: Vec::new(),
         filter: task.filter.clone(),
         table: task.table.clone(),
     };

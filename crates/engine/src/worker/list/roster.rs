@@ -11,7 +11,7 @@ use skysort_core::records::Layout;
 use skysort_core::table;
 
 use super::names::{Capacity, Listed, list_all};
-use super::{SurveyError, earlier, links, named, neighbours, parents, stars};
+use super::{SurveyError, earlier, links, named, neighbours, parents};
 use crate::store::{Location, READS_AT_ONCE, Store, StoreError, Stores};
 
 /// A manifest can take many megabytes, so only a few are held at once.
@@ -22,8 +22,6 @@ const MANIFESTS_AT_ONCE: usize = 8;
 pub struct Inputs {
     /// Files and folders. Equal keys keep their order, and then that of the paths in each.
     pub locations: Vec<Location>,
-    /// The texts that a shell gave for the `locations`, in their order, if they came from one.
-    pub typed: Vec<String>,
     /// Which of their files count.
     pub filter: Filter,
     /// What the user says of them, if they are a table and not fixed-width records.
@@ -34,7 +32,6 @@ impl From<Location> for Inputs {
     fn from(location: Location) -> Self {
         Self {
             locations: vec![location],
-            typed: Vec::new(),
             filter: Filter::default(),
             table: None,
         }
@@ -146,11 +143,8 @@ impl Inputs {
         let shares = (rosters.iter().zip(&self.locations))
             .map(|(roster, location)| roster.share(location.to_string()))
             .collect();
-        let starred = stars::check(self, &rosters, &are_results);
         let mut roster = Roster::join(rosters)?;
-        // These know more of a folder, if they refuse it.
         roster.check_names()?;
-        starred?;
         roster.results.append(&mut results);
         Ok(Some((roster, shares)))
     }

@@ -123,12 +123,12 @@ async fn check_format(
     waivers: Waivers,
 ) -> Result<(), SurveyError> {
     // A manifest says what a compressed file holds.
-    if waivers.fixed_format || file.zstd_bytes.is_some() {
+    if !waivers.judges_heads() || file.zstd_bytes.is_some() {
         return Ok(());
     }
     let piece = Piece::new(file, 0..file.bytes.min(HEAD_BYTES as u64));
     let head = origin.read(&piece, piece.range.clone()).await?;
-    match judge(origin, layout, &piece, &head).await? {
+    match judge(origin, layout, waivers, &piece, &head).await? {
         Some(refusal) => Err(refusal.into()),
         None => Ok(()),
     }

@@ -255,7 +255,7 @@ struct PlainReading<'a> {
 
 impl<'a> PlainReading<'a> {
     async fn open(source: &'a Source, piece: &'a Piece) -> Result<Self, Stop> {
-        let is_judged = piece.range.start == 0 && !source.waivers.fixed_format;
+        let is_judged = piece.range.start == 0 && source.waivers.judges_heads();
         let head_bytes = if is_judged {
             piece.file_bytes.min(HEAD_BYTES as u64)
         } else {
@@ -268,9 +268,10 @@ impl<'a> PlainReading<'a> {
         let mut head = BytesMut::zeroed(head_bytes as usize);
         reader.read_exact(&mut head).await.map_err(input_stop)?;
         if is_judged
-            && let Some(refusal) = judge(&source.origin, &source.layout, piece, &head)
-                .await
-                .map_err(input_stop)?
+            && let Some(refusal) =
+                judge(&source.origin, &source.layout, source.waivers, piece, &head)
+                    .await
+                    .map_err(input_stop)?
         {
             return Err(Stop::Abort(refusal.to_string()));
         }
