@@ -575,7 +575,7 @@ fn a_resume_that_is_killed_before_its_first_write_makes_the_bill_an_estimate() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn the_bill_of_a_tiny_job_whose_driver_is_killed_is_true() {
-    for killed_ms in (500..3000).step_by(100) {
+    for killed_ms in (500..3000).step_by(25) {
         run(async {
             let job = job_of(1_000_000, 1, "--scratch-buckets 0");
             let first = Command::new(&job);
