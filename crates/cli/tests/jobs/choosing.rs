@@ -305,7 +305,10 @@ fn a_folder_that_may_be_hidden_is_neither_sorted_nor_skipped_in_silence() {
         assert_refused(&world, "in", &[own, hidden, "--exclude", "INPUTs"]);
         assert_eq!(rows(&world, &format!("--exclude {hidden}* in")).len(), 1);
         world.run(&format!("sort in/{hidden} alone --by k")).ok();
-        assert_eq!(rows(&world, &format!("in/{own} alone --allow-hidden")).len(), 2);
+        assert_eq!(
+            rows(&world, &format!("in/{own} alone --allow-hidden")).len(),
+            2
+        );
     }
 }
 
@@ -400,7 +403,10 @@ fn world_of(files: &str) -> World {
 #[track_caller]
 fn assert_taken_on_purpose(world: &World, input: &str, hidden: &str) {
     assert_refused(world, input, &[hidden, "`*`", "--allow-hidden"]);
-    let taken = rows(world, &format!("{input} --allow-hidden --no-folder-columns"));
+    let taken = rows(
+        world,
+        &format!("{input} --allow-hidden --no-folder-columns"),
+    );
     assert_eq!(taken.len(), input.split(' ').count(), "{input}");
 }
 

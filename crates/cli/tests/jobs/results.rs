@@ -184,6 +184,8 @@ fn verify_names_a_part_that_no_manifest_lists() {
         assert!(!world.run("verify @out/").ok().err.contains("part-"));
         let late = "out/part-0123456789ab-00000000.csv";
         world.put(late, b"k\n1\n2\n");
-        world.run("verify @out/").fails(0, &["no manifest lists", late]);
+        world
+            .run("verify @out/")
+            .fails(0, &["no manifest lists", late]);
     }
 }
