@@ -101,7 +101,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 ### Parquet
 
-- [A key of JSON's booleans is stored as strings (not fixed)](bug-boolean-key-becomes-strings.md)
+- [A key of JSON's booleans was stored as strings](bug-boolean-key-becomes-strings.md)
 - [`cat --key` refused a timestamp that `cat` had printed](bug-cat-far-years.md)
 - [`cat --key` missed a float of 16 bits](bug-cat-misses-half-floats.md)
 - [`cat` wrote other values than a Parquet result held, and missed keys](bug-cat-parquet-values.md)
@@ -430,7 +430,9 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A launcher with no root, no cgroups and no coordinator](launcher-without-privileges.md)
 - [Listing many files](listing-many-files.md)
 - [Reading local files](local-files.md)
+- [Numbers stay numbers in a conversion](numbers-stay-numbers.md)
 - [One table of attempts, and one leader](one-table-of-attempts.md)
+- [Options that were lost in silence](options-that-were-lost.md)
 - [Overlapping the passes](overlapping-passes.md)
 - [A middle pass that does not recompress](packed-records.md)
 - [Parquet: the form of a row, and how much of the library to use](parquet-rows.md)
