@@ -139,7 +139,7 @@ def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]
         report = json.loads(command.stdout.splitlines()[-1]) if command.exit == 0 else {}
         files = (file for snapshot in record.snapshots for file in snapshot.files)
         if "passes" in report and (part := next(files, None)):
-            folder = rf"/_work/{part.split('-')[-2]}/(runs|merged-\d+)-"
+            folder = rf"/_work/{part.rpartition('part-')[2].split('-')[0]}/(runs|merged-\d+)-"
             levels = {match[1] for change in history.stored(CELL) if (match := re.search(folder, change.key))}
             if report["passes"] != len(levels) + 1:
                 yield f"--json gives {report['passes']} passes, but {len(levels) + 1} ran"

@@ -1,5 +1,6 @@
 //! The evidence that a result is in the store, and what the driver asks a worker to do with it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -7,15 +8,77 @@ use serde::{Deserialize, Serialize};
 
 use crate::formats::Damage;
 use crate::formats::manifest::Expected;
+use crate::names::{edition_of, next_edition};
 use crate::records::Summary;
 
-/// What is known of a part that has been read back. An object that still has this ETag still has these bytes.
+/// The files that one cell of the last pass has stored, in the order of their records. A result is
+/// the files of its cells' receipts, less those that have no records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
 pub struct Receipt {
+    /// A cell that kept no records has a blank.
+    pub files: Vec<CheckedFile>,
+}
+
+/// A file that has been read back. An object of this name that still has this ETag still has these bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedFile {
+    /// Its name under OUTPUT.
+    pub name: String,
     /// What its records add up to.
     pub summary: Summary,
-    /// That of the object that was read. Empty if the part is in doubt.
+    /// That of the object that was read. Empty if the file is in doubt.
     pub etag: String,
+}
+
+impl From<CheckedFile> for Receipt {
+    fn from(file: CheckedFile) -> Self {
+        Self { files: vec![file] }
+    }
+}
+
+impl Receipt {
+    /// Whether its files must be read again before they count.
+    pub fn is_in_doubt(&self) -> bool {
+        self.files.iter().any(|file| file.etag.is_empty())
+    }
+
+    /// The name of the file that a repair has made, if it lists one.
+    pub fn later_edition(&self) -> Option<&String> {
+        let mut names = self.files.iter().map(|file| &file.name);
+        names.find(|name| edition_of(name) > 0)
+    }
+}
+
+/// The cells whose parts are a later edition than the first, each with that edition's name.
+pub type Renamed = BTreeMap<u32, String>;
+
+/// Which edition of each part counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Editions {
+    /// Those that are not the first.
+    pub renamed: Renamed,
+    /// Whether no other may stand in for one that is wanting, as after the commit.
+    pub are_fixed: bool,
+}
+
+/// Where a part is to be stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    /// Its name.
+    pub name: String,
+    /// The ETag of the damaged object that has this name, if there is one.
+    pub occupant: Option<String>,
+}
+
+impl Destination {
+    /// Its name if that is free, and otherwise the next edition's.
+    pub fn free_name(&self) -> String {
+        match self.occupant {
+            Some(_) => next_edition(&self.name),
+            None => self.name.clone(),
+        }
+    }
 }
 
 /// The text that is stored with a part, in the same write. It stands in for a lost [`Receipt`].
@@ -56,6 +119,8 @@ pub struct CommitTask {
     pub expected: Expected,
     /// The attempt records that hold the parts' receipts, by their names in the attempts' folder.
     pub records: Vec<String>,
+    /// The later editions that the driver has chosen.
+    pub renamed: Renamed,
     /// The CRC-32 of the manifest that the job has committed to, which is then stored too.
     pub publish: Option<u32>,
 }
@@ -67,6 +132,8 @@ pub struct InspectTask {
     pub expected: Expected,
     /// Their cells.
     pub cells: Vec<u32>,
+    /// Which edition of each to read.
+    pub editions: Editions,
     /// Whether the manifest is stored, and says what they must be.
     pub is_listed: bool,
 }
@@ -79,8 +146,8 @@ pub enum Inspection {
     Sound(Receipt),
     /// It must be made again.
     Damaged {
-        /// That of what is in its place, if anything is.
-        etag: Option<String>,
+        /// Where it was sought.
+        at: Destination,
         /// What is wrong with it.
         error: String,
     },
@@ -99,8 +166,8 @@ pub enum Finding {
     },
     /// Some are not as they were written, and must be made again.
     Damaged {
-        /// Which, each with the ETag of what is in its place, if anything is.
-        cells: Vec<(u32, Option<String>)>,
+        /// Which, each with where it was sought.
+        cells: Vec<(u32, Destination)>,
         /// What is wrong with the first.
         error: String,
     },

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::commit::{Finding, Inspection};
+use crate::commit::{Finding, Inspection, Receipt};
 use crate::cost::Usage;
 use crate::facts::SplitFacts;
 use crate::formats::session::Launch;
@@ -51,10 +51,11 @@ pub struct Report {
     /// How many uploads are under way. Its requests include them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uploading: Option<u64>,
-    /// The summary of each cell that is done, if they are plain records.
+    /// The summary of each cell that is done, if they are generated or scanned.
     pub summaries: Vec<Summary>,
-    /// The ETag that goes with each summary. It is empty unless the part was read back whole.
-    pub etags: Vec<String>,
+    /// The receipt of each cell of the result whose files it has read back whole.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub receipts: Vec<(u32, Receipt)>,
     /// What it found in each split of the input whose object it stored, by cell.
     pub splits: Vec<(u32, SplitFacts)>,
     /// What the user should know of the input that it has read.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowance;
-use crate::commit::{CommitTask, InspectTask};
+use crate::commit::{CommitTask, Destination, InspectTask};
 use crate::facts::SplitFacts;
 use crate::form::Form;
 use crate::formats::digest::Spans;
@@ -33,12 +33,11 @@ pub struct Task {
     pub context: Context,
     /// The cells to do, in order.
     pub cells: Range<u32>,
-    /// Whether their objects were found damaged, and may be written over.
+    /// Whether their objects were found damaged. Intermediates may then be written over.
     pub replace: bool,
-    /// The ETags of the files of the result, among its cells, that were found damaged. Only those
-    /// may be written over.
+    /// Where to store those parts among its cells that do not just take their first names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub damaged: BTreeMap<u32, String>,
+    pub destinations: BTreeMap<u32, Destination>,
     /// Where the worker keeps its record, unless the command may leave none.
     pub lease: Option<Lease>,
     /// How fast it may start reads, if the store is known to be busy.

@@ -3,31 +3,36 @@
 //! This needs only the store. The driver runs it for a small result, and has a worker run it for
 //! one whose listing and manifest would take seconds over the driver's link.
 
+mod examining;
 mod inspector;
+mod mending;
 mod read_back;
 mod service;
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use skysort_core::commit::{Etags, Finding, Inspection, Receipt};
+use skysort_core::commit::{Editions, Etags, Finding, Inspection, Receipt, Renamed};
 use skysort_core::formats::Damage;
+use skysort_core::formats::job::Outcome;
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::formats::sealed::unseal;
-use skysort_core::names::{MANIFEST, Series, WORK};
+use skysort_core::names::{Generation, MANIFEST, Series, WORK, first_edition};
 use skysort_core::report::Report;
-use skysort_core::safeguard::Safeguard;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use self::inspector::{CHANGED, MISSING, Objection, Verdict, damaged, label_of};
 pub(crate) use self::inspector::{Checked, Inspector, MOST_DOWNLOAD_BYTES, Proof};
-pub(crate) use self::read_back::{mend, read_back};
+pub(crate) use self::mending::mend;
+pub(crate) use self::read_back::{Kept, holds, read_back};
 pub(crate) use self::service::{inspect, serve};
-use crate::store::{Condition, END, Head, Object, Payload, Store, StoreError, optional};
+use crate::fate;
+use crate::store::{Condition, END, Object, Payload, Store, StoreError, optional};
 
 type Result<T> = std::result::Result<T, StoreError>;
+
+/// The objects that may be a job's parts, by name.
+type Listing = BTreeMap<String, Object>;
 
 /// The whole job waits for a worker's tally, and nothing else reads then. At 45 ms a read, this
 /// many at once are about what one partition serves.
@@ -40,7 +45,9 @@ pub(crate) const RECORD_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) struct Parts {
     store: Store,
     pub expected: Expected,
-    pub receipts: BTreeMap<u32, Receipt>,
+    receipts: BTreeMap<u32, Receipt>,
+    /// No receipt at hand is that of another edition, unless it is in doubt.
+    pub editions: Editions,
     /// The stored manifest, once it is known. No part may differ from its entry.
     pub listed: Option<Manifest>,
     /// Whether plain parts that nothing vouches for are taken for what they hold. Only the CRC of
@@ -75,6 +82,7 @@ impl Parts {
             store: store.clone(),
             expected,
             receipts: BTreeMap::new(),
+            editions: Editions::default(),
             listed: None,
             takes_unlabelled: false,
             most_download_bytes: MOST_DOWNLOAD_BYTES,
@@ -85,24 +93,25 @@ impl Parts {
     /// result.
     pub async fn tally(&mut self) -> Result<Tally> {
         let listed = list(&self.store, &self.expected).await?;
-        self.tally_listed(listed).await
+        self.tally_listed(&listed).await
     }
 
     /// The same, by a listing that has just been made.
-    async fn tally_listed(&mut self, listed: BTreeMap<u32, Object>) -> Result<Tally> {
+    async fn tally_listed(&mut self, listed: &Listing) -> Result<Tally> {
         let parts = self.expected.parts;
         let inspector = self.inspector();
-        let check =
-            |cell| (self.check(&inspector, cell, listed.get(&cell))).map_ok(move |it| (it, cell));
+        let check = |cell| {
+            self.check(&inspector, cell, listed)
+                .map_ok(move |it| (it, cell))
+        };
         // The few parts that take a request lie far apart, and must not wait for each other.
         let checks = stream::iter(0..parts)
             .map(check)
             .buffer_unordered(inspector.at_once());
         let checks: Vec<_> = checks.try_collect().await?;
         let (mut inspected, mut unread) = (BTreeMap::new(), Vec::new());
-        for (check, cell) in checks {
-            let etag = || listed.get(&cell).map(|it| it.etag.clone());
-            match self.inspection(cell, check, etag) {
+        for (inspection, cell) in checks {
+            match inspection {
                 Some(inspection) => drop(inspected.insert(cell, inspection)),
                 None => unread.push(cell),
             }
@@ -113,16 +122,17 @@ impl Parts {
         if !unread.is_empty() {
             return Ok(Finding::Unread(unread).into());
         }
-        let summaries = Vec::from_iter((0..parts).map(|cell| self.receipts[&cell].summary.clone()));
+        let files = || self.receipts.values().flat_map(|receipt| &receipt.files);
+        let summaries = Vec::from_iter(files().map(|it| (it.name.clone(), it.summary.clone())));
         if let Some(objection) = self.expected.objection(&summaries) {
             return Ok(Finding::Unfit(objection).into());
         }
-        let listed_receipts = (self.receipts.values()).filter(|it| it.summary.totals.records > 0);
+        let listed_files = files().filter(|it| it.summary.totals.records > 0);
         Ok(match self.expected.prove(summaries) {
             Ok(manifest) => Tally {
                 finding: Finding::Sound {
                     manifest_crc32: crc32fast::hash(&manifest.encode()),
-                    etags: listed_receipts.map(|it| &it.etag).collect(),
+                    etags: listed_files.map(|it| &it.etag).collect(),
                 },
                 manifest: Some(manifest),
                 published_at: None,
@@ -133,7 +143,7 @@ impl Parts {
 
     /// Stores the manifest that has `crc32`, and reads it back. The parts are checked before,
     /// unless a tally has just given their `fresh` manifest, and again after: the write may have
-    /// been held up for any length of time.
+    /// been held up for any length of time. If they are sound, their other editions are deleted.
     pub async fn publish(&mut self, crc32: u32, fresh: Option<Manifest>) -> Result<Tally> {
         let manifest = match fresh {
             Some(manifest) => manifest,
@@ -145,17 +155,26 @@ impl Parts {
                 }
             }
         };
+        let renamed = manifest.renamed();
         let Some(bytes) = self.encode_as_committed(manifest, crc32) else {
             let error = "its files are not those that it committed to";
             return Ok(Finding::Disproved(error.to_owned()).into());
         };
+        self.fix_editions(renamed);
         let store = self.store.clone();
         let prefix = Series::Parts.prefix(self.expected.job);
         let payload = bytes.into();
         store.put(MANIFEST, &payload, &Condition::Absent).await?;
         let published_at = Some(Instant::now());
-        let ((), tally) =
-            tokio::try_join!(read_manifest_back(&store, &payload, &prefix), self.tally())?;
+        let check = async {
+            let listed = list(&store, &self.expected).await?;
+            Ok((self.tally_listed(&listed).await?, listed))
+        };
+        let ((), (tally, listed)) =
+            tokio::try_join!(read_manifest_back(&store, &payload, &prefix), check)?;
+        if let Some(manifest) = &tally.manifest {
+            store.delete(&manifest.superseded(listed.keys())).await?;
+        }
         Ok(Tally {
             published_at,
             ..tally
@@ -178,17 +197,18 @@ impl Parts {
         // Versions before 0.5.0 listed no CRC-32 for a plain file.
         manifest.files.iter_mut().for_each(|file| file.crc32 = None);
         let bytes = find(&manifest)?;
-        (self.receipts.values_mut()).for_each(|receipt| receipt.summary.encoded = None);
+        let files = self.receipts.values_mut().flat_map(|it| &mut it.files);
+        files.for_each(|file| file.summary.encoded = None);
         Some(bytes)
     }
 
-    /// The ETags of the files of `manifest`, if each has a receipt or can be read here, and is as
+    /// The check of the files of `manifest`, if each has a receipt or can be read here, and is as
     /// listed.
     pub async fn are_as_listed(
         &self,
         manifest: &Manifest,
         earlier: Option<Etags>,
-    ) -> Result<Option<Etags>> {
+    ) -> Result<Option<Checked>> {
         let inspector = Inspector::new(
             &self.store,
             manifest.form.layout(),
@@ -196,12 +216,12 @@ impl Parts {
         );
         let checked = inspector.check_result(manifest, earlier, &self.receipts, Proof::Reading);
         let checked = checked.await?.ok();
-        Ok(checked.filter(|it| it.unread == 0).map(|it| it.etags))
+        Ok(checked.filter(|it| it.unread == 0))
     }
 
     /// The cells whose parts nobody is known to have read back.
     pub fn unread(&self) -> Vec<u32> {
-        let is_unread = |cell: &u32| self.receipts.get(cell).is_none_or(|it| it.etag.is_empty());
+        let is_unread = |cell: &u32| self.receipts.get(cell).is_none_or(Receipt::is_in_doubt);
         (0..self.expected.parts).filter(is_unread).collect()
     }
 
@@ -209,52 +229,53 @@ impl Parts {
     pub fn doubt(&mut self, cells: impl IntoIterator<Item = u32>) {
         for cell in cells {
             if let Some(receipt) = self.receipts.get_mut(&cell) {
-                receipt.etag.clear();
+                receipt.files.iter_mut().for_each(|file| file.etag.clear());
             }
         }
     }
 
-    /// Reads the parts of `cells`, so many `at_once`. It leaves out those that are too much to
-    /// download, and those that take longer than `time`, unless that would be all.
-    pub async fn read(
-        &self,
-        cells: &[u32],
-        at_once: usize,
-        time: Duration,
-    ) -> Result<BTreeMap<u32, Inspection>> {
-        let inspector = &self.inspector();
-        let read = |cell| async move {
-            for name in [
-                self.expected.name(cell),
-                Series::Blanks.name(self.expected.job, cell),
-            ] {
-                if let Some(head) = self.store.head(&name).await? {
-                    let check = self.inspect(inspector, cell, &name, &head, Proof::Reading);
-                    return Ok((
-                        cell,
-                        self.inspection(cell, check.await?, || Some(head.etag)),
-                    ));
-                }
-            }
-            Ok((cell, self.inspection(cell, damaged(MISSING), || None)))
-        };
-        let mut reads = pin!(
-            stream::iter(cells.to_vec())
-                .map(read)
-                .buffer_unordered(at_once)
-        );
-        let (mut found, mut late) = (BTreeMap::new(), pin!(sleep(time)));
-        loop {
-            let next: Option<Result<_>> = tokio::select! {
-                biased;
-                () = &mut late, if !found.is_empty() => None,
-                next = reads.next() => next,
-            };
-            let Some((cell, inspection)) = next.transpose()? else {
-                return Ok(found);
-            };
-            found.extend(inspection.map(|it| (cell, it)));
+    /// Whether there is a receipt for `cell`, even one that is in doubt.
+    pub fn has_receipt(&self, cell: u32) -> bool {
+        self.receipts.contains_key(&cell)
+    }
+
+    /// How many cells have one.
+    pub fn count_receipts(&self) -> usize {
+        self.receipts.len()
+    }
+
+    /// Keeps the `receipt` of `cell`, and takes its files for the editions that count, if those may
+    /// still change.
+    pub fn accept(&mut self, cell: u32, receipt: Receipt) {
+        let Editions { renamed, are_fixed } = &mut self.editions;
+        match receipt.later_edition() {
+            edition if edition == renamed.get(&cell) => {}
+            _ if *are_fixed => return,
+            Some(name) => drop(renamed.insert(cell, name.clone())),
+            None => drop(renamed.remove(&cell)),
         }
+        self.receipts.insert(cell, receipt);
+    }
+
+    /// From now on only the `renamed` editions count, and the first of every other part.
+    pub fn fix_editions(&mut self, renamed: Renamed) {
+        (self.receipts).retain(|cell, receipt| receipt.later_edition() == renamed.get(cell));
+        self.editions = Editions {
+            renamed,
+            are_fixed: true,
+        };
+    }
+
+    /// Fixes the editions that the job has committed to, if the record of its outcome can be read.
+    pub async fn load_editions(&mut self, generation: Generation) -> Result<()> {
+        match fate::own_decision(&self.store, generation, self.expected.job).await {
+            Ok(Some(found)) if matches!(found.outcome, Outcome::Committed { .. }) => {
+                self.fix_editions(found.renamed)
+            }
+            Ok(_) | Err(StoreError::Damaged(..)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Keeps the receipts of the parts that were `inspected`, and gives the damage among them.
@@ -262,9 +283,9 @@ impl Parts {
         let (mut cells, mut first) = (Vec::new(), None);
         for (cell, inspection) in inspected {
             match inspection {
-                Inspection::Sound(receipt) => drop(self.receipts.insert(cell, receipt)),
-                Inspection::Damaged { etag, error } => {
-                    cells.push((cell, etag));
+                Inspection::Sound(receipt) => self.accept(cell, receipt),
+                Inspection::Damaged { at, error } => {
+                    cells.push((cell, at));
                     first.get_or_insert(error);
                 }
             }
@@ -296,13 +317,16 @@ impl Parts {
             .buffer_unordered(at_once)
             .collect()
             .await;
-        self.add_receipts(found.into_iter().flatten().collect());
+        self.add_receipts(found.into_iter().flatten());
     }
 
     /// Those that are at hand are later than any that were `stored`.
-    fn add_receipts(&mut self, mut stored: BTreeMap<u32, Receipt>) {
-        stored.append(&mut self.receipts);
-        self.receipts = stored;
+    fn add_receipts(&mut self, stored: impl IntoIterator<Item = (u32, Receipt)>) {
+        for (cell, receipt) in stored {
+            if !self.has_receipt(cell) {
+                self.accept(cell, receipt);
+            }
+        }
     }
 
     fn inspector(&self) -> Inspector<'_> {
@@ -312,141 +336,36 @@ impl Parts {
             self.most_download_bytes,
         )
     }
-
-    /// What the `check` of the object with `etag` has shown, if anything.
-    fn inspection(
-        &self,
-        cell: u32,
-        check: std::result::Result<Receipt, Objection>,
-        etag: impl FnOnce() -> Option<String>,
-    ) -> Option<Inspection> {
-        match check {
-            Ok(receipt) => Some(Inspection::Sound(receipt)),
-            Err(Objection::Damaged(damage)) => Some(Inspection::Damaged {
-                etag: etag(),
-                error: format!("{} {damage}", self.store.url(&self.expected.name(cell))),
-            }),
-            Err(Objection::Unread) => None,
-        }
-    }
-
-    /// The receipt of a part that is as it was written.
-    async fn check(
-        &self,
-        inspector: &Inspector<'_>,
-        cell: u32,
-        object: Option<&Object>,
-    ) -> Verdict<Receipt> {
-        let known = self.receipts.get(&cell);
-        if let Some(receipt) = known.filter(|_| Safeguard::LastLook.is_removed()) {
-            return Ok(Ok(receipt.clone()));
-        }
-        let Some(object) = object else {
-            return Ok(damaged(MISSING));
-        };
-        let proof = match known {
-            Some(receipt) if receipt.etag == object.etag => {
-                return Ok(self.admit(cell, receipt.clone(), object.bytes));
-            }
-            Some(_) => Proof::Reading,
-            // A driver has a receipt for each part before it tallies them, or has them tallied.
-            None => Proof::Crc,
-        };
-        match self.store.head(&object.path).await? {
-            Some(head) => {
-                self.inspect(inspector, cell, &object.path, &head, proof)
-                    .await
-            }
-            None => Ok(damaged(MISSING)),
-        }
-    }
-
-    /// The receipt of the part called `name`, which has none. Its summary is that of its label, or
-    /// else of its entry in the manifest.
-    async fn inspect(
-        &self,
-        inspector: &Inspector<'_>,
-        cell: u32,
-        name: &str,
-        head: &Head,
-        proof: Proof,
-    ) -> Verdict<Receipt> {
-        let is_plain = self.expected.is_plain();
-        let entry = self.listed.as_ref().and_then(|it| it.file(name));
-        let admit = |summary| {
-            let etag = head.etag.clone();
-            self.admit(cell, Receipt { summary, etag }, head.bytes)
-        };
-        let (summary, crc32) = match (label_of(head), entry) {
-            (Some(label), _) if label.seal.is_none_or(|seal| seal.cell == cell) => {
-                (label.summary, label.seal.map(|seal| seal.crc32))
-            }
-            (Some(_), _) => return Ok(damaged(CHANGED)),
-            (None, Some(entry)) if is_plain => match entry.crc32 {
-                Some(crc) => (entry.summary().of_plain_file(entry.bytes, crc), Some(crc)),
-                None => (entry.summary(), None),
-            },
-            (None, _) if is_plain && self.takes_unlabelled => {
-                return Ok(inspector.summarize(name, head).await?.and_then(admit));
-            }
-            (None, _) => return Ok(damaged("has lost the label that vouches for it")),
-        };
-        let verdict = inspector.check(name, head, &summary, crc32, proof).await?;
-        Ok(verdict.and_then(|()| admit(summary)))
-    }
-
-    /// The `receipt` of an object of so many `bytes`, if it fits all else that is known of the part.
-    fn admit(
-        &self,
-        cell: u32,
-        receipt: Receipt,
-        bytes: u64,
-    ) -> std::result::Result<Receipt, Objection> {
-        let summary = &receipt.summary;
-        let fits = match &self.listed {
-            Some(manifest) => manifest.admits(&self.expected.name(cell), summary),
-            None => (self.receipts.get(&cell)).is_none_or(|known| known.summary == *summary),
-        };
-        Damage::unless(
-            fits && summary.file_bytes(&self.expected.form.layout()) == bytes,
-            CHANGED,
-        )?;
-        Ok(receipt)
-    }
 }
 
 /// The receipts in a worker's report, by cell.
 pub(crate) fn receipts(report: &Report) -> impl Iterator<Item = (u32, Receipt)> {
-    let written = report.done.iter().zip(&report.summaries).zip(&report.etags);
-    // A worker cannot speak for a part that it has not read back.
-    let written = written
-        .filter(|(_, etag)| !etag.is_empty())
-        .map(|((&cell, summary), etag)| {
-            let summary = summary.clone();
-            let etag = etag.clone();
-            (cell, Receipt { summary, etag })
-        });
-    written.chain(report.inspected.iter().filter_map(|(cell, it)| match it {
+    let inspected = report.inspected.iter().filter_map(|(cell, it)| match it {
         Inspection::Sound(receipt) => Some((*cell, receipt.clone())),
         Inspection::Damaged { .. } => None,
-    }))
+    });
+    report.receipts.iter().cloned().chain(inspected)
 }
 
-/// The parts that are in the store, by cell.
-async fn list(store: &Store, expected: &Expected) -> Result<BTreeMap<u32, Object>> {
+/// Every edition of the parts that is in the store, and their blanks.
+async fn list(store: &Store, expected: &Expected) -> Result<Listing> {
     let (job, cells) = (expected.job, 0..expected.parts);
-    let is_named =
-        |(cell, it): &(u32, Object)| it.path.starts_with(WORK) || it.path == expected.name(*cell);
+    let is_named = |(cell, it): &(u32, Object)| {
+        it.path.starts_with(WORK) || first_edition(&it.path) == expected.name(*cell)
+    };
     let mut listed = store.cells(job, Series::Parts, cells.clone()).await?;
     // A file with another extension, such as a part that someone has unpacked, is no part. It may
-    // have taken the place of one in that listing, which counts on one name for each cell.
+    // have ended that listing early, or passed for a cell that has a blank.
     if !listed.iter().all(is_named) {
         listed = store.cells_of(job, Series::Blanks, cells).await?;
         let all = store.objects(&Series::Parts.prefix(job)).await?.into_iter();
         let numbered = all.filter_map(|it| Some((Series::Parts.cell(job, &it.path)?, it)));
         listed.extend(numbered.filter(is_named));
     }
-    Ok(listed.into_iter().collect())
+    Ok(listed
+        .into_iter()
+        .map(|(_, it)| (it.path.clone(), it))
+        .collect())
 }
 
 /// Fails unless `bytes` are the manifest whose `crc32` a job has committed to.
@@ -454,14 +373,18 @@ pub(crate) fn check_manifest(bytes: &[u8], crc32: u32) -> std::result::Result<()
     if crc32fast::hash(bytes) == crc32 {
         return Ok(());
     }
-    let is_whole = Manifest::is_sealed(bytes) && Manifest::decode(bytes).is_ok();
-    Err(Damage::new(match is_whole {
+    Err(Damage::new(match is_whole(bytes) {
         true => {
             "it is not the manifest that the job committed, but another job's; once it is \
              deleted, the same sort stores the right one"
         }
         false => "it is not the manifest that the job committed",
     }))
+}
+
+/// Whether `bytes` are a manifest that passes its own checksum.
+fn is_whole(bytes: &[u8]) -> bool {
+    Manifest::is_sealed(bytes) && Manifest::decode(bytes).is_ok()
 }
 
 /// Fails unless the stored manifest is `payload`. It is written once more if the store has lost
@@ -472,7 +395,9 @@ async fn read_manifest_back(store: &Store, payload: &Payload, prefix: &str) -> R
         Err(error @ (StoreError::Missing(_) | StoreError::Damaged(..))) => error,
         result => return result,
     };
-    let is_own = |bytes: &[u8]| Ok(String::from_utf8_lossy(bytes).contains(prefix));
+    // A whole one may list other editions, if the outcome that chose them has been lost.
+    let is_own =
+        |bytes: &[u8]| Ok(String::from_utf8_lossy(bytes).contains(prefix) && !is_whole(bytes));
     let condition = match store.head(MANIFEST).await? {
         None => Condition::Absent,
         Some(head) if store.fetch(MANIFEST, 0..END, is_own).await? => Condition::Matches(head.etag),

@@ -24,12 +24,22 @@ pub(crate) async fn outcome(
     generation: Generation,
     job: JobId,
 ) -> Result<Option<Outcome>> {
+    Ok(own_decision(store, generation, job)
+        .await?
+        .map(|own| own.outcome))
+}
+
+/// The record of that outcome.
+pub(crate) async fn own_decision(
+    store: &Store,
+    generation: Generation,
+    job: JobId,
+) -> Result<Option<Decision>> {
     let first = decision(store, &generation.outcome()).await?;
-    let own = match first {
+    Ok(match first {
         Some(first) if !first.is_of(job) => decision(store, &generation.spare_outcome(job)).await?,
         first => first,
-    };
-    Ok(own.map(|own| own.outcome))
+    })
 }
 
 /// The record of an outcome that is called `name`, whichever job's it is.

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::sealed::seal;
-use skysort_core::names::JobId;
+use skysort_core::names::{JobId, next_edition};
 
 use crate::evidence::{delete_all, run_until_mark};
 use crate::world::{SMALL_CELLS, World, until};
@@ -66,7 +66,12 @@ fn a_part_that_is_kept_damaged_and_was_never_read_back_is_not_committed() {
         delete_all(&world, &["/attempts/"]);
         let stored = parts_of(&resume(&world), "put");
         world.assert_result("out", &expected);
-        assert_eq!(stored, [part]);
+        // Only the commit fixes a part's name.
+        let repaired = match has_manifest {
+            true => part,
+            false => next_edition(&part),
+        };
+        assert_eq!(stored, [repaired]);
         world.assert_tidy();
     }
 }
@@ -189,6 +194,7 @@ fn a_late_repair_does_not_write_over_a_part_that_has_been_mended() {
     assert!(!is_written_over_once_mended(faults));
 }
 
+/// This is a limit that docs/promises.md states: the part was harmed after the commit had fixed its name.
 #[test]
 #[should_panic(expected = "known issue")]
 fn nor_does_one_whose_write_is_held_up() {
@@ -198,9 +204,11 @@ fn nor_does_one_whose_write_is_held_up() {
 
 /// Another worker may have read an earlier write, and its receipt would vouch for the last.
 #[test]
-fn a_worker_does_not_soon_give_up_on_a_part_that_it_has_written() {
-    let world = World::cloud("");
+fn a_worker_does_not_soon_give_up_on_a_committed_part_that_it_has_written() {
+    let mut world = World::cloud("");
     world.input(100);
+    world.run_until_upload(&sort(), "_manifest");
+    world.delete(&world.names("out/part-")[0]);
     world.set_faults("--corrupt-object 100% --damage-keys part-");
     world.run(&sort()).fails(1, &["still damaged"]);
     let is_kept_damaged = |it: &&Value| it["fault"] == "corrupt-object";

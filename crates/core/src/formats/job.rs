@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::Damage;
 use super::session::Request;
 use crate::budget::Budget;
+use crate::commit::Renamed;
 use crate::cost::Usage;
 use crate::form::Form;
 use crate::input::{Files, Input};
@@ -75,6 +76,9 @@ pub struct Decision {
     /// Whose it is. Versions before 0.4.0 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<JobId>,
+    /// The later editions of parts that a commit has chosen. Its manifest is made again from them.
+    #[serde(default, skip_serializing_if = "Renamed::is_empty")]
+    pub renamed: Renamed,
     /// What was decided.
     #[serde(flatten)]
     pub outcome: Outcome,

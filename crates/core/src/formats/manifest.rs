@@ -1,11 +1,14 @@
 //! The manifest, and the proof that must pass before there is one.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::Damage;
 use super::job::Job;
+use crate::commit::Renamed;
 use crate::form::Form;
-use crate::names::{JobId, Series};
+use crate::names::{JobId, Series, edition_of, first_edition};
 use crate::records::{Checksum, Edges, Fixed, Layout, Summary, Ties, Totals};
 use crate::safeguard::Safeguard;
 use crate::table::{Column, Compression, Profile, Table, key};
@@ -134,9 +137,10 @@ impl Expected {
         }
     }
 
-    /// The manifest, if the summaries of the `parts` show that they hold what the workers read
-    /// from the input, that this was all of the input, and that they hold it in order.
-    pub fn prove(&self, parts: Vec<Summary>) -> Result<Manifest, Damage> {
+    /// The manifest of the named `files`, if their summaries show that they hold what the workers
+    /// read from the input, that this was all of the input, and that they hold it in order.
+    pub fn prove(&self, files: Vec<(String, Summary)>) -> Result<Manifest, Damage> {
+        let (names, parts): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         Damage::unless(
             parts.iter().all(|part| part.disorder.is_none()),
             "a file is out of order",
@@ -167,10 +171,10 @@ impl Expected {
                 || taken.records.checked_mul(self.form.layout().unit()) == Some(self.bytes),
             "the count of records does not match the input's size",
         )?;
-        let files = parts.into_iter().zip(0..);
+        let files = parts.into_iter().zip(names);
         let files: Vec<_> = files
             .filter(|(part, _)| self.is_plain() || part.totals.records > 0)
-            .map(|(part, cell)| self.file(cell, part))
+            .map(|(part, name)| self.file(name, part))
             .collect();
         let manifest = Manifest {
             format: match self.form.compression() {
@@ -197,11 +201,13 @@ impl Expected {
         manifest.check().map(|()| manifest)
     }
 
-    /// Why `parts` that hold the input in order are still not what was asked for, if they are not.
-    pub fn objection(&self, parts: &[Summary]) -> Option<String> {
-        let edges = |part: &Summary| part.encoded.as_ref().map(|it| it.edges).unwrap_or_default();
-        let cell = Edges::needless_division(parts.iter().map(edges), self.together_bytes)?;
-        let values = self.file(cell as u32, parts[cell].clone()).last_values;
+    /// Why `files` that hold the input in order are still not what was asked for, if they are not.
+    pub fn objection(&self, files: &[(String, Summary)]) -> Option<String> {
+        let edges =
+            |(_, part): &(_, Summary)| part.encoded.as_ref().map(|it| it.edges).unwrap_or_default();
+        let at = Edges::needless_division(files.iter().map(edges), self.together_bytes)?;
+        let (name, part) = files[at].clone();
+        let values = self.file(name, part).last_values;
         let value = values.into_iter().next().flatten();
         Some(format!(
             "the rows of the value {} have too many duplicates to be kept in one file as those are \
@@ -215,18 +221,18 @@ impl Expected {
         self.form.is_plain() && self.ties.are_ignored()
     }
 
-    /// The name of the part of `cell`.
+    /// The name of the first edition of the part of `cell`.
     pub fn name(&self, cell: u32) -> String {
         Series::Parts.file_name(self.job, cell, &self.form)
     }
 
-    fn file(&self, cell: u32, part: Summary) -> File {
+    fn file(&self, path: String, part: Summary) -> File {
         let values = |encoded| match self.form.table() {
             Some(table) => key::decode_in(&self.schema, &table.keys, encoded),
             None => Vec::new(),
         };
         File {
-            path: self.name(cell),
+            path,
             bytes: part.file_bytes(&self.form.layout()),
             records: part.totals.records,
             checksum: part.totals.checksum,
@@ -284,6 +290,25 @@ impl Manifest {
     pub fn file(&self, name: &str) -> Option<&File> {
         let found = self.files.binary_search_by(|it| it.path[..].cmp(name));
         found.ok().map(|at| &self.files[at])
+    }
+
+    /// The later editions among its files.
+    pub fn renamed(&self) -> Renamed {
+        let later = self.files.iter().filter(|it| edition_of(&it.path) > 0);
+        let by_cell = later.filter_map(|it| Some((JobId::of_part(&it.path)?.1, it.path.clone())));
+        by_cell.collect()
+    }
+
+    /// Those of the `stored` names that it does not list, because it lists another edition which is
+    /// among them.
+    pub fn superseded<'a>(&self, stored: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+        let (listed, mut others): (Vec<_>, Vec<_>) =
+            stored.into_iter().partition(|it| self.file(it).is_some());
+        if !others.is_empty() {
+            let parts = BTreeSet::from_iter(listed.into_iter().map(|it| first_edition(it)));
+            others.retain(|name| parts.contains(&first_edition(name)));
+        }
+        others.into_iter().cloned().collect()
     }
 
     /// Whether the part called `name` may have `summary`. One that is not listed is blank.

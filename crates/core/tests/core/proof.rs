@@ -1,7 +1,7 @@
 //! The proof before commit passes a whole result, and refuses each way of being wrong.
 
 use skysort_core::formats::job::Job;
-use skysort_core::formats::manifest::{Expected, Manifest};
+use skysort_core::formats::manifest::Manifest;
 use skysort_core::records::Totals;
 
 use crate::samples::{self, summary};
@@ -12,8 +12,7 @@ fn refusal(read: Totals, fault: impl FnOnce(&mut Vec<Vec<u8>>)) -> String {
     let mut files: Vec<_> = samples::records().chunks(400).map(Vec::from).collect();
     fault(&mut files);
     let parts: Vec<_> = files.iter().map(|file| summary(file)).collect();
-    Expected::new(&samples::job(), parts.len() as u32, Some(read))
-        .prove(parts)
+    samples::prove(&samples::job(), read, parts)
         .unwrap_err()
         .to_string()
 }
@@ -32,8 +31,7 @@ fn a_whole_result_is_proved() {
         ..samples::job()
     };
     assert_eq!(
-        Expected::new(&empty, 0, Some(Totals::default()))
-            .prove(Vec::new())
+        samples::prove(&empty, Totals::default(), Vec::new())
             .unwrap()
             .files,
         []
@@ -105,9 +103,9 @@ fn a_manifest_that_disagrees_with_itself_does_not_open() {
 fn a_files_checksum_must_be_that_of_the_records_that_were_taken_for_it() {
     let records = samples::records();
     let mut part = summary(&records).of_plain_file(1200, 0);
-    let expected = Expected::new(&samples::job(), 1, Some(samples::totals()));
-    expected.prove(vec![part.clone()]).unwrap();
+    let prove = |part| samples::prove(&samples::job(), samples::totals(), vec![part]);
+    prove(part.clone()).unwrap();
     part.totals.checksum = summary(&records[100..]).totals.checksum;
-    let refusal = expected.prove(vec![part]).unwrap_err().to_string();
+    let refusal = prove(part).unwrap_err().to_string();
     assert!(refusal.contains("not those that were read"), "{refusal}");
 }

@@ -3,6 +3,7 @@
 use std::io::{Read as _, Write as _};
 
 use skysort_core::cuts::{self, Cut, Window};
+use skysort_core::formats::Damage;
 use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::digest::{self, Digest, Entry};
@@ -140,9 +141,13 @@ pub fn intake() -> Intake {
 
 pub fn manifest() -> Manifest {
     let parts: Vec<_> = records().chunks(400).map(summary).collect();
-    Expected::new(&job(), parts.len() as u32, Some(totals()))
-        .prove(parts)
-        .unwrap()
+    prove(&job(), totals(), parts).unwrap()
+}
+
+/// The proof of `job`, whose workers have `read` this and stored `parts` under their first names.
+pub fn prove(job: &Job, read: Totals, parts: Vec<Summary>) -> Result<Manifest, Damage> {
+    let expected = Expected::new(job, parts.len() as u32, Some(read));
+    expected.prove((0..).map(|cell| expected.name(cell)).zip(parts).collect())
 }
 
 /// The indexes of two objects, which each hold half the records in blocks of two.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use skysort_core::commit::{Etags, Label, Receipt};
+use skysort_core::commit::{CheckedFile, Etags, Label, Receipt};
 use skysort_core::formats::Damage;
 use skysort_core::formats::manifest::{File, Manifest};
 use skysort_core::input::CrcKind;
-use skysort_core::names::{JobId, PART};
+use skysort_core::names::PART;
 use skysort_core::records::{Layout, Summary};
 
 use super::{READS_OF_A_TALLY, Result};
@@ -45,12 +45,13 @@ pub(crate) enum Proof {
 }
 
 /// A result of which no file has been found to differ from its entry.
-#[derive(Clone, Copy)]
 pub(crate) struct Checked {
     /// Those of its files, or of none if some are `unread`.
     pub etags: Etags,
     /// How many files are known only to have their sizes.
     pub unread: usize,
+    /// The other editions of its files that lie beside them.
+    pub superseded: Vec<String>,
 }
 
 /// One check of some parts.
@@ -95,14 +96,21 @@ impl<'a> Inspector<'a> {
         let listed = Vec::from_iter(listed.map(|object| &object.etag));
         let is_complete = listed.len() == manifest.files.len();
         let etags = Etags::from_iter(listed);
+        let superseded = manifest.superseded(objects.keys().copied());
         if is_complete && earlier == Some(etags) {
-            return Ok(Ok(Checked { etags, unread: 0 }));
+            return Ok(Ok(Checked {
+                etags,
+                unread: 0,
+                superseded,
+            }));
         }
+        let read = receipts.values().flat_map(|receipt| &receipt.files);
+        let read = BTreeMap::from_iter(read.map(|file| (&file.name, file)));
         let check = async |file: &File| {
-            let receipt = JobId::of_part(&file.path).and_then(|(_, cell)| receipts.get(&cell));
+            let read = read.get(&file.path);
             let verdict = match objects.get(&file.path) {
                 None => damaged(MISSING),
-                Some(object) if receipt.is_some_and(|it| vouches(it, object, file)) => Ok(()),
+                Some(object) if read.is_some_and(|it| vouches(it, object, file)) => Ok(()),
                 Some(_) => self.check_listed(file, proof).await?,
             };
             Ok::<_, StoreError>(verdict.err().map(|it| (file.path.clone(), it)))
@@ -122,7 +130,11 @@ impl<'a> Inspector<'a> {
         }
         let unread = objections.len();
         let etags = if unread == 0 { etags } else { Etags::default() };
-        Ok(Ok(Checked { etags, unread }))
+        Ok(Ok(Checked {
+            etags,
+            unread,
+            superseded,
+        }))
     }
 
     /// How many parts to check side by side. A local one is read on the caller's thread.
@@ -251,6 +263,6 @@ pub(super) fn label_of(head: &Head) -> Option<Label> {
     head.label.as_ref()?.parse().ok()
 }
 
-fn vouches(receipt: &Receipt, object: &Object, file: &File) -> bool {
-    receipt.etag == object.etag && object.bytes == file.bytes && file.describes(&receipt.summary)
+fn vouches(read: &CheckedFile, object: &Object, file: &File) -> bool {
+    read.etag == object.etag && object.bytes == file.bytes && file.describes(&read.summary)
 }

@@ -41,6 +41,7 @@ pub(crate) async fn inspect(
     let store = &invocation.output;
     let mut parts = Parts::new(store, task.expected.clone());
     parts.most_download_bytes = u64::MAX;
+    parts.editions = task.editions.clone();
     if task.is_listed {
         parts.listed = fate::manifest(store).await.map_err(store_stop)?;
     }
@@ -63,6 +64,7 @@ fn finish(invocation: &Invocation, outbox: &Outbox) -> std::result::Result<(), S
 /// inspect parts for nobody.
 async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     let mut parts = Parts::new(store, task.expected.clone());
+    parts.fix_editions(task.renamed.clone());
     let gather = async {
         if task.publish.is_none() || !parts.load_receipts().await? {
             let records = &task.records;
@@ -75,7 +77,7 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     if lacks_receipts && store.head(MANIFEST).await?.is_some() {
         return Ok(None);
     }
-    let tally = parts.tally_listed(listed).await?;
+    let tally = parts.tally_listed(&listed).await?;
     let Some(manifest) = tally.manifest else {
         return Ok(Some(tally.finding));
     };

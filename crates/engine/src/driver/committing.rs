@@ -9,13 +9,14 @@
 //! ```
 //!
 //! A part's bytes are a pure function of the job, so it can be made again even after the commit.
-//! The intermediates are kept until the last tally has passed.
+//! The intermediates are kept until the last tally has passed. Before the commit a damaged part is left
+//! as it is, and its repair is a new edition. The outcome says which editions the manifest lists.
 
 mod tallying;
 
 use std::collections::BTreeMap;
 
-use skysort_core::commit::{Etags, Finding};
+use skysort_core::commit::{Destination, Etags, Finding};
 use skysort_core::formats::job::{Cause, Job, Outcome};
 use skysort_core::formats::manifest::{Expected, Manifest};
 use skysort_core::input::Waivers;
@@ -122,9 +123,8 @@ enum Start {
     Stored(Lost),
 }
 
-/// Parts that a tally has found wanting, each with its ETag if it exists. Nothing else may be
-/// written over, since another driver may have made a part again and committed it.
-type Lost = Vec<(u32, Option<String>)>;
+/// Parts that a tally has found wanting, each with where it was sought.
+type Lost = Vec<(u32, Destination)>;
 
 impl Phase {
     /// What follows an `outcome` that is not this driver's own commit.
@@ -250,10 +250,12 @@ impl<'a> Committer<'a> {
         let offer = Outcome::Committed {
             manifest_crc32: crc32,
         };
-        let outcome = output.decide(stored, offer.clone()).await?;
+        let renamed = self.parts.editions.renamed.clone();
+        let outcome = output.decide(stored, offer.clone(), &renamed).await?;
         if outcome != offer {
             return Ok(Phase::after(outcome));
         }
+        self.parts.fix_editions(renamed);
         // A tally's news is as old as the tally was long. Another would be fresher only if the
         // decision took longer than that.
         let is_fresh = tallied.elapsed() <= tallied - started;
@@ -270,6 +272,9 @@ impl<'a> Committer<'a> {
         if let Some(whole) = self.whole_result(crc32).await? {
             return Ok(Phase::Ended(Ending::committed(crc32, whole)));
         }
+        if self.parts.listed.is_none() {
+            self.parts.load_editions(self.stored.generation).await?;
+        }
         let mut stages = self.stages();
         load(&mut stages, true).await?;
         self.expect_result_of(&stages)?;
@@ -284,12 +289,14 @@ impl<'a> Committer<'a> {
             Err(error) if error.kind() != ErrorKind::Damaged => return Err(error),
             _ => return Ok(None),
         };
-        if self.parts.receipts.len() < manifest.files.len() {
+        self.parts.fix_editions(manifest.renamed());
+        if self.parts.count_receipts() < manifest.files.len() {
             self.load_earlier_receipts().await?;
         }
         let earlier = fate::checked_etags(&self.output.store, self.stored.generation, self.job.id);
-        if let Some(etags) = self.parts.are_as_listed(&manifest, earlier.await?).await? {
-            return Ok(Some(Whole::new(manifest, etags)));
+        if let Some(checked) = self.parts.are_as_listed(&manifest, earlier.await?).await? {
+            self.output.store.delete(&checked.superseded).await?;
+            return Ok(Some(Whole::new(manifest, checked.etags)));
         }
         self.parts.listed = Some(manifest);
         Ok(None)
@@ -375,6 +382,18 @@ impl<'a> Committer<'a> {
                 (self.output.stored(self.job, &steps).await?, lost)
             }
         };
+        let editions = &mut self.parts.editions;
+        editions.are_fixed &= is_committed;
+        let free = |(&cell, name): (&u32, &String)| {
+            let (name, occupant) = (name.clone(), None);
+            (cell, Destination { name, occupant })
+        };
+        let destinations = editions
+            .renamed
+            .iter()
+            .map(free)
+            .chain(lost.clone())
+            .collect();
         let steps = stages.shape().steps().to_vec();
         let run = Run {
             is_committed,
@@ -383,15 +402,14 @@ impl<'a> Committer<'a> {
                 .iter()
                 .map(|(cell, _)| (Series::Parts, *cell))
                 .collect(),
-            damaged_etags: (lost.into_iter())
-                .filter_map(|(cell, etag)| Some((cell, etag?)))
-                .collect(),
+            destinations,
             ..self.run_of(&steps, &mut stages)
         };
         let results = self.client.run(self.fleet, run, self.ledger).await?;
         self.ledger.end_run();
         self.expect_result_of(&stages)?;
-        Ok(results.map(|results| self.parts.receipts.extend(results.receipts)))
+        let accept = |(cell, receipt)| self.parts.accept(cell, receipt);
+        Ok(results.map(|results| results.receipts.into_iter().for_each(accept)))
     }
 
     /// The job's stages, before those that have been decided are loaded.
@@ -434,7 +452,7 @@ impl<'a> Committer<'a> {
             steps,
             stored: Vec::new(),
             damaged: Vec::new(),
-            damaged_etags: BTreeMap::new(),
+            destinations: BTreeMap::new(),
             workflow,
         }
     }

@@ -205,7 +205,7 @@ impl JobHandle<'_> {
             }
             deleted.push(output.delete_scraps().await);
             if latest.is_committed() {
-                output.check_no_strays().await?;
+                deleted.push(Ok(output.remove_strays().await?));
             }
             Ok(Cleaned {
                 deleted: deleted.into_iter().sum::<Result<_>>()?,

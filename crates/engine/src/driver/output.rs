@@ -8,6 +8,7 @@ mod result;
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use skysort_core::commit::Renamed;
 use skysort_core::formats::job::{Cause, Decision, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::{seal, unseal};
@@ -169,7 +170,7 @@ impl Output {
     pub async fn end(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
         let standing = match tokio::try_join!(self.confirm(stored), self.outcome(stored))? {
             ((), Some(standing)) => standing,
-            ((), None) => self.decide(stored, outcome).await?,
+            ((), None) => self.decide(stored, outcome, &Renamed::new()).await?,
         };
         // The write may have been held up until the job had committed, and its records and its
         // manifest had been moved away.
@@ -180,10 +181,15 @@ impl Output {
     }
 
     /// Offers `outcome` for a job that has just been [confirmed](Self::confirm), and returns the
-    /// one that stands.
-    pub async fn decide(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
+    /// one that stands. A commit says which parts it has `renamed`.
+    pub async fn decide(
+        &self,
+        stored: &StoredJob,
+        outcome: Outcome,
+        renamed: &Renamed,
+    ) -> Result<Outcome> {
         for _ in 0..MOST_OFFERS {
-            match self.offer(stored, outcome.clone()).await? {
+            match self.offer(stored, outcome.clone(), renamed.clone()).await? {
                 Some(standing) => return Ok(standing),
                 // The store has lost the record, unless OUTPUT has been emptied.
                 None if stored.record.is_ok() => self.confirm(stored).await?,
@@ -195,9 +201,18 @@ impl Output {
     }
 
     /// One try at that. Gives nothing if the record is gone when it is read back.
-    async fn offer(&self, stored: &StoredJob, outcome: Outcome) -> Result<Option<Outcome>> {
+    async fn offer(
+        &self,
+        stored: &StoredJob,
+        outcome: Outcome,
+        renamed: Renamed,
+    ) -> Result<Option<Outcome>> {
         let (generation, job) = (stored.generation, stored.id());
-        let decision = Decision { job, outcome };
+        let decision = Decision {
+            job,
+            renamed,
+            outcome,
+        };
         let mut is_first = self.create(&generation.outcome(), None, &decision).await?;
         if !is_first && let Some(job) = job {
             match self.outcome(stored).await? {

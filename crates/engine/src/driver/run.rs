@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use doubting::Doubting;
 use event_loop::EventLoop;
 pub(super) use outbound::Outbound;
-use skysort_core::commit::{Finding, Inspection, Receipt};
+use skysort_core::commit::{Destination, Finding, Inspection, Receipt};
 use skysort_core::form::Form;
 use skysort_core::input::Waivers;
 use skysort_core::names::{Generation, JobId, Scratch, Series};
@@ -43,8 +43,8 @@ pub(super) struct Run<'a> {
     pub stored: Vec<(StepId, u32)>,
     /// Those among them that must be made again.
     pub damaged: Vec<(Series, u32)>,
-    /// The ETags of the damaged parts that exist, as they were found.
-    pub damaged_etags: BTreeMap<u32, String>,
+    /// Where to store the parts that do not just take their first names.
+    pub destinations: BTreeMap<u32, Destination>,
     pub workflow: &'a mut dyn Workflow,
 }
 
@@ -92,7 +92,7 @@ impl Client {
             steps,
             stored: Vec::new(),
             damaged: Vec::new(),
-            damaged_etags: BTreeMap::new(),
+            destinations: BTreeMap::new(),
             workflow,
         }
     }

@@ -56,11 +56,13 @@ impl Store {
     /// Which of `cells` are stored, in order.
     pub async fn stored(&self, job: JobId, series: Series, cells: Range<u32>) -> Result<Vec<u32>> {
         let objects = self.cells(job, series, cells).await?;
-        Ok(objects.into_iter().map(|(cell, _)| cell).collect())
+        let mut cells = Vec::from_iter(objects.into_iter().map(|(cell, _)| cell));
+        cells.dedup();
+        Ok(cells)
     }
 
-    /// Those of `cells` that are stored, in order, with their objects. A part that has no records
-    /// is stored as a blank.
+    /// The objects of `cells`, in order. A part can have several editions, and one that has no
+    /// records is stored as a blank.
     pub async fn cells(
         &self,
         job: JobId,
@@ -68,7 +70,7 @@ impl Store {
         cells: Range<u32>,
     ) -> Result<Vec<(u32, Object)>> {
         let mut found = self.cells_of(job, series, cells.clone()).await?;
-        if series == Series::Parts && found.len() < cells.len() {
+        if series == Series::Parts && found.chunk_by(|a, b| a.0 == b.0).count() < cells.len() {
             found.extend(self.cells_of(job, Series::Blanks, cells).await?);
             found.sort_by_key(|(cell, _)| *cell);
         }
@@ -122,7 +124,10 @@ impl Store {
             delimited: false,
         };
         let last = series.stem(job, cells.end - 1);
-        let objects = self.list_until(&query, |it| it.path >= last).await?;
+        // A part's later editions sort before its first.
+        let editions = format!("{last}-");
+        let is_last = |it: &Object| it.path >= last && !it.path.starts_with(&editions);
+        let objects = self.list_until(&query, is_last).await?;
         let numbered = objects
             .into_iter()
             .filter_map(|object| Some((series.cell(job, &object.path)?, object)));

@@ -91,7 +91,7 @@ impl Committer<'_> {
         }
         let table = &self.ledger.table;
         let mut remade = remade(table);
-        remade.retain(|cell| !self.parts.receipts.contains_key(cell));
+        remade.retain(|cell| !self.parts.has_receipt(*cell));
         if !self.parts.load_receipts().await? {
             let tickets = table.tickets(has_receipts(table.passes())).into_iter();
             let earlier = tickets.filter(|ticket| ticket.session != table.session());
@@ -157,6 +157,7 @@ impl Committer<'_> {
             )
         };
         let (expected, is_listed) = (self.parts.expected.clone(), self.parts.listed.is_some());
+        let editions = self.parts.editions.clone();
         let memory_bytes = match is_listed {
             true => self.tally_bytes().min(platform.memory_bytes),
             false => 0,
@@ -165,6 +166,7 @@ impl Committer<'_> {
             Work::Inspect(InspectTask {
                 expected: expected.clone(),
                 cells: shares[span.cells.start as usize].to_vec(),
+                editions: editions.clone(),
                 is_listed,
             })
             .lightened()
@@ -201,6 +203,7 @@ impl Committer<'_> {
         let task = CommitTask {
             expected: self.parts.expected.clone(),
             records: self.ledger.record_names(has_receipts(self.passes)),
+            renamed: self.parts.editions.renamed.clone(),
             publish,
         };
         let bytes = f64::from(task.expected.parts) * LISTED_PART_BYTES;

@@ -27,6 +27,8 @@ pub struct Whole {
     pub etags: Etags,
     /// How many are known only to have their sizes.
     pub unread: usize,
+    /// The other editions of its files that were found beside them.
+    superseded: Vec<String>,
 }
 
 impl Whole {
@@ -36,25 +38,30 @@ impl Whole {
             manifest,
             etags,
             unread: 0,
+            superseded: Vec::new(),
         }
     }
 }
 
 impl Output {
-    /// The result of a job that has committed. Its manifest is stored, if that is still to do.
+    /// The result of a job that has committed. Its manifest is stored, and the other editions of its
+    /// parts are deleted, if that is still to do.
     pub async fn result(&self, stored: &StoredJob, crc32: u32) -> Result<Whole> {
-        let damaged = match self.whole(stored, crc32).await? {
-            Some(whole) => return Ok(whole),
+        let whole = match self.whole(stored, crc32).await? {
+            Some(whole) => whole,
             None => match self.publish(stored, crc32).await {
-                Err(error) if needs_workers(&error) => error,
-                published => return published,
+                // Another driver may have finished meanwhile. Its clean-up takes away blanks and labels.
+                Err(error) if needs_workers(&error) => {
+                    self.whole(stored, crc32).await?.ok_or(error)?
+                }
+                published => published?,
             },
         };
-        // Another driver may have finished meanwhile. Its clean-up takes away blanks and labels.
-        self.whole(stored, crc32).await?.ok_or(damaged)
+        self.store.delete(&whole.superseded).await?;
+        Ok(whole)
     }
 
-    /// The same, or nothing if the manifest is not stored.
+    /// That result as it stands, or nothing if the manifest is not stored.
     pub async fn whole(&self, stored: &StoredJob, crc32: u32) -> Result<Option<Whole>> {
         let (manifest, earlier) = match stored.id() {
             Some(job) => tokio::try_join!(
@@ -66,11 +73,16 @@ impl Output {
         let Some(manifest) = manifest else {
             return Ok(None);
         };
-        let Checked { etags, unread } = self.check_result(&manifest, earlier, Proof::Crc).await?;
+        let Checked {
+            etags,
+            unread,
+            superseded,
+        } = self.check_result(&manifest, earlier, Proof::Crc).await?;
         Ok(Some(Whole {
             manifest,
             etags,
             unread,
+            superseded,
         }))
     }
 
@@ -126,21 +138,24 @@ impl Output {
         ))
     }
 
-    /// Fails if files beside the result are named as parts, but are not in its manifest. Whoever
-    /// reads `part-*` would take them for a part of it.
-    pub async fn check_no_strays(&self) -> Result<()> {
-        let (manifest, strays) =
+    /// Deletes the editions that the manifest has superseded, and fails if other files beside the result
+    /// are named as parts. Whoever reads `part-*` would take them for a part of it.
+    pub async fn remove_strays(&self) -> Result<u64> {
+        let (manifest, found) =
             tokio::try_join!(self.manifest(), self.store.list(PART).err_into())?;
-        let is_listed = |name| {
-            manifest
-                .as_ref()
-                .is_none_or(|it: &Manifest| it.file(name).is_some())
+        let Some(manifest) = manifest else {
+            return Ok(0);
         };
-        let strays = Vec::from_iter(
-            (strays.iter()).filter(|it| JobId::of_part(&it.path).is_some() && !is_listed(&it.path)),
-        );
+        let superseded = manifest.superseded(found.iter().map(|it| &it.path));
+        self.store.delete(&superseded).await?;
+        let is_stray = |name: &String| {
+            JobId::of_part(name).is_some()
+                && manifest.file(name).is_none()
+                && superseded.binary_search(name).is_err()
+        };
+        let strays = Vec::from_iter(found.iter().filter(|it| is_stray(&it.path)));
         let Some(first) = strays.first() else {
-            return Ok(());
+            return Ok(superseded.len() as u64);
         };
         Err(ErrorKind::Output.error(format!(
             "{} is named as a part, but is not in the manifest ({} such in all); no job here made \
@@ -165,6 +180,7 @@ impl Output {
         let job = stored.job()?;
         let mut parts = Parts::new(&self.store, self.expected(stored.generation, job).await?);
         parts.takes_unlabelled = true;
+        parts.load_editions(stored.generation).await?;
         parts.load_receipts().await?;
         let tally = parts.publish(crc32, None).await?;
         match (tally.finding, tally.manifest) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skysort_core::ENGINE_VERSION;
+use skysort_core::commit::Destination;
 use skysort_core::names::Series;
 use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::scheduler::{Action, Assignment, Config, Limit, Reply, Scheduler, TICK, Ticket};
@@ -51,7 +52,7 @@ pub(super) struct EventLoop<'a, 'l> {
     chores: JoinSet<()>,
     /// The records that are to be deleted after the next save of the session.
     revoked: Vec<String>,
-    damaged_etags: BTreeMap<u32, String>,
+    destinations: BTreeMap<u32, Destination>,
     results: RunResults,
     /// The workers' notices that have been shown, and the first that has not.
     notices: BTreeSet<String>,
@@ -142,7 +143,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             answers: JoinSet::new(),
             chores: JoinSet::new(),
             revoked: Vec::new(),
-            damaged_etags: run.damaged_etags,
+            destinations: run.destinations,
             results: RunResults::default(),
             notices: BTreeSet::new(),
             stopping_until: None,
@@ -336,12 +337,12 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         } = assignment;
         let step = &self.scheduler.steps()[span.step];
         let (memory_bytes, spare_bytes) = self.scheduler.memory_of(span.step);
-        let damaged = self.damaged_etags.range(span.cells.clone());
-        let damaged = damaged.filter(|_| step.series == Some(Series::Parts));
+        let destinations = self.destinations.range(span.cells.clone());
+        let destinations = destinations.filter(|_| step.series == Some(Series::Parts));
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
             reads_per_s,
-            damaged: damaged.map(|(&cell, etag)| (cell, etag.clone())).collect(),
+            destinations: destinations.map(|(&cell, it)| (cell, it.clone())).collect(),
             context: Context {
                 memory_bytes,
                 spare_bytes,

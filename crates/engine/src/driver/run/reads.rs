@@ -91,6 +91,7 @@ impl Reads {
             let list = async { self.output.cells_of(job, series, cells.clone()).await.ok() };
             let found = self.briefly(list).await.unwrap_or_default();
             let mut found = Vec::from_iter(found.into_iter().map(|(cell, _)| cell));
+            found.dedup();
             let blank = |cell| Series::Blanks.name(job, cell);
             let gap = cells.clone().find(|cell| !found.contains(cell));
             if let Some(gap) = gap.filter(|_| series == Series::Parts)

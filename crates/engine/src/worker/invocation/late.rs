@@ -9,17 +9,18 @@ use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
 use skysort_core::attempts::Ticket;
-use skysort_core::formats::job::Outcome;
+use skysort_core::commit::Renamed;
+use skysort_core::formats::job::{Decision, Outcome};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::AttemptPage;
-use skysort_core::names::{Generation, WORK};
+use skysort_core::names::{Generation, JobId, WORK, first_edition};
 use skysort_core::task::Stop;
 use skysort_core::tuning::renewal_pause;
 use tokio::time::timeout;
 
 use super::{CLOSING_PATIENCE, Invocation, LEASE_TICK};
 use crate::fate;
-use crate::store::Condition;
+use crate::store::{Condition, StoreError};
 use crate::worker::lease::LeaseHolder;
 
 /// A record that is later than this leaves a gap in the bill that is worth a write to close.
@@ -46,15 +47,15 @@ impl Invocation {
         let Some(generation) = self.task.context.undecided_generation() else {
             return false;
         };
-        let look = || async { self.outcome(generation).await.is_some() };
+        let look = || async { self.decision(generation).await.is_some() };
         *self.had_ended.get_or_init(look).await
     }
 
     /// A store that does not answer counts as no outcome. Then the work is failing too, and will
     /// say so.
-    async fn outcome(&self, generation: Generation) -> Option<Outcome> {
-        let outcome = fate::outcome(&self.output, generation, self.task.context.job);
-        outcome.await.ok()?
+    async fn decision(&self, generation: Generation) -> Option<Decision> {
+        let decision = fate::own_decision(&self.output, generation, self.task.context.job);
+        decision.await.ok()?
     }
 
     /// Stores its line of the bill beside the job's sessions, if its `record` has been silent for
@@ -105,6 +106,31 @@ impl Invocation {
         }
     }
 
+    /// Deletes the parts that it has written, if the job has committed other editions of them. With
+    /// no manifest yet, that is left to the check that follows the manifest.
+    async fn remove_superseded(&self, renamed: &Renamed) -> Result<(), StoreError> {
+        let store = &self.output;
+        let (mut names, mut chosen) = (Vec::new(), Vec::new());
+        for name in self.written().iter() {
+            if let Some((_, cell)) = JobId::of_part(name) {
+                let own = renamed.get(&cell).cloned().unwrap_or(first_edition(name));
+                if own != *name {
+                    names.push(name.clone());
+                    chosen.push(own);
+                }
+            }
+        }
+        // A manifest can be large, so the outcome says whether it is worth reading.
+        if !names.is_empty()
+            && let Some(manifest) = fate::manifest(store).await?
+        {
+            store
+                .delete(&manifest.superseded(names.iter().chain(&chosen)))
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Deletes what it has written, if the job has no more use for that and its clean-up may have
     /// missed it.
     pub(super) async fn remove_late_writes(&self, holder: Option<&LeaseHolder>) {
@@ -120,7 +146,9 @@ impl Invocation {
                 false => None,
             }
         };
-        let (is_committed, is_given_up) = match futures::join!(self.outcome(generation), record) {
+        let (decision, record) = futures::join!(self.decision(generation), record);
+        let (outcome, renamed) = decision.map(|it| (it.outcome, it.renamed)).unzip();
+        let (is_committed, is_given_up) = match (outcome, record) {
             (None, None | Some(fate::Record::Own)) => return self.leave_last_figures(holder).await,
             // A result that is being moved has no records either, so their absence condemns no part.
             (None, Some(record)) => (false, record == fate::Record::Foreign),
@@ -136,6 +164,7 @@ impl Invocation {
             let _ = timeout(CLOSING_PATIENCE, Box::pin(figures)).await;
         }
         let keeps_parts = if is_committed {
+            let _ = Box::pin(self.remove_superseded(&renamed.unwrap_or_default())).await;
             // Until then a part may have to be made again, and the manifest needs the blanks.
             if !matches!(
                 fate::is_swept(store, generation, context.job).await,

@@ -3,12 +3,12 @@
 use skysort_core::allowance::Allowance;
 use skysort_core::commit::InspectTask;
 use skysort_core::cost::{Architecture, Prices};
-use skysort_core::formats::job::Outcome;
+use skysort_core::formats::job::{Decision, Outcome};
 use skysort_core::formats::manifest::Expected;
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{StorageClass, Waivers};
-use skysort_core::names::{Generation, JobId, Scratch};
-use skysort_core::records::{Generator, Keys};
+use skysort_core::names::{Generation, JobId, MANIFEST, Scratch, next_edition};
+use skysort_core::records::{Generator, Keys, Summary};
 use skysort_core::task::{Context, Lease, Work};
 
 use super::*;
@@ -46,7 +46,7 @@ fn task(allowance: Allowance) -> Task {
         },
         cells: 0..CELLS,
         replace: false,
-        damaged: [].into(),
+        destinations: [].into(),
         lease: Some(Lease {
             name: "record".to_owned(),
             period: 10 * SECOND,
@@ -149,25 +149,30 @@ async fn retrieval_fees_count_against_the_allowance() {
     assert_spent(glacier, &run(glacier, Fate::Served, 20, SECOND).await);
 }
 
+fn expected(task: &Task, parts: u32) -> Expected {
+    Expected {
+        together_bytes: Default::default(),
+        job: task.context.job,
+        form: task.context.form.clone(),
+        schema: Vec::new(),
+        profile: None,
+        ties: Default::default(),
+        parts,
+        bytes: 0,
+        read: None,
+        skipped: Vec::new(),
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_worker_that_cannot_read_all_its_parts_in_time_reports_on_some() {
     let mut invocation = invocation(allowance(1.0), Fate::AnswersAfter(SECOND));
     let (task, timeout) = (&mut invocation.task, 60 * SECOND);
     (task.cells, task.lease, task.context.timeout) = (0..1, None, Some(timeout));
     task.work = Work::Inspect(InspectTask {
-        expected: Expected {
-            together_bytes: Default::default(),
-            job: task.context.job,
-            form: task.context.form.clone(),
-            schema: Vec::new(),
-            profile: None,
-            ties: Default::default(),
-            parts: 256,
-            bytes: 0,
-            read: None,
-            skipped: Vec::new(),
-        },
+        expected: expected(task, 256),
         cells: (0..256).collect(),
+        editions: Default::default(),
         is_listed: false,
     });
     let report = invocation.run(timeout, crate::worker::produce).await;
@@ -202,6 +207,56 @@ async fn a_late_worker_removes_its_writes_only_once_the_clean_up_has_begun() {
         invocation.run(TIMEOUT, produce).await;
         let stays = [record, blank].map(|name| folder.path().join(name).exists());
         assert_eq!(stays, [!is_swept; 2], "{is_tally} {is_swept}");
+    }
+}
+
+/// The driver has deleted the damaged first edition, and so has left its name free for a slow worker.
+#[tokio::test]
+async fn a_late_worker_removes_its_part_only_if_the_manifest_lists_another_edition() {
+    for (is_renamed, is_published) in [(true, true), (true, false), (false, true)] {
+        let folder = tempfile::tempdir().unwrap();
+        let output: Location = folder.path().to_str().unwrap().parse().unwrap();
+        let (mut task, generation) = (task(allowance(1.0)), Generation(1));
+        task.context.generation = Some(generation);
+        let (job, own) = (task.context.job, task.context.name(Series::Parts, 0));
+        let chosen = if is_renamed {
+            next_edition(&own)
+        } else {
+            own.clone()
+        };
+        let mut summary = Summary::default();
+        summary.absorb(&task.context.form.layout(), &[0; 100]);
+        let expected = Expected {
+            bytes: 100,
+            ..expected(&task, 1)
+        };
+        let manifest = expected.prove(vec![(chosen, summary)]).unwrap();
+        let decision = Decision {
+            job: Some(job),
+            renamed: manifest.renamed(),
+            outcome: Outcome::Committed { manifest_crc32: 0 },
+        };
+        let produce = async |invocation: &Invocation, _| {
+            invocation.note_written(own.clone());
+            let objects = [
+                (own.clone(), vec![0]),
+                (generation.outcome(), seal(&decision)),
+                (MANIFEST.to_owned(), manifest.encode()),
+            ];
+            for (name, bytes) in objects.into_iter().take(2 + usize::from(is_published)) {
+                let payload = bytes.into();
+                let put = invocation.output.put(&name, &payload, &Condition::Absent);
+                put.await.unwrap();
+            }
+            Ok(())
+        };
+        let invocation = Invocation::new(task, Stores::local(SECOND, Box::new(drop)), &output);
+        assert!(!invocation.had_ended().await);
+        invocation.run(TIMEOUT, produce).await;
+        assert_eq!(
+            folder.path().join(own).exists(),
+            !(is_renamed && is_published)
+        );
     }
 }
 

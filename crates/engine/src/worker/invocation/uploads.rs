@@ -1,8 +1,9 @@
 //! Storing what an invocation makes.
 
 use futures::{StreamExt, stream};
+use skysort_core::commit::{CheckedFile, Destination};
 use skysort_core::facts::SplitFacts;
-use skysort_core::names::{Series, WORK};
+use skysort_core::names::{JobId, Series, next_edition};
 use skysort_core::records::Summary;
 use skysort_core::task::Stop;
 use skysort_core::tuning::UPLOADS_AT_ONCE;
@@ -10,11 +11,23 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::Invocation;
-use crate::commit::{mend, read_back};
+use crate::commit::{Kept, holds, mend, read_back};
 use crate::fate;
 use crate::store::{Condition, Payload, StoreError, Written};
 use crate::worker::outbox::{Cell, Upload};
 use crate::worker::store_stop;
+
+/// How many editions of a part a worker tries before it leaves the part to the driver. The damaged
+/// ones stay in the store until the job ends.
+const MOST_EDITIONS: u32 = 4;
+
+/// What storing the object of a cell has come to.
+struct Stored {
+    /// Whether another worker had stored it first.
+    is_beaten: bool,
+    /// Its name and its ETag, if the store is known to hold it whole.
+    checked: Option<(String, String)>,
+}
 
 impl Invocation {
     /// Stores all that comes from `queue`, unless the invocation halts.
@@ -52,7 +65,10 @@ impl Invocation {
     async fn upload(&self, upload: Upload) -> Result<(), Stop> {
         match upload {
             Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
-            Upload::Spill { cell, name, object } => self.write(&name, cell, object).await.map(drop),
+            Upload::Spill { cell, name, object } => {
+                tracing::trace!(cell, name, "storing a spill");
+                self.write(&name, object).await.map(drop)
+            }
         }
     }
 
@@ -62,45 +78,32 @@ impl Invocation {
             object,
             summary,
         } = cell;
-        let mut beaten_in = None;
-        let mut etag = String::new();
-        if let Some((series, payload)) = self.task.work.series().zip(object) {
-            if let Some(summary) = summary.as_ref().filter(|_| self.task.context.is_committed) {
-                self.check_listed(&self.name(series, number), summary)
-                    .await?;
-            }
-            let is_blank = summary.as_ref().is_some_and(|it| it.totals.records == 0);
-            let name = self.name(if is_blank { Series::Blanks } else { series }, number);
-            // A local file would be read from memory, which shows nothing.
-            let is_read_back = self.is_part(&name) && !self.output.is_local();
-            let mut copy = is_read_back.then(|| payload.clone());
-            // An earlier write's receipt may fit a repair, so nobody else would read that.
-            let is_mended = self.task.damaged.contains_key(&number);
-            let is_repair = self.task.replace || is_mended;
-            if let Some(copy) = copy.as_mut().filter(|_| !is_repair) {
-                copy.abandon = self.revoked.clone();
-            }
-            let written = self.write(&name, number, payload).await?;
-            // Whoever got there first wrote the same bytes, so the cell is done either way.
-            if !matches!(written, Written::Stored { .. }) {
-                beaten_in = Some(series);
-            }
-            etag = match (copy, written) {
-                (Some(payload), written) => {
-                    (read_back(&self.output, &name, payload, written, is_mended).await)
-                        .map_err(store_stop)?
-                        .unwrap_or_default()
+        let (mut beaten_in, mut checked) = (None, None);
+        let series = self.task.work.series();
+        if let Some((series, payload)) = series.zip(object) {
+            let stored = match summary.as_ref().filter(|_| series == Series::Parts) {
+                Some(summary) => self.store_part(number, summary, payload).await?,
+                None => {
+                    self.store_unread(self.name(series, number), payload)
+                        .await?
                 }
-                (None, Written::Stored { etag }) => etag,
-                (None, _) => String::new(),
             };
+            // Whoever got there first wrote the same bytes, so the cell is done either way.
+            beaten_in = stored.is_beaten.then_some(series);
+            checked = stored.checked;
         }
         {
             let mut report = self.report();
             report.done.push(number);
-            if let Some(summary) = summary {
-                report.summaries.push(summary);
-                report.etags.push(etag);
+            if series != Some(Series::Parts) {
+                report.summaries.extend(summary);
+            } else if let Some((summary, (name, etag))) = summary.zip(checked) {
+                let file = CheckedFile {
+                    name,
+                    summary,
+                    etag,
+                };
+                report.receipts.push((number, file.into()));
             }
             if let Some(facts) = facts.filter(|_| beaten_in.is_none()) {
                 report.splits.push((number, facts));
@@ -110,6 +113,96 @@ impl Invocation {
             Some(series) => self.yield_if_behind(series, number + 1).await,
             None => Ok(()),
         }
+    }
+
+    /// Stores the part of `cell`, or a blank if its `summary` has no records.
+    async fn store_part(
+        &self,
+        cell: u32,
+        summary: &Summary,
+        payload: Payload,
+    ) -> Result<Stored, Stop> {
+        let destination = self.task.destinations.get(&cell).cloned();
+        let destination = destination.unwrap_or_else(|| Destination {
+            name: self.name(Series::Parts, cell),
+            occupant: None,
+        });
+        let is_committed = self.task.context.is_committed;
+        if is_committed {
+            self.check_listed(&destination.name, summary).await?;
+        }
+        if summary.totals.records == 0 {
+            return self
+                .store_unread(self.name(Series::Blanks, cell), payload)
+                .await;
+        }
+        if !is_committed {
+            // A part that has only lost its label keeps its name.
+            if let Destination {
+                name,
+                occupant: Some(etag),
+            } = destination.clone()
+                && (holds(&self.output, &name, &etag, &payload).await).map_err(store_stop)?
+            {
+                let checked = Some((name, etag));
+                return Ok(Stored {
+                    is_beaten: false,
+                    checked,
+                });
+            }
+            return self.create_part(destination.free_name(), payload).await;
+        }
+        self.note_written(destination.name.clone());
+        let (written, kept) =
+            (mend(&self.output, &destination, payload).await).map_err(store_stop)?;
+        Ok(Stored {
+            is_beaten: !matches!(written, Written::Stored { .. }),
+            checked: match kept {
+                Kept::Whole(etag) => Some((destination.name, etag)),
+                _ => None,
+            },
+        })
+    }
+
+    /// Creates the part `name`, and if the store keeps that damaged, its next edition. It writes over
+    /// nothing: a write can land at any later time, and a sound copy has the ETag of a damaged one, so
+    /// no condition could keep the write off a part that has been committed by then.
+    async fn create_part(&self, mut name: String, mut payload: Payload) -> Result<Stored, Stop> {
+        // A lost part's receipt may fit the one that takes its place, so nobody else would read that.
+        if !self.task.replace {
+            payload.abandon = self.revoked.clone();
+        }
+        let (mut is_beaten, mut checked) = (false, None);
+        for _ in 0..MOST_EDITIONS {
+            let written = self.write(&name, payload.clone()).await?;
+            is_beaten = !matches!(written, Written::Stored { .. });
+            let kept = match self.output.is_local() {
+                true => Ok(Kept::locally(&written)),
+                false => read_back(&self.output, &name, &payload, &written).await,
+            };
+            match kept.map_err(store_stop)? {
+                Kept::Whole(etag) => checked = Some((name, etag)),
+                Kept::Damaged(_) if !self.halted.is_cancelled() => {
+                    name = next_edition(&name);
+                    continue;
+                }
+                Kept::Damaged(_) | Kept::Lost | Kept::Unknown => {}
+            }
+            break;
+        }
+        Ok(Stored { is_beaten, checked })
+    }
+
+    /// Stores an object that is not read back.
+    async fn store_unread(&self, name: String, payload: Payload) -> Result<Stored, Stop> {
+        let checked = match self.write(&name, payload).await? {
+            Written::Stored { etag } => Some((name, etag)),
+            _ => None,
+        };
+        Ok(Stored {
+            is_beaten: checked.is_none(),
+            checked,
+        })
     }
 
     /// Fails if there is a manifest, and the part called `name` is not as that lists it.
@@ -147,23 +240,15 @@ impl Invocation {
         }
     }
 
-    /// A blank is an intermediate, and its damaged copy may lie in a dead home.
-    fn is_part(&self, name: &str) -> bool {
-        self.task.work.series() == Some(Series::Parts) && !name.starts_with(WORK)
-    }
-
-    /// Stores an object of `cell`.
-    async fn write(&self, name: &str, cell: u32, mut payload: Payload) -> Result<Written, Stop> {
+    /// Creates an object. Only the repair of an intermediate writes over one.
+    async fn write(&self, name: &str, mut payload: Payload) -> Result<Written, Stop> {
         self.check_rehearsed(&payload)?;
         payload.abandon = self.halted.clone();
         self.note_written(name.to_owned());
-        let is_part = self.is_part(name);
-        if self.task.replace && !is_part {
-            self.output.replace(name, &payload).await
-        } else if let Some(etag) = self.task.damaged.get(&cell).filter(|_| is_part) {
-            mend(&self.output, name, &payload, etag.clone()).await
-        } else {
-            self.output.write(name, &payload, &Condition::Absent).await
+        let is_part = JobId::of_part(name).is_some();
+        match self.task.replace && !is_part {
+            true => self.output.replace(name, &payload).await,
+            false => self.output.write(name, &payload, &Condition::Absent).await,
         }
         .map_err(store_stop)
     }
