@@ -1,5 +1,7 @@
 # A late repair wrote over a part that had been checked and committed
 
+Before the commit, a repair now [takes a new name](editions-of-a-part.md). This page holds for a part that is harmed after it.
+
 - **Found by:** two independent testers (models), one from the code and one on the real program.
 - **How it showed:** The store kept a part damaged, and two tries mended it. The later one landed after the other's read, and was kept damaged too. With every worker invoked twice and 45% of the parts' writes damaged, 2 of 3 jobs were wrong at exit 0.
 - **Cause:** A mended part has the ETag of the damaged one. So `If-Match` stops no late write, and one write's receipt fits any other.
