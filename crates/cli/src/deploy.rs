@@ -1,12 +1,13 @@
 //! `skysort deploy` and `skysort undeploy`.
 
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::Args;
+use clap::{Args, ValueEnum};
 use skysort_deploy::{
     Access, Architecture, Deployer, Error, FunctionName, Location, MOST_SCRATCH_BUCKETS, Plan,
-    Policy, Request,
+    Policy, Request, Tag, Template, zipped_worker,
 };
 use skysort_engine::{ErrorKind, aws};
 
@@ -21,7 +22,8 @@ const EXAMPLES: &str = "\
 Examples:
   skysort deploy --input s3://bucket/raw/ --output s3://bucket/sorted/
   skysort deploy --input s3://bucket/more/     add a location
-  skysort deploy                               after installing a new version";
+  skysort deploy                               after installing a new version
+  skysort deploy --output s3://bucket/sorted/ --print cloudformation > skysort.json";
 
 /// The arguments of `deploy`.
 #[derive(Args)]
@@ -42,6 +44,12 @@ pub struct Deploy {
     /// Role that your administrator made for the workers; nothing in IAM is then changed
     #[arg(long, value_name = "ARN", value_parser = parse_arn)]
     role: Option<String>,
+    /// IAM policy that bounds what the workers' role may do [default: unchanged, at first none]
+    #[arg(long, value_name = "ARN", value_parser = parse_arn)]
+    permissions_boundary: Option<String>,
+    /// Tag to add to the function, its role and the scratch buckets; repeat for more
+    #[arg(long = "tag", value_name = "KEY=VALUE")]
+    tags: Vec<Tag>,
     /// The largest worker's memory; smaller sizes are made too [default: unchanged, at first 2GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_mib)]
     memory: Option<i32>,
@@ -56,8 +64,19 @@ pub struct Deploy {
     /// Linux build of this version of skysort-worker to upload [default: find or build one]
     #[arg(long, value_name = "FILE")]
     worker_binary: Option<PathBuf>,
+    /// Change nothing, and print what an administrator needs to make the deployment
+    #[arg(long, value_name = "WHAT", conflicts_with = "dry_run")]
+    print: Option<Printed>,
     #[command(flatten)]
     target: Target,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Printed {
+    /// A template of all that a first deploy makes
+    Cloudformation,
+    /// The zip file that the template needs
+    Worker,
 }
 
 /// Which deployment to change: all the arguments of `undeploy`.
@@ -83,11 +102,16 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
         },
         replace_access: arguments.replace,
         role_arn: arguments.role,
+        permissions_boundary: arguments.permissions_boundary,
+        tags: arguments.tags.into_iter().collect(),
         memory_mib: arguments.memory,
         scratch_buckets: arguments.scratch_buckets,
         architecture: arguments.arch,
         worker_binary: arguments.worker_binary,
     };
+    if arguments.print == Some(Printed::Worker) {
+        return print_worker(&request).await;
+    }
     let Target {
         function,
         dry_run,
@@ -95,7 +119,11 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
     } = arguments.target;
     let config = aws::load(&aws.into(), PATIENCE).await?;
     let deployer = Deployer::connect(&config, function).await?;
-    match meet(&deployer, &request, dry_run).await {
+    let act = async |request: &Request| match arguments.print {
+        Some(_) => print_template(&deployer, request).await,
+        None => meet(&deployer, request, dry_run).await,
+    };
+    match act(&request).await {
         Err(Error::NoScratch(cause)) => {
             eprintln!(
                 "Going on with no scratch buckets, so large jobs will be slower. --scratch-buckets \
@@ -105,10 +133,39 @@ pub async fn deploy(arguments: Deploy) -> anyhow::Result<()> {
                 scratch_buckets: Some(0),
                 ..request
             };
-            Ok(meet(&deployer, &request, dry_run).await?)
+            Ok(act(&request).await?)
         }
         done => Ok(done?),
     }
+}
+
+async fn print_worker(request: &Request) -> anyhow::Result<()> {
+    let mut out = std::io::stdout();
+    if out.is_terminal() {
+        let why = "the worker is a zip file; send it to a file, with > worker.zip";
+        return Err(ErrorKind::Usage.error(why).into());
+    }
+    out.write_all(&zipped_worker(request).await?)?;
+    Ok(out.flush()?)
+}
+
+async fn print_template(deployer: &Deployer, request: &Request) -> Result<(), Error> {
+    let (plan, template) = deployer.plan_template(request).await?;
+    plan.notes.iter().for_each(|note| eprintln!("{note}"));
+    if let Some(Policy::Needed(policy)) = &plan.policy {
+        eprintln!("The template leaves the given role alone. It needs this policy:\n{policy}");
+    }
+    println!("{}", template.text);
+    eprintln!(
+        "To make the function {deployer}, save this as skysort.json, and with a BUCKET in that region run:
+  skysort deploy --print worker --arch {} | aws s3 cp - s3://BUCKET/{}
+  aws cloudformation deploy --template-file skysort.json --stack-name STACK --capabilities CAPABILITY_NAMED_IAM \
+         --parameter-overrides {}=BUCKET",
+        template.architecture,
+        template.worker_key,
+        Template::BUCKET_PARAMETER,
+    );
+    Ok(())
 }
 
 /// Makes the deployment as `request` asks.

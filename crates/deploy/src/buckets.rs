@@ -22,8 +22,8 @@ use skysort_engine::aws;
 use skysort_engine::http::Tuning;
 
 use crate::error::if_exists;
-use crate::retry::patiently;
-use crate::{Error, FunctionName, OWNER_TAG};
+use crate::retry::{patiently, repeat};
+use crate::{Error, FunctionName, OWNER_TAG, Tags};
 
 /// Long enough to resume a job after a weekend. Until then the 20 TB that a 10 TB job can leave
 /// cost $15 a day.
@@ -43,6 +43,7 @@ pub(crate) struct Existing {
     /// Whether someone has turned versioning on, as far as that may be seen.
     pub is_versioned: bool,
     pub encryption: Option<ServerSideEncryptionRule>,
+    pub tags: Tags,
 }
 
 #[derive(Debug)]
@@ -125,7 +126,8 @@ impl Buckets {
     }
 
     async fn describe_one(&self, name: String) -> Result<Existing, Error> {
-        let is_tagged = self.tags(&name).await?.iter().any(is_owners);
+        let tags = self.tags(&name).await?;
+        let is_tagged = tags.iter().any(is_owners);
         if !is_tagged && !self.some_keys(&name).await?.is_empty() {
             return Err(Error::NotOurs {
                 kind: "bucket",
@@ -136,6 +138,7 @@ impl Buckets {
             encryption: self.encryption(&name).await?,
             is_guarded: is_tagged && self.is_guarded(&name).await,
             is_versioned: self.is_versioned(&name).await,
+            tags: Tags::among(tags.iter().map(|it| (it.key(), it.value()))),
             name,
             is_tagged,
         })
@@ -209,7 +212,8 @@ impl Buckets {
         Ok(default.and_then(|default| default.kms_master_key_id))
     }
 
-    /// The encryption that is at least as strong as that of each of the `outputs`.
+    /// The encryption that is at least as strong as that of each of the `outputs`, with a bucket key
+    /// where it can have one.
     pub async fn encryption_for(
         &self,
         outputs: &BTreeSet<&str>,
@@ -231,12 +235,13 @@ impl Buckets {
                 _ => kms = Some((output, rule)),
             }
         }
-        Ok(kms.map(|(_, rule)| rule).or(own_keys))
+        Ok(kms.map(|(_, rule)| with_bucket_key(rule)).or(own_keys))
     }
 
     /// Fails if another deploy has given the scratch bucket `name` a KMS key.
     pub async fn expect_no_kms(&self, name: &str) -> Result<(), Error> {
-        match self.encryption(name).await?.as_ref().is_some_and(uses_kms) {
+        let encryption = repeat(async || self.encryption(name).await).await?;
+        match encryption.as_ref().is_some_and(uses_kms) {
             true => Err(Error::Clash("the scratch buckets")),
             false => Ok(()),
         }
@@ -269,8 +274,9 @@ impl Buckets {
         name: &str,
         existed: bool,
         encryption: Option<ServerSideEncryptionRule>,
+        wanted: &Tags,
     ) -> Result<(), Error> {
-        let (other_rules, mut tags) = match existed {
+        let (other_rules, earlier_tags) = match existed {
             true => (self.other_rules(name).await?, self.tags(name).await?),
             false => Default::default(),
         };
@@ -294,12 +300,21 @@ impl Buckets {
             patiently("s3:PutEncryptionConfiguration", || request.clone().send()).await?;
         }
 
-        if tags.iter().any(is_owners) {
+        let mut tags = earlier_tags.clone();
+        for (key, value) in wanted.and_owner() {
+            let tag = Tag::builder()
+                .key(key)
+                .value(value)
+                .build()
+                .expect(COMPLETE);
+            match tags.iter_mut().find(|it| it.key() == key) {
+                Some(earlier) => *earlier = tag,
+                None => tags.push(tag),
+            }
+        }
+        if tags == earlier_tags {
             return Ok(());
         }
-        let tag = Tag::builder().key(OWNER_TAG.0).value(OWNER_TAG.1).build();
-        tags.retain(|tag| tag.key() != OWNER_TAG.0);
-        tags.push(tag.expect(COMPLETE));
         let tags = Tagging::builder().set_tag_set(Some(tags)).build();
         let request = self
             .s3
@@ -399,11 +414,21 @@ pub(crate) fn uses_kms(rule: &ServerSideEncryptionRule) -> bool {
     default.is_none_or(|it| it.sse_algorithm != ServerSideEncryption::Aes256)
 }
 
+/// Without a bucket key, each of a job's requests is also one to KMS, which bills it and allows fewer
+/// than the buckets serve. Dual-layer encryption cannot have one.
+fn with_bucket_key(mut rule: ServerSideEncryptionRule) -> ServerSideEncryptionRule {
+    let default = rule.apply_server_side_encryption_by_default();
+    if default.is_some_and(|it| it.sse_algorithm == ServerSideEncryption::AwsKms) {
+        rule.bucket_key_enabled = Some(true);
+    }
+    rule
+}
+
 fn is_owners(tag: &Tag) -> bool {
     (tag.key(), tag.value()) == OWNER_TAG
 }
 
-fn private() -> PublicAccessBlockConfiguration {
+pub(crate) fn private() -> PublicAccessBlockConfiguration {
     PublicAccessBlockConfiguration::builder()
         .block_public_acls(true)
         .block_public_policy(true)
@@ -429,7 +454,7 @@ fn with_filter(mut rule: LifecycleRule) -> LifecycleRule {
     rule
 }
 
-fn expiry(other_rules: Vec<LifecycleRule>) -> BucketLifecycleConfiguration {
+pub(crate) fn expiry_rule() -> LifecycleRule {
     let rule = LifecycleRule::builder()
         .id(EXPIRY_RULE)
         .status(ExpirationStatus::Enabled)
@@ -441,8 +466,12 @@ fn expiry(other_rules: Vec<LifecycleRule>) -> BucketLifecycleConfiguration {
                 .build(),
         )
         .expiration(LifecycleExpiration::builder().days(EXPIRY_DAYS).build());
+    rule.build().expect(COMPLETE)
+}
+
+fn expiry(other_rules: Vec<LifecycleRule>) -> BucketLifecycleConfiguration {
     let rules = BucketLifecycleConfiguration::builder()
         .set_rules(Some(other_rules))
-        .rules(rule.build().expect(COMPLETE));
+        .rules(expiry_rule());
     rules.build().expect(COMPLETE)
 }

@@ -9,19 +9,18 @@ use skysort_core::names::Scratch;
 use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_core::platform::MemorySizes;
 use skysort_engine::aws::{WholeXml, config_for};
-use skysort_engine::invoker::offer::Offer;
+use skysort_engine::invoker::offer::{DEFAULT_MEMORY_MIB, Offer};
 
 use crate::access::Grant;
 use crate::buckets::{self, Buckets};
 use crate::function::{Existing, Function, Settings};
 use crate::memo::Memo;
-use crate::package::Package;
 use crate::plan::Change;
-use crate::role::Role;
+use crate::role::{self, Role};
+use crate::template::Place;
 use crate::worker::Source;
-use crate::{Access, Error, FunctionName, Note, Plan, Policy, Request, Step};
+use crate::{Access, Error, FunctionName, Note, Plan, Policy, Request, Step, Tags, Template};
 
-const DEFAULT_MEMORY_MIB: i32 = 2048;
 /// IAM is eventually consistent and has no call that says when a change has spread.
 const IAM_DELAY: Duration = Duration::from_secs(10);
 
@@ -62,21 +61,42 @@ impl Deployer {
 
     /// Plans to create or update the deployment. It only reads.
     pub async fn plan_deploy(&self, request: &Request) -> Result<Plan, Error> {
+        self.plan(request, Plan::default()).await
+    }
+
+    /// Plans a first deploy, and gives its resources as a template too. It reads only the settings of
+    /// the buckets that `request` names.
+    pub async fn plan_template(&self, request: &Request) -> Result<(Plan, Template), Error> {
+        let empty = Plan {
+            is_template: true,
+            ..Plan::default()
+        };
+        let plan = self.plan(request, empty).await?;
+        let place = Place {
+            function: self.function.name(),
+            account: &self.account,
+            region: &self.region,
+        };
+        let template = Template::new(&plan, &place)?;
+        Ok((plan, template))
+    }
+
+    /// Fills in `plan`, which has no steps yet.
+    async fn plan(&self, request: &Request, mut plan: Plan) -> Result<Plan, Error> {
         for bucket in request.access.buckets() {
             Scratch::check_lasting(bucket).map_err(Error::InScratch)?;
             self.buckets.check_region(bucket).await?;
         }
-        let deployed = self.function.describe().await?;
+        let deployed = plan.existing(self.function.describe()).await?;
         let had_scratch = deployed.as_ref().map(|it| it.settings.offer.scratch.count);
         let count = request.scratch_buckets.or(had_scratch);
         let scratch = self
             .buckets
             .scratch(count.unwrap_or(SUGGESTED_SCRATCH_BUCKETS));
 
-        let mut plan = Plan {
-            is_scratch_optional: count.is_none(),
-            ..Plan::default()
-        };
+        plan.is_scratch_optional = count.is_none();
+        let had_tags = deployed.as_ref().map(|it| it.tags.clone());
+        plan.new_tags = had_tags.clone().unwrap_or_default().with(&request.tags);
         let access = self
             .plan_role(&mut plan, request, deployed.as_ref(), &scratch)
             .await?;
@@ -91,12 +111,17 @@ impl Deployer {
         let mut surplus = Vec::new();
         if request.scratch_buckets.is_some() || scratch.count > 0 {
             let had = had_scratch.unwrap_or(0);
-            let planned = self.plan_buckets(&mut plan, &scratch, had, &access).await;
+            let planned = self
+                .plan_buckets(&mut plan, &scratch, had, &access, &request.tags)
+                .await;
             surplus = planned.map_err(|error| plan.scratch_error(error))?;
         }
         self.plan_function(&mut plan, request, deployed, scratch, tagging)
             .await?;
         plan.steps.extend(forgetting);
+        if had_tags.is_some_and(|it| !it.include(&request.tags)) {
+            plan.add(Change::TagFunction(request.tags.clone()));
+        }
         if is_new || !self.function.events_are_limited().await? {
             plan.add(Change::LimitEvents);
         }
@@ -122,13 +147,14 @@ impl Deployer {
         let other_role = earlier_role.filter(|arn| !self.role.has_arn(arn));
         let mut given = request.role_arn.as_ref().or(other_role);
         if let Some(arn) = given.filter(|arn| self.role.has_arn(arn))
-            && (self.role.describe_if_own().await?).is_some_and(|own| own.arn == *arn)
+            && (plan.existing(self.role.describe_if_own()).await?)
+                .is_some_and(|own| own.arn == *arn)
         {
             given = None;
         }
         let described = match given {
             Some(_) => Ok(None),
-            None => self.role.describe().await,
+            None => plan.existing(self.role.describe()).await,
         };
         // An administrator's role may have the name that one would get here.
         let is_namesake = matches!(described, Err(Error::NotOurs { .. }));
@@ -137,6 +163,9 @@ impl Deployer {
             return Err(Error::UnseenRole { action, arn });
         }
         if let Some(arn) = given.or(earlier_role.filter(|_| is_namesake)) {
+            if request.permissions_boundary.is_some() {
+                return Err(Error::BoundaryOfGivenRole(arn.clone()));
+            }
             plan.role_arn = Some(arn.clone());
             return (self.plan_given_role(plan, request, deployed, &grant)).await;
         }
@@ -164,11 +193,7 @@ impl Deployer {
             return Err(Error::NoOutput);
         }
         let document = access.policy(&grant)?;
-        if existing.is_none() {
-            plan.add(Change::CreateRole {
-                name: self.role.name().to_owned(),
-            });
-        }
+        self.plan_role_settings(plan, request, existing.as_ref());
         if policy != serde_json::from_str(&document).ok().as_ref() {
             plan.add(Change::PutPolicy {
                 access: access.clone(),
@@ -184,7 +209,30 @@ impl Deployer {
         Ok(access)
     }
 
-    /// The same, for the plan's role, which someone else looks after.
+    /// Plans all of the own role but its policy, which IAM may refuse until the role has its boundary.
+    fn plan_role_settings(
+        &self,
+        plan: &mut Plan,
+        request: &Request,
+        role: Option<&role::Existing>,
+    ) {
+        let boundary = request.permissions_boundary.clone();
+        let Some(role) = role else {
+            return plan.add(Change::CreateRole {
+                name: self.role.name().to_owned(),
+                tags: plan.new_tags.clone(),
+                boundary,
+            });
+        };
+        if let Some(boundary) = boundary.filter(|it| role.boundary.as_ref() != Some(it)) {
+            plan.add(Change::BoundRole { boundary });
+        }
+        if !role.tags.include(&request.tags) {
+            plan.add(Change::TagRole(request.tags.clone()));
+        }
+    }
+
+    /// Returns all that the workers will reach with the plan's role, which someone else looks after.
     async fn plan_given_role(
         &self,
         plan: &mut Plan,
@@ -226,7 +274,8 @@ impl Deployer {
             });
         }
         plan.remembered = Some(access.clone());
-        let scratch_key = self.scratch_key(grant.scratch).await;
+        let scratch_key = async { Ok(self.scratch_key(grant.scratch).await) };
+        let scratch_key = plan.existing(scratch_key).await?;
         access.kms_keys.extend(scratch_key);
         plan.policy = Some(Policy::Needed(access.policy(grant)?));
         Ok(access)
@@ -307,8 +356,10 @@ impl Deployer {
         scratch: &Scratch,
         had: u32,
         access: &Access,
+        tags: &Tags,
     ) -> Result<Vec<Change>, Error> {
-        let mut existing = self.buckets.describe(scratch.count.max(had)).await?;
+        let existing = self.buckets.describe(scratch.count.max(had));
+        let mut existing = plan.existing(existing).await?;
         let mut models = access.output_buckets();
         // A given role may have outputs that are not known. The scratch buckets stand for them.
         let in_use = existing.iter().find(|bucket| bucket.is_tagged);
@@ -326,16 +377,19 @@ impl Deployer {
         for name in scratch.buckets() {
             let bucket = existing.extract_if(.., |it| it.name == name).next();
             let is_ready = bucket.as_ref().is_some_and(|bucket| {
-                bucket.is_guarded && (encryption.is_none() || bucket.encryption == encryption)
+                let is_encrypted = encryption.is_none() || bucket.encryption == encryption;
+                bucket.is_guarded && is_encrypted && bucket.tags.include(tags)
             });
             if !is_ready {
                 if models.is_empty() {
                     return Err(Error::NoOutput);
                 }
+                let is_new = bucket.as_ref().is_none_or(|it| !it.is_tagged);
                 plan.add(Change::SetUpBucket {
                     name: name.clone(),
                     exists: bucket.is_some(),
                     encryption: encryption.clone(),
+                    tags: if is_new { &plan.new_tags } else { tags }.clone(),
                 });
             }
             if bucket.is_some_and(|bucket| bucket.is_versioned) {
@@ -354,16 +408,14 @@ impl Deployer {
         tagging: Option<Step>,
     ) -> Result<(), Error> {
         let architecture = deployed.as_ref().map(|function| function.architecture);
-        let given = request.worker_binary.as_ref();
-        let given = given.map(|path| Package::read(path, request.architecture));
-        let given = given.transpose()?;
+        let given = Source::given(request)?;
         let unchanged = deployed.as_ref().filter(|function| {
             function.settings.offer.scratch == scratch
                 && plan.role_arn.as_ref() == Some(&function.role_arn)
                 && only_adds_access(request, function)
         });
         if let Some(function) = unchanged {
-            if given.is_some_and(|worker| worker.sha256() != function.code_sha256) {
+            if given.is_some_and(|worker| !worker.has_sha256(&function.code_sha256)) {
                 plan.notes.push(Note::WorkerKept);
             }
             // The deploy that set this memory may have stopped before its last step.
@@ -376,11 +428,13 @@ impl Deployer {
             return Ok(());
         }
         let worker = match given {
-            Some(package) => Source::Ready(package),
+            Some(given) => given,
             None => Source::find(request.architecture.or(architecture))?,
         };
-        let published = self.function.published_sizes().await?;
-        if published.is_none() {
+        let published = plan.existing(self.function.published_sizes()).await?;
+        if plan.is_template {
+            plan.notes.push(Note::OneSizeInTemplate);
+        } else if published.is_none() {
             plan.notes.push(Note::OneSize);
         }
 
@@ -413,6 +467,7 @@ impl Deployer {
                     worker,
                     memo,
                     settings,
+                    tags: plan.new_tags.clone(),
                 });
                 plan.steps.extend(tagging);
             }
@@ -538,7 +593,12 @@ impl Deployer {
     async fn make(&self, change: &Change, role_arn: &mut String) -> Result<(), Error> {
         let function = &self.function;
         match change {
-            Change::CreateRole { .. } => *role_arn = self.role.create().await?,
+            Change::CreateRole { tags, boundary, .. } => {
+                *role_arn = self.role.create(tags, boundary.clone()).await?
+            }
+            Change::BoundRole { boundary } => self.role.bound(boundary).await?,
+            Change::TagRole(tags) => self.role.tag(tags).await?,
+            Change::TagFunction(tags) => function.tag(tags).await?,
             // IAM has no conditional write, so the policy is read before and after.
             Change::PutPolicy {
                 earlier, document, ..
@@ -561,12 +621,13 @@ impl Deployer {
                 name,
                 exists,
                 encryption,
+                tags,
             } => {
                 if !exists {
                     self.buckets.create(name).await?;
                 }
                 self.buckets
-                    .configure(name, *exists, encryption.clone())
+                    .configure(name, *exists, encryption.clone(), tags)
                     .await?;
             }
             Change::SuspendVersioning { name } => self.buckets.suspend_versioning(name).await?,
@@ -574,9 +635,10 @@ impl Deployer {
                 worker,
                 memo,
                 settings,
+                tags,
             } => {
                 function
-                    .create(&worker.package().await?, role_arn, settings, memo)
+                    .create(&worker.package().await?, role_arn, settings, memo, tags)
                     .await?;
             }
             Change::UpdateCode { worker, settings } => {

@@ -59,6 +59,14 @@ pub enum Error {
          name it again with --input, or to give it up, name every location, with --replace"
     )]
     UnkeptInputs(Access),
+    #[error(
+        "the role {0} is not skysort's to change, so its permissions boundary is for your administrator to set"
+    )]
+    BoundaryOfGivenRole(String),
+    #[error(
+        "a name holds `{0}`, which CloudFormation would replace; name a prefix that ends before it"
+    )]
+    NotLiteral(&'static str),
     #[error("Lambda did not get the function ready: {0}")]
     NotReady(String),
     #[error("the bucket {0} does not exist")]
@@ -103,7 +111,9 @@ pub enum Error {
     NoScratch(Box<Error>),
     #[error("{} cannot be the worker: {reason}", path.display())]
     BadWorker { path: PathBuf, reason: String },
-    #[error("{0}; use the release archive, which holds the workers, or pass --worker-binary")]
+    #[error(
+        "{0}; install a released wheel or archive, which hold the workers, or pass --worker-binary"
+    )]
     NoWorker(String),
 }
 

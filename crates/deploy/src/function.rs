@@ -17,24 +17,26 @@ use skysort_core::names::Scratch;
 use skysort_core::platform::MemorySizes;
 use skysort_engine::aws::config_for;
 use skysort_engine::invoker::offer::Offer;
+pub(crate) use skysort_engine::invoker::offer::TIMEOUT_SECONDS;
 use tokio::time::{Instant, sleep};
 
 use crate::error::if_exists;
 use crate::memo::Memo;
 use crate::package::Package;
 use crate::retry::{PATIENCE, POLL_INTERVAL, patiently, repeat};
-use crate::{Access, Architecture, Error, OWNER_TAG};
+use crate::{Access, Architecture, Error, OWNER_TAG, Tags};
 
-const RUNTIME: Runtime = Runtime::Providedal2023;
+pub(crate) const RUNTIME: Runtime = Runtime::Providedal2023;
+pub(crate) const HANDLER: &str = "bootstrap";
 /// A later deploy tells by this whether the function has a worker of its own version.
-const DESCRIPTION: &str = concat!(
+pub(crate) const DESCRIPTION: &str = concat!(
     "Workers of skysort ",
     env!("CARGO_PKG_VERSION"),
     ". Remove with: skysort undeploy"
 );
-const TIMEOUT_SECONDS: i32 = 900;
+pub(crate) const MAX_RETRIES: i32 = 0;
 /// The least that Lambda allows.
-const MAX_EVENT_AGE_SECONDS: i32 = 60;
+pub(crate) const MAX_EVENT_AGE_SECONDS: i32 = 60;
 /// The variable that marks an update as begun. It holds the memory that the function is to end
 /// with.
 const UNFINISHED: &str = "SKYSORT_UPDATING_TO_MIB";
@@ -88,6 +90,7 @@ pub(crate) struct Existing {
     pub architecture: Architecture,
     pub code_sha256: String,
     pub memo: Memo,
+    pub tags: Tags,
     arn: String,
     /// Lambda changes it with every update, and again as that finishes.
     revision: Option<String>,
@@ -111,7 +114,7 @@ impl Settings {
         }
     }
 
-    fn variables(&self) -> HashMap<String, String> {
+    pub fn variables(&self) -> HashMap<String, String> {
         let others = self.other_variables.clone().into_iter();
         others.chain(self.offer.variables()).collect()
     }
@@ -128,7 +131,7 @@ impl Settings {
 }
 
 impl Existing {
-    fn new(function: FunctionConfiguration, memo: Memo) -> Self {
+    fn new(function: FunctionConfiguration, tags: &HashMap<String, String>) -> Self {
         let variables = function.environment().and_then(|it| it.variables());
         let mut variables = variables.cloned().unwrap_or_default();
         let meant_mib = variables
@@ -154,7 +157,8 @@ impl Existing {
             code_sha256: function.code_sha256.unwrap_or_default(),
             arn: function.function_arn.unwrap_or_default(),
             revision: function.revision_id,
-            memo,
+            memo: Memo::from_tags(tags),
+            tags: Tags::among(tags.iter().map(|(key, it)| (key.as_str(), it.as_str()))),
         }
     }
 
@@ -241,8 +245,16 @@ impl Function {
                 message: error.message().unwrap_or_default().to_owned(),
             });
         }
-        let memo = function.tags().map(Memo::from_tags).unwrap_or_default();
-        Ok(function.configuration.map(|it| Existing::new(it, memo)))
+        let tags = function.tags.unwrap_or_default();
+        Ok(function.configuration.map(|it| Existing::new(it, &tags)))
+    }
+
+    pub async fn tag(&self, tags: &Tags) -> Result<(), Error> {
+        let arn = self.read().await?.ok_or(CLASH)?.arn;
+        let request = self.lambda.tag_resource().resource(arn);
+        let request = request.set_tags(Some(tag_map(tags)));
+        patiently("lambda:TagResource", || request.clone().send()).await?;
+        Ok(())
     }
 
     /// Fails unless it remembers `access`.
@@ -280,6 +292,7 @@ impl Function {
         role_arn: &str,
         settings: &Settings,
         memo: &Memo,
+        tags: &Tags,
     ) -> Result<(), Error> {
         let code = FunctionCode::builder().zip_file(Blob::new(package.zip.clone()));
         let request = self
@@ -287,9 +300,9 @@ impl Function {
             .create_function()
             .function_name(&self.name)
             .description(DESCRIPTION)
-            .tags(OWNER_TAG.0, OWNER_TAG.1)
+            .set_tags(Some(tag_map(tags)))
             .runtime(RUNTIME)
-            .handler("bootstrap")
+            .handler(HANDLER)
             .role(role_arn)
             .memory_size(settings.memory_mib)
             .timeout(TIMEOUT_SECONDS)
@@ -391,7 +404,7 @@ impl Function {
         Ok(
             if_exists(config.map_err(Error::of("lambda:GetFunctionEventInvokeConfig")))?
                 .is_some_and(|config| {
-                    config.maximum_retry_attempts == Some(0)
+                    config.maximum_retry_attempts == Some(MAX_RETRIES)
                         && config.maximum_event_age_in_seconds == Some(MAX_EVENT_AGE_SECONDS)
                 }),
         )
@@ -404,7 +417,7 @@ impl Function {
             .lambda
             .put_function_event_invoke_config()
             .function_name(&self.name)
-            .maximum_retry_attempts(0)
+            .maximum_retry_attempts(MAX_RETRIES)
             .maximum_event_age_in_seconds(MAX_EVENT_AGE_SECONDS);
         let action = "lambda:PutFunctionEventInvokeConfig";
         patiently(action, || request.clone().send()).await.map(drop)
@@ -453,6 +466,11 @@ impl Function {
             PATIENCE.as_secs()
         )))
     }
+}
+
+fn tag_map(tags: &Tags) -> HashMap<String, String> {
+    let own = |(key, value): (&str, &str)| (key.to_owned(), value.to_owned());
+    tags.and_owner().map(own).collect()
 }
 
 fn environment(variables: HashMap<String, String>) -> Environment {

@@ -4,7 +4,7 @@
 //! inline policy, and any scratch buckets. Each carries a tag, and nothing without the tag is
 //! changed or removed. [`Deployer`] first reads what exists and returns the [`Step`]s that remain,
 //! so a dry run is a plan that is not applied, and an interrupted run is finished by running it
-//! again.
+//! again. A [`Template`] is the plan of a first deploy, for CloudFormation to apply.
 
 mod access;
 mod buckets;
@@ -17,6 +17,8 @@ mod plan;
 mod retry;
 mod role;
 mod sizes;
+mod tags;
+mod template;
 mod worker;
 
 pub use crate::access::{Access, Location};
@@ -26,6 +28,9 @@ pub use crate::error::Error;
 pub use crate::function::FunctionName;
 pub use crate::package::Architecture;
 pub use crate::plan::{Note, Plan, Policy, Request, Step};
+pub use crate::tags::{Tag, Tags};
+pub use crate::template::Template;
+pub use crate::worker::zipped_worker;
 
 /// The key and value that mark a function, a role or a bucket as made here.
 const OWNER_TAG: (&str, &str) = ("managed-by", "skysort");

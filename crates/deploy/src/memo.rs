@@ -12,6 +12,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::{Access, Error};
 
+/// What the keys of the tags start with. Their numbers follow.
+pub(crate) const KEY_PREFIX: &str = "skysort-locations-";
 /// The most that a tag's value holds. It takes letters, digits and a few signs, such as `+/=`.
 const VALUE_CHARACTERS: usize = 256;
 const MOST_TAGS: usize = 50;
@@ -71,7 +73,7 @@ impl Memo {
 }
 
 fn key(number: usize) -> String {
-    format!("skysort-locations-{number}")
+    format!("{KEY_PREFIX}{number}")
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use aws_sdk_s3::types::ServerSideEncryptionRule;
 use crate::function::Settings;
 use crate::memo::Memo;
 use crate::worker::Source;
-use crate::{Access, Architecture, Error};
+use crate::{Access, Architecture, Error, Tags};
 
 /// What the user asks of a deployment. Whatever is left out stays as it is.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +19,10 @@ pub struct Request {
     pub replace_access: bool,
     /// A role that someone else looks after, to use instead of making one.
     pub role_arn: Option<String>,
+    /// The ARN of the policy that is to bound what the role may do.
+    pub permissions_boundary: Option<String>,
+    /// Tags for the function, the role and the scratch buckets, on top of those that they have.
+    pub tags: Tags,
     /// The largest worker's memory.
     pub memory_mib: Option<i32>,
     /// How many buckets to keep for intermediates. A new deployment gets some unasked.
@@ -38,6 +42,10 @@ pub struct Plan {
     pub policy: Option<Policy>,
     /// What the plan leaves undone.
     pub notes: Vec<Note>,
+    /// Whether it is for a template, and so takes nothing of the deployment to exist.
+    pub(crate) is_template: bool,
+    /// The tags of what it creates: those of the function, and those that are asked for.
+    pub(crate) new_tags: Tags,
     /// Whether its scratch buckets are only the default.
     pub(crate) is_scratch_optional: bool,
     /// The locations of a given role, which the function is to remember.
@@ -59,6 +67,10 @@ pub enum Note {
         "These credentials lack lambda:ListAliases, so the function gets one memory size. Jobs cost less with several."
     )]
     OneSize,
+    #[error(
+        "CloudFormation cannot publish a function at several memory sizes, so the template has one. Jobs cost less with several: `skysort deploy` adds them to the finished stack."
+    )]
+    OneSizeInTemplate,
     #[error(
         "These credentials may not see how the bucket {0} is encrypted. If it has a KMS key of its own, pass --kms-key."
     )]
@@ -104,7 +116,13 @@ pub struct Step(pub(crate) Change);
 pub(crate) enum Change {
     CreateRole {
         name: String,
+        tags: Tags,
+        boundary: Option<String>,
     },
+    BoundRole {
+        boundary: String,
+    },
+    TagRole(Tags),
     PutPolicy {
         access: Access,
         /// The policy that the plan was made from.
@@ -124,6 +142,7 @@ pub(crate) enum Change {
         name: String,
         exists: bool,
         encryption: Option<ServerSideEncryptionRule>,
+        tags: Tags,
     },
     SuspendVersioning {
         name: String,
@@ -133,7 +152,9 @@ pub(crate) enum Change {
         /// The locations of a given role.
         memo: Memo,
         settings: Settings,
+        tags: Tags,
     },
+    TagFunction(Tags),
     UpdateCode {
         worker: Source,
         settings: Settings,
@@ -162,6 +183,17 @@ impl Plan {
         self.steps.push(Step(change));
     }
 
+    /// What `look` finds of the deployment. A template's plan does not look, and finds nothing.
+    pub(crate) async fn existing<T: Default>(
+        &self,
+        look: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        match self.is_template {
+            true => Ok(T::default()),
+            false => look.await,
+        }
+    }
+
     /// What `error`, met in making the scratch buckets, means for the deploy.
     pub(crate) fn scratch_error(&self, error: Error) -> Error {
         let is_lasting = error.code() == Some("TooManyBuckets")
@@ -179,7 +211,13 @@ impl Plan {
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.0 {
-            Change::CreateRole { name } => write!(f, "create the role {name}"),
+            Change::CreateRole { name, boundary, .. } => match boundary {
+                Some(boundary) => write!(f, "create the role {name}, bounded by {boundary}"),
+                None => write!(f, "create the role {name}"),
+            },
+            Change::BoundRole { boundary } => write!(f, "bound the role by {boundary}"),
+            Change::TagRole(tags) => write!(f, "tag the role with {tags}"),
+            Change::TagFunction(tags) => write!(f, "tag the function with {tags}"),
             Change::PutPolicy { access, .. } => write!(f, "let the role {access}"),
             Change::Remember { access, .. } => {
                 write!(

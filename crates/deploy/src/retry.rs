@@ -1,4 +1,4 @@
-//! Repeating a request while a new role spreads, or an earlier change is being made.
+//! Repeating a request while a new role or bucket spreads, or an earlier change is being made.
 
 use std::time::Duration;
 
@@ -55,6 +55,9 @@ fn is_transient(error: &Error) -> bool {
         "ResourceConflictException" => *action != "lambda:CreateFunction",
         // The function has changed since it was read. The next try reads it again.
         "PreconditionFailedException" => true,
+        // A new bucket or role may not be known everywhere yet. To a deletion, though, it means that
+        // the work is done.
+        "NoSuchBucket" | "NoSuchEntity" => !action.contains(":Delete"),
         // S3 is still making an earlier change to the bucket.
         "OperationAborted" => true,
         _ => false,

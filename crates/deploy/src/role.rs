@@ -7,14 +7,18 @@ use serde_json::{Value, json};
 use skysort_engine::aws::{WholeXml, config_for};
 
 use crate::error::if_exists;
-use crate::{Error, FunctionName, OWNER_TAG};
+use crate::retry::patiently;
+use crate::{Error, FunctionName, OWNER_TAG, Tags};
 
-const POLICY_NAME: &str = "skysort-locations";
+pub(crate) const POLICY_NAME: &str = "skysort-locations";
+pub(crate) const DESCRIPTION: &str = "Workers of skysort. Remove with: skysort undeploy";
 
 /// A role as it stands.
 pub(crate) struct Existing {
     pub arn: String,
     pub policy: Option<Value>,
+    pub tags: Tags,
+    pub boundary: Option<String>,
 }
 
 #[derive(Debug)]
@@ -73,6 +77,8 @@ impl Role {
             });
         }
         Ok(Some(Existing {
+            tags: Tags::among(role.tags().iter().map(|it| (it.key(), it.value()))),
+            boundary: (role.permissions_boundary).and_then(|it| it.permissions_boundary_arn),
             arn: role.arn,
             policy: self.policy().await?,
         }))
@@ -107,24 +113,15 @@ impl Role {
     }
 
     /// Returns the new role's ARN.
-    pub async fn create(&self) -> Result<String, Error> {
-        let trust = json!({
-            "Version": "2012-10-17",
-            "Statement": [{"Effect": "Allow", "Principal": {"Service": "lambda.amazonaws.com"}, "Action": "sts:AssumeRole"}],
-        });
+    pub async fn create(&self, tags: &Tags, boundary: Option<String>) -> Result<String, Error> {
         let request = self
             .iam
             .create_role()
             .role_name(&self.name)
-            .description("Workers of skysort. Remove with: skysort undeploy")
-            .assume_role_policy_document(trust.to_string())
-            .tags(
-                Tag::builder()
-                    .key(OWNER_TAG.0)
-                    .value(OWNER_TAG.1)
-                    .build()
-                    .expect("a tag needs only a key and a value"),
-            );
+            .description(DESCRIPTION)
+            .assume_role_policy_document(trust().to_string())
+            .set_permissions_boundary(boundary)
+            .set_tags(Some(tag_list(tags)));
         match request.send().await.map_err(Error::of("iam:CreateRole")) {
             Err(error) if error.code() == Some("EntityAlreadyExists") => {
                 Err(Error::Clash("the role"))
@@ -139,12 +136,23 @@ impl Role {
             .put_role_policy()
             .role_name(&self.name)
             .policy_name(POLICY_NAME);
-        request
-            .policy_document(document)
-            .send()
-            .await
-            .map(drop)
-            .map_err(Error::of("iam:PutRolePolicy"))
+        let request = request.policy_document(document);
+        patiently("iam:PutRolePolicy", || request.clone().send()).await?;
+        Ok(())
+    }
+
+    pub async fn bound(&self, boundary: &str) -> Result<(), Error> {
+        let request = self.iam.put_role_permissions_boundary();
+        let request = request.role_name(&self.name).permissions_boundary(boundary);
+        let reply = request.send().await;
+        reply.map_err(Error::of("iam:PutRolePermissionsBoundary"))?;
+        Ok(())
+    }
+
+    pub async fn tag(&self, tags: &Tags) -> Result<(), Error> {
+        let request = self.iam.tag_role().role_name(&self.name);
+        let reply = request.set_tags(Some(tag_list(tags))).send().await;
+        reply.map(drop).map_err(Error::of("iam:TagRole"))
     }
 
     /// IAM refuses while the role has a policy that someone else added. That is theirs to remove.
@@ -167,4 +175,18 @@ impl Role {
         )
         .map(drop)
     }
+}
+
+/// The policy that lets Lambda assume the role.
+pub(crate) fn trust() -> Value {
+    json!({
+        "Version": "2012-10-17",
+        "Statement": [{"Effect": "Allow", "Principal": {"Service": "lambda.amazonaws.com"}, "Action": "sts:AssumeRole"}],
+    })
+}
+
+fn tag_list(tags: &Tags) -> Vec<Tag> {
+    let tag = |(key, value)| Tag::builder().key(key).value(value).build();
+    let list: Result<_, _> = tags.and_owner().map(tag).collect();
+    list.expect("a tag needs only a key and a value")
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use tokio::process::Command;
 
 use crate::package::Package;
-use crate::{Architecture, Error};
+use crate::{Architecture, Error, Request};
 
 const WORKER: &str = "skysort-worker";
 
@@ -22,9 +22,24 @@ pub(crate) enum Source {
     },
 }
 
+/// The zip file that a first deploy would upload for `request`.
+pub async fn zipped_worker(request: &Request) -> Result<Vec<u8>, Error> {
+    let worker = match Source::given(request)? {
+        Some(given) => given,
+        None => Source::find(request.architecture)?,
+    };
+    Ok(worker.package().await?.zip)
+}
+
 impl Source {
-    /// Prefers a worker from the release archive, then the one that was installed with this
-    /// program, then a build.
+    /// The worker that `request` names, if it names one.
+    pub fn given(request: &Request) -> Result<Option<Self>, Error> {
+        let read = |path: &PathBuf| Package::read(path, request.architecture).map(Self::Ready);
+        request.worker_binary.as_ref().map(read).transpose()
+    }
+
+    /// Prefers a worker from a wheel or a release archive, then the one that `cargo install` put
+    /// beside this program, then a build.
     pub fn find(wanted: Option<Architecture>) -> Result<Self, Error> {
         // Resolved, so that a link on the PATH still leads to the unpacked archive.
         let program = std::env::current_exe().and_then(std::fs::canonicalize);
@@ -61,6 +76,14 @@ impl Source {
     /// Whether it is known to be the code that Lambda has this hash of.
     pub fn has_sha256(&self, sha256: &str) -> bool {
         matches!(self, Self::Ready(package) if package.sha256() == sha256)
+    }
+
+    pub fn architecture(&self) -> Architecture {
+        match self {
+            Self::Ready(Package { architecture, .. }) | Self::Build { architecture, .. } => {
+                *architecture
+            }
+        }
     }
 
     pub async fn package(&self) -> Result<Package, Error> {
