@@ -45,6 +45,26 @@ fn another_table_above_the_header_is_no_title() {
 }
 
 #[test]
+fn a_lone_number_or_date_above_the_header_is_no_title() {
+    let table = table(Format::Csv, "a:text");
+    let text = |line: &str| format!("Stock,,\n{line}\na,b,c\nx,y,z\n");
+    for row in [
+        "7,,",
+        ",-1.5e3,",
+        "\"1,200\",,",
+        ",,2026-03-14T10:00:00Z",
+        "07/12/2024,,",
+    ] {
+        let expected = format!("f, line 2: `{row}` looks like a row");
+        assert_says(&keys(&request("a"), &text(row)).unwrap_err(), &expected);
+        assert_says(&keys_of(&table, &text(row)).unwrap_err(), &expected);
+    }
+    for title in ["Sales of 2026,,", "2026", ",,"] {
+        assert_eq!(keys(&request("a"), &text(title)).unwrap(), ["x"]);
+    }
+}
+
+#[test]
 fn the_lines_of_a_title_are_named() {
     let title = [
         "Sales, by id",

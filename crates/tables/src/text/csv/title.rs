@@ -3,6 +3,7 @@
 use skysort_core::table::{Quote, Table};
 
 use super::Syntax;
+use super::first_line::has_type;
 use super::header::{self, Candidate, line_starts};
 use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, excerpt};
@@ -46,9 +47,11 @@ pub fn check(text: &[u8], start: usize, header: &Candidate<'_>) -> Result<(), St
     let lines: Vec<_> = line_starts(title, start)
         .filter_map(|at| line(title, at, true, syntax))
         .collect();
-    let own_row = lines
-        .iter()
-        .find(|line| resembles_row(title, line.start, true, syntax, header.width()));
+    let is_own_row = |line: &&Candidate<'_>| {
+        let has_figure = line.width() == header.width() && line.names().any(|it| is_figure(&it));
+        has_figure || resembles_row(title, line.start, true, syntax, header.width())
+    };
+    let own_row = lines.iter().find(is_own_row);
     let is_tabular = |line: &Candidate<'_>| line.filled_fields() > 1 && !is_remark(line, header);
     let other_rows = lines
         .windows(2)
@@ -62,6 +65,13 @@ pub fn check(text: &[u8], start: usize, header: &Candidate<'_>) -> Result<(), St
          the header, or give each table a file of its own"
     );
     Err(Stop::fault(row.start, what))
+}
+
+/// Whether `field` is a number or a date. A line that has one is no title, though its other fields
+/// are empty.
+fn is_figure(field: &str) -> bool {
+    let is_bare = field.contains(char::is_numeric) && !field.contains(char::is_alphabetic);
+    is_bare || has_type(field)
 }
 
 /// Whether `line` is a comment, a label such as `Period:,2026`, or prose, which has a space after
