@@ -3,7 +3,7 @@
 import re
 
 from ..data import STANDARD
-from ..history import CELL, OCCASIONAL, PART
+from ..history import CELL, OCCASIONAL
 from ..job import Job
 from ..record import Json, Tariff
 from ..steps import reaches
@@ -22,7 +22,7 @@ def _no_storm(trial: Trial, throttle: str) -> None:
     """Sorts the same data twice, and compares the throttled job's work with the calm one's.
 
     The two may choose different codecs, by what each measures of the processor. So bytes count as a multiple of those
-    that the job must move: each of its objects and its input, once.
+    that the job must move: its input, its intermediates and its parts, which are read back, each once.
     """
     dataset, options = trial.dataset(40), f"--workers 12 --passes {trial.rng.choice('23')} --file-size 1MB"
     calm, throttled = trial.job(dataset, options), trial.job(dataset, options)
@@ -38,7 +38,7 @@ def _no_storm(trial: Trial, throttle: str) -> None:
         puts = (request for request in requests if request["op"] == "put" and request["status"] in (200, 412))
         uploads = [put for put in puts if CELL.search(put["key"]) or re.search(OCCASIONAL["spill"], put["key"])]
         cells = {upload["key"]: upload["bytes"] for upload in uploads if upload["status"] == 200}
-        sources = sum(map(len, job.data.files.values())) + sum(cells[key] for key in cells if not PART.search(key))
+        sources = sum(map(len, job.data.files.values())) + sum(cells.values())
         return {
             "invocations": len(invocations(trial, job)),
             "uploads of a byte": sum(upload["bytes"] for upload in uploads) / sum(cells.values()),
