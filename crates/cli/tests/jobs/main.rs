@@ -3,6 +3,8 @@
 
 #[path = "../../../core/tests/core/data.rs"]
 mod data;
+#[path = "../../../sim/tests/common/priority.rs"]
+mod priority;
 
 // One module for each file in this folder.
 automod::dir!("tests/jobs");

@@ -22,11 +22,21 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::data::{Data, KeyShape};
+use crate::priority::give_way;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_skysort");
 const BUCKET: &str = "bucket";
 /// Only a test that has failed waits this long.
 const HANG: Duration = Duration::from_secs(180);
+/// The modules whose tests judge jobs by the clock. They mostly wait, and all others give way to them.
+const TIMED: [&str; 6] = [
+    "bill::",
+    "local_workers::",
+    "patience::",
+    "queue::",
+    "report::",
+    "undivided::",
+];
 
 /// Records of the default layout, with enough equal keys to show a breach of stability.
 pub const DATA: Data = Data {
@@ -55,6 +65,9 @@ struct Cloud {
 
 impl World {
     pub fn local() -> Self {
+        if !is_timed_test() {
+            give_way();
+        }
         Self {
             cloud: None,
             folder: TempDir::new().unwrap(),
@@ -201,6 +214,7 @@ impl World {
         Running::from(self.command(line))
     }
 
+    #[track_caller]
     pub fn run(&self, line: &str) -> Ran {
         self.start(line).wait()
     }
@@ -514,18 +528,32 @@ impl Cloud {
     }
 }
 
+/// The harness names each test's thread after the test.
+fn is_timed_test() -> bool {
+    let thread = std::thread::current();
+    let test = thread.name().unwrap_or_default();
+    TIMED.iter().any(|module| test.starts_with(module))
+}
+
 /// The path of `name` in `tests/fixtures`.
 pub fn fixture(name: &str) -> PathBuf {
     PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{name}"))
 }
 
 #[track_caller]
-pub fn until(mut done: impl FnMut() -> bool) {
+pub fn until(done: impl FnMut() -> bool) {
+    assert!(happens(done), "it never happened");
+}
+
+fn happens(mut done: impl FnMut() -> bool) -> bool {
     let started = Instant::now();
     while !done() {
-        assert!(started.elapsed() < HANG, "it never happened");
+        if started.elapsed() >= HANG {
+            return false;
+        }
         std::thread::sleep(Duration::from_millis(5));
     }
+    true
 }
 
 /// A command under way, which is killed if it is dropped.
@@ -582,7 +610,7 @@ impl Running {
 
     #[track_caller]
     pub fn wait(mut self) -> Ran {
-        until(|| self.has_ended());
+        let has_ended = happens(|| self.has_ended());
         let [out, err] = [&mut self.out, &mut self.err].map(|file| {
             let mut bytes = Vec::new();
             file.rewind()
@@ -590,12 +618,14 @@ impl Running {
                 .unwrap();
             bytes
         });
+        let err = String::from_utf8(err).unwrap();
+        assert!(has_ended, "{} never ended:\n{err}", self.line);
         let code = self.child.wait().unwrap().code();
         Ran {
             line: self.line.clone(),
             code,
             out,
-            err: String::from_utf8(err).unwrap(),
+            err,
         }
     }
 }
