@@ -24,6 +24,7 @@ pub mod form;
 pub mod formats;
 pub mod group;
 pub mod input;
+pub mod measured;
 pub mod names;
 pub mod plan;
 pub mod planner;

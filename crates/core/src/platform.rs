@@ -1,12 +1,13 @@
 //! What the planner and the scheduler believe about the workers and the store.
 
 use crate::cost::Architecture;
+use crate::measured::{Link, Measured, Size};
 
 /// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
 const WORKERS_PER_SPARE: u32 = 100;
 
 /// The memory that comes with one processor on Lambda.
-const PROCESSOR_BYTES: u64 = 1769 << 20;
+pub const PROCESSOR_BYTES: u64 = 1769 << 20;
 
 /// The sizes of worker that a function offers below its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +55,11 @@ pub struct Platform {
     pub smaller_sizes: MemorySizes,
     /// The memory that comes with one whole processor.
     pub processor_bytes: u64,
+    /// The work of a processor's second, where 1 is that of [`processor`](crate::processor)'s figures.
+    pub processor_speed: f64,
+    /// The speeds of its sizes, smallest first, if they have been measured. Their links are in units
+    /// of `link_bytes_per_s`.
+    pub measured: Option<[Size; MemorySizes::LADDER_MIB.len() + 1]>,
     /// The function's processor, which sets its price.
     pub architecture: Architecture,
     /// How many buckets there are for intermediates, each with the request rates below.
@@ -69,7 +75,7 @@ pub struct Platform {
     /// The time from deciding to invoke a worker to its first request, plus that for its reply to
     /// come back.
     pub invoke_s: f64,
-    /// How fast each worker downloads, and how fast it uploads at the same time.
+    /// How fast the largest worker downloads, and uploads. [`link`](Self::link) has the details.
     pub link_bytes_per_s: f64,
     /// How fast the driver downloads, and uploads.
     pub driver_bytes_per_s: f64,
@@ -103,6 +109,8 @@ impl Platform {
             architecture: Architecture::default(),
             scratch_buckets: 0,
             processor_bytes: PROCESSOR_BYTES,
+            processor_speed: 1.0,
+            measured: None,
             // Of 1,024 descriptors, the rest are for uploads, hedged reads and the runtime.
             streams: 880,
             timeout_s,
@@ -164,8 +172,52 @@ impl Platform {
         smallest.unwrap_or(self.billed_memory_bytes)
     }
 
+    /// This platform with its `measured` speeds, if they are of its processor and its sizes.
+    #[must_use]
+    pub fn with_measured(self, measured: &Measured) -> Self {
+        let sizes = measured.smoothed();
+        let has_same_sizes = (sizes.iter().map(|it| it.memory_bytes)).eq(self.memory_choices());
+        if !has_same_sizes || measured.architecture != self.architecture {
+            return self;
+        }
+        let largest = sizes[sizes.len() - 1];
+        let link = largest.link_bytes_per_s;
+        let link_bytes_per_s = link.download.min(link.upload);
+        let relative = |number| {
+            let size: Size = *sizes.get(number).unwrap_or(&largest);
+            Size {
+                link_bytes_per_s: size.link_bytes_per_s.times(1.0 / link_bytes_per_s),
+                ..size
+            }
+        };
+        Self {
+            link_bytes_per_s,
+            processor_speed: largest.processor_speed,
+            measured: Some(std::array::from_fn(relative)),
+            ..self
+        }
+    }
+
+    /// The measured speeds of the worker for work that needs `memory_bytes`.
+    fn measured_size(&self, memory_bytes: u64) -> Option<&Size> {
+        let sizes = self.measured.as_ref()?;
+        let fitting = sizes.iter().find(|it| it.memory_bytes >= memory_bytes);
+        fitting.or(sizes.last())
+    }
+
+    /// The link of that worker.
+    pub fn link(&self, memory_bytes: u64) -> Link {
+        match self.measured_size(memory_bytes) {
+            Some(size) => size.link_bytes_per_s.times(self.link_bytes_per_s),
+            None => Link::even(self.link_bytes_per_s),
+        }
+    }
+
     /// How much of a processor that worker has.
     pub fn processors(&self, memory_bytes: u64) -> f64 {
+        if let Some(size) = self.measured_size(memory_bytes) {
+            return size.processors;
+        }
         match self.billed_bytes(memory_bytes) {
             0 => 1.0,
             billed_bytes => billed_bytes as f64 / self.processor_bytes as f64,

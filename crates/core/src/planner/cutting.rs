@@ -45,7 +45,7 @@ impl<'a> Cutting<'a> {
             groups,
             group_bytes: problem.bytes / u64::from(groups),
             source_cell_bytes: plan.merges[..pass - 1].last().map(|it| it.cell_bytes),
-            processors: platform.processors(plan.most_memory_bytes()),
+            processors: platform.processors(plan.most_memory_bytes()) * platform.processor_speed,
         }
     }
 

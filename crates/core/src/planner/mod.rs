@@ -264,7 +264,8 @@ pub fn with_scratch_buckets(
     (with.seconds < 0.9 * without.seconds).then_some(with)
 }
 
-/// Whether `problem` would be compressed otherwise if the largest worker had a whole processor.
+/// Whether `problem` would be compressed otherwise if the largest worker had a whole processor, and
+/// its share has not been measured.
 pub fn is_short_of_processor(problem: &Problem, platform: &Platform) -> bool {
     let codec = |platform: &Platform| {
         Some(
@@ -276,6 +277,7 @@ pub fn is_short_of_processor(problem: &Problem, platform: &Platform) -> bool {
         )
     };
     problem.ratios.zstd >= Ratios::WORTHWHILE
+        && platform.measured.is_none()
         && platform.processors(platform.memory_bytes) < 1.0
         && codec(platform) != codec(&platform.with_processors(1.0))
 }

@@ -72,7 +72,9 @@ pub(super) fn speeds(problem: &Problem, platform: &Platform, plan: &Plan) -> Vec
     let percent = |flow: Flow| {
         // A sorter's work is counted in bytes of its files, and a merger's in bytes of records.
         let ratio = if flow.sorts { flow.from.ratio } else { 1.0 };
-        (100.0 * flow.speed(platform).steady() / ratio / platform.link_bytes_per_s).round() as u32
+        (100.0 * flow.speed(platform).steady() / ratio / platform.link_bytes_per_s)
+            .round()
+            .max(1.0) as u32
     };
     Vec::from_iter((0..plan.passes()).map(|pass| percent(terms.flow(pass))))
 }
@@ -121,7 +123,7 @@ impl Terms<'_> {
         let opening_s = reads / runs * 3.0 * platform.latency_s / READS_AT_ONCE as f64;
         let making_s = (run_bytes / speed.making).max(opening_s);
         let finishing_s = flow.finishing_s(platform, run_bytes);
-        let uploading_s = run_bytes / speed.uploading;
+        let uploading_s = run_bytes / speed.uploading_one;
 
         // A run holds its plain or packed size until it is finished, and its stored size until it
         // has been uploaded. Meanwhile the next one arrives only as far as the rest of the memory
@@ -135,7 +137,8 @@ impl Terms<'_> {
         let filling_s = |held_bytes: f64| (pool_bytes - held_bytes) / speed.making;
         let wait_s = (finishing_s - filling_s(run_bytes))
             .max(finishing_s + uploading_s - filling_s(stored_bytes));
-        let run_s = (making_s + wait_s.max(0.0)).max(uploading_s);
+        let link_s = run_bytes / speed.uploading.min(speed.carrying);
+        let run_s = (making_s + wait_s.max(0.0)).max(link_s);
         let alone_s = making_s + finishing_s + uploading_s + run_bytes / speed.checking;
         Pass {
             sorts: true,
@@ -168,6 +171,7 @@ impl Terms<'_> {
         let cutting = Cutting::new(self.problem, platform, self.plan, number);
         let opens = f64::from(merge.fan_in);
         let overread_bytes = opens * merge.blocks.bytes as f64 / flow.from.ratio;
+        let overread_s = overread_bytes / platform.link(flow.memory_bytes).download;
         // A span's first cell is made before anything is uploaded, and its last is uploaded alone.
         let alone_s = cell_bytes / speed.alone() - cell_bytes / speed.steady();
         Pass {
@@ -178,7 +182,7 @@ impl Terms<'_> {
             objects: cells,
             cells,
             cell_s: cell_bytes / speed.steady(),
-            overhead_s: invocation_s(platform, opens, overread_bytes) + alone_s,
+            overhead_s: invocation_s(platform, opens, 0.0) + overread_s + alone_s,
             opens,
             // A merged source is many objects, and each is opened as a stream runs into it.
             reads: if before.sorts { 0.0 } else { before.objects },

@@ -1,4 +1,4 @@
-//! How fast one worker moves records: as fast as the slowest of its two links and its processor.
+//! How fast one worker moves records: as fast as the slowest of its link and its processor.
 
 use super::encoding::Encoding;
 use crate::platform::Platform;
@@ -28,21 +28,25 @@ pub(super) struct Speed {
     pub making: f64,
     /// At which it can upload those.
     pub uploading: f64,
-    /// At which it can read them back. That is infinite if it does not.
+    /// At which it can upload a single one.
+    pub uploading_one: f64,
+    /// At which it can read one back. That is infinite if it does not.
     pub checking: f64,
     /// At which it can download both its sources and what it reads back.
     downloading: f64,
+    /// At which its link can carry all of that, with both directions busy.
+    pub carrying: f64,
 }
 
 impl Speed {
     /// At which it can keep up all of that.
     pub fn steady(self) -> f64 {
-        self.making.min(self.uploading).min(self.downloading)
+        (self.making.min(self.uploading)).min(self.downloading.min(self.carrying))
     }
 
     /// At which it does a single cell, whose steps come one after another.
     pub fn alone(self) -> f64 {
-        1.0 / (1.0 / self.making + 1.0 / self.uploading + 1.0 / self.checking)
+        1.0 / (1.0 / self.making + 1.0 / self.uploading_one + 1.0 / self.checking)
     }
 
     /// The largest cell that it can see through within `seconds`.
@@ -60,13 +64,17 @@ impl Flow {
             false => MERGE_S + self.to.encode_s,
         };
         let seconds = (self.processor_s() / platform.processors(self.memory_bytes)).max(serial_s);
-        let link = platform.link_bytes_per_s;
+        let computing = PROCESSOR_LOAD * 1e9 * platform.processor_speed / seconds;
+        let link = platform.link(self.memory_bytes);
         let read_back_share = f64::from(self.reads_back(platform)) / self.to.ratio;
+        let download_share = self.source_share() + read_back_share;
         Speed {
-            making: (link / self.source_share()).min(PROCESSOR_LOAD * 1e9 / seconds),
-            uploading: link * self.to.ratio,
-            checking: link / read_back_share,
-            downloading: link / (self.source_share() + read_back_share),
+            making: (link.download / self.source_share()).min(computing),
+            uploading: link.upload * self.to.ratio,
+            uploading_one: link.one_upload.min(link.upload) * self.to.ratio,
+            checking: link.one_download.min(link.download) / read_back_share,
+            downloading: link.download / download_share,
+            carrying: link.both / (download_share + 1.0 / self.to.ratio),
         }
     }
 
@@ -83,8 +91,8 @@ impl Flow {
     /// The time to merge and compress a run of `bytes` once it has all arrived. That gets what the
     /// next run's download leaves of the processor, but at least half.
     pub fn finishing_s(self, platform: &Platform, bytes: f64) -> f64 {
-        let finishing_s = FINISH_S + self.to.encode_s;
-        let streaming_s = self.processor_s() - finishing_s;
+        let finishing_s = (FINISH_S + self.to.encode_s) / platform.processor_speed;
+        let streaming_s = self.processor_s() / platform.processor_speed - finishing_s;
         let processors = platform.processors(self.memory_bytes);
         let left = processors - streaming_s * self.speed(platform).making / 1e9;
         bytes / 1e9 * finishing_s / left.max(processors / 2.0).min(1.0)

@@ -9,8 +9,9 @@ use skysort_core::form::Form;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Files, Input, InputFile};
+use skysort_core::measured::{Link, Measured, Size};
 use skysort_core::names::Series;
-use skysort_core::planner::{self, PlanError, Problem};
+use skysort_core::planner::{self, Forecast, PlanError, Problem};
 use skysort_core::platform::{MemorySizes, Platform};
 use skysort_core::records::{Layout, RowEstimate};
 use skysort_core::shape::Shape;
@@ -299,4 +300,68 @@ fn a_file_that_keeps_a_value_together_leaves_slow_workers_time() {
 fn it_leaves_time_to_workers_of_any_speed() {
     // The whole time limit, at 2 MiB/s.
     assert!(reach_bytes() <= 30 * (2 << 20), "known issue");
+}
+
+/// The speeds that [`lambda`] guesses, as if they had been measured, after a `change` to each size.
+fn measured(change: impl Fn(&mut Size)) -> Measured {
+    let platform = lambda();
+    let size = |memory_bytes| {
+        let mut size = Size {
+            memory_bytes,
+            link_bytes_per_s: platform.link(memory_bytes),
+            processors: platform.processors(memory_bytes),
+            processor_speed: 1.0,
+        };
+        change(&mut size);
+        size
+    };
+    Measured {
+        architecture: platform.architecture,
+        sizes: platform.memory_choices().map(size).collect(),
+        copy_bytes_per_s: None,
+    }
+}
+
+#[test]
+fn plans_follow_the_measured_links_and_processors() {
+    let files =
+        Vec::from_iter((0..10_000).map(|it| InputFile::new(format!("{it}"), 1_000_000_000, "e")));
+    let problem = Problem::new(Layout::default(), &Input::new(&files));
+    let planned = |platform: Platform| {
+        let plan = planner::plan(&problem, &platform).unwrap();
+        (
+            plan.memory_of(plan.passes() - 1),
+            Forecast::new(&problem, &platform, &plan).seconds,
+        )
+    };
+    let under = |change: fn(&mut Size)| planned(lambda().with_measured(&measured(change)));
+    let (memory, seconds) = planned(lambda());
+    let (same_memory, same_seconds) = under(|_| ());
+    assert!(same_memory == memory && (same_seconds / seconds - 1.0).abs() < 0.001);
+
+    let (_, shared_s) = under(|it| it.link_bytes_per_s.both /= 2.0);
+    assert!(shared_s > 1.2 * seconds);
+    let growing = |it: &mut Size| it.link_bytes_per_s = Link::even(it.memory_bytes as f64 / 27.0);
+    assert_eq!(under(growing).0, 2 << 30);
+    assert!(memory < 2 << 30);
+    let (slower, smaller_share) = (
+        under(|it| it.processor_speed /= 2.0),
+        under(|it| it.processors /= 2.0),
+    );
+    let memories = [slower.0, smaller_share.0];
+    assert!(memories.iter().all(|&it| it > memory), "{memories:?}");
+}
+
+#[test]
+fn figures_of_other_sizes_or_another_processor_are_not_used() {
+    let figures = measured(|it| it.processor_speed = 0.5);
+    assert_eq!(lambda().with_measured(&figures).processor_speed, 0.5);
+    let resized = Platform::lambda(2000, 2 << 30, 900.0);
+    let moved = Platform {
+        architecture: skysort_core::cost::Architecture::Arm64,
+        ..lambda()
+    };
+    for platform in [resized, moved] {
+        assert_eq!(platform.with_measured(&figures), platform);
+    }
 }
