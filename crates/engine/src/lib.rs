@@ -7,6 +7,7 @@
 pub mod aws;
 mod columns;
 mod commit;
+pub mod doctor;
 mod driver;
 mod error;
 mod fate;

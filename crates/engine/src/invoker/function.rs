@@ -1,11 +1,13 @@
-//! Looking up a Lambda function: its limits, its sizes and its scratch buckets.
+//! A Lambda function's configuration: its limits, sizes, scratch buckets and measured speeds.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use aws_sdk_lambda::config::http::HttpResponse;
 use aws_sdk_lambda::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_lambda::{Client, types};
 use skysort_core::cost::Architecture;
+use skysort_core::measured::Measured;
 use skysort_core::names::Scratch;
 use skysort_core::platform::{MemorySizes, Platform};
 use tokio::time::{Instant, sleep, timeout};
@@ -13,6 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::offer::Offer;
 use crate::error::{Error, ErrorKind, Remedy, Result, describe};
 
+/// The variable that holds a function's speeds. `deploy` keeps it, as it does any other's.
+const MEASURED: &str = "SKYSORT_MEASURED";
 /// The SDK has already tried three times when a lookup fails.
 const PAUSE: Duration = Duration::from_secs(1);
 /// How long one lookup may be silent, however much or little patience is left.
@@ -74,16 +78,8 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
         )));
     };
     let memory_bytes = (memory_mib as u64) << 20;
-    if let Some(error) = settings.environment().and_then(|it| it.error()) {
-        return Err(ErrorKind::Setup.error(format!(
-            "the variables of the function {function}, which name its sizes and its scratch buckets, \
-             cannot be read ({} {}); if they have a key of their own, you need kms:Decrypt on it",
-            error.error_code().unwrap_or_default(),
-            error.message().unwrap_or_default()
-        )));
-    }
-    let variables = settings.environment().and_then(|it| it.variables());
-    let offer = variables.map(Offer::from_variables).unwrap_or_default();
+    let variables = variables(settings.environment(), function)?;
+    let offer = Offer::from_variables(&variables);
     // The sizes hold the function's latest code, which a version that the user named need not.
     let smaller_mib: Vec<_> = (offer.sizes.bytes())
         .filter(|bytes| *bytes < memory_bytes && unqualified(function) == function)
@@ -98,6 +94,8 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
         scratch_buckets: offer.scratch.count,
         ..Platform::lambda(concurrency as u32, memory_bytes, timeout_s.into())
     };
+    let measured = variables.get(MEASURED).and_then(|it| Measured::decode(it));
+    let platform = measured.map_or(platform, |it| platform.with_measured(&it));
     tracing::debug!(function, ?platform, "looked up the function");
     // `deploy` makes the buckets in the function's account, which is the fifth field of its ARN.
     let account = (settings.function_arn()).and_then(|arn| arn.split(':').nth(4));
@@ -106,6 +104,43 @@ async fn look_up_once(client: &Client, function: &str) -> Result<(Platform, Scra
         ..offer.scratch
     };
     Ok((platform, scratch))
+}
+
+/// Stores `measured` among the function's variables, unless they change meanwhile.
+pub(super) async fn keep(client: &Client, function: &str, measured: &Measured) -> Result<()> {
+    if unqualified(function) != function {
+        let cause = "a version cannot be changed; name the function itself";
+        return Err(ErrorKind::Usage.error(cause));
+    }
+    let request = client.get_function_configuration().function_name(function);
+    let settings = request.send().await;
+    let settings = settings.map_err(|it| failure(&it, function, "GetFunctionConfiguration"))?;
+    let mut variables = variables(settings.environment(), function)?;
+    variables.insert(MEASURED.to_owned(), measured.encode());
+    let environment = types::Environment::builder().set_variables(Some(variables));
+    let update = client
+        .update_function_configuration()
+        .function_name(function)
+        .environment(environment.build())
+        .set_revision_id(settings.revision_id);
+    let updated = update.send().await.map(drop);
+    updated.map_err(|it| failure(&it, function, "UpdateFunctionConfiguration"))
+}
+
+fn variables(
+    environment: Option<&types::EnvironmentResponse>,
+    function: &str,
+) -> Result<HashMap<String, String>> {
+    if let Some(error) = environment.and_then(|it| it.error()) {
+        return Err(ErrorKind::Setup.error(format!(
+            "the variables of the function {function}, which name its sizes and its scratch buckets, \
+             cannot be read ({} {}); if they have a key of their own, you need kms:Decrypt on it",
+            error.error_code().unwrap_or_default(),
+            error.message().unwrap_or_default()
+        )));
+    }
+    let variables = environment.and_then(|it| it.variables());
+    Ok(variables.cloned().unwrap_or_default())
 }
 
 /// `name:alias` and `arn:…:function:name:alias`, without the alias.

@@ -17,12 +17,13 @@ use aws_sdk_lambda::types::LogType;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use connections::Connections;
 use serde::Deserialize;
+use skysort_core::measured::Measured;
 use skysort_core::names::Scratch;
 use skysort_core::platform::Platform;
 use skysort_core::scheduler::Reply;
 use skysort_core::task::Stop;
 
-use super::function::{failure, look_up};
+use super::function::{failure, keep, look_up};
 use super::offer::alias;
 use super::{Invoker, reported};
 use crate::aws::{self, SdkConfig};
@@ -65,6 +66,46 @@ impl Lambda {
         Ok((lambda, platform))
     }
 
+    /// Invokes the worker with `memory_bytes` once. Gives its answer, or else what became of it.
+    pub async fn call(
+        &self,
+        memory_bytes: u64,
+        task: Vec<u8>,
+    ) -> Result<Result<Vec<u8>, Reply>, Stop> {
+        let size = self.platform.billed_bytes(memory_bytes);
+        let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));
+        let (connection, bytes) = (self.connections.take(), task.len());
+        let invoke = (connection.client)
+            .invoke()
+            .function_name(&self.function)
+            .set_qualifier(qualifier.clone())
+            .set_log_type(self.has_crashed.load(Relaxed).then_some(LogType::Tail))
+            .payload(task.into());
+        let longest = Duration::from_secs_f64(self.platform.timeout_s) + REPLY_GRACE;
+        let answer = tokio::time::timeout(longest, invoke.send()).await;
+        if matches!(answer, Ok(Ok(_) | Err(SdkError::ServiceError(_)))) {
+            connection.note_answer();
+        }
+        Ok(match answer {
+            Ok(Ok(reply)) => match reply.function_error {
+                Some(_) => Err(Reply::Died(self.cause_of_death(&reply))),
+                None => Ok(reply.payload.unwrap_or_default().into_inner()),
+            },
+            Ok(Err(error)) => Err(match qualifier {
+                Some(alias) => unserved(&error, &format!("{}:{alias}", self.function), bytes)?,
+                None => unserved(&error, &self.function, bytes)?,
+            }),
+            Err(_) => Err(Reply::Died("the worker never replied".to_owned())),
+        })
+    }
+
+    /// Has the function keep `measured`, for all who look it up later.
+    pub async fn keep(&self, config: &SdkConfig, measured: &Measured) -> Result<()> {
+        let client = Client::new(&aws::config_for(config, "Lambda"));
+        let kept = tokio::time::timeout(REPLY_GRACE, keep(&client, &self.function, measured)).await;
+        kept.unwrap_or_else(|_| Err(ErrorKind::Outage.error("Lambda did not answer")))
+    }
+
     /// Why the worker of `reply` died, with the end of its output if that was asked for.
     fn cause_of_death(&self, reply: &InvokeOutput) -> String {
         #[derive(Default, Deserialize)]
@@ -76,7 +117,8 @@ impl Lambda {
         let Cause {
             error_type,
             error_message,
-        } = serde_json::from_slice(payload(reply)).unwrap_or_default();
+        } = serde_json::from_slice(reply.payload().map_or(&[][..], AsRef::as_ref))
+            .unwrap_or_default();
         let cause = format!("the worker died: {error_type} {error_message}");
         let was_killed = error_message.contains("signal: killed");
         if error_type == "Runtime.ExitError" && !was_killed {
@@ -87,10 +129,6 @@ impl Lambda {
             None => cause,
         }
     }
-}
-
-fn payload(reply: &InvokeOutput) -> &[u8] {
-    reply.payload().map_or(&[][..], AsRef::as_ref)
 }
 
 /// The end of what a worker wrote to this log, which is in base 64, as one line.
@@ -109,31 +147,8 @@ fn last_output(log: &str) -> Option<String> {
 #[async_trait]
 impl Invoker for Lambda {
     async fn invoke_sized(&self, memory_bytes: u64, task: Vec<u8>) -> Result<Reply, Stop> {
-        let size = self.platform.billed_bytes(memory_bytes);
-        let qualifier = (size < self.platform.billed_memory_bytes).then(|| alias(size));
-        let (connection, bytes) = (self.connections.take(), task.len());
-        let invoke = (connection.client)
-            .invoke()
-            .function_name(&self.function)
-            .set_qualifier(qualifier.clone())
-            .set_log_type(self.has_crashed.load(Relaxed).then_some(LogType::Tail))
-            .payload(task.into());
-        let longest = Duration::from_secs_f64(self.platform.timeout_s) + REPLY_GRACE;
-        let answer = tokio::time::timeout(longest, invoke.send()).await;
-        if matches!(answer, Ok(Ok(_) | Err(SdkError::ServiceError(_)))) {
-            connection.note_answer();
-        }
-        match answer {
-            Ok(Ok(reply)) => Ok(match reply.function_error {
-                Some(_) => Reply::Died(self.cause_of_death(&reply)),
-                None => reported(payload(&reply)),
-            }),
-            Ok(Err(error)) => match qualifier {
-                Some(alias) => unserved(&error, &format!("{}:{alias}", self.function), bytes),
-                None => unserved(&error, &self.function, bytes),
-            },
-            Err(_) => Ok(Reply::Died("the worker never replied".to_owned())),
-        }
+        let answer = self.call(memory_bytes, task).await?;
+        Ok(answer.map_or_else(|failure| failure, |payload| reported(&payload)))
     }
 
     fn scratch(&self) -> Scratch {

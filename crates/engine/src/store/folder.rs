@@ -11,8 +11,8 @@ use super::homes::Reach;
 use super::policy::{Op, Policy, Proof, Upload};
 use super::stripes::{Stripe, Stripes};
 use super::{
-    Condition, Download, Head, Location, Part, Payload, Reader, Rereads, Result, StoreError,
-    Stores, Written, optional,
+    Backend, Condition, Download, Head, Location, Part, Payload, Reader, Rereads, Result,
+    StoreError, Stores, Written, optional,
 };
 
 /// One folder. Names are relative to it.
@@ -243,6 +243,11 @@ impl Store {
             home.stripe.backend.get(&home.name, range.clone(), etag)
         });
         found.await
+    }
+
+    /// The folder's storage, for single tries that are neither repeated nor counted.
+    pub(crate) fn backend(&self) -> &dyn Backend {
+        &*self.stripes.own.backend
     }
 
     pub(super) fn policy(&self) -> &Policy {

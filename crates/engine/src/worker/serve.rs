@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use aws_credential_types::provider::SharedCredentialsProvider;
 use lambda_runtime::LambdaEvent;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::budget::Budget;
@@ -22,6 +22,7 @@ use super::split::RunTarget;
 use super::{cut, digest, memory, merge, sort, sweep, table};
 use crate::aws::loan::Borrower;
 use crate::aws::{self, SdkConfig};
+use crate::doctor::worker::{Findings, Order};
 use crate::error::{ErrorKind, Result, describe};
 use crate::http::Tuning;
 use crate::invoker::lines::{Greeting, PULSE, keys_line, keys_message};
@@ -45,7 +46,7 @@ pub fn serve_lambda() -> Result<()> {
             has_role: true,
         };
         let worker = &worker;
-        async move { Ok::<_, lambda_runtime::Error>(worker.handle(event.payload.get(), limits).await) }
+        async move { worker.answer(event.payload.get(), limits).await }
     });
     runtime()?
         .block_on(lambda_runtime::run(handler))
@@ -128,7 +129,32 @@ struct Worker {
     config: OnceCell<SdkConfig>,
 }
 
+/// What a worker on Lambda replies.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Answer {
+    Report(Box<Report>),
+    Findings(Findings),
+}
+
 impl Worker {
+    async fn answer(&self, payload: &str, limits: Limits) -> Result<Answer, lambda_runtime::Error> {
+        Ok(match Order::parse(payload) {
+            Some(order) => {
+                let config = self.config(LONGEST_START).await?;
+                Answer::Findings(Box::pin(order.obey(config, limits.memory_bytes)).await)
+            }
+            None => Answer::Report(self.handle(payload, limits).await.into()),
+        })
+    }
+
+    /// Loaded on first use.
+    async fn config(&self, patience: Duration) -> Result<&SdkConfig, String> {
+        let load = || aws::load_with(&self.settings, patience, self.lent.clone());
+        let config = self.config.get_or_try_init(load).await;
+        config.map_err(|error| describe(&error))
+    }
+
     async fn handle(&self, payload: &str, limits: Limits) -> Report {
         let time_left = limits.time_left;
         let received = Instant::now();
@@ -178,10 +204,7 @@ impl Worker {
         let output: Location = task.context.output.parse()?;
         let patience = Duration::from_secs_f64(task.context.patience_s);
         let stores = if output.is_s3() {
-            let config = self
-                .config
-                .get_or_try_init(|| aws::load_with(&self.settings, patience, self.lent.clone()));
-            let config = config.await.map_err(|error| describe(&error))?;
+            let config = self.config(patience).await?;
             Stores::connect(config, tuning(&task), patience, Box::new(drop))
         } else {
             Stores::local(patience, Box::new(drop))
