@@ -88,6 +88,9 @@ impl<'a> Adviser<'a> {
             Remedy::AllowUnchecked => {
                 "use an https:// endpoint, or pass --allow-unchecked-input".to_owned()
             }
+            Remedy::KeyType => {
+                "with :text no work is done again, and any other change needs --restart".to_owned()
+            }
             Remedy::Table => {
                 "pass --by COLUMN,... to sort a table, or --format lines to sort lines".to_owned()
             }

@@ -1,7 +1,10 @@
 //! What the first pass finds out about the input. Later stages are planned from it.
 
+mod census;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::census::{Census, Doubt, Example, Spread};
 use crate::formats::Damage;
 use crate::input::{Evidence, Intake};
 use crate::names::{JobId, Series};
@@ -28,6 +31,14 @@ pub struct SplitFacts {
     pub rows: RowFacts,
     /// Its runs in a few stretches, if it has so many that one merge might not take them all.
     pub bundles: Vec<Bundle>,
+    /// The census of each key, if one is only guessed to be text. Like [`RowFacts::has_notes`], it
+    /// is stored after the other facts.
+    #[serde(skip)]
+    pub census: Vec<Census>,
+    /// Whether that did not [fit](Self::fits_a_label), and is [an object](Self::census_name) that is
+    /// stored before the split's.
+    #[serde(skip)]
+    pub is_census_apart: bool,
 }
 
 /// Consecutive runs of one split.
@@ -94,6 +105,19 @@ impl SplitFacts {
     /// The most that they take as text, which must fit in an object's metadata.
     pub const MAX_BYTES: u64 = 2 << 10;
 
+    /// What the seal, and the store's own name for a label, may take of that.
+    const LABEL_OVERHEAD_BYTES: usize = 128;
+
+    /// Whether they are short enough for an object's metadata.
+    pub fn fits_a_label(&self) -> bool {
+        self.encode().len() + Self::LABEL_OVERHEAD_BYTES <= Self::MAX_BYTES as usize
+    }
+
+    /// The name of the census of the split `cell` of `runs`, if that is stored apart.
+    pub fn census_name(job: JobId, runs: Series, cell: u32) -> String {
+        job.profiles(runs, cell, 0) + "-census"
+    }
+
     /// What the indexes of its runs add up to.
     pub fn intake(&self) -> Intake {
         Intake {
@@ -122,7 +146,12 @@ impl SplitFacts {
         Self::serialize(self, &mut serializer).expect("facts serialize");
         let bytes = postcard::ser_flavors::Flavor::finalize(serializer.output);
         let mut bytes = bytes.expect("a vector has room");
-        bytes.extend(self.rows.has_notes.then_some(1));
+        if self.is_census_apart || !self.census.is_empty() {
+            let rest = (self.rows.has_notes, self.is_census_apart, &self.census);
+            bytes.extend(postcard::to_stdvec(&rest).expect("a census serializes"));
+        } else if self.rows.has_notes {
+            bytes.push(1);
+        }
         hex::encode(bytes)
     }
 
@@ -130,7 +159,14 @@ impl SplitFacts {
         let bytes = hex::decode(text).map_err(Damage::new)?;
         let mut deserializer = postcard::Deserializer::from_bytes(&bytes);
         let mut facts = Self::deserialize(&mut deserializer).map_err(Damage::new)?;
-        facts.rows.has_notes = deserializer.finalize().map_err(Damage::new)? == [1];
+        match deserializer.finalize().map_err(Damage::new)? {
+            [] => {}
+            [1] => facts.rows.has_notes = true,
+            rest => {
+                (facts.rows.has_notes, facts.is_census_apart, facts.census) =
+                    postcard::from_bytes(rest).map_err(Damage::new)?;
+            }
+        }
         Ok(facts)
     }
 }
@@ -172,6 +208,7 @@ mod tests {
                 has_notes: true,
                 ..RowFacts::default()
             },
+            census: vec![Census::default()],
             ..SplitFacts::default()
         };
         let label = facts.label("runs-0/1");

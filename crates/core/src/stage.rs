@@ -15,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{Budget, excess_bytes};
-use crate::facts::{Bundle, SplitFacts};
+use crate::facts::{Bundle, Census, SplitFacts};
 use crate::formats::cut_table::CutTable;
 use crate::formats::digest::Digest;
 use crate::formats::frame::Codec;
@@ -48,6 +48,9 @@ pub struct Stage {
     /// If the result is Parquet, the files whose columns make up those of all its rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub profiles: Vec<FileProfile>,
+    /// The census of each key over all its rows, if one is only guessed to be text.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub census: Vec<Census>,
 }
 
 impl Stage {
@@ -260,6 +263,7 @@ impl StagePlanner<'_> {
             groups: inflows.into_iter().zip(numbers).map(group).collect(),
             splits: Vec::new(),
             profiles: Vec::new(),
+            census: Vec::new(),
         }
     }
 

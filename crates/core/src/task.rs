@@ -343,6 +343,9 @@ pub enum Stop {
     /// A file of the input is missing. Stop; the job can be resumed if it comes back unchanged.
     #[error("{0}")]
     Absent(String),
+    /// A key that was only guessed to be text needs a type. Stop; the job can be resumed as text.
+    #[error("{0}")]
+    Untyped(String),
     /// The work does not fit the worker's memory. Try a larger worker, or if there is none, stop;
     /// the job can be resumed with more.
     #[error("{error}")]

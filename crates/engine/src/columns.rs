@@ -62,13 +62,23 @@ pub(crate) fn schema(table: &Table, profile: Option<&Profile>) -> Result<Vec<Col
     Ok(names.map(column).collect())
 }
 
-/// Why the profiles of some splits could not be read.
+/// Why the profiles or the census of some splits could not be read.
 pub(crate) enum Unread {
     /// Those that the split with this place among them names are missing or damaged.
     Lost {
         cell: u32,
     },
     Store(StoreError),
+}
+
+impl Unread {
+    /// That of the split `cell`, whose object could not be read for this `error`.
+    pub fn of(cell: u32, error: StoreError) -> Self {
+        match error {
+            StoreError::Missing(_) | StoreError::Damaged(..) => Self::Lost { cell },
+            _ => Self::Store(error),
+        }
+    }
 }
 
 /// The profiles of the `splits` of `batch`, in order. Of those with one id, the first is read.
@@ -90,10 +100,7 @@ pub(crate) async fn read(
             Damage::unless(FileProfile::id(&list) == id, "it is another split's").map(|()| list)
         };
         let list = store.fetch(&name, 0..END, parse).await;
-        list.map_err(|error| match error {
-            StoreError::Missing(_) | StoreError::Damaged(..) => Unread::Lost { cell },
-            _ => Unread::Store(error),
-        })
+        list.map_err(|error| Unread::of(cell, error))
     };
     Ok(try_join_all(distinct.into_iter().map(read)).await?.concat())
 }

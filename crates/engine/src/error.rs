@@ -90,6 +90,8 @@ pub enum Remedy {
     Passes(usize),
     /// Say that records have this many bytes.
     RecordSize(usize),
+    /// Give a key the type that the message offers. As text, the job goes on from where it stopped.
+    KeyType,
     /// Sort the input as a table.
     Table,
     /// Declare the input to be fixed-width records, whatever it looks like.
@@ -184,6 +186,10 @@ impl From<Stop> for Error {
             Stop::Halt(_) => ErrorKind::Setup,
             Stop::Absent(_) | Stop::Outlasted(_) => {
                 return ErrorKind::Input.error(stop).resumable();
+            }
+            Stop::Untyped(_) => {
+                let error = ErrorKind::Input.error(stop).resumable();
+                return error.with_remedy(Remedy::KeyType);
             }
             Stop::Memory { enough, .. } => {
                 let remedy = enough.map(Remedy::MemoryAtLeast);

@@ -4,8 +4,10 @@ use std::io::BufRead;
 use std::ops::Range;
 use std::sync::Arc;
 
+use skysort_core::facts::Census;
 use skysort_core::table::{Format, Profile, Table};
 
+use crate::census::Counter;
 use crate::{Error, File, Rows, parquet, text};
 
 /// The first place at or after `offset` where `file` can be divided, or else its end. `offset`
@@ -22,7 +24,10 @@ pub fn align(table: &Table, file: &Arc<dyn File>, offset: u64) -> Result<u64, Er
 }
 
 /// Reads the files of one table.
-pub struct Decoder(Kind);
+pub struct Decoder {
+    kind: Kind,
+    counter: Counter,
+}
 
 enum Kind {
     Text(Box<text::Decoder>),
@@ -32,10 +37,12 @@ enum Kind {
 impl Decoder {
     /// A decoder that holds at most `memory_bytes`.
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
-        Self(match table.format {
+        let kind = match table.format {
             Format::Parquet => Kind::Parquet(Box::new(parquet::Decoder::new(table, memory_bytes))),
             _ => Kind::Text(Box::new(text::Decoder::new(table, memory_bytes))),
-        })
+        };
+        let counter = Counter::new(table);
+        Self { kind, counter }
     }
 
     /// Gives `rows` the rows in `range` of `file`, whose ends are [aligned](align). `body` has
@@ -47,24 +54,31 @@ impl Decoder {
         body: &mut dyn BufRead,
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
-        match &mut self.0 {
-            Kind::Text(decoder) => decoder.decode(file, range, body, rows),
-            Kind::Parquet(decoder) => decoder.decode(file, range, body, rows),
+        let counter = &mut self.counter;
+        match &mut self.kind {
+            Kind::Text(decoder) => decoder.decode(file, range, body, counter, rows),
+            Kind::Parquet(decoder) => decoder.decode(file, range, body, counter, rows),
         }
     }
 
     /// What to tell the user of the last stretch: the lines that were left out as a title, unless
     /// the plan has named them.
     pub fn notes(&self) -> &[String] {
-        match &self.0 {
+        match &self.kind {
             Kind::Text(decoder) => decoder.notes(),
             Kind::Parquet(_) => &[],
         }
     }
 
+    /// The census of each key over the rows since the last call. It is empty if no key is guessed to
+    /// be text.
+    pub fn take_census(&mut self) -> Vec<Census> {
+        self.counter.take()
+    }
+
     /// What the rows since the last call have shown, if the result is Parquet.
     pub fn take_profile(&mut self) -> Option<Profile> {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Text(decoder) => decoder.take_profile(),
             Kind::Parquet(decoder) => decoder.take_profile(),
         }

@@ -3,13 +3,11 @@
 use bytes::Bytes;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::table::{
-    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns, is_same_name,
+    Compression, Format, Key, KeyRequest, KeyType, Request, Table, find_columns,
 };
 
-use crate::listing::job_of;
 use crate::text::{self, Head};
-use crate::types::{Type, Types, lookalike};
-use crate::{Error, Folders, Listing, parquet, spellings};
+use crate::{Error, Listing, parquet, spellings};
 
 /// The ends of one input file.
 #[derive(Clone, Debug)]
@@ -84,7 +82,7 @@ pub fn infer_in(
         (Some(Format::Parquet), None, None) => Err(Error::Input(text::ALL_EMPTY.to_owned())),
         (Some(Format::Parquet), ..) | (None, Some(_), None) => {
             let mut inferred = parquet::infer(request, folders, samples)?;
-            check_string_keys(request, listing, &mut inferred.table, samples).map(|()| inferred)
+            parquet::guess_strings(request, listing, &mut inferred.table).map(|()| inferred)
         }
         (None, Some(parquet), Some(other)) => Err(mixed(&parquet.name, "Parquet", &other.name)),
         _ => infer_text(request, listing, samples),
@@ -156,138 +154,6 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
         expansion: 1.0,
         is_compressed: false,
     })
-}
-
-/// Refuses a key of `table`, which is Parquet, if it is text only because numbers or timestamps had
-/// to be stored as strings: by an earlier job, or to keep the spelling of folders. One that only its
-/// rows can show to be so is noted as a guess, which workers check.
-fn check_string_keys(
-    request: &Request,
-    listing: &Listing,
-    table: &mut Table,
-    samples: &[Sample],
-) -> Result<(), Error> {
-    for (index, (asked, key)) in request.keys.iter().zip(&table.keys).enumerate() {
-        let is_given = (request.types.iter()).any(|it| is_same_name(&it.name, &key.name));
-        if asked.key_type.is_some() || is_given || key.key_type != KeyType::Text {
-            continue;
-        }
-        for earlier in &listing.results {
-            let same = earlier.table.keys.iter().find(|it| it.name == key.name);
-            if let Some(same) = same.filter(|same| same.key_type != KeyType::Text)
-                && !parquet::has_only_nulls(&earlier.profile, &key.name)
-            {
-                let by = |key_type| text::by_with(&table.keys, index, key_type);
-                return Err(Error::Input(format!(
-                    "{}: `{}` is stored as strings, but this result was sorted by it as a {}. Pass \
-                     {} for that order, or {}",
-                    earlier.name,
-                    key.name,
-                    same.key_type,
-                    by(same.key_type),
-                    by(KeyType::Text)
-                )));
-            }
-        }
-        check_converted(listing, &table.keys, index, samples)?;
-        if may_be_numbers(listing, &key.name, samples) {
-            table.guesses.key_types.push(key.name.clone());
-        }
-        let alone = Request {
-            keys: vec![asked.clone()],
-            ..Request::default()
-        };
-        // A file's own strings are text.
-        let has_column = |sample: &Sample| {
-            job_of(listing.folders.path(sample)).is_none()
-                && parquet::infer(&alone, &Folders::default(), std::slice::from_ref(sample)).is_ok()
-        };
-        if let Some(folder) = listing.strings(&key.name)
-            && !samples.iter().any(has_column)
-        {
-            text::check_folder_strings(&table.keys, index, &folder)?;
-        }
-    }
-    Ok(())
-}
-
-/// Refuses to sort the one of `keys` at `index` as text, if it is of numbers or timestamps that a
-/// conversion in `listing` kept as they were written. As text, words come after all digits, so the
-/// column's bounds show whether it has any.
-fn check_converted(
-    listing: &Listing,
-    keys: &[Key],
-    index: usize,
-    samples: &[Sample],
-) -> Result<(), Error> {
-    let name = &keys[index].name;
-    let mut bounds = None;
-    for earlier in &listing.results {
-        let is_key = earlier.table.keys.iter().any(|it| it.name == *name);
-        let Some(because) = parquet::text_because(&earlier.profile, name).filter(|_| !is_key)
-        else {
-            continue;
-        };
-        let bounds = bounds.get_or_insert_with(|| {
-            Vec::from_iter(samples.iter().flat_map(|it| parquet::bounds(it, name)))
-        });
-        let cause = because.strip_prefix('`').and_then(|it| it.split_once('`'));
-        let cause = cause.map(|(value, _)| value.as_bytes());
-        let values = Vec::from_iter(cause.into_iter().chain(bounds.iter().map(Vec::as_slice)));
-        text::check_lookalikes(keys, index, &earlier.name, &values)?;
-        let key_type = meant_type(cause, &values);
-        if key_type != KeyType::Text {
-            return Err(Error::Input(format!(
-                "{}: `{name}` is stored as text because of {because}, and text has another order \
-                 than {key_type}s. Pass {} or {}",
-                earlier.name,
-                text::by_with(keys, index, key_type),
-                text::by_with(keys, index, KeyType::Text)
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Whether a conversion in `listing` made text of the column `name` unasked, and its bounds are no
-/// words. JSON's strings of digits were meant as text, so there only times count.
-fn may_be_numbers(listing: &Listing, name: &str, samples: &[Sample]) -> bool {
-    let mut conversions = listing
-        .results
-        .iter()
-        .filter(|it| {
-            it.table.keys.iter().all(|key| key.name != name)
-                && parquet::is_inferred_text(&it.profile, name)
-        })
-        .peekable();
-    if conversions.peek().is_none() {
-        return false;
-    }
-    let bounds = Vec::from_iter(samples.iter().flat_map(|it| parquet::bounds(it, name)));
-    !bounds.iter().any(|it| parquet::is_word(it))
-        && (conversions.any(|it| it.table.format != Format::Jsonl)
-            || bounds.iter().any(|it| it.contains(&b':')))
-}
-
-/// The type of key that these `values` would be as fields of CSV, unless they are codes of one
-/// width. One may be the `cause` of their being strings.
-fn meant_type(cause: Option<&[u8]>, values: &[&[u8]]) -> KeyType {
-    let values = values.iter().copied();
-    let values = Vec::from_iter(values.filter(|it| !lookalike::is_placeholder(it)));
-    let Some(first) = values.first() else {
-        return KeyType::Text;
-    };
-    let is_code = |it: &&[u8]| {
-        it.len() == first.len() && (it.iter()).all(|byte| byte.is_ascii_digit() || *byte == b'+')
-    };
-    if cause.is_some_and(|it| is_code(&it) && !Types::OF_COLUMN.fitting(it).has(Type::Double))
-        && values.iter().all(is_code)
-    {
-        return KeyType::Text;
-    }
-    (values.iter())
-        .fold(Types::OF_KEY, |types, it| types.fitting(it))
-        .key_type()
 }
 
 fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Result<Inferred, Error> {

@@ -7,6 +7,7 @@
 //!   A [`Compressor`] compresses one as a whole, whatever it holds.
 //! - [`write_clicks`] makes test data, and [`print()`] shows a result as text.
 
+mod census;
 mod compressor;
 mod decoder;
 mod encoder;
@@ -22,6 +23,7 @@ mod spellings;
 mod text;
 mod types;
 
+pub use census::doubt_about;
 pub use compressor::Compressor;
 pub use decoder::{Decoder, align};
 pub use encoder::{Converter, Encoder};

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use skysort_core::input::{InputFile, Results, job_of_part};
 use skysort_core::table::{FolderValues, Profile, Request, Table, is_same_name};
 
-use crate::folders::Folder;
 use crate::{Error, Folders};
 
 /// What is known of all the files of an input, without reading any.
@@ -82,16 +81,6 @@ impl Listing {
         );
         listing.folders.settle_null_words(&earlier, request);
         Ok(listing)
-    }
-
-    /// The folders called `name`, with the values that results remember having as strings.
-    pub(crate) fn strings(&self, name: &str) -> Option<Folder> {
-        let mut folder = self.folders.get(name).cloned();
-        for values in self.results.iter().filter_map(|it| it.folder_values(name)) {
-            let folder = folder.get_or_insert_with(|| Folder::new(name.to_owned()));
-            folder.values.extend(values.strings.iter().cloned());
-        }
-        folder
     }
 }
 

@@ -51,15 +51,15 @@ fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
         let world = converted(&text);
         let by = format!("--by x:{key_type}");
         let sort = world.run("sort one two --by x");
-        sort.fails(1, &["`x` is stored as text because of", &by, "--by x:text"]);
-        world.run(&format!("sort one two {by}")).ok();
+        sort.fails(1, &["out of order", &by, "--by x:text"]);
+        world.run(&format!("sort one two {by} --restart")).ok();
         assert_eq!(ids(&world, "two"), [2, 3, 1], "{text}");
         world.run("sort one words --by x:text").ok();
     }
     let world = converted(&csv(&["10", "9", "N/A"]));
     world
         .run("sort one two --by x")
-        .fails(1, &["`N/A`", "--by x:text"]);
+        .fails(1, &["`10`", "`9`", "--by x:text"]);
 }
 
 #[test]
@@ -85,22 +85,21 @@ fn converted_words_and_codes_sort_as_text_with_no_option() {
         csv(&["+4420", "+3310", "+3399"]),
         csv(&["99950", "00501", "10001-1234"]),
         csv(&["99950", "10001", "10001-1234"]),
-        csv(&["Other", "$5", "10%"]),
         csv(&["9.0.0.1", "10.0.0.1", "192.168.0.1"]),
-        csv(&["A12", "007", "9"]),
+        csv(&["A12", "007", "9B7"]),
         csv(&["NULL", "00501", "10001"]),
         csv(&["5:45", "2:30", "3:05"]),
         csv(&["23:00:00", "09:30:00", "09:30:00.5"]),
-        csv(&["Zoo Lane", "1.5", "12 Broadway"]),
-        json(&["\"9\"", "\"10\"", "\"100\""]),
+        csv(&["Zoo Lane", "1.5", "12 High Street"]),
+        json(&["\"99\"", "\"10\"", "\"11\""]),
     ] {
         let world = converted(&text);
         world.run("sort one two --by x").ok();
         assert_eq!(ids(&world, "two"), [2, 3, 1], "{text}");
     }
-    let world = converted(&csv(&["n/a", "10", "9", "A12"]));
+    let world = converted(&csv(&["n/a", "10", "9", "A12", "B7", "C1"]));
     world.run("sort one two --by x").ok();
-    assert_eq!(ids(&world, "two"), [2, 3, 4, 1]);
+    assert_eq!(ids(&world, "two"), [2, 3, 4, 5, 6, 1]);
     let world = world_with(&[("in", &csv(&["9.0", "10", "5"]))]);
     world.run("sort in one --by x:text --to parquet").ok();
     world.run("sort one two --by x").ok();
@@ -111,9 +110,9 @@ fn converted_words_and_codes_sort_as_text_with_no_option() {
 fn refused_for_widths(text: &str, odd: &str) -> World {
     let world = converted(text);
     let sort = world.run("sort one two --by x");
-    sort.fails(1, &[odd, "--by x:text", "--by x:number", "--restart"]);
+    sort.fails(1, &[odd, "--by x:text", "--restart"]);
     assert!(world.names("two/_manifest").is_empty());
-    world.run("sort one two --by x:text --restart").ok();
+    world.run("sort one two --by x:text").ok();
     world.run("verify two --input one").ok();
     world
 }
@@ -124,6 +123,13 @@ fn converted_ids_that_outgrew_their_padding_are_not_sorted_as_text_unasked() {
     world.run("sort one last --by x:number").ok();
     assert_eq!(ids(&world, "last"), [2, 3, 1]);
     refused_for_widths(&csv(&["+100", "+999", "+1000"]), "`+1000`");
+}
+
+#[test]
+fn converted_numbers_beside_words_or_in_json_strings_are_not_sorted_as_text_unasked() {
+    refused_for_widths(&csv(&["Other", "$5", "10%"]), "`10%`");
+    refused_for_widths(&csv(&["A12", "007", "9"]), "`9`");
+    refused_for_widths(&json(&["\"9\"", "\"10\""]), "--by x:number");
 }
 
 #[test]
@@ -280,26 +286,19 @@ fn weeks_of_decimals_merge_with_those_of_other_numbers_as_the_error_says() {
     }
 }
 
-/// Sorts `input` by `x`, whose least values are in the rows 2 and 3.
-fn assert_refused_or_by_value(world: &World, input: &str) {
+fn assert_needs_a_type(world: &World, input: &str) {
     let sort = world.run(&format!("sort {input} last --by x"));
-    if !sort.err.contains("--by x:text") {
-        assert_eq!(ids(world, "last")[..2], [2, 3], "known issue");
-    } else {
-        sort.fails(1, &[]);
-    }
+    sort.fails(1, &["out of order", "--by x:text"]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn numbers_in_a_result_of_a_converted_result_are_not_sorted_as_text_unasked() {
     let world = converted(&csv(&["99.1", "9.10", "10"]));
     world.run("sort one two --by id:desc").ok();
-    assert_refused_or_by_value(&world, "two");
+    assert_needs_a_type(&world, "two");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn numbers_whose_widths_differ_only_between_row_groups_are_not_sorted_as_text_unasked() {
     let world = world_with(&[
         ("in/a", "id,x\n1,n/a\n2,9\n"),
@@ -307,13 +306,12 @@ fn numbers_whose_widths_differ_only_between_row_groups_are_not_sorted_as_text_un
     ]);
     world.run("sort in/a a --by id --to parquet").ok();
     world.run("sort in/b b --by id --to parquet").ok();
-    assert_refused_or_by_value(&world, "a b");
+    assert_needs_a_type(&world, "a b");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn converted_prices_after_a_word_for_a_null_are_not_sorted_as_text_unasked() {
-    assert_refused_or_by_value(&converted(&csv(&["n/a", "$9", "$10"])), "one");
+    assert_needs_a_type(&converted(&csv(&["n/a", "$9", "$10"])), "one");
 }
 
 #[test]

@@ -186,7 +186,7 @@ fn words_for_a_null_say_nothing_of_the_rows_that_were_not_sampled() {
 fn a_key_of_mostly_formatted_numbers_or_dates_is_refused() {
     for values in [
         &[" $-   ", " $9.99 ", " $100.00 "][..],
-        &["$.50", "$.75"],
+        &["$.50", "$10.75"],
         &["1,5E+10", "2,5E+9"],
         &["9,99 zł", "12,50 zł"],
         &["USD 9", "USD 10"],
@@ -216,7 +216,9 @@ fn all_of_a_folders_values_decide_its_type() {
     world.run("sort in out --by p").fails(1, &["--by p:text"]);
     let world = with(&["1", "2", "3", "2a", "4"], csv);
     let said = world.run("sort in out --by p").ok().err;
-    assert!(said.contains("`2a` makes `p` sort as text"), "{said}");
+    assert!(said.contains("by p:text"), "{said}");
+    let world = with(&["1", "2", "30", "2a", "4"], csv);
+    world.run("sort in out --by p").fails(1, &["--by p:text"]);
 
     let world = world_with(&[("in", "k,v\n1,a\n")]);
     world.run("sort in out --by k --to parquet").ok();
@@ -362,11 +364,14 @@ fn unique_drops_no_folder_for_another() {
 
     world.run("sort one made --by k --to parquet").ok();
     let parquet = world.get(&format!("made/{}", world.manifest("made").files[0].path));
-    for (name, values) in [("n", ["1e-3", "0.001"]), ("b", ["true", "True"])] {
+    for (name, values, by) in [
+        ("n", ["1e-3", "0.001"], "c:text"),
+        ("b", ["true", "True"], "c"),
+    ] {
         for value in values {
             world.put(&format!("{name}/c={value}/a"), &parquet);
         }
-        let sort = format!("sort {name} {name}.out --by c --unique");
+        let sort = format!("sort {name} {name}.out --by {by} --unique");
         world.run(&sort).ok();
         assert_eq!(world.manifest(&format!("{name}.out")).records, 2);
     }

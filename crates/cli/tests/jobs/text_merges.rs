@@ -232,7 +232,7 @@ fn folders_that_are_one_number_stay_strings_beside_numbers() {
 fn a_results_folder_values_count_when_a_key_is_typed() {
     let world = World::local();
     let line = merge_all_but_last(&world, &["099", "999", "1000"], "--by v");
-    let words = ["`1000` comes before", "--by v:number"];
+    let words = ["`1000`", "out of order", "--by v:number"];
     world.run(&line).fails(1, &words);
     world
         .run("sort raw0 raw1 raw2 all --by k --to parquet")

@@ -275,12 +275,12 @@ fn column(values: &[&str]) -> String {
 fn a_key_of_numbers_with_a_unit_is_refused() {
     for values in [
         &["9 kg", "10 kg"][..],
-        &["8 kg", "9 kg"],
+        &["8 kg", "9 g"],
         &["900MB", "100GB"],
         &["9.5 °C", "-3 °C", "warm"],
         &["9 Stück", "1,200 Stück"],
         &["4.0K", "12M"],
-        &["9", "10", "11 kg"],
+        &["9", "11 kg", "10"],
     ] {
         assert_refused("a", &column(values), "--by v", &["unit", "--by v:text"]);
     }
@@ -292,9 +292,10 @@ fn a_key_of_numbers_with_a_unit_is_refused() {
 fn codes_and_labels_that_start_with_digits_are_text() {
     for values in [
         &["3G", "4G", "5G"][..],
+        &["8 kg", "9 kg"],
         &["1 Low", "2 Medium", "3 High"],
         &["10C", "9A"],
-        &["10C", "18K", "9G"],
+        &["10C", "12A", "18K", "7D", "9G"],
         &["1080p", "720p"],
         &["10 Main Street", "9 High Street"],
         &["5 kg", "apples", "pears"],
@@ -314,7 +315,7 @@ fn a_key_of_durations_is_refused() {
         &["2 days, 1:00:00", "10 days, 0:00:00"],
         &["P10DT0H0M0S", "P2DT5H0M0S"],
         &["PT9S", "PT10S"],
-        &["9:30:00", "3:00:00", "11:00:00", "1 day, 2:00:00"],
+        &["9:30:00", "3:00:00", "1 day, 2:00:00", "11:00:00"],
         &["P2D", "P10D"],
         &["1m 30s", "10m 10s", "-1d -2h -500ms"],
         &["45s", "1m30s", "2m0.5s", "1h10m0s"],
@@ -324,7 +325,7 @@ fn a_key_of_durations_is_refused() {
     for values in [
         &["03:00:00", "11:00:00"],
         &["+01:00", "-05:00"],
-        &["10d3d", "2s4h"],
+        &["10d3f", "2s4x"],
         &["P10", "P2"],
     ] {
         assert_eq!(sorted("a", &column(values), "--by v"), column(values));
@@ -505,17 +506,11 @@ fn a_key_of_durations_with_bare_days_or_rising_units_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_duration_after_a_sample_of_one_shape_is_not_sorted_as_text_unasked() {
     let others = column(&["2 Hours", "3 Hours"]);
     let world = unsampled("a", column(&["10 Hours"]).as_bytes(), &others);
     let sort = world.run("sort in out --by v");
-    if world.names("out/_manifest").is_empty() {
-        sort.fails(1, &["10 Hours", "--by v:text"]);
-    } else {
-        let text = cat(&world, "out");
-        assert!(text.ends_with("10 Hours\n"), "known issue: {text}");
-    }
+    sort.fails(1, &["10 Hours", "--by v:text"]);
 }
 
 #[test]

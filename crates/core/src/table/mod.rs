@@ -197,9 +197,13 @@ pub struct Guesses {
     /// The names of the given types that are paths into JSON objects, since no column had them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub nested_types: Vec<String>,
-    /// Those of them that are times like `09:30:00`, which are in order as text.
+    /// Those of them that version 0.6.0 took for times. Its manifests are made again with these.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub times: Vec<String>,
+    /// The columns of a Parquet input that are strings only because an earlier job found no other
+    /// type for them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub strings: Vec<String>,
     /// Whether fields are taken to have no quoting only because the sample showed none.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_quoting: bool,
@@ -228,8 +232,8 @@ pub struct Guesses {
     /// timestamps. Words in those, at the start of a file, look like a header.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub typed_columns: Vec<usize>,
-    /// What a user might not expect: the lines that are left out as a title, and the values that
-    /// make a key text.
+    /// What a user might not expect: the lines that are left out as a title, and the values for
+    /// which a key may need a type.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
 }

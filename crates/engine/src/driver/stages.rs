@@ -5,17 +5,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use skysort_core::facts::{RowFacts, SplitFacts};
+use skysort_core::facts::{Census, RowFacts, SplitFacts};
 use skysort_core::formats::Damage;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::Expected;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::input::{Evidence, Input, Verdict};
-use skysort_core::names::{Generation, Series, StageId};
+use skysort_core::names::{Generation, JobId, Series, StageId};
 use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::shape::Shape;
 use skysort_core::stage::Stage;
 use skysort_core::step::{PassOutlook, Span, StepId};
+use skysort_core::table::{KeyRequest, Table};
 use skysort_core::task::{Stop, Work};
 
 use super::workflow::{Change, Workflow};
@@ -31,6 +32,8 @@ pub(super) struct Stages<'a> {
     job: &'a Job,
     /// The most streams that a worker may hold open.
     streams: u32,
+    /// The keys as this driver's command names them. It may give a type that the job only guessed.
+    asked: Vec<KeyRequest>,
     shape: Shape,
     /// By split, for the batches that have no stage yet.
     facts: BTreeMap<u32, SplitFacts>,
@@ -52,7 +55,7 @@ enum Answer {
     Stage(Stage),
     /// A stage that is yet to be stored, and the notes of its splits.
     Notes(Stage, Vec<String>),
-    /// The profiles or notes that this split names are not in the store.
+    /// The profiles, notes or census that this split names are not in the store.
     NoProfiles(u32),
 }
 
@@ -64,6 +67,7 @@ impl<'a> Stages<'a> {
             generation,
             job,
             streams,
+            asked: Vec::new(),
             shape: Shape::new(job.form.layout(), Input::from(&job.files), &job.plan),
             facts: BTreeMap::new(),
             reread: BTreeSet::new(),
@@ -72,6 +76,11 @@ impl<'a> Stages<'a> {
             requests: FuturesUnordered::new(),
             changes: VecDeque::new(),
         }
+    }
+
+    /// The same, for a command that `asked` for these keys.
+    pub fn asking(self, asked: Vec<KeyRequest>) -> Self {
+        Self { asked, ..self }
     }
 
     /// Adds the stages that earlier drivers have stored.
@@ -165,8 +174,13 @@ impl<'a> Stages<'a> {
             };
             if !self.offered.contains(&next) {
                 let profiles = earlier.iter().flat_map(|stage| stage.profiles.clone());
+                let mut census = Vec::new();
+                for stage in &earlier {
+                    Census::merge(&mut census, stage.census.clone());
+                }
                 let stage = Stage {
                     profiles: profiles.collect(),
+                    census,
                     ..self.shape.planner(self.streams).after_pass(&earlier)
                 };
                 self.offer(stage);
@@ -207,16 +221,28 @@ impl<'a> Stages<'a> {
         batch.map_or(0, |splits| splits.start)
     }
 
-    /// Completes `stage` with the columns of its rows, and stores it unless another driver has.
+    /// Completes `stage` with the columns of its rows, and stores it unless another driver has. One that
+    /// has all the input's rows is not stored while a key needs a type, so the job can go on with one.
     fn complete(&mut self, mut stage: Stage) {
         let store = self.store.clone();
         let name = self.name(stage.id);
         let (job, table) = (self.job.id, self.job.form.table().cloned());
         let first_split = self.first_split(stage.id);
+        let has_all_rows =
+            stage.splits.is_empty() || stage.splits.len() == self.shape.split_count() as usize;
+        let (asked, input) = (self.asked.clone(), self.job.input.clone());
         let request = async move {
             if let Some(table) = table {
+                let counted = add_census(&store, job, &mut stage).await;
+                if counted.is_ok() && has_all_rows {
+                    check_keys(&table, &asked, &stage.census, &input)?;
+                }
                 let mut profiles = std::mem::take(&mut stage.profiles);
-                match columns::read(&store, job, stage.id.batch, &stage.splits).await {
+                let read = async {
+                    counted?;
+                    columns::read(&store, job, stage.id.batch, &stage.splits).await
+                };
+                match read.await {
                     Ok(read) => profiles.extend(read),
                     Err(Unread::Lost { cell }) => {
                         return Ok(Answer::NoProfiles(first_split + cell));
@@ -309,6 +335,42 @@ impl<'a> Stages<'a> {
             self.decide();
         }
     }
+}
+
+/// Moves the census of each split of `stage`, which is of `job`, into the stage's own.
+async fn add_census(store: &Store, job: JobId, stage: &mut Stage) -> Result<(), Unread> {
+    let runs = Series::Runs(stage.id.batch);
+    let take = async |(cell, split): (u32, &mut SplitFacts)| {
+        if !split.is_census_apart {
+            return Ok(std::mem::take(&mut split.census));
+        }
+        let name = SplitFacts::census_name(job, runs, cell);
+        let read = store.fetch(&name, 0..END, unseal::<Vec<Census>>).await;
+        read.map_err(|error| Unread::of(cell, error))
+    };
+    let reads = Vec::from_iter((0..).zip(&mut stage.splits).map(take));
+    for census in try_join_all(reads).await? {
+        Census::merge(&mut stage.census, census);
+    }
+    Ok(())
+}
+
+/// Stops the job if the `census` of all the rows in `input` shows that a key of `table` needs a type,
+/// unless it was `asked` for with one.
+fn check_keys(
+    table: &Table,
+    asked: &[KeyRequest],
+    census: &[Census],
+    input: &str,
+) -> Result<(), Stop> {
+    let mut untyped = census.to_vec();
+    for (census, key) in untyped.iter_mut().zip(asked) {
+        if key.key_type.is_some() {
+            *census = Census::default();
+        }
+    }
+    let doubt = skysort_tables::doubt_about(&table.keys, &untyped, input);
+    doubt.map_or(Ok(()), |doubt| Err(Stop::Untyped(doubt)))
 }
 
 /// Stores `stage` as `name`, and gives the stage that is there then.

@@ -1,6 +1,6 @@
 //! Storing the runs of each split, and the facts about it.
 
-use skysort_core::facts::{Bundle, RowFacts, SplitFacts};
+use skysort_core::facts::{Bundle, Census, RowFacts, SplitFacts};
 use skysort_core::formats::frame::{Codec, frame_bytes};
 use skysort_core::formats::sealed::seal;
 use skysort_core::input::{Evidence, Intake};
@@ -112,6 +112,11 @@ impl SplitWriter {
         (self.target.outbox).send_spill(cell, name, seal(&notes).into())
     }
 
+    /// Notes the `census` of the keys of the split whose last run is stored next.
+    pub fn set_census(&mut self, census: Vec<Census>) {
+        self.facts.census = census;
+    }
+
     /// Stores the next run of the split `cell`, whose records `merger` gives. The last one comes with
     /// the split's `evidence`.
     pub fn write<S, B>(
@@ -162,7 +167,13 @@ impl SplitWriter {
             object.label = Some(spill.label(&name));
             return self.target.outbox.send_spill(cell, name, object);
         };
-        let facts = self.finish(cell, evidence)?;
+        let mut facts = self.finish(cell, evidence)?;
+        if !facts.census.is_empty() && !facts.fits_a_label() {
+            facts.is_census_apart = true;
+            let census = seal(&std::mem::take(&mut facts.census));
+            let name = SplitFacts::census_name(job, series, cell);
+            (self.target.outbox).send_spill(cell, name, census.into())?;
+        }
         object.label = Some(facts.label(&name));
         self.target.outbox.send_split(cell, object, facts)
     }

@@ -92,25 +92,11 @@ impl Seen {
 }
 
 /// Whether `profile` is of text records in which the column `name` has nothing but nulls.
-pub(crate) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
-    has_breadth(profile, name, Breadth::Unknown)
-}
-
-/// Whether it is of text records in which that column is text, though the user gave it no type.
-pub(crate) fn is_inferred_text(profile: &Profile, name: &str) -> bool {
-    has_breadth(profile, name, Breadth::Text)
-}
-
-fn has_breadth(profile: &Profile, name: &str, breadth: Breadth) -> bool {
+pub(super) fn has_only_nulls(profile: &Profile, name: &str) -> bool {
     let Ok(Some(Seen::Fields(fields) | Seen::Renamed { fields, .. })) = Seen::parse(profile) else {
         return false;
     };
-    fields.breadth_of(name) == Some(breadth)
-}
-
-/// What made text of the column `name` of the records with this `profile`, if it came near to another type.
-pub(crate) fn text_because(profile: &Profile, name: &str) -> Option<String> {
-    causes(profile).ok()?.notable(name)
+    fields.breadth_of(name) == Some(Breadth::Unknown)
 }
 
 /// The causes in `profile`. One of Parquet files has none.

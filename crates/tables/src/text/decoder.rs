@@ -16,6 +16,7 @@ use super::lines;
 use super::scanner::{Record, Scanner};
 use super::source::{self, BOM, Source};
 use super::window::Window;
+use crate::census::Counter;
 use crate::listing::job_of;
 use crate::parquet::Profiler;
 use crate::{Error, File, MAX_RECORD_BYTES, Rows};
@@ -56,6 +57,7 @@ impl Decoder {
         file: &Arc<dyn File>,
         range: Range<u64>,
         body: &mut dyn BufRead,
+        counter: &mut Counter,
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
         let (source, own) = match range.start {
@@ -65,7 +67,9 @@ impl Decoder {
                 (Source::plain(&mut *body), Some(own))
             }
         };
-        match self.read(source, file.as_ref(), &range, own, |row| rows.push(row)) {
+        match self.read(source, file.as_ref(), &range, own, counter, |row| {
+            rows.push(row)
+        }) {
             Ok(()) => Ok(()),
             Err(Stop::Fault { at, what }) if range != (0..file.bytes()) => {
                 // If the bytes were damaged on the way, their end says so.
@@ -93,6 +97,7 @@ impl Decoder {
         file: &dyn File,
         range: &Range<u64>,
         own: Option<Table>,
+        counter: &mut Counter,
         mut take: impl FnMut(Row<'_>) -> io::Result<()>,
     ) -> Result<(), Stop> {
         let Self {
@@ -142,7 +147,8 @@ impl Decoder {
                     first_line::check_start(table, record.bytes())
                         .map_err(|what| Stop::fault(record.start(), what))?;
                 }
-                let row = maker.row(&record)?;
+                let row = maker.row(&record, counter)?;
+                counter.locate(|| format!("{path}, {}", window.place(offset, record.start())));
                 if let Some(profiler) = profiler {
                     (profiler.observe(row.payload))
                         .map_err(|what| Stop::fault(record.start(), what))?;
@@ -181,7 +187,14 @@ impl Decoder {
                     range: 0..end,
                 },
             );
-            match self.read(Source::plain(again), file, &(0..end), None, |_| Ok(())) {
+            match self.read(
+                Source::plain(again),
+                file,
+                &(0..end),
+                None,
+                &mut Counter::default(),
+                |_| Ok(()),
+            ) {
                 // A record that was cut at `end` is no fault of the file's.
                 Err(Stop::Fault { at, .. })
                     if end < file.bytes()

@@ -11,7 +11,7 @@ use super::csv::{Syntax, escapes, first_line, header, quoting};
 use super::earlier;
 use super::fault::excerpt;
 use super::folders::with_columns;
-use super::guess::guess_types;
+use super::guess::{guess_types, judge_sample};
 use super::head::Head;
 use super::keys::RowMaker;
 use super::names::{
@@ -19,6 +19,7 @@ use super::names::{
 };
 use super::scanner::Record;
 use super::stored::guess_stored_keys;
+use crate::census::Counter;
 use crate::{Error, Inferred, Listing};
 
 /// How many bytes of rows are returned, from all the files together.
@@ -109,9 +110,11 @@ pub fn infer(
         });
     }
     check_spellings(&table).map_err(in_file)?;
-    guess_types(&mut table, &asked, request.header, listing, heads)?;
+    guess_types(&mut table, &asked, listing, heads)?;
     guess_stored_keys(&mut table, listing, heads)?;
-    let (rows, expansion) = sample_rows(&table, heads)?;
+    let mut counter = Counter::new(&table);
+    let (rows, expansion) = sample_rows(&table, heads, &mut counter)?;
+    judge_sample(&mut table, &counter.take(), listing, heads)?;
     let is_compressed = compressed.is_some();
     Ok(Inferred {
         table,
@@ -208,8 +211,13 @@ fn syntaxes(request: &Request, named: Option<Format>, text: &[u8]) -> Vec<Syntax
     separators.into_iter().flat_map(with_quotes).collect()
 }
 
-/// The first rows of each file, and how many bytes of rows a stored byte gives.
-fn sample_rows(table: &Table, heads: &[Head<'_>]) -> Result<(Vec<u8>, f64), Error> {
+/// The first rows of each file, and how many bytes of rows a stored byte gives. All their keys are
+/// added to `counter`.
+fn sample_rows(
+    table: &Table,
+    heads: &[Head<'_>],
+    counter: &mut Counter,
+) -> Result<(Vec<u8>, f64), Error> {
     let mut maker = RowMaker::new(table);
     let mut rows = Vec::new();
     let (mut all_row_bytes, mut all_stored_bytes) = (0.0, 0.0);
@@ -217,7 +225,8 @@ fn sample_rows(table: &Table, heads: &[Head<'_>]) -> Result<(Vec<u8>, f64), Erro
         let mut row_bytes = 0;
         maker.start_file(head.path);
         let scanned_bytes = head.scan(table, |record: Record<'_>| {
-            let row = maker.row(&record)?;
+            let row = maker.row(&record, counter)?;
+            counter.locate(|| head.place(record.start()));
             if row_bytes < SAMPLED_ROW_BYTES / heads.len() && rows.len() < SAMPLED_ROW_BYTES {
                 row.write(&mut rows);
             }

@@ -11,8 +11,8 @@ use super::fault::{Stop, excerpt};
 use super::json::unescape;
 use super::scanner::Record;
 use super::source::BOM;
+use crate::census::Counter;
 use crate::listing::job_of;
-use crate::types::lookalike::{self, Clock};
 use crate::types::value::boolean_as_text;
 use crate::types::{Type, Types, given, value};
 
@@ -49,16 +49,6 @@ impl<'a> Value<'a> {
             Self::Untyped(text) => types.fitting(text),
             Self::String(text) => types.fitting_string(text),
         }
-    }
-
-    /// Whether it is a time or a duration that as text is out of order among times like `09:30:00`.
-    fn is_disorderly(&self) -> bool {
-        let (Self::Untyped(text) | Self::String(text)) = self else {
-            return false;
-        };
-        let text = text.trim_ascii();
-        lookalike::clock(text)
-            .map_or_else(|| lookalike::is_duration(text), |it| it != Clock::Orderly)
     }
 
     /// Appends it as `key`, which is read by this `rule`. If it is not of that type, appends nothing
@@ -112,8 +102,6 @@ enum Rule {
     Boolean,
     /// It was guessed to be of booleans.
     GuessedBoolean,
-    /// It was guessed to be of times that are in order as text.
-    Times,
 }
 
 /// Makes the rows of one table.
@@ -135,7 +123,6 @@ impl RowMaker {
             (_, Some(ColumnType::Boolean)) => Rule::Boolean,
             _ if table.guesses.booleans.contains(&key.name) => Rule::GuessedBoolean,
             _ if table.guesses.doubles.contains(&key.name) => Rule::GuessedDouble,
-            _ if table.guesses.times.contains(&key.name) => Rule::Times,
             (KeyType::Number, _) if table.guesses.key_types.contains(&key.name) => Rule::NoStrings,
             (_, Some(ColumnType::TimestampMicros)) => Rule::Micros,
             _ => Rule::None,
@@ -156,9 +143,13 @@ impl RowMaker {
         self.own_quote = job.and_then(|job| self.table.parts.get(job)?.quote);
     }
 
-    /// The row of `record`.
+    /// The row of `record`, whose keys are added to `counter`.
     #[inline(always)]
-    pub fn row<'a>(&'a mut self, record: &Record<'a>) -> Result<Row<'a>, Stop> {
+    pub fn row<'a>(
+        &'a mut self,
+        record: &Record<'a>,
+        counter: &mut Counter,
+    ) -> Result<Row<'a>, Stop> {
         let payload = record.bytes();
         if !self.table.is_result && repeats_header(&self.table, payload) {
             let what = "the header is repeated. Remove it, or keep the files that were joined apart. If it is a \
@@ -190,8 +181,8 @@ impl RowMaker {
         self.key.clear();
         for (index, (key, written)) in self.table.keys.iter().zip(record.values()).enumerate() {
             let value = Value::new(written, &self.table, key.key_type);
-            if matches!(self.rules[index], Rule::Times) && !self.is_part && value.is_disorderly() {
-                return Err(Stop::fault(record.start(), self.disorder(index, written)));
+            if let Value::Untyped(text) | Value::String(text) = &value {
+                counter.add(index, text);
             }
             if !value.encode(key, self.rules[index], &mut self.key) {
                 return Err(Stop::fault(record.start(), self.misfit(index, written)));
@@ -206,18 +197,6 @@ impl RowMaker {
             key: &self.key,
             payload,
         })
-    }
-
-    /// Why the value that is `written` cannot be among the times of the key with this `index`.
-    #[cold]
-    fn disorder(&self, index: usize, written: &[u8]) -> String {
-        format!(
-            "`{}` is {}, which as text would be out of order among times like 09:30:00. Put a number \
-             of seconds in a column of its own, or sort the column as text with {}",
-            self.table.keys[index].name,
-            excerpt(written),
-            by_with(&self.table.keys, index, KeyType::Text)
-        )
     }
 
     /// Why the value that is `written` cannot be the key with this `index`.

@@ -31,7 +31,6 @@ pub(crate) use decoder::Decoder;
 pub use duplicates::Duplicates;
 pub(crate) use earlier::are_lines;
 pub(crate) use encoder::Encoder;
-pub(crate) use guess::{check_folder_strings, check_lookalikes};
 pub(crate) use head::Head;
 pub(crate) use infer::{ALL_EMPTY, infer};
 pub(crate) use keys::by_with;

@@ -228,7 +228,12 @@ fn json_strings_are_numbers_if_the_user_says_so() {
         column(&request("v:number"), &files).unwrap().1,
         r#""9" "10""#
     );
-    assert_eq!(column(&request("v"), &files).unwrap().1, r#""10" "9""#);
+    assert_eq!(column(&request("v:text"), &files).unwrap().1, r#""10" "9""#);
+    assert!(
+        column(&request("v"), &files)
+            .unwrap_err()
+            .contains("v:number")
+    );
 }
 
 #[test]

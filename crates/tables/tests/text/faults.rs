@@ -190,7 +190,7 @@ fn a_sample_shows_what_cannot_be_sorted() {
         (
             "a",
             &[b"a,b\n9,\nNULL,\n10,\n"],
-            "f, line 3: `a` is `NULL`, which is text among numbers…--by a:text",
+            "f, line 3: `a` is `NULL`, which is not a number…--by a:text",
         ),
         (
             "a",
@@ -200,7 +200,7 @@ fn a_sample_shows_what_cannot_be_sorted() {
         (
             "a",
             &[b"a,b\n2026-01-05,\n0000-00-00,\n"],
-            "f, line 3: `a` is `0000-00-00`, which starts like a timestamp…--by a:text",
+            "f, line 3: `a` is `0000-00-00`, which is not a timestamp…--by a:text",
         ),
         (
             "a",
@@ -238,7 +238,6 @@ fn ambiguous_values_are_never_guessed() {
         "2026-Jan-05",
         "Jan 2026",
         "2026年1月5日",
-        "2026-01-05 1:00 PM",
     ];
     for (kind, plain, values) in [
         ("number", "7", &numbers[..]),
@@ -266,16 +265,13 @@ fn one_stray_value_does_not_make_a_key_text_unnoticed() {
             &format!("f, line 2: `a` is `{value}`…--by a:text"),
         );
     }
-    let notes = |text| infer(text).unwrap().table.guesses.notes.concat();
-    assert_says(
-        &notes("a\n10\nabout 5\n9\n"),
-        "f, line 3: `about 5` makes `a` sort as text",
-    );
-    assert_says(
-        &notes(r#"{"a":"10"}"#),
-        "f, line 1: `\"10\"` makes `a` sort as text",
-    );
-    assert_eq!(notes("a\nx\n7\ny\n") + &notes("a\n10\n9\n"), "");
+    for text in ["a\n10\nabout 5\n9\n", r#"{"a":"10"} {"a":"9"}"#] {
+        assert_says(
+            &infer(text).unwrap_err(),
+            "`a` is `9`…beside `10`…--by a:text",
+        );
+    }
+    assert!(infer("a\nx\n7\ny\n").is_ok());
 }
 
 #[test]
@@ -305,7 +301,7 @@ fn times_that_cannot_be_read_are_not_sorted_as_text() {
         "2026-03-29 02:15:00 cest",
         "20260329T021500+0100",
         "02:15 PST",
-        "2:15",
+        "2026-01-05 1:00 PM",
         "02:15:00 pm",
     ] {
         let expected = format!("f, line 2: `a` is `{value}`, which looks like a time…--by a:text");
@@ -316,6 +312,7 @@ fn times_that_cannot_be_read_are_not_sorted_as_text() {
         "2026-03-29_report",
         "2026-03-29 02:15:00 INFO up",
         "20260329T021500Z",
+        "2:15",
         "10:20:30:40:50:60",
     ] {
         assert_eq!(infer("a", value).unwrap(), "csv by a:text");

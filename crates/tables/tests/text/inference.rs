@@ -123,8 +123,8 @@ fn a_key_has_the_first_type_that_fits_all_its_values() {
             "timestamp",
         ),
         ("\"1\" \"2\"", "text"),
-        ("1 \"2026-01-05\"", "text"),
-        ("\"03/04/2026\" \"soon\"", "text"),
+        ("1 \"a\"", "text"),
+        ("\"03/04/2026\" \"soon\" \"May\"", "text"),
         ("true false", "text"),
     ] {
         let text: String = values

@@ -81,7 +81,7 @@ fn a_value_that_does_not_fit_its_key() {
 
 #[test]
 fn an_ambiguous_form_is_not_guessed() {
-    let files = [("a.csv", &b"day,total\n03/04/2026,\"1,234\"\n"[..])];
+    let files = [("a.csv", &b"day,total\n03/04/2026,\"1,234\"\n,9\n"[..])];
     assert_refused(&files, "--by day", &["03/04/2026", "--by day:text"]);
     assert_refused(&files, "--by total", &["1,234", "--by total:text"]);
 }

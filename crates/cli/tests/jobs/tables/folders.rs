@@ -358,8 +358,10 @@ fn the_type_that_other_files_have_makes_no_two_folders_equal() {
             ("new/z=7/a", row),
         ],
     );
+    let guess = world.run("sort old new out --by z --unique");
+    guess.fails(1, &["`007`", "--by z:text"]);
     assert_eq!(
-        sort(&world, &["old", "new"], "out", "--by z --unique"),
+        sort(&world, &["old", "new"], "out", "--by z:text --unique"),
         "{\"n\":1,\"z\":\"007\"}\n{\"n\":0,\"z\":5}\n{\"n\":1,\"z\":\"7\"}\n"
     );
 }

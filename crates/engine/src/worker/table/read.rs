@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use skysort_core::facts::Census;
 use skysort_core::input::{Evidence, Selection};
 use skysort_core::report::MAX_NOTICES;
 use skysort_core::table::{FileProfile, Format, Table};
@@ -43,6 +44,8 @@ pub(in crate::worker) struct Reading {
     pub profiles: Vec<FileProfile>,
     /// The first notes on lines that were left out.
     pub notes: Vec<String>,
+    /// That of each key, if one is only guessed to be text.
+    pub census: Vec<Census>,
 }
 
 impl TableReader {
@@ -120,6 +123,7 @@ impl TableReader {
         Ok(Reading {
             evidence,
             notes,
+            census: self.decoder.take_census(),
             profiles: columns.map_or(Vec::new(), |columns| columns.profiles),
         })
     }

@@ -66,6 +66,7 @@ pub(in crate::worker) async fn sort(
             if !reading.notes.is_empty() {
                 writer.write_notes(cell, &reading.notes)?;
             }
+            writer.set_census(reading.census);
             run.write(&mut writer, cell, Some(reading.evidence))?;
         }
         Ok(())

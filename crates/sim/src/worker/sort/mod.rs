@@ -146,6 +146,7 @@ impl Worker<'_> {
                 evidence,
                 rows: self.describe_rows(run.cell)?,
                 bundles: Bundle::gather(&std::mem::take(&mut written)),
+                ..SplitFacts::default()
             };
             object.label = Some(facts.label(&self.invocation.name(target.series, run.cell)));
             self.outbox.send_split(run.cell, object, facts)?;

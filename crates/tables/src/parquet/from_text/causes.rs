@@ -35,9 +35,7 @@ impl Causes {
         self.columns.retain(|(column, _)| column != name);
         let is_notable = was != Breadth::Unknown
             || Types::OF_KEY.fitting(written).has(Type::Numeral)
-            || lookalike::is_number(written)
-            || lookalike::is_date(written)
-            || lookalike::is_timestamp(written);
+            || lookalike::is_figure(written.trim_ascii());
         if self.columns.len() < MAX_CAUSES || is_notable && self.columns.len() < 2 * MAX_CAUSES {
             let what = excerpt(written);
             (self.columns).push((name.to_owned(), Cause { what, is_notable }));

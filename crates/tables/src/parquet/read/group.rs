@@ -9,11 +9,11 @@ use super::source::Source;
 use super::values::Pieces;
 use super::window::Window;
 use crate::Rows;
+use crate::census::Counter;
 use crate::parquet::cell::append;
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::schema::Schema;
-use crate::parquet::widths::Widths;
 
 /// What a column takes besides its pages: a batch of cells, and the part of a decompressor's
 /// state that is ever touched.
@@ -27,8 +27,10 @@ const MAX_REQUEST_BYTES: u64 = 4 << 20;
 pub(in crate::parquet) struct GroupReader<'a> {
     pub schema: &'a Schema,
     pub keys: &'a [KeyColumn],
-    /// The names of those that were only guessed to be in order as text.
+    /// The names of the columns whose strings no writer declared to be text.
     pub guessed: &'a [String],
+    /// The file's path within the input.
+    pub path: &'a str,
     /// The cells of the schema's last columns, which the file has from its folders.
     pub constants: &'a [Vec<u8>],
     pub memory_bytes: u64,
@@ -60,6 +62,7 @@ impl GroupReader<'_> {
         group: &RowGroup,
         source: Source,
         count: u64,
+        counter: &mut Counter,
         rows: &mut Rows<'_>,
     ) -> Result<()> {
         let leaves = self.schema.descriptor.columns();
@@ -88,9 +91,6 @@ impl GroupReader<'_> {
         }
 
         let (mut done, mut buffers) = (0, Default::default());
-        let is_guessed = |it: &KeyColumn| self.guessed.contains(&it.key.name);
-        let mut widths =
-            Vec::from_iter((self.keys.iter()).map(|it| is_guessed(it).then(Widths::default)));
         loop {
             let row = group.first_row + done + 1;
             let mut ready = count - done;
@@ -106,21 +106,18 @@ impl GroupReader<'_> {
                 ready = ready.min(cells as u64);
             }
             if ready == 0 {
-                break;
+                return Ok(());
             }
             self.assemble(
                 &mut columns,
                 ready as usize,
                 row,
                 &mut buffers,
-                &mut widths,
+                counter,
                 rows,
             )?;
             done += ready;
         }
-        let keys = Vec::from_iter(self.keys.iter().map(|it| it.key.clone()));
-        (widths.into_iter().enumerate())
-            .try_for_each(|(index, it)| it.map_or(Ok(()), |it| it.check(&keys, index)))
     }
 
     /// Gives `rows` the next `count` rows, of which the `columns` have the cells ready.
@@ -130,7 +127,7 @@ impl GroupReader<'_> {
         count: usize,
         first_row: u64,
         [keys, payloads]: &mut [Pieces; 2],
-        widths: &mut [Option<Widths>],
+        counter: &mut Counter,
         rows: &mut Rows<'_>,
     ) -> Result<()> {
         let cells: Vec<_> = columns
@@ -138,19 +135,28 @@ impl GroupReader<'_> {
             .map(|column| column.take(count))
             .collect();
         let place = |index, fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
+        let cell_of = |column: &KeyColumn, index: usize| match cells.get(column.index) {
+            Some((bytes, bounds)) => &bytes[bounds[index] as usize..],
+            None => &self.constants[column.index - cells.len()][..],
+        };
         // With a loop for each step, the processor works on several rows at once.
+        for (key, column) in self.keys.iter().enumerate() {
+            let is_folder = column.index >= cells.len();
+            let is_guess = is_folder || self.guessed.contains(&column.key.name);
+            if !is_guess || !counter.counts(key) {
+                continue;
+            }
+            for index in 0..count {
+                if let Some(text) = column.string(cell_of(column, index)) {
+                    counter.add(key, text);
+                    counter.locate(|| format!("{}, row {}", self.path, first_row + index as u64));
+                }
+            }
+        }
         keys.drop_pieces();
         for index in 0..count {
-            for (column, widths) in self.keys.iter().zip(&mut *widths) {
-                let cell = match cells.get(column.index) {
-                    Some((bytes, bounds)) => &bytes[bounds[index] as usize..],
-                    None => &self.constants[column.index - cells.len()],
-                };
-                if let Some(widths) = widths
-                    && let Some(text) = column.string(cell)
-                {
-                    widths.add(text);
-                }
+            for column in self.keys {
+                let cell = cell_of(column, index);
                 (column.encode(cell, &mut keys.bytes)).map_err(|fault| place(index, fault))?;
             }
             keys.end_piece();

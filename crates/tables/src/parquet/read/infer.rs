@@ -10,6 +10,7 @@ use skysort_core::table::{
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
 use super::group::GroupReader;
 use super::source::Source;
+use crate::census::Counter;
 use crate::parquet::cell::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
@@ -57,19 +58,6 @@ fn metadata(sample: &Sample) -> Option<ParquetMetaData> {
     let tail = tail(sample);
     let start = tail.len().checked_sub(footer_bytes(tail).ok()? as usize)?;
     guarded(|| ParquetMetaDataReader::decode_metadata(&tail[start..])).ok()
-}
-
-/// The least and the greatest value of the top-level column `name` in each row group of `sample`, as
-/// far as its statistics say.
-pub(crate) fn bounds(sample: &Sample, name: &str) -> Vec<Vec<u8>> {
-    let metadata = metadata(sample);
-    let groups = metadata.iter().flat_map(ParquetMetaData::row_groups);
-    (groups.flat_map(|group| group.columns()))
-        .filter(|chunk| chunk.column_path().parts() == [name])
-        .filter_map(ColumnChunkMetaData::statistics)
-        .flat_map(|it| [it.min_bytes_opt(), it.max_bytes_opt()])
-        .filter_map(|bound| Some(bound?.to_vec()))
-        .collect()
 }
 
 /// A sampled file.
@@ -206,6 +194,7 @@ impl<'a> Known<'a> {
             schema: &self.schema,
             keys: &keys,
             guessed: &[],
+            path: "",
             constants: &self.constants,
             memory_bytes: SAMPLING_MEMORY_BYTES,
         };
@@ -226,6 +215,7 @@ impl<'a> Known<'a> {
                 bytes: head.clone(),
             },
             count,
+            &mut Counter::default(),
             &mut sink,
         ) {
             Err(Fault::Memory(..)) => return Ok(estimate),

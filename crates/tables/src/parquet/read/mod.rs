@@ -21,13 +21,14 @@ use skysort_core::table::{FolderColumn, Key, Profile, Table};
 
 use self::footer::Footer;
 use self::group::GroupReader;
-pub(crate) use self::infer::{bounds, infer, wanted_tail_bytes};
+pub(crate) use self::infer::{infer, wanted_tail_bytes};
 use self::source::{Source, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
 use super::keys::KeyColumn;
 use super::profile::{Seen, add_schema};
 use super::schema::Schema;
+use crate::census::Counter;
 use crate::{Error, File, Rows};
 
 /// The most that is spent on a footer where no memory is given: what the largest worker's decoder
@@ -75,7 +76,7 @@ impl Decoder {
     pub fn new(table: &Table, memory_bytes: u64) -> Self {
         Self {
             keys: table.keys.clone(),
-            guessed: table.guesses.key_types.clone(),
+            guessed: table.guesses.strings.clone(),
             folders: table.folders.clone(),
             memory_bytes,
             layout: None,
@@ -88,9 +89,10 @@ impl Decoder {
         file: &Arc<dyn File>,
         range: Range<u64>,
         body: &mut dyn BufRead,
+        counter: &mut Counter,
         rows: &mut Rows<'_>,
     ) -> std::result::Result<(), Error> {
-        let outcome = self.read(file, range, body, rows);
+        let outcome = self.read(file, range, body, counter, rows);
         outcome.map_err(|fault| fault.of_file(file.name()))
     }
 
@@ -103,6 +105,7 @@ impl Decoder {
         file: &Arc<dyn File>,
         range: Range<u64>,
         body: &mut dyn BufRead,
+        counter: &mut Counter,
         rows: &mut Rows<'_>,
     ) -> Result<()> {
         if range == (0..file.bytes()) && range.end <= self.memory_bytes / 4 {
@@ -114,7 +117,7 @@ impl Decoder {
                     start: 0,
                     bytes: bytes.clone(),
                 };
-                reader.read(group, source, group.rows, rows)?;
+                reader.read(group, source, group.rows, counter, rows)?;
             }
         } else if !range.is_empty() {
             let footer = Footer::read(&**file, self.memory_bytes)?;
@@ -136,7 +139,7 @@ impl Decoder {
                 } else {
                     Source::reread(file, start..end, body)?
                 };
-                reader.read(group, source, group.rows, rows)?;
+                reader.read(group, source, group.rows, counter, rows)?;
                 position = end;
             }
         }
@@ -145,12 +148,12 @@ impl Decoder {
     }
 
     /// A reader for the file at `path` with this `footer`, whose schema it adds to the profile.
-    fn reader(
-        &mut self,
-        path: &str,
+    fn reader<'a>(
+        &'a mut self,
+        path: &'a str,
         footer: &Footer,
         memory_bytes: u64,
-    ) -> Result<GroupReader<'_>> {
+    ) -> Result<GroupReader<'a>> {
         let file = &footer.file;
         let layout = match self.layout.take() {
             Some(last)
@@ -181,6 +184,7 @@ impl Decoder {
             schema: &layout.schema,
             keys: &layout.keys,
             guessed: &self.guessed,
+            path,
             constants: &layout.constants,
             memory_bytes,
         })

@@ -1,0 +1,81 @@
+//! The strings in Parquet files that no writer declared to be text.
+//!
+//! A conversion stores a column as strings if no other type keeps all its values, and so does a sort
+//! with the values of folders. As a key, such a column is held to the same rule as a field of CSV.
+
+use skysort_core::table::{Format, Key, KeyType, Request, Table, is_same_name};
+
+use super::profile::{columns, has_only_nulls};
+use crate::listing::Earlier;
+use crate::text::by_with;
+use crate::{Error, Listing};
+
+/// Notes in `table`, which is Parquet, the strings that the results in `listing` only guessed, and
+/// the keys that are text only by such a guess.
+pub(crate) fn guess_strings(
+    request: &Request,
+    listing: &Listing,
+    table: &mut Table,
+) -> Result<(), Error> {
+    let mut strings = Vec::new();
+    for earlier in &listing.results {
+        strings.extend(guessed_strings(earlier)?);
+    }
+    strings.sort();
+    strings.dedup();
+    for (index, (asked, key)) in request.keys.iter().zip(&table.keys).enumerate() {
+        let is_given = (request.types.iter()).any(|it| is_same_name(&it.name, &key.name));
+        if asked.key_type.is_some() || is_given || key.key_type != KeyType::Text {
+            continue;
+        }
+        for earlier in &listing.results {
+            check_earlier_order(earlier, table, index)?;
+        }
+        if strings.contains(&key.name) || listing.folders.has(&key.name) {
+            table.guesses.key_types.push(key.name.clone());
+        }
+    }
+    table.guesses.strings = strings;
+    Ok(())
+}
+
+/// The columns of the result `earlier` that are strings by a guess of its own or of an earlier job.
+fn guessed_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
+    let table = &earlier.table;
+    if table.format == Format::Parquet {
+        let folders = table.folder_values.iter();
+        let folders = folders.filter(|it| !it.strings.is_empty());
+        let names = folders.map(|it| &it.name).chain(&table.guesses.strings);
+        return Ok(names.cloned().collect());
+    }
+    let is_told_key = |name: &String| {
+        let is_text = |key: &Key| key.name == *name && key.key_type == KeyType::Text;
+        table.keys.iter().any(is_text) && !table.guesses.key_types.contains(name)
+    };
+    let columns = columns(table, &earlier.profile)?.into_iter();
+    let names = columns
+        .filter(|it| it.column_type == "Utf8")
+        .map(|it| it.name);
+    let is_guess = |name: &String| table.given_type(name).is_none() && !is_told_key(name);
+    Ok(names.filter(is_guess).collect())
+}
+
+/// Refuses to take the key of `table` at `index` for text, if `earlier` was sorted by it otherwise.
+fn check_earlier_order(earlier: &Earlier, table: &Table, index: usize) -> Result<(), Error> {
+    let name = &table.keys[index].name;
+    let same = earlier.table.keys.iter().find(|it| it.name == *name);
+    let Some(key_type) = same.map(|it| it.key_type) else {
+        return Ok(());
+    };
+    if key_type == KeyType::Text || has_only_nulls(&earlier.profile, name) {
+        return Ok(());
+    }
+    let by = |key_type| by_with(&table.keys, index, key_type);
+    Err(Error::Input(format!(
+        "{}: `{name}` is stored as strings, but this result was sorted by it as a {key_type}. Pass \
+         {} for that order, or {}",
+        earlier.name,
+        by(key_type),
+        by(KeyType::Text)
+    )))
+}
