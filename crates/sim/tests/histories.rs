@@ -1,9 +1,14 @@
 //! The promises hold in thousands of fault histories.
 
+#[path = "common/priority.rs"]
+mod priority;
+
+use priority::give_way;
 use rayon::prelude::*;
 use skysort_sim::history::{Defect, Family, replay_with};
 
 fn assert_pass(family: Family, seeds: impl IntoParallelIterator<Item = u64>) {
+    give_way();
     let failures: Vec<_> = seeds
         .into_par_iter()
         .filter_map(|seed| family.replay(seed).err())
@@ -144,6 +149,7 @@ fn they_hold_when_many_reads_of_the_jobs_records_are_wrong() {
 
 #[test]
 fn a_store_that_ignores_the_conditions_of_writes_is_refused_before_it_can_do_harm() {
+    give_way();
     // The defect ends with the other faults, and a job that was refused is then started.
     let failures: Vec<_> = (0..1000)
         .into_par_iter()
@@ -162,6 +168,7 @@ fn a_store_that_breaks_its_contract_is_found_out() {
 
 #[test]
 fn one_seed_gives_one_history() {
+    give_way();
     (0..50)
         .into_par_iter()
         .for_each(|seed| assert_eq!(Family::Plain.replay(seed), Family::Plain.replay(seed)));

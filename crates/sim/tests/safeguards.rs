@@ -3,6 +3,10 @@
 //! Each test searches histories that pass in `histories.rs`, so the removal is the cause.
 #![cfg(debug_assertions)]
 
+#[path = "common/priority.rs"]
+mod priority;
+
+use priority::give_way;
 use rayon::prelude::*;
 use skysort_core::names::{PART, WORK};
 use skysort_core::safeguard::Safeguard;
@@ -12,6 +16,7 @@ const WRONG_RECORDS: &str = "a committed part holds wrong records";
 const NEEDLESS_FAILURE: &str = "a job failed for good, after faults that it should survive";
 
 fn assert_needed(safeguard: Safeguard, family: Family, harm: &str) {
+    give_way();
     let shows_harm = |seed| {
         let ending = safeguard.removed_for(|| family.replay(seed));
         ending.is_err_and(|failure| failure.broken.iter().any(|it| it.starts_with(harm)))

@@ -1,5 +1,9 @@
 //! A slice of the sweep: no job fails, and none is far slower than its links or its store allow.
 
+#[path = "common/priority.rs"]
+mod priority;
+
+use priority::give_way;
 use rayon::prelude::*;
 use skysort_sim::sweep::Case;
 
@@ -9,6 +13,7 @@ const CASES: usize = 16;
 
 #[test]
 fn small_jobs_on_random_clouds_finish_within_their_limits() {
+    give_way();
     let cases = (0..)
         .map(Case::draw)
         .filter(|case| case.bytes() <= LARGEST_BYTES);

@@ -4,8 +4,8 @@
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 19;
 
-/// Lowers the priority of this thread, and of the threads and processes that it then starts. Only
-/// Linux has a priority for each thread.
+/// Lowers the priority of this thread, and of the threads and processes that it then starts,
+/// such as rayon's. Only Linux has a priority for each thread.
 pub fn give_way() {
     #[cfg(target_os = "linux")]
     rustix::process::setpriority_process(None, NICENESS).unwrap();
