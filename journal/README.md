@@ -394,6 +394,8 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 - [A queue for the quota](a-queue-for-the-quota.md)
 - [A record size is given, or shown](a-record-size-must-be-shown.md)
+- [A price before any rights, and a template for the administrator](a-template-for-the-administrator.md)
+- [A wheel, and a Python package that only runs the program](a-wheel.md)
 - [A worker keeps to its own allowance](a-workers-allowance.md)
 - [Why small workers ran out of memory](a-workers-memory.md)
 - [Across machines](across-machines.md)

@@ -1,4 +1,4 @@
-# Publishes one archive for each platform when a version is tagged. Every archive holds both Lambda workers.
+# Publishes an archive and a wheel for each platform when a version is tagged. Each holds both Lambda workers.
 name: release
 
 on:
@@ -49,10 +49,22 @@ jobs:
           tar -C "$RUNNER_TEMP" -xzf dist/*.tar.gz
           cd "$RUNNER_TEMP"/skysort-*/
           ./skysort demo
+      - uses: actions/setup-python@v6
+        with:
+          python-version: "3.10"
+      - run: scripts/release wheel
+      - name: Sort from the wheel, with the oldest Python that it allows
+        run: |
+          python3 -m pip install dist/*.whl
+          cd "$RUNNER_TEMP"
+          skysort gen raw --size 10MB
+          python3 -c 'import skysort; assert skysort.sort("raw", "sorted").files()'
       - uses: actions/upload-artifact@v4
         with:
           name: archive-${{ matrix.runner }}
-          path: dist/*.tar.gz
+          path: |
+            dist/*.tar.gz
+            dist/*.whl
 
   publish:
     needs: archive
@@ -64,7 +76,7 @@ jobs:
         with:
           pattern: archive-*
           merge-multiple: true
-      - run: sha256sum -- *.tar.gz > SHA256SUMS
-      - run: gh release create "$GITHUB_REF_NAME" --repo "$GITHUB_REPOSITORY" --generate-notes -- *.tar.gz SHA256SUMS
+      - run: sha256sum -- *.tar.gz *.whl > SHA256SUMS
+      - run: gh release create "$GITHUB_REF_NAME" --repo "$GITHUB_REPOSITORY" --generate-notes -- *.tar.gz *.whl SHA256SUMS
         env:
           GH_TOKEN: ${{ github.token }}

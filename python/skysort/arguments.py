@@ -1,0 +1,66 @@
+"""Python's values as words of the program's command line. The program judges them."""
+
+import json
+import numbers
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from typing import TypeAlias
+
+from .errors import UsageError
+
+Path: TypeAlias = str | os.PathLike[str]
+"""A local path, or an `s3://` URL."""
+
+KEY_OPTIONS = {"key", "from", "through"}
+LISTS_WITH_COMMAS = {"by"}
+FLAGS_WITH_NO = {"header", "folder-columns"}
+"""The flags that are turned off by `--no-…`, and not by leaving them out."""
+
+
+def words(command: str, paths: Sequence[Path], options: Mapping[str, object]) -> list[str]:
+    """No value can be taken for a flag: each follows a `=`, and the paths follow `--`."""
+    named = {name.removesuffix("_").replace("_", "-"): value for name, value in options.items() if value is not None}
+    flags = [flag for name, value in named.items() for flag in _flags(name, value)]
+    if KEY_OPTIONS & named.keys():
+        flags.append("--json-keys")
+    return [command, *flags, "--", *map(_text, paths)]
+
+
+def _flags(name: str, value: object) -> Iterator[str]:
+    match value:
+        case _ if name in KEY_OPTIONS:
+            values = value if isinstance(value, list | tuple) else [value]
+            yield f"--{name}={json.dumps([_key_text(it) for it in values])}"
+        case True:
+            yield f"--{name}"
+        case False:
+            if name in FLAGS_WITH_NO:
+                yield f"--no-{name}"
+        case [] if name == "include":
+            raise UsageError("include is an empty list, which no file matches; to take all files, pass None")
+        case Mapping():
+            yield from (f"--{name}={key}={_text(it)}" for key, it in value.items())
+        case list() | tuple() if name in LISTS_WITH_COMMAS:
+            yield f"--{name}={','.join(map(_text, value))}"
+        case list() | tuple():
+            yield from (f"--{name}={_text(it)}" for it in value)
+        case str() | numbers.Real() | os.PathLike():
+            yield f"--{name}={_text(value)}"
+        case _:
+            raise TypeError(f"{name} takes text, a number, a path, a list or a dict, not {type(value).__name__}")
+
+
+def _text(value: object) -> str:
+    return os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
+
+
+def _key_text(value: object) -> str | None:
+    match value:
+        case None:
+            return None
+        case bool():
+            return json.dumps(value)
+        case bytes():
+            return f"0x{value.hex()}"
+        case _:
+            return str(value)

@@ -1,0 +1,95 @@
+"""The program's commands, as functions. Each takes its command's options as keywords."""
+
+import os
+from collections.abc import Sequence
+from typing import Literal, overload
+
+from .arguments import Path
+from .figures import Job, Json, Plan, Status, Sweep
+from .program import OnProgress, print_progress, run, run_for_json
+from .result import Sorted
+
+
+@overload
+def sort(
+    inputs: Path | Sequence[Path],
+    output: Path,
+    *,
+    by: str | Sequence[str] | None = ...,
+    dry_run: Literal[False] = ...,
+    progress: OnProgress = ...,
+    **options: object,
+) -> Sorted: ...
+@overload
+def sort(
+    inputs: Path | Sequence[Path],
+    output: Path,
+    *,
+    by: str | Sequence[str] | None = ...,
+    dry_run: Literal[True],
+    progress: OnProgress = ...,
+    **options: object,
+) -> Plan: ...
+def sort(
+    inputs: Path | Sequence[Path],
+    output: Path,
+    *,
+    by: str | Sequence[str] | None = None,
+    dry_run: bool = False,
+    progress: OnProgress = print_progress,
+    **options: object,
+) -> Sorted | Plan:
+    """Sorts `inputs` into `output`, or resumes doing so. With `dry_run`, it only plans."""
+    paths = [inputs, output] if isinstance(inputs, str | os.PathLike) else [*inputs, output]
+    figures = run_for_json("sort", paths, {**options, "by": by, "dry_run": dry_run}, progress)
+    return Plan(figures) if dry_run else Sorted(output, figures, **options)
+
+
+def gen(output: Path, *, size: str | int, progress: OnProgress = print_progress, **options: object) -> Sweep:
+    """Makes test data."""
+    return Sweep(run_for_json("gen", [output], {**options, "size": size}, progress))
+
+
+def verify(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sweep:
+    """Reads a result again and checks it, also against its `input` if that is given."""
+    return Sweep(run_for_json("verify", [output], options, progress))
+
+
+def status(output: Path, **options: object) -> Status:
+    """Says how far a job has come, and what it has cost."""
+    return Status(run_for_json("status", [output], options))
+
+
+def jobs(**options: object) -> list[Job]:
+    """Lists the waiting, running and abandoned jobs of a deployment."""
+    return [Job(job) for job in run_for_json("jobs", [], options)["jobs"]]
+
+
+def report(output: Path, **options: object) -> str:
+    """Draws a job, and returns the page of HTML unless it goes to the file `out`."""
+    return run("report", [output], options).decode()
+
+
+def cancel(output: Path, **options: object) -> str:
+    """Ends an unfinished job for good, and deletes what it has written. Returns what the program says."""
+    return run("cancel", [output], options).decode()
+
+
+def clean(output: Path, **options: object) -> str:
+    """Deletes what an ended job has left behind. Returns what the program says."""
+    return run("clean", [output], options).decode()
+
+
+def deploy(**options: object) -> str:
+    """Creates or updates the function and its role. Returns what the program says, or the template that it prints."""
+    return run("deploy", [], options).decode()
+
+
+def undeploy(**options: object) -> str:
+    """Removes the function, its role and its scratch buckets. Returns what the program says."""
+    return run("undeploy", [], options).decode()
+
+
+def simulate(**options: object) -> Json:
+    """Runs a job in virtual time, against a model of S3 and Lambda."""
+    return run_for_json("simulate", [], options)

@@ -1,0 +1,81 @@
+"""What the commands return. Every field of the program's JSON is an attribute, and the usual ones are typed here."""
+
+from typing import Any, Literal, TypedDict
+
+Json = dict[str, Any]
+
+
+class Fields:
+    """One of the program's JSON objects. `vars()` gives all of its fields."""
+
+    def __init__(self, fields: Json) -> None:
+        vars(self).update(fields)
+
+    def __repr__(self) -> str:
+        brief = (f"{name}={value!r}" for name, value in vars(self).items() if not isinstance(value, dict | list))
+        return f"{type(self).__name__}({', '.join(brief)})"
+
+
+class Figures(Fields):
+    """The size, time and cost of some work."""
+
+    records: int
+    bytes: int
+    seconds: float
+    dollars: float
+    estimated: bool
+
+
+class Plan(Figures):
+    """What a sort is forecast to take."""
+
+    passes: int
+    input_files: int
+    output_files: int
+    assumed_deployment: bool
+
+
+class Sweep(Figures):
+    """What `gen` made, or `verify` read."""
+
+    files: int
+    checksum: str
+
+
+class Status(Figures):
+    """How far a job has come."""
+
+    state: Literal["unfinished", "committed", "cancelled", "failed"]
+    running: bool
+    progress: list[float]
+    error: str | None
+
+
+class Job(Fields):
+    """A running, waiting or abandoned job of a deployment."""
+
+    job: str
+    output: str
+    state: str
+    done: float | None
+
+
+class Pass(TypedDict):
+    """How far one pass over the data has come."""
+
+    name: str
+    done: float
+
+
+class Progress(Fields):
+    """How far a command has come. It is reported a few times a second while workers run."""
+
+    done: float
+    """From 0 to 1."""
+    passes: list[Pass]
+    workers: int
+    seconds: float
+    seconds_left: float | None
+    dollars: float
+    line: str | None
+    """The same in words, every few seconds."""

@@ -1,0 +1,83 @@
+"""Reading a committed result."""
+
+import os
+from typing import TYPE_CHECKING
+
+from . import program
+from .arguments import Path
+from .errors import UsageError
+from .figures import Figures, Json
+
+if TYPE_CHECKING:
+    import pyarrow.dataset
+    import pyarrow.fs
+
+ACCESS_OPTIONS = {"profile", "region", "endpoint_url", "patience"}
+"""The options of a sort that it takes to reach its result."""
+
+
+class Result:
+    """The result in `output`. The `options` say how to reach it: `profile`, `region`, `endpoint_url`, `patience`.
+
+    A key is the value of the first column that the result is sorted by, or a tuple for the first few; `None` is null.
+    `from_` and `through` are the ends of a range in the result's order, and an end that is `None` is open.
+    """
+
+    def __init__(self, output: Path, **options: object) -> None:
+        output = os.fspath(output)
+        # A notebook may change its folder before it reads.
+        self.output = output if output.startswith("s3://") else os.path.join(os.getcwd(), output)
+        self._options = options
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.output!r})"
+
+    def files(self, key: object = ..., *, from_: object = None, through: object = None) -> list[str]:
+        """The files that can hold those keys, or all of them, in order. They can hold other keys too."""
+        files: list[str] = self._list(**_keys(key, from_, through))["files"]
+        return files
+
+    def cat(self, key: object = ..., *, from_: object = None, through: object = None) -> bytes:
+        """The records that have those keys, or all of them, in memory. Parquet comes as JSON Lines."""
+        return program.run("cat", [self.output], self._options | _keys(key, from_, through))
+
+    def dataset(self, filesystem: "pyarrow.fs.FileSystem | None" = None) -> "pyarrow.dataset.Dataset":
+        """A result in Parquet as a pyarrow dataset. In S3, pyarrow finds its own credentials, or uses `filesystem`."""
+        import pyarrow.dataset
+
+        listed = self._list()
+        if listed["format"] != "parquet":
+            raise UsageError(f'{self.output} is not Parquet; sort with to="parquet", or read what files() lists')
+        if listed["s3"] and filesystem is None:
+            filesystem = self._s3(listed["s3"])
+        files = [file.removeprefix("s3://") for file in listed["files"]]
+        return pyarrow.dataset.dataset(files, format="parquet", filesystem=filesystem)
+
+    def _list(self, **keys: object) -> Json:
+        return program.run_for_json("files", [self.output], self._options | keys)
+
+    def _s3(self, address: Json) -> "pyarrow.fs.FileSystem":
+        import pyarrow.fs
+
+        if self._options.get("profile"):
+            raise UsageError("pyarrow takes no profile; set AWS_PROFILE in place of `profile`, or pass a filesystem")
+        return pyarrow.fs.S3FileSystem(region=address["region"], endpoint_override=address["endpoint_url"])
+
+
+class Sorted(Figures, Result):
+    """The result of a sort, with its figures."""
+
+    checksum: str
+    manifest: str
+    passes: int
+    skipped: list[str]
+
+    def __init__(self, output: Path, figures: Json, **options: object) -> None:
+        Figures.__init__(self, figures)
+        Result.__init__(self, output, **{name: options[name] for name in ACCESS_OPTIONS & options.keys()})
+
+
+def _keys(key: object, from_: object, through: object) -> dict[str, object]:
+    ends = {"from_": from_, "through": through}
+    # As an option's value, a bare `None` would leave the option out.
+    return ends if key is ... else ends | {"key": (None,) if key is None else key}
