@@ -11,7 +11,8 @@ use skysort_core::input::{Filter, Glob};
 use skysort_core::planner::{MAX_PASSES, Prefer};
 use skysort_core::records::Fixed;
 use skysort_core::records::{Keys, Layout};
-use skysort_engine::{Client, Error, ErrorKind, Inputs, Location, Settings, aws};
+use skysort_core::spec::{Conflict, JobSpec};
+use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
 use skysort_units::{parse_rate, parse_size, parse_time};
 
 pub use self::table::{FormatName, TableFlags, compression};
@@ -43,28 +44,23 @@ impl LayoutFlags {
     /// The records that the three flags describe.
     pub fn fixed(self) -> Result<Fixed, Error> {
         let size = self.record_size.unwrap_or(Layout::default().record_size());
-        Fixed::new(size, self.key_offset, self.key_size).map_err(|error| {
-            ErrorKind::Usage.error(format!(
-                "{error}; check --record-size, --key-offset and --key-size"
-            ))
-        })
+        Fixed::new(size, self.key_offset, self.key_size)
+            .map_err(|error| ErrorKind::Usage.error(Conflict::Layout(error)))
     }
 
-    /// Whether the size of the records is only the default.
-    pub fn assumes_size(self) -> bool {
-        self.record_size.is_none()
+    /// Says in `spec` what the flags ask for.
+    pub fn describe(self, spec: &mut JobSpec) {
+        spec.source.record_size = self.record_size;
+        (spec.order.key_offset, spec.order.key_size) = (self.key_offset, self.key_size);
     }
 
     /// Fails if the three flags describe records, although the `other` flag says that they are
     /// rows.
-    pub fn refuse_beside(self, other: &str) -> Result<(), Error> {
+    pub fn refuse_beside(self, other: &'static str) -> Result<(), Error> {
         if self.layout().is_ok_and(|it| it == Layout::default()) {
             return Ok(());
         }
-        Err(ErrorKind::Usage.error(format!(
-            "{other} is for tables, but --record-size, --key-offset and --key-size are for \
-             fixed-width records; leave out one or the other"
-        )))
+        Err(ErrorKind::Usage.error(Conflict::LayoutOfTable(other)))
     }
 }
 
@@ -80,15 +76,9 @@ pub struct FilterFlags {
     exclude: Vec<Glob>,
 }
 
-impl FilterFlags {
-    /// The files of `locations` that the flags select.
-    pub fn select(self, locations: Vec<Location>) -> Inputs {
-        let Self { include, exclude } = self;
-        Inputs {
-            table: None,
-            locations,
-            filter: Filter { include, exclude },
-        }
+impl From<FilterFlags> for Filter {
+    fn from(FilterFlags { include, exclude }: FilterFlags) -> Self {
+        Self { include, exclude }
     }
 }
 

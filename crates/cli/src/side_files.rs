@@ -100,13 +100,10 @@ impl Data {
             .filter(|session| session.request.is_some());
         let last = sessions.max_by(|a, b| a.started_at.total_cmp(&b.started_at))?;
         let request = last.request?;
-        let globs = |texts: Vec<String>| texts.iter().flat_map(|text| text.parse()).collect();
+        let (inputs, filter) = request.asked.selection();
         Some(Self {
-            inputs: request.inputs.into_iter().map(PathBuf::from).collect(),
-            filter: Filter {
-                include: globs(request.include),
-                exclude: globs(request.exclude),
-            },
+            inputs: inputs.iter().map(PathBuf::from).collect(),
+            filter,
             output: None,
         })
     }

@@ -2,12 +2,13 @@
 
 use clap::{Args, ValueHint};
 use serde::Serialize;
-use skysort_core::input::{Share, Waivers, hidden_input};
+use skysort_core::input::Share;
 use skysort_core::plan::Plan;
 use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
-use skysort_core::records::{Checksum, Ties, Totals};
+use skysort_core::records::{Checksum, Totals};
+use skysort_core::spec::JobSpec;
 use skysort_core::table::{Column, Format, Table};
-use skysort_engine::{Error, ErrorKind, Location, Preview, SortRequest, Sorted};
+use skysort_engine::{ErrorKind, Location, Preview, SortOptions, Sorted};
 
 use crate::advice::Adviser;
 use crate::exit::Unfinished;
@@ -89,37 +90,33 @@ pub struct Sort {
 }
 
 impl Sort {
-    pub async fn run(self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
-        let (inputs, output) = self.locations()?;
-        self.check_hidden()?;
-        let mut request = SortRequest::new(self.filter.select(inputs), output);
-        request.inputs.table = self.table.request(self.layout)?;
-        request.layout = self.layout.layout()?;
-        if request.inputs.table.is_none() {
-            request.compression = self.table.compression();
-        }
-        request.ties = Ties {
-            unique: self.unique,
-            keep_together: self.keep_together,
+    pub async fn run(mut self, adviser: &Adviser<'_>) -> anyhow::Result<()> {
+        let output = self.output.pop().expect("clap requires one");
+        let mut spec = JobSpec::new([self.input].into_iter().chain(self.output), &output);
+        self.table.describe(&mut spec);
+        self.layout.describe(&mut spec);
+        spec.source.filter = self.filter.into();
+        spec.source.allow_hidden = self.allow_hidden;
+        spec.source.allow_unchecked_input = self.allow_unchecked_input;
+        spec.order.ties.unique = self.unique;
+        spec.order.ties.keep_together = self.keep_together;
+        spec.sink.file_bytes = self.file_size;
+        let options = SortOptions {
+            passes: self.passes.0,
+            prefer: self.prefer,
+            max_dollars: self.max_cost,
+            restart: self.restart,
         };
-        request.passes = self.passes.0;
-        request.file_bytes = self.file_size;
-        request.max_dollars = self.max_cost;
-        request.prefer = self.prefer;
-        request.restart = self.restart;
-        request.waivers = Waivers {
-            fixed_format: self.table.insist_on_fixed(),
-            unchecked_input: self.allow_unchecked_input,
-            assumed_record_size: self.layout.assumes_size() && request.inputs.table.is_none(),
-        };
-        let display = Display::new(Work::Sort, &request.output);
+        let output = Location::parse_output(&output)
+            .map_err(|why| ErrorKind::Usage.error(format!("OUTPUT {why}")))?;
+        let display = Display::new(Work::Sort, &output);
         let client = self.access.client(self.workers, display.clone())?;
         if self.dry_run {
-            let preview = client.assuming_deployment().preview(&request).await?;
-            print_preview(&request, &preview, display.saw_assumption(), self.json);
+            let preview = client.assuming_deployment().preview(&spec, options).await?;
+            print_preview(&output, &preview, display.saw_assumption(), self.json);
             return Ok(());
         }
-        let result = display.during(client.sort(&request)).await;
+        let result = display.during(client.sort(&spec, options)).await;
         if let Some(error) = display.leftovers() {
             progress::note(&format!(
                 "temporary files are left: {}",
@@ -127,7 +124,7 @@ impl Sort {
             ));
         }
         match result {
-            Ok(sorted) => print_sorted(&request, &sorted, self.json),
+            Ok(sorted) => print_sorted(&output, &sorted, self.json),
             Err(error) if error.is_resumable() && display.saw_plan() => {
                 return Err(Unfinished(error).into());
             }
@@ -135,37 +132,9 @@ impl Sort {
         }
         Ok(())
     }
-
-    fn typed_inputs(&self) -> impl Iterator<Item = &String> {
-        let (_, more_inputs) = self.output.split_last().expect("clap requires one");
-        [&self.input].into_iter().chain(more_inputs)
-    }
-
-    /// Fails if one of several INPUTs is hidden, and the user has not said that it is meant.
-    fn check_hidden(&self) -> Result<(), Error> {
-        let typed = Vec::from_iter(self.typed_inputs().cloned());
-        match hidden_input(&typed).filter(|_| !self.allow_hidden) {
-            Some(hidden) => Err(ErrorKind::Input.error(format!(
-                "{hidden} has a name that starts with _, as hidden copies do, and a shell's `*` \
-                 may have named it; leave it out of the INPUTs, or pass --allow-hidden to sort it too"
-            ))),
-            None => Ok(()),
-        }
-    }
-
-    /// The INPUTs and the OUTPUT.
-    fn locations(&self) -> Result<(Vec<Location>, Location), Error> {
-        let output = self.output.last().expect("clap requires one");
-        let inputs: Result<_, String> = self.typed_inputs().map(|input| input.parse()).collect();
-        Ok((
-            inputs.map_err(|why| ErrorKind::Usage.error(format!("INPUT {why}")))?,
-            Location::parse_output(output)
-                .map_err(|why| ErrorKind::Usage.error(format!("OUTPUT {why}")))?,
-        ))
-    }
 }
 
-fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
+fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {
     #[derive(Serialize)]
     struct Json<'a> {
         manifest: &'a str,
@@ -183,7 +152,7 @@ fn print_sorted(request: &SortRequest, sorted: &Sorted, json: bool) {
         figures: Figures,
     }
     let manifest = &sorted.manifest;
-    let bill = Bill::new(&sorted.bill, request.output.is_s3());
+    let bill = Bill::new(&sorted.bill, output.is_s3());
     if json {
         return figures::print_json(&Json {
             manifest: &sorted.manifest_path,
@@ -263,7 +232,7 @@ fn warning_for_spark(column: &Column) -> Option<String> {
     ))
 }
 
-fn print_preview(request: &SortRequest, preview: &Preview, is_assumed: bool, json: bool) {
+fn print_preview(output: &Location, preview: &Preview, is_assumed: bool, json: bool) {
     #[derive(Serialize)]
     struct Json<'a> {
         #[serde(flatten)]
@@ -280,7 +249,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, is_assumed: bool, jso
     let plan = &preview.plan;
     let decoded_bytes = preview.form.layout().decoded_bytes(preview.bytes);
     let records = preview.form.layout().count(decoded_bytes);
-    let bill = Bill::new(&preview.bill, request.output.is_s3());
+    let bill = Bill::new(&preview.bill, output.is_s3());
     if json {
         return figures::print_json(&Json {
             figures: Figures {
@@ -321,7 +290,7 @@ fn print_preview(request: &SortRequest, preview: &Preview, is_assumed: bool, jso
         println!("          {number}. {pass}");
     }
     let parts = human::count(preview.parts, "file");
-    println!("Output  {parts} in {}", request.output);
+    println!("Output  {parts} in {}", output);
     println!("Time    about {}", human::seconds(preview.forecast.seconds));
     println!("Cost    {bill}");
     if let Some(faster) = &preview.with_scratch_buckets {

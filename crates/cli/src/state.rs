@@ -3,19 +3,16 @@
 use std::fmt::Display;
 
 use skysort_core::ENGINE_VERSION;
-use skysort_core::formats::job::{Job, Outcome};
-use skysort_core::formats::session::Request;
-use skysort_core::input::hidden_input;
-use skysort_core::records::Layout;
-use skysort_core::table::{self, Format, KeyRequest, KeyType, Quote, Separator, Table};
+use skysort_core::formats::job::Outcome;
+use skysort_core::formats::legacy::request::tells_guesses;
+use skysort_core::spec::{JobSpec, Order};
+use skysort_core::table::Format;
 use skysort_engine::{Location, State, Status};
 
 use crate::human;
 
 /// The least memory that a local worker gets unasked.
 const LEAST_DEFAULT_MIB: u64 = 64;
-/// The version whose tables do not say what was guessed.
-const UNTOLD_GUESSES: &str = "0.2.0";
 
 /// The `state` of the JSON. Until a job has a manifest, nobody can read its result.
 pub fn name(state: State) -> &'static str {
@@ -80,13 +77,12 @@ pub struct NextStep {
 impl NextStep {
     pub fn of(status: &Status, output: &Location) -> Option<Self> {
         let last = status.sessions.last();
-        let sessions = status.sessions.iter().rev();
-        let mut recorded = (sessions.map(|session| &session.request))
-            .chain([&status.job.request])
-            .flatten();
-        let recorded = recorded.next();
-        let request = (recorded.cloned()).unwrap_or_else(|| guess_request(&status.job));
-        let mut words = sort_words(&request, output, &status.job);
+        let recorded = status.job.last_request(&status.sessions);
+        let mut words = sort_words(&status.job.spec(recorded, &output.to_string()));
+        if let Some(request) = recorded {
+            words.extend(flags("--function", &request.function));
+            words.extend(flags("--workers", request.workers));
+        }
         let limits = last.and_then(|session| session.limits);
         let is_local = !output.is_s3() || limits.is_some_and(|limits| !limits.on_lambda);
         if output.is_s3() && is_local {
@@ -109,15 +105,13 @@ impl NextStep {
             words.extend(flag("--memory", format!("{planned_mib}MiB")));
         }
         // The old limit may be what stopped the job, and would then stop it again.
-        let caution = request.max_dollars.map(|dollars| {
+        let caution = recorded.and_then(|it| it.max_dollars).map(|dollars| {
             format!("The last run had --max-cost {dollars}. This has no limit unless you add one.")
         });
         let doubt = "The job does not record its INPUTs or patterns, so check those first.";
         let untold = "Nor does it record whether you gave a key its type: if you did, add that.";
         let caution = caution.or_else(|| match (recorded, &status.job.form.table()) {
-            (None, Some(_)) if status.job.engine == UNTOLD_GUESSES => {
-                Some(format!("{doubt} {untold}"))
-            }
+            (None, Some(_)) if !tells_guesses(&status.job) => Some(format!("{doubt} {untold}")),
             _ => recorded.is_none().then(|| doubt.to_owned()),
         });
         let engine = &status.job.engine;
@@ -133,58 +127,47 @@ impl NextStep {
     }
 }
 
-fn sort_words(request: &Request, output: &Location, job: &Job) -> Vec<String> {
+/// The `sort` that asks for `spec`.
+fn sort_words(spec: &JobSpec) -> Vec<String> {
+    let JobSpec {
+        source,
+        transform,
+        order,
+        sink,
+    } = spec;
     let mut words = vec!["sort".to_owned()];
-    words.extend(request.inputs.iter().cloned());
-    words.push(output.to_string());
-    words.extend(flags("--include", &request.include));
-    words.extend(flags("--exclude", &request.exclude));
-    words.extend(flags("--function", &request.function));
-    words.extend(flags("--workers", request.workers));
-    let layout = job.form.layout();
-    if let Some(table) = &job.form.table() {
-        // What was guessed is left to be guessed again: a guess is watched, and a given word is not.
-        let guessed = || guess_table(table, &job.engine);
-        words.extend(table_words(&request.table.clone().unwrap_or_else(guessed)));
-    } else {
-        if !request.waivers.assumed_record_size {
-            words.extend(flag("--record-size", layout.record_size()));
-        }
-        if layout != Layout::default() {
-            words.extend(flag("--key-offset", layout.key_offset()));
-            words.extend(flag("--key-size", layout.key_size()));
-        }
+    words.extend(source.inputs.iter().chain([&sink.output]).cloned());
+    words.extend(flags("--include", &source.filter.include));
+    words.extend(flags("--exclude", &source.filter.exclude));
+    let keys = Vec::from_iter(order.by.iter().map(ToString::to_string));
+    words.extend(flags("--by", (!keys.is_empty()).then(|| keys.join(","))));
+    words.extend(flags("--record-size", source.record_size));
+    let usual = Order::default();
+    if (order.key_offset, order.key_size) != (usual.key_offset, usual.key_size) {
+        words.extend(flag("--key-offset", order.key_offset));
+        words.extend(flag("--key-size", order.key_size));
     }
-    if !job.form.compression().is_none() {
-        words.extend(flag("--compress", job.form.compression()));
-    }
-    if request.waivers.fixed_format {
-        words.extend(flag("--format", "fixed"));
-    }
+    words.extend(flags("--format", source.format));
+    words.extend(flags("--separator", source.separator));
+    words.extend(flags("--quote", source.quote));
+    words.extend(flags("--to", sink.to_parquet.then_some(Format::Parquet)));
+    words.extend(flags("--type", &transform.types));
+    words.extend(flags("--compress", sink.compression));
+    words.extend(flags(
+        "--file-size",
+        sink.file_bytes.map(|it| format!("{it}B")),
+    ));
     let switches = [
-        ("--unique", job.plan.ties.unique),
-        ("--keep-together", job.plan.ties.keep_together),
-        ("--allow-unchecked-input", request.waivers.unchecked_input),
-        ("--allow-hidden", hidden_input(&request.inputs).is_some()),
+        ("--header", source.header == Some(true)),
+        ("--no-header", source.header == Some(false)),
+        ("--no-folder-columns", transform.no_folder_columns),
+        ("--unique", order.ties.unique),
+        ("--keep-together", order.ties.keep_together),
+        ("--allow-unchecked-input", source.allow_unchecked_input),
+        ("--allow-hidden", source.allow_hidden),
     ];
     let set = switches.into_iter().filter(|(_, is_set)| *is_set);
     words.extend(set.map(|(name, _)| name.to_owned()));
-    words
-}
-
-fn table_words(asked: &table::Request) -> Vec<String> {
-    let keys: Vec<_> = asked.keys.iter().map(ToString::to_string).collect();
-    let mut words = flags("--by", (!keys.is_empty()).then(|| keys.join(",")));
-    words.extend(flags("--format", asked.format));
-    words.extend(flags("--separator", asked.separator));
-    words.extend(flags("--quote", asked.quote));
-    words.extend((asked.header).map(|has| if has { "--header" } else { "--no-header" }.to_owned()));
-    words.extend(flags("--to", asked.to_parquet.then_some(Format::Parquet)));
-    words.extend(flags("--type", &asked.types));
-    words.extend(flags("--compress", asked.compression));
-    if asked.no_folder_columns {
-        words.push("--no-folder-columns".to_owned());
-    }
     words
 }
 
@@ -198,48 +181,5 @@ fn flag(name: &str, value: impl Display) -> Vec<String> {
     match value.to_string() {
         value if value.starts_with('-') => vec![format!("{name}={value}")],
         value => vec![name.to_owned(), value],
-    }
-}
-
-/// What was said of a `table` to the version `engine`, which did not store that. Whatever may have
-/// been a guess is left out.
-fn guess_table(table: &Table, engine: &str) -> table::Request {
-    let tells_guesses = engine != UNTOLD_GUESSES;
-    let is_given = |key: &table::Key| match tells_guesses {
-        true => !table.guesses.key_types.contains(&key.name),
-        // As text, no two values that differ are equal.
-        false => key.key_type == KeyType::Text,
-    };
-    let key = |key: &table::Key| KeyRequest {
-        name: key.name.clone(),
-        key_type: is_given(key).then_some(key.key_type),
-        descending: key.descending,
-    };
-    let dialect = table.dialect.as_ref().filter(|_| tells_guesses);
-    let unusual = dialect.filter(|it| it.header.is_none() || !matches!(it.separator, ',' | '\t'));
-    let quote = dialect.and_then(|it| it.quote);
-    table::Request {
-        format: Some(table.format),
-        keys: table.keys.iter().map(key).collect(),
-        to_parquet: table.output != table.format || !table.types.is_empty(),
-        compression: Some(table.compression),
-        separator: unusual.map(|dialect| Separator(dialect.separator as u8)),
-        quote: quote.filter(|&it| it != Quote::Standard && !table.guesses.no_quoting),
-        header: None,
-        no_folder_columns: table.no_folder_columns,
-        types: table.types.clone(),
-    }
-}
-
-/// The request for a job whose drivers did not store theirs.
-fn guess_request(job: &Job) -> Request {
-    // A job that was given one file records its folder, which may hold others.
-    let input = match job.files.inline() {
-        [file] if !file.path.contains('/') => format!("{}{}", job.input, file.path),
-        _ => job.input.clone(),
-    };
-    Request {
-        inputs: vec![input],
-        ..Request::default()
     }
 }

@@ -1,6 +1,7 @@
 //! `skysort verify`.
 
 use clap::{Args, ValueHint};
+use skysort_engine::Inputs;
 use skysort_engine::Location;
 
 use crate::figures::{self, Bill};
@@ -40,7 +41,11 @@ impl Verify {
     pub async fn run(self) -> anyhow::Result<()> {
         let display = Display::new(Work::Verify, &self.output);
         let client = self.access.client(self.workers, display.clone())?;
-        let input = (!self.input.is_empty()).then(|| self.filter.select(self.input));
+        let input = (!self.input.is_empty()).then(|| Inputs {
+            locations: self.input,
+            filter: self.filter.into(),
+            table: None,
+        });
         let verified = display
             .during(client.verify(&self.output, input.as_ref()))
             .await?;

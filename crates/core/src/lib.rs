@@ -36,6 +36,7 @@ pub mod report;
 pub mod safeguard;
 pub mod scheduler;
 pub mod shape;
+pub mod spec;
 pub mod stage;
 pub mod step;
 pub mod table;

@@ -18,7 +18,7 @@ pub mod worker;
 
 pub use driver::{
     Check, Cleaned, Client, Content, Environment, Event, Fleet, GenerateRequest, Generated,
-    JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles, S3Address, Settings, SortRequest,
+    JobHandle, KeyBounds, Listed, Preview, Progress, ResultFiles, S3Address, Settings, SortOptions,
     Sorted, Standing, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};

@@ -13,16 +13,17 @@ use skysort_core::names::Scratch;
 use skysort_core::plan::Plan;
 use skysort_core::planner::Forecast;
 use skysort_core::platform::{MemorySizes, Platform};
+use skysort_core::records::Layout;
 use skysort_core::scheduler::{Reply, Tuning};
+use skysort_core::spec::JobSpec;
 use skysort_core::task::Stop;
 use skysort_engine::invoker::Invoker;
 use skysort_engine::store::{Notify, Stores};
 use skysort_engine::{
-    Client, Environment, Fleet, Location, Result, Settings, SortRequest, Sorted, Status,
+    Client, Environment, Fleet, Location, Result, Settings, SortOptions, Sorted, Status,
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::data::Clicks;
 use crate::functions::{self, Call};
 use crate::machine::Machine;
 use crate::tenant::{CommandId, Event, Tenant};
@@ -85,18 +86,23 @@ impl Command {
     pub async fn sort(&self, restart: bool) -> Result<Sorted> {
         let tenant = self.tenant();
         let scenario = &tenant.world.scenario;
-        let mut request = SortRequest {
-            layout: scenario.layout,
-            compression: scenario.compression,
+        let mut spec = JobSpec::new([tenant.input()], self.output());
+        match (scenario.table, scenario.layout) {
+            (Some(clicks), _) => spec.set_table(clicks.request()),
+            (None, Layout::Fixed(fixed)) => {
+                spec.set_layout(fixed);
+                spec.sink.compression = Some(scenario.compression);
+            }
+            (None, Layout::Rows { .. }) => unreachable!("only a table has rows"),
+        }
+        spec.sink.file_bytes = scenario.file_bytes;
+        let options = SortOptions {
             passes: scenario.passes,
-            file_bytes: scenario.file_bytes,
             prefer: scenario.prefer,
             restart,
             max_dollars: self.max_dollars,
-            ..SortRequest::new(location(&tenant.input()), self.output())
         };
-        request.inputs.table = scenario.table.map(Clicks::request);
-        Box::pin(self.client.sort(&request)).await
+        Box::pin(self.client.sort(&spec, options)).await
     }
 
     pub async fn cancel(&self) -> Result<()> {

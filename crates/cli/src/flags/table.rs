@@ -2,10 +2,8 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
-use skysort_core::table::{Compression, Format, GivenType, KeyRequest, Quote, Request, Separator};
-use skysort_engine::{Error, ErrorKind};
-
-use super::LayoutFlags;
+use skysort_core::spec::{JobSpec, SourceFormat};
+use skysort_core::table::{Compression, Format, GivenType, KeyRequest, Quote, Separator};
 
 /// A value of `--format`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -84,47 +82,20 @@ pub struct TableFlags {
 }
 
 impl TableFlags {
-    /// Whether the input is to be taken as fixed-width records, whatever it looks like.
-    pub fn insist_on_fixed(&self) -> bool {
-        self.format == Some(FormatName::Fixed)
-    }
-
-    /// How a result of fixed-width records is compressed.
-    pub fn compression(&self) -> Compression {
-        self.compress.unwrap_or_default()
-    }
-
-    /// What the flags ask for, unless the records have a fixed width.
-    pub fn request(&self, layout: LayoutFlags) -> Result<Option<Request>, Error> {
-        let refuse = |why: &str| Err(ErrorKind::Usage.error(why));
-        let format = self.format.and_then(FormatName::of_table);
-        let has_keys = !self.by.is_empty();
-        match format {
-            None if has_keys && self.insist_on_fixed() => refuse(
-                "--by names columns, and --format fixed has none: use --key-offset and --key-size",
-            ),
-            None if !has_keys && self.to.is_some() => refuse("--to is for tables: pass --by too"),
-            None if !has_keys && self.compress == Some(Compression::Gzip) => {
-                refuse("--compress gzip is for tables: pass --by too, or --compress zstd")
-            }
-            None if !has_keys => Ok(None),
-            Some(format) if !has_keys && format != Format::Lines => refuse(&format!(
-                "--format {format} needs the columns to sort by: pass --by too"
-            )),
-            _ => {
-                layout.refuse_beside(if has_keys { "--by" } else { "this --format" })?;
-                Ok(Some(Request {
-                    format,
-                    keys: self.by.clone(),
-                    to_parquet: self.to.is_some(),
-                    compression: self.compress,
-                    no_folder_columns: self.no_folder_columns,
-                    separator: self.separator,
-                    quote: self.quote,
-                    header: (self.header || self.no_header).then_some(self.header),
-                    types: self.types.clone(),
-                }))
-            }
-        }
+    /// Says in `spec` what the flags ask for.
+    pub fn describe(self, spec: &mut JobSpec) {
+        let format = |name: FormatName| {
+            name.of_table()
+                .map_or(SourceFormat::Fixed, SourceFormat::Table)
+        };
+        spec.source.format = self.format.map(format);
+        spec.source.separator = self.separator;
+        spec.source.quote = self.quote;
+        spec.source.header = (self.header || self.no_header).then_some(self.header);
+        spec.transform.no_folder_columns = self.no_folder_columns;
+        spec.transform.types = self.types;
+        spec.order.by = self.by;
+        spec.sink.to_parquet = self.to.is_some();
+        spec.sink.compression = self.compress;
     }
 }

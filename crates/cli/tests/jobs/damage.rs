@@ -8,7 +8,8 @@ use skysort_core::formats::index::Index;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
-use skysort_engine::{Client, Event, Settings, SortRequest};
+use skysort_core::spec::JobSpec;
+use skysort_engine::{Client, Event, Settings, SortOptions};
 
 use crate::world::{DATA, PROGRAM, SMALL_CELLS, World};
 
@@ -293,11 +294,10 @@ async fn a_local_file_that_is_rewritten_mid_job_fails_by_name() {
         program: PROGRAM.into(),
         ..Settings::default()
     };
-    let [input, output] =
-        ["in", "out"].map(|name| world.path(name).to_str().unwrap().parse().unwrap());
-    let request = SortRequest::new(input, output);
+    let mut spec = JobSpec::new([world.path("in").display()], world.path("out").display());
+    spec.source.record_size = Some(100);
     let error = Client::new(settings, rewrite, Default::default())
-        .sort(&request)
+        .sort(&spec, SortOptions::default())
         .await
         .unwrap_err();
     assert!(error.to_string().contains("in/b has changed"), "{error}");

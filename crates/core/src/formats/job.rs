@@ -4,7 +4,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Damage;
-use super::session::Request;
+use super::legacy::request::EarlierRequest;
+use super::session::{Asked, Request, Session};
 use crate::budget::Budget;
 use crate::commit::Renamed;
 use crate::cost::Usage;
@@ -14,6 +15,7 @@ use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
 use crate::records::{Model, Ties};
+use crate::spec::JobSpec;
 
 /// What a job sorts, and how its first pass is done. Its [`Stage`](crate::stage::Stage)s say the
 /// rest.
@@ -140,6 +142,26 @@ impl Job {
     /// Bytes of input.
     pub fn bytes(&self) -> u64 {
         self.files.bytes()
+    }
+
+    /// The last request that was made of it: by one of its `sessions`, oldest first, or else by the
+    /// command that began it.
+    pub fn last_request<'a>(&'a self, sessions: &'a [Session]) -> Option<&'a Request> {
+        let mut requests = sessions.iter().rev().map(|session| &session.request);
+        requests.find_map(Option::as_ref).or(self.request.as_ref())
+    }
+
+    /// The sort that `request` asked of it, now that it lies in `output`.
+    pub fn spec(&self, request: Option<&Request>, output: &str) -> JobSpec {
+        match request.map(|request| &request.asked) {
+            Some(Asked::Spec { spec }) => {
+                let mut spec = JobSpec::clone(spec);
+                output.clone_into(&mut spec.sink.output);
+                spec
+            }
+            Some(Asked::Earlier(request)) => request.spec(self, output),
+            None => EarlierRequest::guess(self).spec(self, output),
+        }
     }
 
     /// How a sort of the files in `input` would not be this job, whatever the files are.

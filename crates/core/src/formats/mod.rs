@@ -8,6 +8,7 @@ pub mod digest;
 pub mod frame;
 pub mod index;
 pub mod job;
+pub mod legacy;
 pub mod manifest;
 pub mod packed_block;
 pub mod sealed;

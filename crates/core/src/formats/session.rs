@@ -11,9 +11,11 @@ use std::time::Duration;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::legacy::request::EarlierRequest;
 use crate::cost::{InputReads, Prices, Requests, Usage};
-use crate::input::Waivers;
+use crate::input::Filter;
 use crate::names::{JobId, Scratch, Series};
+use crate::spec::JobSpec;
 use crate::step::Kind;
 
 /// One run of the driver.
@@ -115,30 +117,49 @@ pub struct Leader {
     pub extra: Duration,
 }
 
-/// The parts of a request to sort that the job's record does not show.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+/// What one command asked of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// The files and folders.
-    pub inputs: Vec<String>,
-    /// The patterns that their files must match one of.
-    pub include: Vec<String>,
-    /// The patterns that they must match none of.
-    pub exclude: Vec<String>,
-    /// What was said of the table, if they are one.
-    #[serde(skip_serializing_if = "is_default")]
-    pub table: Option<crate::table::Request>,
-    /// The checks of the input that were not to be made.
-    pub waivers: Waivers,
+    /// The sort.
+    #[serde(flatten)]
+    pub asked: Asked,
     /// The function, if one was named.
     pub function: Option<String>,
     /// The most that the job was to cost.
     pub max_dollars: Option<f64>,
     /// The most workers that were to run at once.
     pub workers: Option<u32>,
-    /// The size that the result's files were to have.
-    #[serde(skip_serializing_if = "is_default")]
-    pub file_bytes: Option<u64>,
+}
+
+/// The sort that a [`Request`] is for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Asked {
+    /// All of it.
+    Spec {
+        /// Its paths are absolute.
+        spec: Box<JobSpec>,
+    },
+    /// As much of it as an earlier release stored.
+    Earlier(Box<EarlierRequest>),
+}
+
+impl Asked {
+    /// All of the sort, unless an earlier release asked for it.
+    pub fn spec(&self) -> Option<&JobSpec> {
+        match self {
+            Self::Spec { spec } => Some(spec),
+            Self::Earlier(_) => None,
+        }
+    }
+
+    /// Its INPUTs and their filter.
+    pub fn selection(&self) -> (&[String], Filter) {
+        match self {
+            Self::Spec { spec } => (&spec.source.inputs, spec.source.filter.clone()),
+            Self::Earlier(request) => request.selection(),
+        }
+    }
 }
 
 /// All that is needed to find the files that a job has made.

@@ -148,7 +148,7 @@ impl Ledger {
     /// The keys that the command which has joined a job asked for.
     pub fn asked_keys(&self) -> Vec<KeyRequest> {
         let request = self.recorder.session.request.as_ref();
-        let table = request.and_then(|it| it.table.as_ref());
+        let table = request.and_then(|it| it.asked.spec()?.table_request());
         table.map(|it| it.keys_or_line()).unwrap_or_default()
     }
 

@@ -3,14 +3,13 @@
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::job::Job;
+use skysort_core::formats::session::Request;
 use skysort_core::input::{self, Files, Input, Survey};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Problem};
 use skysort_core::platform::Platform;
 use skysort_core::records::Model;
-use skysort_core::records::RowEstimate;
-use skysort_core::table::Compression;
 use tokio::time::Instant;
 
 use super::clock::Clock;
@@ -19,7 +18,7 @@ use super::lease::LAPSE;
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
 use super::queue::Queue;
-use super::{Client, Fleet, SortRequest, check_disk, check_lasting, manage};
+use super::{Client, Fleet, SortRequest, check_disk, manage};
 use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
@@ -73,27 +72,7 @@ impl Client {
         intent: Intent,
     ) -> Result<(OpenJob, FoundInput, Ledger)> {
         let started = Instant::now();
-        let inputs = &request.inputs;
-        // The survey will say more of a table's rows.
-        let layout = match inputs.table {
-            Some(_) => RowEstimate::default().into(),
-            None => request.layout,
-        };
-        check_lasting(&request.output)?;
-        if let Some(input) = inputs.holder_of(&request.output) {
-            return Err(ErrorKind::Usage.error(format!(
-                "OUTPUT {} is inside INPUT {input}, where it would become input",
-                request.output
-            )));
-        }
-        if !matches!(
-            (request.compression, &inputs.table),
-            (Compression::None, _) | (Compression::Zstd, None)
-        ) {
-            return Err(ErrorKind::Usage.error(
-                "fixed-width records take only zstd, and a table's compression is part of its request",
-            ));
-        }
+        let (inputs, layout) = (&request.inputs, request.layout);
         let access = self.access(&request.output, &inputs.locations).await?;
         let output = access.output();
         let fleet = async {
@@ -103,8 +82,8 @@ impl Client {
             Result::<_>::Ok((fleet, tickets.map(|it| Queue::watch(it, Clock::new(self)))))
         };
         let (listing, latest, fleet) = tokio::join!(
-            Listing::read(&access.stores, inputs, layout, request.waivers),
-            occupant(&output, request.restart),
+            Listing::read(&access.stores, inputs, layout, request.spec.waivers()),
+            occupant(&output, request.options.restart),
             fleet
         );
         let listing = listing?;
@@ -113,7 +92,7 @@ impl Client {
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         ledger.queue = queue;
         let is_resumed = match &latest {
-            Some(latest) if request.restart && !latest.is_committed() => {
+            Some(latest) if request.options.restart && !latest.is_committed() => {
                 output.of(latest).is_complete(latest).await?
             }
             _ => true,
@@ -140,14 +119,14 @@ impl Client {
         let problem = Problem {
             ratios: survey.sample.ratios(),
             reread_share: survey.sample.reread_share,
-            prefer: request.prefer,
+            prefer: request.options.prefer,
             workers: self.settings.workers,
-            passes: request.passes,
-            file_bytes: request.file_bytes,
-            ties: request.ties,
+            passes: request.options.passes,
+            file_bytes: request.spec.sink.file_bytes,
+            ties: request.spec.order.ties,
             ..Problem::new(survey.sample.layout, &Input::from(&survey.files))
         }
-        .in_form(&survey.sample.form(request.compression));
+        .in_form(&request.form(&survey.sample));
         let input = FoundInput {
             survey,
             was_compared_with: same_job.map(|job| job.id),
@@ -158,7 +137,7 @@ impl Client {
             previous => {
                 let number = previous.as_ref().map_or(1, |it| it.generation.0 + 1);
                 if let Some(table) = input.survey.sample.table.as_ref()
-                    && request.ties.unique
+                    && request.spec.order.ties.unique
                 {
                     table.check_unique()?;
                 }
@@ -202,9 +181,9 @@ impl Client {
         };
         let (output, job) = (access.output().of(&stored), stored.job()?);
         let is_own = job.engine == ENGINE_VERSION;
-        let inputs = self.record_of(request).inputs;
+        let has_same_inputs = |it: &Request| it.asked.selection().0 == request.spec.source.inputs;
         let is_meant =
-            request.restart || is_own && job.request.as_ref().is_some_and(|it| it.inputs == inputs);
+            request.options.restart || is_own && job.request.as_ref().is_some_and(has_same_inputs);
         if !is_meant {
             return Ok(None);
         }
@@ -350,7 +329,7 @@ impl Client {
             first_usage: None,
             files: input.survey.files.clone(),
             skipped: input.survey.skipped.names.clone(),
-            form: input.survey.sample.form(request.compression),
+            form: request.form(&input.survey.sample),
             scratch: fleet.scratch.clone(),
             model: input.model_for(&plan),
             plan,
@@ -360,7 +339,7 @@ impl Client {
         job.scratch.count = useful.max(FEWEST_BUCKETS).min(job.scratch.count.into()) as u32;
         let Estimate { bill, .. } = Estimate::new(&job, &input.problem, platform, prices);
         let dollars = bill.dollars();
-        match request.max_dollars {
+        match request.options.max_dollars {
             Some(limit) if dollars > limit => Err(ErrorKind::CostLimit
                 .error(format!(
                     "the job would cost about ${dollars:.4}, and its limit is ${limit}, so nothing was started"
@@ -417,23 +396,24 @@ impl OpenJob {
                 .any(|files| matches!(files, Files::Stored(_)));
             named.or_else(|| is_other.then(|| "its input has other files".to_owned()))
         };
-        let form = survey.sample.form(request.compression);
-        let difference =
-            job.difference(&form, request.ties, folder)
-                .or_else(|| match input.was_compared_with {
-                    Some(id) if id == job.id => survey.difference.clone(),
-                    _ if job.files == survey.files => None,
-                    _ => other_files(),
-                });
+        let form = request.form(&survey.sample);
+        let difference = job
+            .difference(&form, request.spec.order.ties, folder)
+            .or_else(|| match input.was_compared_with {
+                Some(id) if id == job.id => survey.difference.clone(),
+                _ if job.files == survey.files => None,
+                _ => other_files(),
+            });
         // A resume keeps the job's plan, which has decided the size of its files.
         let is_resumed = !self.is_new && !self.stored.is_committed();
         let own_size = job
             .request
             .as_ref()
             .filter(|_| is_resumed)
-            .map(|it| it.file_bytes);
+            .map(|it| it.asked.spec()?.sink.file_bytes);
         let other_size = || {
-            let is_other = request.file_bytes.is_some() && request.file_bytes != own_size?;
+            let is_other =
+                request.spec.sink.file_bytes.is_some() && request.spec.sink.file_bytes != own_size?;
             is_other.then(|| "it was begun without this --file-size".to_owned())
         };
         let Some(difference) = difference.or_else(other_size) else {

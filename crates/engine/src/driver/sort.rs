@@ -8,15 +8,14 @@ use skysort_core::cost::Bill;
 use skysort_core::form::Form;
 use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
-use skysort_core::formats::session::Request;
-use skysort_core::input::{Input, Share, Waivers};
+use skysort_core::formats::session::{Asked, Request};
+use skysort_core::input::{Input, Share};
 use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
-use skysort_core::planner::{self, Forecast, Prefer};
+use skysort_core::planner::{self, Forecast};
 use skysort_core::platform::Platform;
-use skysort_core::records::{Layout, Ties};
 use skysort_core::shape::Shape;
-use skysort_core::table::Compression;
+use skysort_core::spec::JobSpec;
 use skysort_units as units;
 use tokio::time::timeout;
 
@@ -24,59 +23,11 @@ use super::committing::Ending;
 use super::ledger::Ledger;
 use super::opening::{Estimate, FoundInput, Intent, OpenJob, with_retrieval};
 use super::sessions::{Purpose, Sessions};
-use super::{Client, Event};
+use super::{Client, Event, SortOptions, SortRequest};
 use crate::error::{ErrorKind, Remedy, Result};
-use crate::store::Location;
-use crate::worker::list::Inputs;
 
 /// How long someone who has stopped a sort waits to hear what its job holds.
 const TIME_TO_COUNT: Duration = Duration::from_secs(1);
-
-/// What to sort.
-#[derive(Clone, Debug)]
-pub struct SortRequest {
-    /// Files and folders.
-    pub inputs: Inputs,
-    /// A folder.
-    pub output: Location,
-    /// How the input divides into records, unless `inputs` says that it is a table.
-    pub layout: Layout,
-    /// How the result is compressed, likewise. Such records take no gzip.
-    pub compression: Compression,
-    /// What to do about equal keys.
-    pub ties: Ties,
-    /// The number of passes, if the planner is not to choose.
-    pub passes: Option<u8>,
-    /// The size of the result's files, if the planner is not to choose.
-    pub file_bytes: Option<u64>,
-    /// The most that the job may cost, across resumes.
-    pub max_dollars: Option<f64>,
-    /// Whether to abandon a job that has not committed, and start afresh.
-    pub restart: bool,
-    /// Which of time and money the plan should spare.
-    pub prefer: Prefer,
-    /// The checks of the input that are not to be made.
-    pub waivers: Waivers,
-}
-
-impl SortRequest {
-    /// The sort of `inputs` into `output`, with the default layout and no limits.
-    pub fn new(inputs: impl Into<Inputs>, output: Location) -> Self {
-        Self {
-            inputs: inputs.into(),
-            output,
-            layout: Layout::default(),
-            compression: Compression::None,
-            ties: Ties::default(),
-            passes: None,
-            file_bytes: None,
-            max_dollars: None,
-            restart: false,
-            prefer: Prefer::default(),
-            waivers: Waivers::default(),
-        }
-    }
-}
 
 /// A sort that has not been started.
 #[derive(Clone, Debug, Serialize)]
@@ -124,7 +75,8 @@ pub struct Sorted {
 
 impl Client {
     /// Plans a sort, and writes nothing.
-    pub async fn preview(&self, request: &SortRequest) -> Result<Preview> {
+    pub async fn preview(&self, spec: &JobSpec, options: SortOptions) -> Result<Preview> {
+        let request = &SortRequest::new(spec, options)?;
         let (open, input, ledger) = self
             .interruptible(self.open(request, Intent::Preview))
             .await?;
@@ -168,7 +120,8 @@ impl Client {
     }
 
     /// Sorts, and returns once the manifest is stored and the intermediates are deleted.
-    pub async fn sort(&self, request: &SortRequest) -> Result<Sorted> {
+    pub async fn sort(&self, spec: &JobSpec, options: SortOptions) -> Result<Sorted> {
+        let request = &SortRequest::new(spec, options)?;
         let opened = self.interruptible(self.open(request, Intent::Sort)).await;
         let (mut open, input, mut ledger) = match opened {
             Err(refusal) if matches!(refusal.kind(), ErrorKind::Input | ErrorKind::Output) => {
@@ -387,30 +340,23 @@ impl Client {
         ledger.set_prices(with_retrieval(ledger.prices(), job));
         // Joining stores a session and takes the lease, which a job at its limit cannot pay for.
         if stored.outcome.is_none() && !open.is_new {
-            ledger.check_affordable(job, request.max_dollars, dollars)?;
+            ledger.check_affordable(job, request.options.max_dollars, dollars)?;
         }
         let place = (&output.store, stored.generation);
         ledger.join(place, job, self.record_of(request), sessions, dollars);
         match ending {
             Some(ending) => Ok(ending),
-            None => self.take_part(open, request.waivers, ledger).await,
+            None => self.take_part(open, request.spec.waivers(), ledger).await,
         }
     }
 
     pub(super) fn record_of(&self, request: &SortRequest) -> Request {
-        fn texts(values: &[impl ToString]) -> Vec<String> {
-            values.iter().map(ToString::to_string).collect()
-        }
+        let spec = Box::new(request.spec.clone());
         Request {
-            inputs: texts(&request.inputs.locations),
-            include: texts(&request.inputs.filter.include),
-            exclude: texts(&request.inputs.filter.exclude),
-            table: request.inputs.table.clone(),
-            waivers: request.waivers,
+            asked: Asked::Spec { spec },
             function: self.settings.function.clone(),
-            max_dollars: request.max_dollars,
+            max_dollars: request.options.max_dollars,
             workers: self.settings.workers,
-            file_bytes: request.file_bytes,
         }
     }
 }

@@ -1,0 +1,316 @@
+//! What a job is to do, as its user says it.
+//!
+//! A [`JobSpec`] leaves open whatever the input can tell. The survey resolves it once, to pinned
+//! files and a [`Form`](crate::form::Form), and the job's record keeps all three.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::input::{Filter, Waivers};
+use crate::records::{Fixed, Layout, LayoutError, RowEstimate, Ties};
+use crate::table::{self, Compression, Format, GivenType, KeyRequest, Quote, Separator};
+
+/// A sort: which records, changed how, in what order, and written where. Each field is an option of
+/// `skysort sort`, and errors call it by that name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct JobSpec {
+    /// Where the records are, and how they are read.
+    pub source: Source,
+    /// What is done to each between reading and sorting.
+    pub transform: Transform,
+    /// How they are ordered.
+    pub order: Order,
+    /// Where the result goes, and how it is written.
+    pub sink: Sink,
+}
+
+/// Where a job's records are, and how they are read.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Source {
+    /// Local paths or `s3://` URLs, of files or folders. Equal keys keep the order of these.
+    pub inputs: Vec<String>,
+    /// Which of their files count: `--include` and `--exclude`.
+    #[serde(flatten)]
+    pub filter: Filter,
+    /// What they hold, if that is not to be told from their names and first bytes.
+    pub format: Option<SourceFormat>,
+    /// The size of fixed-width records. Without it, the files must show that it is the default.
+    pub record_size: Option<usize>,
+    /// What lies between two fields of delimited text.
+    pub separator: Option<Separator>,
+    /// How those fields are quoted.
+    pub quote: Option<Quote>,
+    /// Whether their first line names them.
+    pub header: Option<bool>,
+    /// Whether one of several inputs may have a hidden name.
+    pub allow_hidden: bool,
+    /// Whether files that have no checksum may be read over a connection that has no TLS.
+    pub allow_unchecked_input: bool,
+}
+
+/// What the files of a [`Source`] hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SourceFormat {
+    /// Fixed-width records, whatever they look like.
+    Fixed,
+    /// A table.
+    #[serde(untagged)]
+    Table(Format),
+}
+
+impl fmt::Display for SourceFormat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Fixed => f.write_str("fixed"),
+            Self::Table(format) => format.fmt(f),
+        }
+    }
+}
+
+/// What is done to each row of a table between reading and sorting.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Transform {
+    /// Whether the values of folders such as `dt=2026-12-21/` are left out.
+    pub no_folder_columns: bool,
+    /// The types of columns that are not to be inferred: `--type`.
+    pub types: Vec<GivenType>,
+}
+
+/// How a job's records are ordered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Order {
+    /// The columns to sort by. With any, the input is a table.
+    pub by: Vec<KeyRequest>,
+    /// The bytes of a fixed-width record before its key.
+    pub key_offset: usize,
+    /// The bytes of that key.
+    pub key_size: usize,
+    /// What to do about equal keys: `--unique` and `--keep-together`.
+    #[serde(flatten)]
+    pub ties: Ties,
+}
+
+impl Default for Order {
+    fn default() -> Self {
+        let layout = Layout::default();
+        Self {
+            by: Vec::new(),
+            key_offset: layout.key_offset(),
+            key_size: layout.key_size(),
+            ties: Ties::default(),
+        }
+    }
+}
+
+/// Where a job's result goes, and how it is written.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Sink {
+    /// An empty or new folder, as a local path or an `s3://` URL.
+    pub output: String,
+    /// Whether a table becomes Parquet, whatever it was: `--to parquet`.
+    pub to_parquet: bool,
+    /// The files' compression, if it is not the usual one: `--compress`.
+    pub compression: Option<Compression>,
+    /// Their size, if the planner is not to choose: `--file-size`.
+    pub file_bytes: Option<u64>,
+}
+
+/// Why the fields of a [`JobSpec`] describe no sort.
+#[derive(Debug, thiserror::Error)]
+pub enum Conflict {
+    /// Columns are named, and the records are said to have none.
+    #[error("--by names columns, and --format fixed has none: use --key-offset and --key-size")]
+    ColumnsOfFixed,
+    /// The records have a fixed width, and this option is for tables.
+    #[error("{0} is for tables: pass --by too")]
+    OnlyForTables(&'static str),
+    /// The records have a fixed width, and are to be compressed with gzip.
+    #[error("--compress gzip is for tables: pass --by too, or --compress zstd")]
+    GzipOfFixed,
+    /// The input is a table of this format, and no columns are named.
+    #[error("--format {0} needs the columns to sort by: pass --by too")]
+    NoColumns(Format),
+    /// This option makes the input a table, and others describe fixed-width records.
+    #[error(
+        "{0} is for tables, but --record-size, --key-offset and --key-size are for fixed-width \
+         records; leave out one or the other"
+    )]
+    LayoutOfTable(&'static str),
+    /// The key does not lie in the record, or either is too large.
+    #[error("{0}; check --record-size, --key-offset and --key-size")]
+    Layout(#[from] LayoutError),
+    /// Types are given, and the result has none.
+    #[error("--type is for a result in Parquet: pass --to parquet too")]
+    TypesOfText,
+}
+
+impl JobSpec {
+    /// The sort of `inputs` into `output`, with every option at its default.
+    pub fn new(inputs: impl IntoIterator<Item = impl ToString>, output: impl ToString) -> Self {
+        let mut spec = Self::default();
+        spec.source.inputs = inputs.into_iter().map(|it| it.to_string()).collect();
+        spec.sink.output = output.to_string();
+        spec
+    }
+
+    /// Says that the records are those of `fixed`.
+    pub fn set_layout(&mut self, fixed: Fixed) {
+        let layout = Layout::Fixed(fixed);
+        self.source.record_size = Some(layout.record_size());
+        (self.order.key_offset, self.order.key_size) = (layout.key_offset(), layout.key_size());
+    }
+
+    /// Says all that `request` does of a table.
+    pub fn set_table(&mut self, request: table::Request) {
+        table::Request {
+            format: _,
+            keys: self.order.by,
+            to_parquet: self.sink.to_parquet,
+            compression: self.sink.compression,
+            separator: self.source.separator,
+            quote: self.source.quote,
+            header: self.source.header,
+            no_folder_columns: self.transform.no_folder_columns,
+            types: self.transform.types,
+        } = request;
+        self.source.format = request.format.map(SourceFormat::Table);
+    }
+
+    /// How the input divides into records, as far as is known before the survey. Fails unless the
+    /// fields fit each other.
+    pub fn layout(&self) -> Result<Layout, Conflict> {
+        let size = (self.source.record_size).unwrap_or(Layout::default().record_size());
+        let fixed = Layout::new(size, self.order.key_offset, self.order.key_size);
+        if !self.is_table() {
+            self.check_fixed()?;
+            return Ok(fixed?);
+        }
+        self.check_table()?;
+        match (fixed == Ok(Layout::default()), self.order.by.is_empty()) {
+            (true, _) => Ok(RowEstimate::default().into()),
+            (false, true) => Err(Conflict::LayoutOfTable("this --format")),
+            (false, false) => Err(Conflict::LayoutOfTable("--by")),
+        }
+    }
+
+    /// All that it says of the input's rows, if the input is a table.
+    pub fn table_request(&self) -> Option<table::Request> {
+        self.is_table().then(|| table::Request {
+            format: self.table_format(),
+            keys: self.order.by.clone(),
+            to_parquet: self.sink.to_parquet,
+            compression: self.sink.compression,
+            separator: self.source.separator,
+            quote: self.source.quote,
+            header: self.source.header,
+            no_folder_columns: self.transform.no_folder_columns,
+            types: self.transform.types.clone(),
+        })
+    }
+
+    /// The checks of the input that it waives.
+    pub fn waivers(&self) -> Waivers {
+        Waivers {
+            fixed_format: self.source.format == Some(SourceFormat::Fixed),
+            unchecked_input: self.source.allow_unchecked_input,
+            assumed_record_size: self.source.record_size.is_none() && !self.is_table(),
+        }
+    }
+
+    fn is_table(&self) -> bool {
+        !self.order.by.is_empty() || self.table_format().is_some()
+    }
+
+    fn table_format(&self) -> Option<Format> {
+        match self.source.format? {
+            SourceFormat::Table(format) => Some(format),
+            SourceFormat::Fixed => None,
+        }
+    }
+
+    fn check_fixed(&self) -> Result<(), Conflict> {
+        let options_of_tables = [
+            ("--to", self.sink.to_parquet),
+            ("--type", !self.transform.types.is_empty()),
+            ("--separator", self.source.separator.is_some()),
+            ("--quote", self.source.quote.is_some()),
+            ("--header", self.source.header.is_some()),
+        ];
+        if let Some((option, _)) = options_of_tables.iter().find(|(_, is_given)| *is_given) {
+            return Err(Conflict::OnlyForTables(option));
+        }
+        match self.sink.compression {
+            Some(Compression::Gzip) => Err(Conflict::GzipOfFixed),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_table(&self) -> Result<(), Conflict> {
+        match self.source.format {
+            Some(SourceFormat::Fixed) => Err(Conflict::ColumnsOfFixed),
+            Some(SourceFormat::Table(format))
+                if format != Format::Lines && self.order.by.is_empty() =>
+            {
+                Err(Conflict::NoColumns(format))
+            }
+            _ if !self.transform.types.is_empty() && !self.sink.to_parquet => {
+                Err(Conflict::TypesOfText)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn parse(spec: serde_json::Value) -> JobSpec {
+        serde_json::from_value(spec).unwrap()
+    }
+
+    #[test]
+    fn a_spec_is_json_in_which_what_is_left_out_has_its_default() {
+        let mut spec = JobSpec::new(["in/"], "out/");
+        let paths = json!({"source": {"inputs": ["in/"]}, "sink": {"output": "out/"}});
+        assert_eq!(parse(paths), spec);
+        assert_eq!(spec.layout().unwrap(), Layout::default());
+
+        spec.source.filter.exclude = vec!["*.tmp".parse().unwrap()];
+        spec.order.by = vec!["ts:timestamp:desc".parse().unwrap()];
+        spec.order.ties.unique = true;
+        spec.transform.types = vec!["n=double".parse().unwrap()];
+        for format in [SourceFormat::Fixed, SourceFormat::Table(Format::Csv)] {
+            spec.source.format = Some(format);
+            assert_eq!(parse(serde_json::to_value(&spec).unwrap()), spec);
+        }
+    }
+
+    #[test]
+    fn fields_that_would_be_lost_are_a_conflict() {
+        let by = json!({"by": [{"name": "k", "descending": false}]});
+        let types = json!({"types": [serde_json::to_value("n=double".parse::<GivenType>().unwrap()).unwrap()]});
+        for (spec, option) in [
+            (json!({"sink": {"to_parquet": true}}), "--to"),
+            (json!({"sink": {"compression": "gzip"}}), "--compress"),
+            (json!({"source": {"header": true}}), "--header"),
+            (json!({"source": {"format": "csv"}}), "--format csv"),
+            (json!({"source": {"record_size": 9}}), "--key-size"),
+            (json!({"source": {"format": "fixed"}, "order": by}), "fixed"),
+            (json!({"source": {"record_size": 64}, "order": by}), "--by"),
+            (json!({"transform": types, "order": by}), "--to parquet"),
+        ] {
+            let conflict = parse(spec).layout().unwrap_err().to_string();
+            assert!(conflict.contains(option), "{conflict}");
+        }
+    }
+}
