@@ -150,6 +150,7 @@ fn sort_words(spec: &JobSpec) -> Vec<String> {
     words.extend(flags("--format", source.format));
     words.extend(flags("--separator", source.separator));
     words.extend(flags("--quote", source.quote));
+    words.extend(flags("--skip-lines", source.skip_lines));
     words.extend(flags("--to", sink.to_parquet.then_some(Format::Parquet)));
     words.extend(flags("--type", &transform.types));
     words.extend(flags("--compress", sink.compression));

@@ -4,6 +4,7 @@
 //! files and a [`Form`](crate::form::Form), and the job's record keeps all three.
 
 use std::fmt;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,9 @@ pub struct Source {
     pub quote: Option<Quote>,
     /// Whether their first line names them.
     pub header: Option<bool>,
+    /// How many lines are left out at the start of each file of text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub skip_lines: Option<NonZeroU32>,
     /// Whether one of several inputs may have a hidden name.
     pub allow_hidden: bool,
     /// Whether files that have no checksum may be read over a connection that has no TLS.
@@ -177,6 +181,7 @@ impl JobSpec {
             separator: self.source.separator,
             quote: self.source.quote,
             header: self.source.header,
+            skip_lines: self.source.skip_lines,
             no_folder_columns: self.transform.no_folder_columns,
             types: self.transform.types,
         } = request;
@@ -210,6 +215,7 @@ impl JobSpec {
             separator: self.source.separator,
             quote: self.source.quote,
             header: self.source.header,
+            skip_lines: self.source.skip_lines,
             no_folder_columns: self.transform.no_folder_columns,
             types: self.transform.types.clone(),
         })
@@ -242,6 +248,7 @@ impl JobSpec {
             ("--separator", self.source.separator.is_some()),
             ("--quote", self.source.quote.is_some()),
             ("--header", self.source.header.is_some()),
+            ("--skip-lines", self.source.skip_lines.is_some()),
         ];
         if let Some((option, _)) = options_of_tables.iter().find(|(_, is_given)| *is_given) {
             return Err(Conflict::OnlyForTables(option));

@@ -107,6 +107,11 @@ pub fn infer_in(
             "--type is for text and the values of folders, and the input is Parquet. Leave it out";
         return Err(Error::Input(what.to_owned()));
     }
+    if *format == Format::Parquet && request.skip_lines.is_some() {
+        let what = "--skip-lines is for text, and the input is Parquet. Leave it out";
+        return Err(Error::Input(what.to_owned()));
+    }
+    inferred.table.skip_lines = request.skip_lines;
     inferred.table.no_folder_columns = request.no_folder_columns;
     inferred.table.folder_values = spellings::remember(&inferred.table, listing)?;
     inferred.table.has_all_notes = spellings::keeps_all_notes(&inferred.table, listing);
@@ -159,7 +164,7 @@ pub fn infer_empty(request: &Request, manifest: &Manifest) -> Option<Inferred> {
 fn infer_text(request: &Request, listing: &Listing, samples: &[Sample]) -> Result<Inferred, Error> {
     let heads = samples
         .iter()
-        .map(|sample| Head::new(sample, listing.folders.path(sample)))
+        .map(|sample| Head::new(sample, listing.folders.path(sample), request.skip_lines))
         .collect::<Result<Vec<_>, _>>()?;
     let seems = |format| {
         heads

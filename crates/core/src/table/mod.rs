@@ -11,6 +11,7 @@ pub mod key;
 mod words;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +105,9 @@ pub struct Request {
     /// Whether its first line names them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub header: Option<bool>,
+    /// How many lines are left out at the start of each file of text.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skip_lines: Option<NonZeroU32>,
     /// Whether the values of folders such as `dt=2026-12-21/` are left out.
     pub no_folder_columns: bool,
     /// The types of columns of a Parquet result that are not to be inferred.
@@ -133,6 +137,9 @@ pub struct Table {
     /// the end of a line.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_quoted: bool,
+    /// How many lines are left out at the start of each file that is no part of a result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skip_lines: Option<NonZeroU32>,
     /// The columns that folders give. A dialect names these too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folders: Vec<FolderColumn>,
@@ -385,6 +392,7 @@ impl Table {
             format,
             dialect: None,
             is_quoted: false,
+            skip_lines: None,
             folders: Vec::new(),
             no_folder_columns: false,
             folder_values: Vec::new(),
@@ -444,6 +452,7 @@ impl Table {
             },
             parts: BTreeMap::new(),
             guesses: Box::default(),
+            skip_lines: None,
             is_result: true,
             ..self.clone()
         }

@@ -212,7 +212,10 @@ pub fn rows_start(table: &Table, text: &[u8], is_last: bool) -> Result<Option<us
     if let Some(what) = source::refusal(text) {
         return Err(Stop::fault(0, what));
     }
-    let start = after_bom(text);
+    let Some(skipped) = lines::skipped_end(table.skip_lines, text, is_last)? else {
+        return Ok(None);
+    };
+    let start = skipped + after_bom(&text[skipped..]);
     match Syntax::of(table).zip(table.dialect.as_ref()) {
         Some((syntax, dialect)) => header::skip(text, start, is_last, syntax, dialect),
         None => Ok(Some(start)),

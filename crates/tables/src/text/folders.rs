@@ -173,6 +173,14 @@ fn own_width(table: &Table, path: &str) -> usize {
 
 /// The table of the records as they stand in the file at `path`, which starts with `text`.
 pub fn own_table<'a>(table: &'a Table, path: &str, text: &[u8], is_last: bool) -> Cow<'a, Table> {
+    if table.skip_lines.is_some() && job_of(path).is_some() {
+        // A part of a result starts with its header or its rows.
+        let table = Table {
+            skip_lines: None,
+            ..table.clone()
+        };
+        return Cow::Owned(own_table(&table, path, text, is_last).into_owned());
+    }
     if table.folders.is_empty() {
         return Cow::Borrowed(table);
     }

@@ -1,6 +1,7 @@
 //! The text that a sampled file starts with.
 
 use std::borrow::Cow;
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use skysort_core::table::{Compression, Format, Table};
@@ -20,12 +21,14 @@ const TEXT_BYTES: usize = MAX_RECORD_BYTES / 4 * 5;
 /// What a sample's decompressor may ask for. It touches no more of its window than it has text.
 const MEMORY_BYTES: u64 = u64::MAX;
 
-/// The first text of a file.
+/// The first text of a file, after any lines that the user leaves out.
 pub struct Head<'a> {
     sample: &'a Sample,
     /// The file's [path](crate::File::path).
     pub path: &'a str,
     text: Bytes,
+    /// How many lines are left out before that.
+    lines_before: u64,
     /// Whether that is all of it.
     pub is_last: bool,
     /// How many bytes of text a stored byte gave.
@@ -33,7 +36,11 @@ pub struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    pub fn new(sample: &'a Sample, path: &'a str) -> Result<Self, Error> {
+    pub fn new(
+        sample: &'a Sample,
+        path: &'a str,
+        skip_lines: Option<NonZeroU32>,
+    ) -> Result<Self, Error> {
         let is_whole = sample.head.len() as u64 == sample.file_bytes;
         let (text, is_last, ratio) = if source::compression(&sample.head) == Compression::None {
             let text = sample.head.slice(..sample.head.len().min(TEXT_BYTES));
@@ -51,16 +58,21 @@ impl<'a> Head<'a> {
             let ratio = filled as f64 / (sample.head.len() - stored.len()) as f64;
             (text.into(), has_ended, ratio)
         };
-        match source::refusal(&text).or_else(|| source::foreign(path, &text)) {
-            Some(what) => Err(Error::Input(format!("{}: {what}", sample.name))),
-            None => Ok(Self {
-                sample,
-                path,
-                text,
-                is_last,
-                ratio,
-            }),
+        if let Some(what) = source::refusal(&text).or_else(|| source::foreign(path, &text)) {
+            return Err(Error::Input(format!("{}: {what}", sample.name)));
         }
+        let skip_lines = skip_lines.filter(|_| job_of(path).is_none());
+        let skipped = lines::skipped_end(skip_lines, &text, is_last)
+            .map_err(|stop| stop.in_file(&sample.name, 0, &text))?
+            .unwrap_or(text.len());
+        Ok(Self {
+            sample,
+            path,
+            lines_before: count_lines(&text[..skipped]),
+            text: text.slice(skipped..),
+            is_last,
+            ratio,
+        })
     }
 
     pub fn name(&self) -> &str {
@@ -136,12 +148,17 @@ impl<'a> Head<'a> {
 
     /// The file and the line of the record that a [scan](Self::scan) found `at` this byte.
     pub fn place(&self, at: usize) -> String {
-        let line = count_lines(&self.text[..at]) + 1;
+        let line = self.lines_before + count_lines(&self.text[..at]) + 1;
         format!("{}, line {line}", self.name())
     }
 
     /// The error for what stopped a [scan](Self::scan).
     pub fn locate(&self, stop: Stop) -> Error {
-        stop.in_file(self.name(), 0, &self.text)
+        stop.in_file(self.name(), self.lines_before, &self.text)
+    }
+
+    /// The error for what stopped a reader of its [`text`](Self::text).
+    pub fn locate_in_text(&self, stop: Stop) -> Error {
+        stop.in_file(self.name(), self.lines_before, self.text())
     }
 }

@@ -152,7 +152,7 @@ fn delimited_table(
         Err(_) if may_be_lines && !own_keys.is_empty() => {
             return earlier::lines_table(listing, heads);
         }
-        Err(stop) => return Err(stop.in_file(head.name(), 0, head.text())),
+        Err(stop) => return Err(head.locate_in_text(stop)),
     };
     let format = match (syntax.separator, named) {
         (b'\t', Some(named)) => named,

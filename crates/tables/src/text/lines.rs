@@ -1,5 +1,6 @@
 //! Plain lines. In every format of text, a line ends with LF and any CRs before it.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use skysort_core::table::{Quote, Request, Table};
@@ -8,11 +9,36 @@ use super::csv::Syntax;
 use super::fault::Stop;
 use super::scanner::{Record, Visit};
 
+/// The most that is left out at the start of a file. A reader holds it together with the header.
+const MAX_SKIPPED_BYTES: usize = 1 << 20;
+
 /// How the values of folders are written after a line.
 pub const SYNTAX: Syntax = Syntax {
     separator: b'\t',
     quote: Quote::None,
 };
+
+/// Where the `lines` end that the user leaves out of a file that starts with `text`, or nothing if
+/// more is needed to tell.
+pub fn skipped_end(
+    lines: Option<NonZeroU32>,
+    text: &[u8],
+    is_last: bool,
+) -> Result<Option<usize>, Stop> {
+    let Some(lines) = lines else {
+        return Ok(Some(0));
+    };
+    let searched = &text[..text.len().min(MAX_SKIPPED_BYTES)];
+    match memchr::memchr_iter(b'\n', searched).nth(lines.get() as usize - 1) {
+        Some(at) => Ok(Some(at + 1)),
+        None if end_with_returns(searched) => Err(Stop::lone_return(0)),
+        None if text.len() > MAX_SKIPPED_BYTES => Err(Stop::fault(
+            0,
+            format!("--skip-lines {lines} would leave out more than the limit of 1 MiB"),
+        )),
+        None => Ok(is_last.then_some(text.len())),
+    }
+}
 
 /// The names of the columns of `table`, which is of lines.
 pub fn names(table: &Table) -> Vec<String> {

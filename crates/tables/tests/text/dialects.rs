@@ -54,14 +54,39 @@ fn a_lone_number_or_date_above_the_header_is_no_title() {
         "\"1,200\",,",
         ",,2026-03-14T10:00:00Z",
         "07/12/2024,,",
+        "14-Mar-2026,,",
     ] {
         let expected = format!("f, line 2: `{row}` looks like a row");
         assert_says(&keys(&request("a"), &text(row)).unwrap_err(), &expected);
         assert_says(&keys_of(&table, &text(row)).unwrap_err(), &expected);
     }
-    for title in ["Sales of 2026,,", "2026", ",,"] {
+    for title in ["Sales of 2026,,", "2026 Sales,,", "2026", ",,"] {
         assert_eq!(keys(&request("a"), &text(title)).unwrap(), ["x"]);
     }
+}
+
+#[test]
+fn skipped_lines_are_left_out_wherever_the_file_is_divided() {
+    let skipping = |by| Request {
+        skip_lines: 2.try_into().ok(),
+        ..request(by)
+    };
+    for (by, rest) in [
+        ("a", "a,b\nz,1\nx,2\n"),
+        ("a", "Title\na,b\nz,1\nx,2\n"),
+        ("1", "z,1\nx,2"),
+        ("a", "{\"a\":\"z\"}\n{\"a\":\"x\"}\n"),
+    ] {
+        let text = format!("\u{feff}7,\"\r\na,b\n{rest}");
+        assert_eq!(keys(&skipping(by), &text).unwrap(), ["x", "z"], "{rest}");
+    }
+    let table = inferred(&skipping("a"), "7,\n8,\na,b\nx,1\n").unwrap();
+    assert_eq!(table.guesses.notes, [""; 0]);
+    assert_eq!(keys_of(&table, "7,\n").unwrap(), [""; 0]);
+    let faulty = "7,\n8,\na,b\nx,1\ny\n";
+    assert_says(&keys_of(&table, faulty).unwrap_err(), "f, line 5:");
+    assert_says(&inferred(&skipping("a"), faulty).unwrap_err(), "f, line 5:");
+    assert_says(&inferred(&skipping("c"), faulty).unwrap_err(), "f, line 3:");
 }
 
 #[test]

@@ -20,6 +20,11 @@ pub fn decode_everywhere(table: &Table, bytes: &[u8]) -> Result<Vec<OwnedRow>, S
         );
     }
     if let Ok(rows) = &whole {
+        // A result has no lines to leave out.
+        let table = &Table {
+            skip_lines: None,
+            ..table.clone()
+        };
         assert_eq!(decode(table, &encode(table, &payloads(rows)), &[]), whole);
     }
     whole

@@ -189,7 +189,7 @@ fn check_shared_line<'a>(table: &Table, heads: &'a [Head<'a>]) -> Result<(), Err
     {
         let shown = excerpt(line.bytes);
         let what = format!("{shown} starts every file, and looks like a header. {NAME_COLUMNS}");
-        return Err(Stop::fault(line.start, what).in_file(head.name(), 0, head.text()));
+        return Err(head.locate_in_text(Stop::fault(line.start, what)));
     }
     Ok(())
 }

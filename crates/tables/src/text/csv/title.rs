@@ -3,13 +3,16 @@
 use skysort_core::table::{Quote, Table};
 
 use super::Syntax;
-use super::first_line::has_type;
 use super::header::{self, Candidate, line_starts};
 use crate::text::decoder::after_bom;
 use crate::text::fault::{Stop, excerpt};
+use crate::text::lines::skipped_end;
+use crate::types::lookalike::{Figure, Look, look};
 
 /// What to tell the user of each line that `table` leaves out of a file that starts with `text`.
 pub fn notes(table: &Table, text: &[u8], is_last: bool) -> Vec<String> {
+    let skipped = skipped_end(table.skip_lines, text, is_last).ok().flatten();
+    let text = &text[skipped.unwrap_or(text.len())..];
     let text = &text[after_bom(text)..];
     let top = |(syntax, dialect)| header::top(text, 0, is_last, syntax, dialect).ok()?;
     let top = Syntax::of(table).zip(table.dialect.as_ref()).and_then(top);
@@ -61,8 +64,8 @@ pub fn check(text: &[u8], start: usize, header: &Candidate<'_>) -> Result<(), St
     };
     let (shown, header) = (excerpt(row.bytes), excerpt(header.bytes));
     let what = format!(
-        "{shown} looks like a row, but stands above the header {header}. Remove the lines above \
-         the header, or give each table a file of its own"
+        "{shown} looks like a row, but stands above the header {header}. Pass --skip-lines N \
+         to leave out the first N lines of every file, or give each table a file of its own"
     );
     Err(Stop::fault(row.start, what))
 }
@@ -70,8 +73,11 @@ pub fn check(text: &[u8], start: usize, header: &Candidate<'_>) -> Result<(), St
 /// Whether `field` is a number or a date. A line that has one is no title, though its other fields
 /// are empty.
 fn is_figure(field: &str) -> bool {
-    let is_bare = field.contains(char::is_numeric) && !field.contains(char::is_alphabetic);
-    is_bare || has_type(field)
+    match look(field.as_bytes()) {
+        // `2026 Sales` is a label.
+        Look::Orderly(figure) | Look::Disorderly(figure) => figure != Figure::Label,
+        Look::Placeholder | Look::Text => false,
+    }
 }
 
 /// Whether `line` is a comment, a label such as `Period:,2026`, or prose, which has a space after
