@@ -69,6 +69,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A result without a header could not be sorted by the number of its folder column](bug-folder-column-has-no-number.md)
 - [A folder's value was respelt to join a result's integers](bug-folder-value-respelt.md)
 - [`--unique` dropped the rows of one folder for another's](bug-folders-equal-under-unique.md)
+- [Rows with one value, above the header, were left out as a title](bug-rows-dropped-as-a-title.md)
 - [A header was sorted as a row, or a row was taken for the header](bug-guessed-header.md)
 - [A guessed quoting of TSV still dropped and joined rows](bug-guessed-quoting-drops-rows.md)
 - [A guessed quoting joined, tore or dropped rows](bug-guessed-quoting.md)
