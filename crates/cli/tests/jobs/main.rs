@@ -3,8 +3,6 @@
 
 #[path = "../../../core/tests/core/data.rs"]
 mod data;
-#[path = "../../../sim/tests/common/priority.rs"]
-mod priority;
 
 // One module for each file in this folder.
 automod::dir!("tests/jobs");

@@ -22,21 +22,11 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::data::{Data, KeyShape};
-use crate::priority::give_way;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_skysort");
 const BUCKET: &str = "bucket";
 /// Only a test that has failed waits this long.
 const HANG: Duration = Duration::from_secs(180);
-/// The modules whose tests judge jobs by the clock. They mostly wait, and all others give way to them.
-const TIMED: [&str; 6] = [
-    "bill::",
-    "local_workers::",
-    "patience::",
-    "queue::",
-    "report::",
-    "undivided::",
-];
 
 /// Records of the default layout, with enough equal keys to show a breach of stability.
 pub const DATA: Data = Data {
@@ -65,9 +55,8 @@ struct Cloud {
 
 impl World {
     pub fn local() -> Self {
-        if !is_timed_test() {
-            give_way();
-        }
+        #[cfg(target_os = "linux")]
+        give_way_unless_timed();
         Self {
             cloud: None,
             folder: TempDir::new().unwrap(),
@@ -528,11 +517,28 @@ impl Cloud {
     }
 }
 
-/// The harness names each test's thread after the test.
-fn is_timed_test() -> bool {
+/// Lowers the priority of this test's thread, and so of its processes, unless the test judges jobs
+/// by the clock (journal/ci-in-minutes.md). Only Linux has a priority for each thread.
+#[cfg(target_os = "linux")]
+fn give_way_unless_timed() {
+    use rustix::process::{getpriority_process, setpriority_process};
+
+    const TIMED_MODULES: [&str; 6] = [
+        "bill",
+        "local_workers",
+        "patience",
+        "queue",
+        "report",
+        "undivided",
+    ];
+    /// The most that leaves the stand-in room to put its workers below itself.
+    const NICENESS: i32 = 9;
+    // The harness names each test's thread after the test.
     let thread = std::thread::current();
-    let test = thread.name().unwrap_or_default();
-    TIMED.iter().any(|module| test.starts_with(module))
+    let module = thread.name().and_then(|test| test.split("::").next());
+    if !TIMED_MODULES.contains(&module.unwrap_or_default()) {
+        setpriority_process(None, NICENESS.max(getpriority_process(None).unwrap())).unwrap();
+    }
 }
 
 /// The path of `name` in `tests/fixtures`.
