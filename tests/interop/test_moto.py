@@ -22,6 +22,7 @@ def test_input_that_was_uploaded_in_parts(skysort, moto, checksum_type):
     ]
     s3.complete_multipart_upload(**where, MultipartUpload={"Parts": parts})
 
-    skysort(moto, "sort", "s3://data/raw/", "s3://data/out/", "--local", "--workers", 4, "--passes", 2)
+    options = ["--record-size", RECORD_BYTES, "--local", "--workers", 4, "--passes", 2]
+    skysort(moto, "sort", "s3://data/raw/", "s3://data/out/", *options)
     assert_result(s3, "data", "out/", b"".join(sorted(records, key=lambda record: record[:KEY_BYTES])))
     skysort(moto, "verify", "s3://data/out/", "--input", "s3://data/raw/", "--local")
