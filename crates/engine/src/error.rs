@@ -6,6 +6,7 @@ use skysort_core::task::Stop;
 
 use crate::aws::ConfigError;
 use crate::store::StoreError;
+pub(crate) use crate::store::describe;
 
 /// The result of a command.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -234,13 +235,4 @@ impl From<std::io::Error> for Error {
             _ => ErrorKind::Io.error(error),
         }
     }
-}
-
-/// An error and all its causes, on one line.
-pub(crate) fn describe(error: &(dyn std::error::Error + 'static)) -> String {
-    let mut causes: Vec<_> = std::iter::successors(Some(error), |error| error.source())
-        .map(|e| e.to_string())
-        .collect();
-    causes.dedup();
-    causes.join(": ")
 }

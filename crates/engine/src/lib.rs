@@ -4,16 +4,13 @@
 //! against real workers, and commits. [`worker`] is the other end of an invocation. They meet only
 //! in the store.
 
-pub mod aws;
 mod columns;
 mod commit;
 pub mod doctor;
 mod driver;
 mod error;
 mod fate;
-pub mod http;
 pub mod invoker;
-pub mod store;
 pub mod worker;
 
 pub use driver::{
@@ -22,5 +19,5 @@ pub use driver::{
     Sorted, Standing, State, Status, Verified,
 };
 pub use error::{Error, ErrorKind, Remedy, Result};
-pub use store::Location;
+pub use skysort_store::{self as store, Location, aws, http};
 pub use worker::list::Inputs;

@@ -1,0 +1,256 @@
+//! Reading and writing the objects of one folder.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use skysort_core::formats::Damage;
+use skysort_core::names::{JobId, Scratch};
+use skysort_core::safeguard::{self, Safeguard};
+
+use super::homes::Reach;
+use super::policy::{Op, Policy, Proof, Upload};
+use super::stripes::{Stripe, Stripes};
+use super::{
+    Backend, Condition, Download, Head, Location, Part, Payload, Reader, Rereads, Result,
+    StoreError, Stores, Written, optional,
+};
+
+/// One folder. Names are relative to it.
+#[derive(Clone)]
+pub struct Store {
+    pub(super) stores: Stores,
+    pub(super) stripes: Arc<Stripes>,
+    pub(super) reach: Reach,
+}
+
+impl Store {
+    pub(super) fn new(stores: &Stores, folder: &Location) -> Self {
+        let stripes = Stripes {
+            own: Stripe::open(stores, folder),
+            scratch: Vec::new(),
+            work: None,
+            moved: Mutex::default(),
+            has_searched: tokio::sync::Mutex::default(),
+        };
+        Self {
+            stores: stores.clone(),
+            stripes: Arc::new(stripes),
+            reach: Reach::All,
+        }
+    }
+
+    /// Whether it is in the file system.
+    pub fn is_local(&self) -> bool {
+        !self.url("").starts_with("s3://")
+    }
+
+    /// The same folder, with the intermediates of `job` spread over the `scratch` buckets, if there
+    /// are any. A local folder has none, even if it is a copy of a job that had.
+    #[must_use]
+    pub fn with_scratch(&self, job: JobId, scratch: &Scratch) -> Self {
+        let scratch = match self.is_local() {
+            true => &Scratch::default(),
+            false => scratch,
+        };
+        let open = |bucket: String| Stripe::scratch(&self.stores, scratch, &bucket);
+        let own = self.stripes.own.clone();
+        let spare = (scratch.count == 1).then(|| own.clone());
+        let stripes = Stripes {
+            own,
+            scratch: scratch.buckets().map(open).chain(spare).collect(),
+            work: (!self.is_local()).then(|| job.work_folder()),
+            moved: Mutex::default(),
+            has_searched: tokio::sync::Mutex::default(),
+        };
+        Self {
+            stripes: Arc::new(stripes),
+            ..self.clone()
+        }
+    }
+
+    /// The root of the first of the `scratch` buckets, by the same client.
+    pub fn first_of(&self, scratch: &Scratch) -> Option<Self> {
+        let bucket = scratch.buckets().next().filter(|_| !self.is_local())?;
+        let root = self.other(&Location::bucket(&bucket));
+        root.stripes.own.expect_owner_of(scratch);
+        Some(root)
+    }
+
+    /// Another `folder`, by the same client.
+    #[must_use]
+    pub fn other(&self, folder: &Location) -> Self {
+        self.stores.open(folder)
+    }
+
+    /// The same folder, for requests that no work depends on. They are in the client's bill, but
+    /// neither wait behind its other requests nor slow them, and the user hears nothing of them.
+    #[must_use]
+    pub fn aside(&self) -> Self {
+        let mut store = self.clone();
+        store.stores.policy = self.stores.side_policy.clone();
+        store
+    }
+
+    /// The full name of an object, or with no name, of the folder.
+    pub fn url(&self, name: &str) -> String {
+        self.stripes.home(name, 0).url()
+    }
+
+    /// Whether bytes that are damaged on their way from the store are noticed even without a
+    /// checksum: they come over TLS, or do not leave this machine.
+    pub fn is_protected(&self) -> bool {
+        self.stripes.own.backend.is_protected()
+    }
+
+    /// Starts to read `range`, which may reach past the end, of an object that must have `etag`
+    /// throughout.
+    pub async fn open(&self, name: &str, range: Range<u64>, etag: Option<&str>) -> Result<Reader> {
+        Reader::open(
+            self.clone(),
+            name.to_owned(),
+            range,
+            etag.map(str::to_owned),
+        )
+        .await
+    }
+
+    /// Reads and parses `range`. Bytes that do not parse may have been damaged on the way, so they
+    /// are read again.
+    pub async fn fetch<T>(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        parse: impl Fn(&[u8]) -> Result<T, Damage>,
+    ) -> Result<T> {
+        let mut rereads = Rereads::none();
+        loop {
+            let reader = self.open(name, range.clone(), None).await?;
+            let bytes = reader.read_to_end().await?;
+            match parse(&bytes) {
+                Ok(value) => return Ok(value),
+                Err(damage) if !rereads.may_mend(crc32fast::hash(&bytes)) => {
+                    return Err(StoreError::Damaged(self.url(name), damage.to_string()));
+                }
+                Err(damage) => tracing::debug!(name, %damage, "reading an object again"),
+            }
+        }
+    }
+
+    /// Describes an object, if it exists.
+    pub async fn head(&self, name: &str) -> Result<Option<Head>> {
+        let head = self.look_up(name, true, |home| home.stripe.backend.head(&home.name));
+        optional(head.await)
+    }
+
+    /// Each part's size and CRC, of an object that must have `etag`. Empty if the store keeps none.
+    pub async fn parts(&self, name: &str, etag: &str) -> Result<Vec<Part>> {
+        let stripe = self.stripes.home(name, 0).stripe;
+        let mut parts = Vec::new();
+        loop {
+            let request = || stripe.backend.parts(name, etag, parts.len());
+            let (page, more) = self
+                .policy()
+                .run(Op::Get, || stripe.url(name), request)
+                .await?;
+            parts.extend(page);
+            if !more {
+                return Ok(parts);
+            }
+        }
+    }
+
+    /// Writes an object if `condition` holds.
+    pub async fn write(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<Written> {
+        let write = |home: Self| async move { home.write_here(name, payload, condition).await };
+        self.at_first_home(name, write).await
+    }
+
+    /// Writes an object in place of any that a reader would find first, unless that changes meanwhile.
+    pub async fn replace(&self, name: &str, payload: &Payload) -> Result<Written> {
+        let replace = |home: Self| async move {
+            let etag = home.head(name).await?.map(|head| head.etag);
+            let condition = etag.map_or(Condition::Absent, Condition::Matches);
+            home.write_here(name, payload, &condition).await
+        };
+        self.at_first_home(name, replace).await
+    }
+
+    async fn write_here(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<Written> {
+        let (home, doubt) = self.home(name, Proof::Brief);
+        let condition = match (condition, safeguard::removed()) {
+            (Condition::Absent, Some(Safeguard::CreateIfAbsent(text))) if name.contains(text) => {
+                &Condition::Any
+            }
+            _ => condition,
+        };
+        let upload = Upload {
+            backend: &*home.stripe.backend,
+            name: &home.name,
+            payload,
+            condition,
+        };
+        match self.policy().upload(&upload, doubt, || home.url()).await {
+            Ok(etag) => Ok(Written::Stored { etag }),
+            Err(StoreError::Changed(_)) => Ok(Written::Conflict),
+            Err(StoreError::Missing(_)) if matches!(condition, Condition::Matches(_)) => {
+                Ok(Written::Missing)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`write`](Self::write), for a caller that needs to know only whether the object was
+    /// stored.
+    pub async fn put(&self, name: &str, payload: &Payload, condition: &Condition) -> Result<bool> {
+        let written = self.write(name, payload, condition).await?;
+        Ok(matches!(written, Written::Stored { .. }))
+    }
+
+    /// Makes all that is in the folder durable, even if its writer died before it could.
+    pub async fn flush(&self) -> Result<()> {
+        let own = &self.stripes.own;
+        self.policy()
+            .run(Op::Chore, || own.url(""), || own.backend.flush())
+            .await
+    }
+
+    /// Removes what was needed only while objects that start with `prefix` were being written.
+    pub async fn tidy(&self, prefix: &str) -> Result<()> {
+        let own = &self.stripes.own;
+        self.policy()
+            .run(Op::Chore, || own.url(prefix), || own.backend.tidy(prefix))
+            .await
+    }
+
+    pub(super) async fn get(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        etag: Option<&str>,
+    ) -> Result<Download> {
+        let etag = etag.filter(|_| !Safeguard::IfMatch.is_removed());
+        let found = self.look_up(name, false, |home| {
+            home.stripe.backend.get(&home.name, range.clone(), etag)
+        });
+        found.await
+    }
+
+    /// The folder's storage, for single tries that are neither repeated nor counted.
+    pub fn backend(&self) -> &dyn Backend {
+        &*self.stripes.own.backend
+    }
+
+    pub(super) fn policy(&self) -> &Policy {
+        &self.stores.policy
+    }
+}

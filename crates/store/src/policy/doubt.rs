@@ -1,0 +1,137 @@
+//! Telling a home that is dead from a store that is down, busy or unlucky.
+//!
+//! After each failure at a home, another home of the same name is asked, as a *witness*. The case
+//! against the home grows while one witness answers every time, and is dropped when it does not. In
+//! an outage no witness answers. Where requests fail at random, each round has at most one chance in
+//! four of going that way. And a store that says it is busy is believed.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{Op, Policy};
+use crate::Fault;
+use crate::stripes::{HOMES, Stripes};
+
+/// How long a request whose answers have no body is refused, before that counts as a failure. Its
+/// 503 may be a busy store's or a broken one's.
+const TERSE_REFUSALS: Duration = Duration::from_secs(2);
+/// How long a home may be silent before a witness is asked, and how long that may take to answer.
+const SILENCE: Duration = Duration::from_secs(4);
+
+/// How strong the case against a home must be, which depends on what a mistake would cost. Each
+/// round adds a point, and so does each second, so that slow failures take fewer rounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Proof {
+    /// The first failure is enough, for a request that will come back.
+    None = 0,
+    /// About a fifth of a second, for a request that another home serves as well.
+    Brief = 2,
+    /// About two seconds, before an object is made again.
+    Firm = 8,
+    /// About six seconds, before an object is left behind, or all of a bucket's are made again.
+    Lasting = 18,
+}
+
+/// The case against one home.
+pub(crate) struct Doubt<'a> {
+    stripes: &'a Stripes,
+    name: &'a str,
+    proof: Proof,
+    is_terse: bool,
+    /// The number of the home, if it is one of those of `name`.
+    accused: usize,
+    witness: usize,
+    /// How many times in a row the witness has answered, and since when the home has failed with no
+    /// sign of being busy.
+    case: Option<(u32, Option<Instant>)>,
+}
+
+impl<'a> Doubt<'a> {
+    /// Of the home of `name` that has this `number`.
+    pub fn new(stripes: &'a Stripes, name: &'a str, number: usize, proof: Proof) -> Self {
+        Self {
+            stripes,
+            name,
+            proof,
+            is_terse: false,
+            accused: number,
+            witness: (number + 1) % HOMES,
+            case: None,
+        }
+    }
+
+    /// Of a request for many names, of which `name` is one or is the prefix.
+    pub fn of_many(stripes: &'a Stripes, name: &'a str, proof: Proof) -> Self {
+        Self::new(stripes, name, HOMES, proof)
+    }
+
+    /// The same, for a request whose answers have no body if it `is_terse`.
+    pub fn terse(self, is_terse: bool) -> Self {
+        Self { is_terse, ..self }
+    }
+
+    /// How long the next try may be silent, after so many `failures`. Once a witness has been as slow
+    /// there is no such limit, since the whole store may be.
+    pub(super) fn silence(&self, failures: u32) -> Option<Duration> {
+        (failures == 0 || self.case.is_some()).then_some(SILENCE)
+    }
+
+    /// Whether the home is to be given up after this `fault`, of a request that has `waited` so long.
+    /// The time that witnesses take is added to that.
+    pub(super) async fn is_proven(
+        &mut self,
+        policy: &Policy,
+        fault: &Fault,
+        waited: &mut Duration,
+    ) -> bool {
+        // The time for which a home may have been busy is not held against it, nor one slow try after that.
+        let is_busy = matches!(fault, Fault::Throttled);
+        let clock = |since: Option<Instant>| (!is_busy).then(|| since.unwrap_or_else(Instant::now));
+        self.case = self.case.map(|(rounds, since)| (rounds, clock(since)));
+        match fault {
+            Fault::Missing | Fault::Condition | Fault::Range | Fault::Unaffordable => return false,
+            Fault::Throttled if !self.is_terse || *waited < TERSE_REFUSALS => return false,
+            Fault::NoBucket => return true,
+            _ if self.proof == Proof::None => return true,
+            // There will be no further try, so the only question is whether all homes fare so.
+            Fault::Refused(_) => {
+                for _ in 1..HOMES {
+                    if self.hear_witness(policy, waited).await {
+                        return true;
+                    }
+                }
+                return false;
+            }
+            _ => {}
+        }
+        // A longer time was a sleep of the laptop.
+        let seconds = |since: Instant| since.elapsed().min(policy.time_limit()).as_secs() as u32;
+        let points = |(rounds, since): (u32, Option<Instant>)| rounds + since.map_or(0, seconds);
+        if self.case.map_or(0, points) >= self.proof as u32 {
+            return true;
+        }
+        let (rounds, since) = self.case.unwrap_or((0, clock(None)));
+        self.case = (self.hear_witness(policy, waited).await).then_some((rounds + 1, since));
+        false
+    }
+
+    /// Whether the witness answers. If not, the next home takes its place.
+    async fn hear_witness(&mut self, policy: &Policy, waited: &mut Duration) -> bool {
+        let home = self.stripes.home(self.name, self.witness);
+        let head = policy.counted(Op::Get, home.stripe.backend.head(&home.name));
+        let limit = (policy.limit(Op::Get, 0))
+            .min(policy.patience.saturating_sub(*waited))
+            .min(SILENCE);
+        let (answer, took) = policy.timed(limit, head).await;
+        *waited += took;
+        let has_answered = matches!(answer, Ok(_) | Err(Fault::Missing));
+        if !has_answered {
+            self.witness = (self.witness + 1) % HOMES;
+            if self.witness == self.accused {
+                self.witness = (self.witness + 1) % HOMES;
+            }
+        }
+        has_answered
+    }
+}

@@ -1,0 +1,205 @@
+//! What a client has asked of the store, and what is holding it up.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
+
+use skysort_core::cost::{Requests, Usage};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::{Op, lock};
+use crate::Fault;
+
+/// A client's traffic so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes of objects that were read.
+    pub read_bytes: u64,
+    /// Bytes of objects that were stored.
+    pub written_bytes: u64,
+    /// Writes that were refused with 503. A limit on reads causes none.
+    pub refused_writes: u64,
+    /// The time during which the store held up at least one request: by refusing it, failing it or
+    /// falling silent.
+    pub held_up: Duration,
+    /// The part of that in which a request was in trouble, up to the end of the last such time.
+    pub troubled: Duration,
+}
+
+/// Whether a client can afford these requests and so many downloaded bytes, in all.
+type Affords = dyn Fn(Requests, u64) -> bool + Send + Sync;
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    counts: Mutex<Counts>,
+    affords: OnceLock<Box<Affords>>,
+    /// Told of each try as it starts.
+    started: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Counts {
+    usage: Usage,
+    /// The requests of `usage`, and the tries that are under way.
+    committed: Requests,
+    traffic: Traffic,
+    /// How many requests are held up, and since when there have been any.
+    holdups: u32,
+    held_up_since: Option<Instant>,
+    /// The last failure of each request that has been failing for a while, by its number.
+    troubles: BTreeMap<u64, String>,
+    troubled_since: Option<Instant>,
+}
+
+/// A try that is under way. One that is dropped unanswered is billed, since the store most likely
+/// served it.
+pub(super) struct Try<'a> {
+    meter: &'a Meter,
+    op: Op,
+    is_billed: bool,
+}
+
+/// A request that the store is holding up, until this is dropped.
+pub(crate) struct Holdup<'a> {
+    meter: &'a Meter,
+    request: u64,
+}
+
+impl Meter {
+    pub fn usage(&self) -> Usage {
+        lock(&self.counts).usage
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let counts = lock(&self.counts);
+        let ongoing = counts.held_up_since.map(|since| since.elapsed());
+        Traffic {
+            held_up: counts.traffic.held_up + ongoing.unwrap_or_default(),
+            ..counts.traffic
+        }
+    }
+
+    /// The last failure of the oldest request that is in trouble.
+    pub fn trouble(&self) -> Option<String> {
+        lock(&self.counts).troubles.values().next().cloned()
+    }
+
+    pub fn add_read(&self, bytes: u64) {
+        lock(&self.counts).traffic.read_bytes += bytes;
+    }
+
+    pub fn add_written(&self, bytes: u64) {
+        lock(&self.counts).traffic.written_bytes += bytes;
+    }
+
+    /// The requests that will have been billed if every try that is under way is served.
+    pub fn committed(&self) -> Requests {
+        lock(&self.counts).committed
+    }
+
+    pub async fn until_committed(&self, is_enough: impl Fn(Requests) -> bool) {
+        loop {
+            let started = self.started.notified();
+            if is_enough(self.committed()) {
+                return;
+            }
+            started.await;
+        }
+    }
+
+    pub fn limit(&self, affords: Box<Affords>) {
+        assert!(self.affords.set(affords).is_ok(), "a client has one limit");
+    }
+
+    pub(super) fn start(&self, op: Op) -> Result<Try<'_>, Fault> {
+        let mut counts = lock(&self.counts);
+        let mut committed = counts.committed;
+        tally(&mut committed, op, u64::saturating_add);
+        let read_bytes = counts.traffic.read_bytes;
+        if (self.affords.get()).is_some_and(|affords| !affords(committed, read_bytes)) {
+            return Err(Fault::Unaffordable);
+        }
+        counts.committed = committed;
+        self.started.notify_waiters();
+        Ok(Try {
+            meter: self,
+            op,
+            is_billed: true,
+        })
+    }
+
+    pub(super) fn hold_up(&self, request: u64) -> Holdup<'_> {
+        let mut counts = lock(&self.counts);
+        counts.holdups += 1;
+        counts.held_up_since.get_or_insert_with(Instant::now);
+        Holdup {
+            meter: self,
+            request,
+        }
+    }
+}
+
+impl Try<'_> {
+    /// S3 bills every answer but its own errors, a 404 and a 412 too.
+    pub fn end(mut self, fault: Option<&Fault>) {
+        match fault {
+            Some(Fault::Throttled) => {
+                let mut counts = lock(&self.meter.counts);
+                counts.usage.throttled += 1;
+                counts.traffic.refused_writes += u64::from(self.op == Op::Put);
+                self.is_billed = false;
+            }
+            Some(Fault::Transient(_)) => self.is_billed = false,
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Try<'_> {
+    fn drop(&mut self) {
+        let mut counts = lock(&self.meter.counts);
+        match self.is_billed {
+            true => tally(&mut counts.usage.requests, self.op, u64::saturating_add),
+            false => tally(&mut counts.committed, self.op, u64::saturating_sub),
+        }
+    }
+}
+
+/// Applies `change` to the count that `op` is billed in.
+fn tally(requests: &mut Requests, op: Op, change: fn(u64, u64) -> u64) {
+    let (count, units) = match op {
+        Op::Get => (&mut requests.get, 1),
+        Op::List => (&mut requests.list, 1),
+        Op::Put => (&mut requests.put, 1),
+        Op::Delete { keys } => (&mut requests.delete, keys),
+        Op::Chore => return,
+    };
+    *count = change(*count, units);
+}
+
+impl Holdup<'_> {
+    pub(super) fn report(&self, trouble: String) {
+        let mut counts = lock(&self.meter.counts);
+        counts.troubles.insert(self.request, trouble);
+        counts.troubled_since.get_or_insert_with(Instant::now);
+    }
+}
+
+impl Drop for Holdup<'_> {
+    fn drop(&mut self) {
+        let mut counts = lock(&self.meter.counts);
+        counts.troubles.remove(&self.request);
+        if counts.troubles.is_empty()
+            && let Some(since) = counts.troubled_since.take()
+        {
+            counts.traffic.troubled += since.elapsed();
+        }
+        counts.holdups -= 1;
+        if counts.holdups == 0
+            && let Some(since) = counts.held_up_since.take()
+        {
+            counts.traffic.held_up += since.elapsed();
+        }
+    }
+}

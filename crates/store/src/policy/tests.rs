@@ -1,0 +1,345 @@
+//! The policy as a whole, against a backend that does as each test says, in virtual time.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use futures::future::{join_all, try_join_all};
+use rand::prelude::*;
+use tokio::time::{Instant, sleep};
+
+use crate::scripted::{FOR_EVER, Fate, PATIENCE, SECOND, Scripted};
+use crate::{Condition, Fault, Payload, Store, StoreError, Written};
+
+async fn read(store: &Store, bytes: u8) -> Result<(), StoreError> {
+    let reader = store.open("a", 0..bytes.into(), None).await?;
+    assert_eq!(reader.read_to_end().await?, Vec::from_iter(0..bytes));
+    Ok(())
+}
+
+async fn create(store: &Store, bytes: usize) -> Result<Written, StoreError> {
+    store
+        .write("a", &vec![0; bytes].into(), &Condition::Absent)
+        .await
+}
+
+async fn timed<T>(future: impl Future<Output = T>) -> (T, Duration) {
+    let started = Instant::now();
+    (future.await, started.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn patience_holds_for_a_store_that_has_never_answered() {
+    let down = Fate::Fails(|| Fault::Transient("connection refused".to_owned()));
+    let (stores, store) = Scripted::new([], down).client(0);
+    let trouble = async {
+        sleep(10 * SECOND).await;
+        stores.trouble()
+    };
+    let ((result, took), trouble) = tokio::join!(timed(read(&store, 1)), trouble);
+    assert!(matches!(result, Err(StoreError::Unavailable(_))));
+    assert!(
+        (PATIENCE - SECOND..PATIENCE + SECOND).contains(&took),
+        "{took:?}"
+    );
+    assert_eq!(trouble.unwrap(), "s3://bucket/a: connection refused");
+    assert_eq!(stores.trouble(), None);
+    assert!(stores.traffic().held_up > PATIENCE - 2 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patience_holds_for_a_store_that_hangs() {
+    for hang in [Fate::AnswersAfter(FOR_EVER), Fate::Trickles(FOR_EVER)] {
+        let store = || Scripted::new([], hang).client(0).1;
+        let mut ends = vec![
+            ("read", timed(read(&store(), 1).map_ok(drop)).await),
+            ("write", timed(create(&store(), 1).map_ok(drop)).await),
+        ];
+        if matches!(hang, Fate::AnswersAfter(_)) {
+            let names = ["a".to_owned()];
+            ends.push(("list", timed(store().objects("").map_ok(drop)).await));
+            ends.push(("delete", timed(store().delete(&names).map_ok(drop)).await));
+        }
+        for (request, (result, took)) in ends {
+            assert!(matches!(result, Err(StoreError::Unavailable(_))));
+            let patience = PATIENCE - SECOND..PATIENCE + 3 * SECOND;
+            assert!(patience.contains(&took), "{request}: {took:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_refused_reads_still_end_within_the_patience() {
+    let (_, store) = Scripted::new([], Fate::Fails(|| Fault::Throttled)).client(0);
+    let (result, took) = timed(futures::TryStreamExt::try_collect::<()>(
+        (0..800)
+            .map(|_| read(&store, 1))
+            .collect::<futures::stream::FuturesUnordered<_>>(),
+    ))
+    .await;
+    assert!(result.is_err() && took < PATIENCE + 5 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_of_a_busy_store_are_served_more_often_than_refused() {
+    for (clients, reads_per_s) in [(1, 50), (4, 150), (25, 1000)] {
+        let (refusals, took) = share(clients, reads_per_s).await;
+        assert!(
+            refusals < 60 * u64::from(reads_per_s),
+            "{clients}: {refusals}"
+        );
+        assert!(took < 66 * SECOND, "{clients}: {took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_tries_keep_to_the_pace_too() {
+    let (stores, store) = Scripted::new([], Fate::Fails(|| Fault::Throttled)).client(0);
+    stores.pace_reads(1.0);
+    let reads = try_join_all((0..4).map(|_| read(&store, 1)));
+    assert!(tokio::time::timeout(20 * SECOND, reads).await.is_err());
+    let refusals = stores.usage().throttled;
+    assert!((20..=24).contains(&refusals), "{refusals}");
+}
+
+/// The refusals and the time, when `clients` share a minute's worth of reads.
+async fn share(clients: u32, reads_per_s: u32) -> (u64, Duration) {
+    let backend = Arc::new(Scripted {
+        rate: Some((SECOND / reads_per_s, Mutex::new(Instant::now()))),
+        ..Scripted::default()
+    });
+    let client = async |seed| {
+        let (stores, store) = backend.client(seed);
+        let reads = (0..60 * reads_per_s / clients).map(|_| read(&store, 1));
+        try_join_all(reads).await.unwrap();
+        stores.usage().throttled
+    };
+    let (refusals, took) = timed(join_all((0..clients.into()).map(client))).await;
+    (refusals.into_iter().sum(), took)
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_that_do_not_come_from_load_do_not_starve_a_client() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let fates = [Fate::Served, Fate::Fails(|| Fault::Throttled)];
+    let next: Vec<_> = (0..4000)
+        .map(|_| *fates.choose(&mut random).unwrap())
+        .collect();
+    let (_, store) = Scripted::new(next, Fate::Served).client(0);
+    let (result, took) = timed(try_join_all((0..800).map(|_| read(&store, 1)))).await;
+    assert!(result.is_ok() && took < 40 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_read_is_hedged_and_both_tries_are_billed() {
+    let (stores, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(read(&store, 1)).await;
+    assert!(result.is_ok() && took < SECOND / 2, "{took:?}");
+    assert_eq!(stores.usage().requests.get, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_is_hedged_into_a_throttled_store() {
+    let next = [Fate::Fails(|| Fault::Throttled), Fate::AnswersAfter(SECOND)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    assert_eq!(
+        (stores.usage().requests.get, stores.usage().throttled),
+        (1, 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_stores_own_errors_are_free() {
+    let next = [
+        Fate::Fails(|| Fault::Transient(String::new())),
+        Fate::Fails(|| Fault::Throttled),
+        Fate::Fails(|| Fault::Unanswered(String::new())),
+        Fate::Fails(|| Fault::Condition),
+    ];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    assert_eq!(create(&store, 1).await.unwrap(), Written::Conflict);
+    // Each of the two tries that broke was followed by a HEAD, which found nothing.
+    assert_eq!(
+        (stores.usage().requests.put, stores.usage().requests.get),
+        (2, 2)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_body_is_reopened_within_a_second() {
+    let (stores, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(read(&store, 10)).await;
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
+    assert_eq!(stores.traffic().read_bytes, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_link_causes_no_storm_of_reopenings() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(5 * SECOND)).client(0);
+    read(&store, 100).await.unwrap();
+    assert!(stores.usage().requests.get <= 4, "{:?}", stores.usage());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_records_are_arriving_is_never_reopened() {
+    let (stores, store) = Scripted::new([], Fate::TricklesSealed(7 * SECOND)).client(0);
+    read(&store, 10).await.unwrap();
+    assert_eq!(stores.usage().requests.get, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_upload_gets_a_second_try_within_a_second() {
+    let (_, store) = Scripted::new([Fate::Trickles(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(create(&store, 10)).await;
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_that_is_made_aside_leaves_no_second_try_on_its_way() {
+    let (stores, store) = Scripted::new([], Fate::AnswersAfter(5 * SECOND)).client(0);
+    create(&store.aside(), 10).await.unwrap();
+    assert_eq!(stores.usage().requests.put, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_the_mending_of_a_cell() {
+    let (stores, store) = Scripted::new([], Fate::AnswersAfter(3 * SECOND)).client(0);
+    let payload = Payload {
+        label: Some("label".to_owned()),
+        ..vec![0; 10].into()
+    };
+    let condition = Condition::Matches("etag".to_owned());
+    store.write("a", &payload, &condition).await.unwrap();
+    assert_eq!(stores.usage().requests.put, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_upload_ends_within_the_patience_whatever_its_size() {
+    let (_, store) = Scripted::new([], Fate::Trickles(FOR_EVER)).client(0);
+    let (result, took) = timed(create(&store, 100 << 20)).await;
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("an upload stalled")
+    );
+    assert!(took < PATIENCE + 5 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_left_to_finish() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(5 * SECOND)).client(0);
+    let (result, took) = timed(create(&store, 100)).await;
+    assert!(result.is_ok() && took < 501 * SECOND, "{took:?}");
+    assert!(stores.usage().requests.put <= 4, "{:?}", stores.usage());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_drains_from_buffers_over_a_slow_link_is_sent_once() {
+    let next = [Fate::Trickles(SECOND / 10), Fate::AnswersAfter(3 * SECOND)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 10).await.unwrap();
+    create(&store, 100_000).await.unwrap();
+    assert_eq!(stores.usage().requests.put, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_reads_do_not_keep_a_silent_upload_from_further_tries() {
+    let silent = Fate::Trickles(FOR_EVER);
+    let next = [
+        Fate::Fails(|| Fault::Throttled),
+        Fate::Served,
+        silent,
+        silent,
+    ];
+    let (_, store) = Scripted::new(next, Fate::Served).client(0);
+    read(&store, 1).await.unwrap();
+    let (result, took) = timed(create(&store, 10)).await;
+    assert!(result.is_ok() && took < 2 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_takes_longer_than_the_time_limit_still_arrives() {
+    let (_, store) = Scripted::new([], Fate::AnswersAfter(45 * SECOND)).client(0);
+    store.objects("").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_page_is_asked_for_again_but_slow_ones_are_not() {
+    let slow = Fate::AnswersAfter(2 * SECOND);
+    let (stores, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], slow).client(0);
+    let (result, took) = timed(store.objects("")).await;
+    assert!(result.is_ok() && took < 4 * SECOND, "{took:?}");
+    for _ in 0..10 {
+        store.objects("").await.unwrap();
+    }
+    assert_eq!(stores.usage().requests.list, 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_deletion_is_made_again() {
+    let (_, store) = Scripted::new([Fate::AnswersAfter(FOR_EVER)], Fate::Served).client(0);
+    let (result, took) = timed(store.delete(&["a".to_owned()])).await;
+    assert!(result.is_ok() && took < SECOND * 3 / 4, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_waits_for_its_share_of_a_busy_link_is_kept() {
+    let next = [Fate::Trickles(SECOND), Fate::Trickles(SECOND / 20)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    tokio::try_join!(biased; read(&store, 1), read(&store, 40)).unwrap();
+    assert_eq!(stores.usage().requests.get, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_are_answered_in_turn_start_together_and_are_not_hedged() {
+    let turns = (0..60).map(|turn| Fate::AnswersAfter(SECOND / 30 * turn));
+    let (stores, store) = Scripted::new(Vec::from_iter(turns), Fate::Served).client(0);
+    stores.start_reads_together(60);
+    let (result, took) = timed(try_join_all((0..60).map(|_| read(&store, 1)))).await;
+    result.unwrap();
+    assert!(took < 5 * SECOND / 2, "{took:?}");
+    assert_eq!(stores.usage().requests.get, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_all_streams_share_reopens_none() {
+    let (stores, store) = Scripted::new([], Fate::Trickles(SECOND)).client(0);
+    stores.start_reads_together(60);
+    try_join_all((0..60).map(|_| read(&store, 1)))
+        .await
+        .unwrap();
+    assert_eq!(stores.usage().requests.get, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_all_stall_together_are_all_reopened() {
+    let stalled = [Fate::Trickles(FOR_EVER); 60];
+    let (stores, store) = Scripted::new(stalled, Fate::Served).client(0);
+    stores.start_reads_together(60);
+    let (result, took) = timed(try_join_all((0..60).map(|_| read(&store, 1)))).await;
+    assert!(result.is_ok() && took < 3 * SECOND / 2, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_stream_heeds_what_others_learn_of_the_link() {
+    let next = [Fate::Trickles(SECOND * 7 / 10), Fate::Trickles(SECOND / 4)];
+    let (stores, store) = Scripted::new(next, Fate::Served).client(0);
+    tokio::try_join!(biased; read(&store, 1), read(&store, 1)).unwrap();
+    assert_eq!(stores.usage().requests.get, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_are_not_hedged_or_given_up_once_their_lateness_is_usual() {
+    let turns = (0..60).map(|turn| Fate::AnswersAfter(SECOND + SECOND / 15 * turn));
+    let next = Vec::from_iter([Fate::Served].into_iter().chain(turns));
+    let (stores, store) = Scripted::new(next, Fate::AnswersAfter(5 * SECOND)).client(0);
+    read(&store, 1).await.unwrap();
+    stores.start_reads_together(60);
+    try_join_all((0..60).map(|_| read(&store, 1)))
+        .await
+        .unwrap();
+    // The first three hedges come before anything is known.
+    assert_eq!(stores.usage().requests.get, 61 + 3);
+}

@@ -1,0 +1,152 @@
+//! Writing and deleting objects.
+
+use std::sync::{Arc, Weak};
+
+use aws_sdk_s3::types::{Delete, ObjectIdentifier, RequestPayer};
+use aws_smithy_types::body::SdkBody;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use bytes::Bytes;
+use http::Method;
+use http_body::Frame;
+use http_body_util::StreamBody;
+
+use super::fault::{denial, fault, incomplete};
+use super::signed::{read_refusal, text};
+use super::{LABEL, S3};
+use crate::{Condition, Fault, Payload, Version};
+
+/// A body is handed over in pieces of at most this size, so that its progress shows even on a slow
+/// link.
+const FRAME_BYTES: usize = 128 << 10;
+
+impl S3 {
+    pub(super) async fn put_object(
+        &self,
+        name: &str,
+        payload: &Payload,
+        condition: &Condition,
+    ) -> Result<String, Fault> {
+        let encryption = &self.bucket.encryption;
+        let named = encryption.headers().await;
+        let (if_none_match, if_match) = match condition {
+            Condition::Absent => (Some("*"), None),
+            Condition::Matches(etag) => (None, Some(etag.as_str())),
+            Condition::Any => (None, None),
+        };
+        let length = payload.bytes().to_string();
+        let crc = BASE64_STANDARD.encode(payload.crc32.to_be_bytes());
+        let algorithm = named.algorithm.as_ref().map(|it| it.as_str());
+        let kms_key = named.kms_key.as_deref();
+        let bucket_key = named.bucket_key.map(|enabled| enabled.to_string());
+        let headers = [
+            ("content-length", Some(length.as_str())),
+            ("content-type", Some("application/octet-stream")),
+            ("if-match", if_match),
+            ("if-none-match", if_none_match),
+            ("x-amz-checksum-crc32", Some(&crc)),
+            ("x-amz-server-side-encryption", algorithm),
+            ("x-amz-server-side-encryption-aws-kms-key-id", kms_key),
+            (
+                "x-amz-server-side-encryption-bucket-key-enabled",
+                bucket_key.as_deref(),
+            ),
+            (LABEL, payload.label.as_deref()),
+        ];
+        let chunks = Arc::from(&payload.chunks[..]);
+        let body = body(payload, Arc::downgrade(&chunks));
+        let refusal = match self.send(Method::PUT, name, &headers, body).await {
+            Ok(Ok(reply)) => {
+                let (head, body) = reply.into_parts();
+                let refusal = read_refusal(&head, body).await?;
+                if refusal.code.is_empty() {
+                    let etag = text(&head.headers, "etag");
+                    return etag.map(str::to_owned).ok_or_else(incomplete);
+                }
+                refusal
+            }
+            Ok(Err(refusal)) => refusal,
+            // A body that was cut short was not served.
+            Err(Fault::Unanswered(cause)) if payload.progress.bytes() < payload.bytes() => {
+                return Err(Fault::Transient(cause));
+            }
+            Err(fault) => return Err(fault),
+        };
+        match refusal.fault(PUT_PERMISSIONS) {
+            Fault::Denied(cause) => {
+                let key = self.key(name);
+                Box::pin(encryption.try_others(&named, &self.client, &self.bucket.name, &key))
+                    .await;
+                Err(Fault::Denied(cause))
+            }
+            fault => Err(fault),
+        }
+    }
+
+    /// Deletes versions, or where there is no id, objects. Returns those that it could not.
+    pub(super) async fn delete_objects(
+        &self,
+        versions: &[Version],
+        permission: &'static str,
+    ) -> Result<Vec<Version>, Fault> {
+        let identifier = |version: &Version| {
+            ObjectIdentifier::builder()
+                .key(self.key(&version.name))
+                .set_version_id(version.id.clone())
+                .build()
+                .expect("the key is set")
+        };
+        let objects = Delete::builder()
+            .quiet(true)
+            .set_objects(Some(versions.iter().map(identifier).collect()));
+        let reply = self
+            .client
+            .delete_objects()
+            .bucket(&self.bucket.name)
+            .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
+            .delete(objects.build().expect("objects are set"))
+            .send()
+            .await
+            .map_err(fault(permission))?;
+        let mut left = Vec::new();
+        for error in reply.errors() {
+            let message = error.message().unwrap_or_default();
+            match error.code().unwrap_or_default() {
+                "AccessDenied" => return Err(Fault::Denied(denial(permission, message))),
+                // MinIO says the first of an object under Object Lock.
+                code @ ("InvalidRequest" | "InvalidArgument" | "MethodNotAllowed") => {
+                    return Err(Fault::Refused(format!("{code} {message}")));
+                }
+                _ => {}
+            }
+            let name = error.key().and_then(|key| self.name(key));
+            left.push(Version {
+                name: name.ok_or_else(incomplete)?,
+                id: error.version_id.clone(),
+                ..Version::default()
+            });
+        }
+        Ok(left)
+    }
+}
+
+const PUT_PERMISSIONS: &str = "s3:PutObject (and s3:GetEncryptionConfiguration and s3:GetBucketPolicy, if the bucket's policy demands an encryption header)";
+
+/// The `chunks` of `payload`, which end in an error once it is abandoned. A connection that hangs
+/// outlives its request, and must not keep them.
+fn body(payload: &Payload, chunks: Weak<[Bytes]>) -> SdkBody {
+    let (abandon, progress) = (payload.abandon.clone(), payload.progress.clone());
+    let sizes = Vec::from_iter(payload.chunks.iter().map(Bytes::len));
+    let pieces = |(number, size): (usize, usize)| {
+        let starts = (0..size).step_by(FRAME_BYTES);
+        starts.map(move |start| (number, start..size.min(start + FRAME_BYTES)))
+    };
+    let pieces = sizes.into_iter().enumerate().flat_map(pieces);
+    let frames = pieces.map(move |(number, range)| {
+        let chunks = chunks.upgrade().filter(|_| !abandon.is_cancelled());
+        let piece = chunks.ok_or("abandoned")?[number].slice(range);
+        progress.add(piece.len() as u64);
+        Ok::<_, &str>(Frame::data(piece))
+    });
+    SdkBody::from_body_1_x(StreamBody::new(futures::stream::iter(frames)))
+}
