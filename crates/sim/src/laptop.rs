@@ -86,7 +86,7 @@ impl Command {
     pub async fn sort(&self, restart: bool) -> Result<Sorted> {
         let tenant = self.tenant();
         let scenario = &tenant.world.scenario;
-        let mut spec = JobSpec::new([tenant.input()], self.output());
+        let mut spec = JobSpec::new([location(&tenant.input())], self.output());
         match (scenario.table, scenario.layout) {
             (Some(clicks), _) => spec.set_table(clicks.request()),
             (None, Layout::Fixed(fixed)) => {
