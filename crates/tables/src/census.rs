@@ -109,6 +109,9 @@ fn patterns(text: &[u8], figure: Figure) -> (u32, Option<u32>) {
             rest = after;
             continue;
         }
+        if figure == Figure::Code {
+            break;
+        }
         layout = layout.with(b'a');
         if figure == Figure::Label {
             break;
@@ -156,7 +159,7 @@ pub fn doubt_about(keys: &[Key], census: &[Census], root: &str) -> Option<String
         _ => (odd, unlike),
     };
     let (what, advice) = match figure(subject) {
-        Figure::Number => ("a number", "Write numbers like -1234.5"),
+        Figure::Number | Figure::Code => ("a number", "Write numbers like -1234.5"),
         Figure::Date => ("a date", "Write dates like 2026-04-03"),
         Figure::Time => (
             "a time",
