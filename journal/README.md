@@ -420,6 +420,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Finding a misread, and reading again](finding-a-misread.md)
 - [Columns from folder names](folder-columns.md)
 - [Guessing about text](guessing-about-text.md)
+- [Whether a key is text](whether-a-key-is-text.md)
 - [Hedged reads](hedged-reads.md)
 - [Hidden INPUTs are judged by their paths alone](hidden-inputs.md)
 - [Carrying on without part of the store](homes.md)
