@@ -56,6 +56,9 @@ pub struct Report {
     /// The receipt of each cell of the result whose files it has read back whole.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receipts: Vec<(u32, Receipt)>,
+    /// The cells whose receipts only its record has. Their parts are first editions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recorded: Vec<Range<u32>>,
     /// What it found in each split of the input whose object it stored, by cell.
     pub splits: Vec<(u32, SplitFacts)>,
     /// What the user should know of the input that it has read.
@@ -92,6 +95,16 @@ impl Report {
         }
     }
 
+    /// Leaves its receipts to the record that has them, but for those that name later editions.
+    pub fn slim(&mut self) {
+        let is_first = |(_, receipt): &mut (u32, Receipt)| receipt.later_edition().is_none();
+        let mut cells =
+            Vec::from_iter(self.receipts.extract_if(.., is_first).map(|(cell, _)| cell));
+        cells.sort_unstable();
+        let stretches = cells.chunk_by(|a, b| a + 1 == *b);
+        self.recorded = Vec::from_iter(stretches.map(|it| it[0]..it[0] + it.len() as u32));
+    }
+
     /// The cells that it was given, if it has ended with all of them done.
     pub fn finished_span(&self) -> Option<Range<u32>> {
         let (first, last) = (self.done.iter().min()?, self.done.iter().max()?);
@@ -110,4 +123,31 @@ pub enum Phase {
     /// It has stopped, and this is its last word.
     #[default]
     Ended,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::CheckedFile;
+
+    #[test]
+    fn a_slim_report_vouches_for_the_same_cells_and_names_later_editions() {
+        let receipt = |(cell, edition): (u32, &str)| {
+            let file = CheckedFile {
+                name: format!("part-0123456789ab-{cell:08}{edition}.dat"),
+                summary: Summary::default(),
+                etag: "etag".to_owned(),
+            };
+            (cell, Receipt::from(file))
+        };
+        let mut report = Report {
+            receipts: [(4, ""), (3, ""), (5, "-1"), (6, ""), (8, "")]
+                .map(receipt)
+                .into(),
+            ..Report::default()
+        };
+        report.slim();
+        assert_eq!(report.recorded, [3..5, 6..7, 8..9]);
+        assert_eq!(report.receipts, [receipt((5, "-1"))]);
+    }
 }

@@ -63,6 +63,9 @@ pub struct Lease {
     /// What the worker must achieve, or else raise its flag.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trial: Option<Trial>,
+    /// Whether the reply leaves the receipts to the record, since a worker will tally them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_receipts: bool,
 }
 
 /// How far any healthy worker comes, soon after it has opened its sources.

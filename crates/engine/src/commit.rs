@@ -9,7 +9,7 @@ mod mending;
 mod read_back;
 mod service;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -46,6 +46,8 @@ pub(crate) struct Parts {
     store: Store,
     pub expected: Expected,
     receipts: BTreeMap<u32, Receipt>,
+    /// The cells whose first editions have been read back, though their receipts are not at hand.
+    recorded: BTreeSet<u32>,
     /// No receipt at hand is that of another edition, unless it is in doubt.
     pub editions: Editions,
     /// The stored manifest, once it is known. No part may differ from its entry.
@@ -82,6 +84,7 @@ impl Parts {
             store: store.clone(),
             expected,
             receipts: BTreeMap::new(),
+            recorded: BTreeSet::new(),
             editions: Editions::default(),
             listed: None,
             takes_unlabelled: false,
@@ -222,24 +225,26 @@ impl Parts {
     /// The cells whose parts nobody is known to have read back.
     pub fn unread(&self) -> Vec<u32> {
         let is_unread = |cell: &u32| self.receipts.get(cell).is_none_or(Receipt::is_in_doubt);
-        (0..self.expected.parts).filter(is_unread).collect()
+        let cells = (0..self.expected.parts).filter(|cell| !self.recorded.contains(cell));
+        cells.filter(is_unread).collect()
     }
 
     /// Has the parts of `cells` count as unread. One that is made again may get the ETag that it had.
     pub fn doubt(&mut self, cells: impl IntoIterator<Item = u32>) {
         for cell in cells {
+            self.recorded.remove(&cell);
             if let Some(receipt) = self.receipts.get_mut(&cell) {
                 receipt.files.iter_mut().for_each(|file| file.etag.clear());
             }
         }
     }
 
-    /// Whether there is a receipt for `cell`, even one that is in doubt.
+    /// Whether there is a receipt for `cell`, even one that is in doubt or only in a worker's record.
     pub fn has_receipt(&self, cell: u32) -> bool {
-        self.receipts.contains_key(&cell)
+        self.receipts.contains_key(&cell) || self.recorded.contains(&cell)
     }
 
-    /// How many cells have one.
+    /// How many receipts are at hand.
     pub fn count_receipts(&self) -> usize {
         self.receipts.len()
     }
@@ -254,12 +259,23 @@ impl Parts {
             Some(name) => drop(renamed.insert(cell, name.clone())),
             None => drop(renamed.remove(&cell)),
         }
+        self.recorded.remove(&cell);
         self.receipts.insert(cell, receipt);
+    }
+
+    /// Takes in that workers' records have receipts for the first editions of `cells`.
+    pub fn note_recorded(&mut self, cells: impl IntoIterator<Item = u32>) {
+        for cell in cells {
+            if !self.has_receipt(cell) && !self.editions.renamed.contains_key(&cell) {
+                self.recorded.insert(cell);
+            }
+        }
     }
 
     /// From now on only the `renamed` editions count, and the first of every other part.
     pub fn fix_editions(&mut self, renamed: Renamed) {
         (self.receipts).retain(|cell, receipt| receipt.later_edition() == renamed.get(cell));
+        self.recorded.retain(|cell| !renamed.contains_key(cell));
         self.editions = Editions {
             renamed,
             are_fixed: true,
@@ -304,6 +320,23 @@ impl Parts {
 
     /// Adds the receipts in the attempts' `records`, of which it reads so many `at_once`.
     pub async fn load_records(&mut self, records: &[String], at_once: usize) {
+        let found = self.read_records(records, at_once).await;
+        self.add_receipts(found);
+    }
+
+    /// Likewise, but only those that were [noted](Self::note_recorded) to be there.
+    pub async fn load_recorded(&mut self, records: &[String], at_once: usize) {
+        if self.recorded.is_empty() {
+            return;
+        }
+        for (cell, receipt) in self.read_records(records, at_once).await {
+            if self.recorded.contains(&cell) && receipt.later_edition().is_none() {
+                self.accept(cell, receipt);
+            }
+        }
+    }
+
+    async fn read_records(&self, records: &[String], at_once: usize) -> Vec<(u32, Receipt)> {
         let folder = self.expected.job.attempts_folder();
         // A worker that was killed early has left no record.
         let store = &self.store.at_a_glance();
@@ -317,7 +350,7 @@ impl Parts {
             .buffer_unordered(at_once)
             .collect()
             .await;
-        self.add_receipts(found.into_iter().flatten());
+        found.concat()
     }
 
     /// Those that are at hand are later than any that were `stored`.

@@ -129,6 +129,36 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     world.assert_tidy();
 }
 
+/// Workers of 32 MiB are too small for the tally, so there the driver fetches the receipts after all.
+#[test]
+fn the_receipts_of_many_parts_stay_out_of_the_replies() {
+    for (memory, is_tallied_by_driver) in [("256MiB", false), ("32MiB", true)] {
+        let limits = "--reads-per-second 50000 --writes-per-second 50000";
+        let world = World::cloud(&format!("{limits} --memory {memory}"));
+        let expected = world.input(30_000);
+        world
+            .run_to_rest("sort @in/ @out/ --passes 2 --file-size 1kB")
+            .ok();
+        let replies = Vec::from_iter(
+            world
+                .invocations()
+                .into_iter()
+                .map(|it| it["response"].clone()),
+        );
+        assert!(replies.iter().any(|it| it["recorded"].is_array()));
+        assert!(replies.iter().all(|it| it["receipts"].is_null()));
+
+        let mut requests = world.requests();
+        requests.retain(|it| it["worker"].is_null());
+        let is_manifest = |it: &Value| it["op"] == "put" && it["key"] == "out/_manifest.json";
+        assert_eq!(requests.iter().any(is_manifest), is_tallied_by_driver);
+        let is_part = |it: &&Value| it["key"].as_str().is_some_and(|key| key.ends_with(".dat"));
+        let sought = requests.iter().filter(is_part).count();
+        let parts = world.assert_result("out", &expected).files.len();
+        assert!(sought < parts / 10, "{sought} requests for {parts} parts");
+    }
+}
+
 #[test]
 fn the_driver_publishes_many_parts_itself_if_the_workers_links_are_slower() {
     let world = World::cloud("--reads-per-second 50000 --writes-per-second 50000");

@@ -26,6 +26,7 @@ use skysort_core::task::Stop;
 use tokio::time::Instant;
 
 use self::tallying::DOWNLOAD_BYTES;
+pub(super) use self::tallying::is_sooner_on_a_worker;
 use super::ledger::Ledger;
 use super::opening::OpenJob;
 use super::output::{Output, StoredJob, Whole, load, not_empty};
@@ -292,6 +293,7 @@ impl<'a> Committer<'a> {
         self.parts.fix_editions(manifest.renamed());
         if self.parts.count_receipts() < manifest.files.len() {
             self.load_earlier_receipts().await?;
+            self.load_recorded_receipts().await;
         }
         let earlier = fate::checked_etags(&self.output.store, self.stored.generation, self.job.id);
         if let Some(checked) = self.parts.are_as_listed(&manifest, earlier.await?).await? {
@@ -408,8 +410,13 @@ impl<'a> Committer<'a> {
         let results = self.client.run(self.fleet, run, self.ledger).await?;
         self.ledger.end_run();
         self.expect_result_of(&stages)?;
-        let accept = |(cell, receipt)| self.parts.accept(cell, receipt);
-        Ok(results.map(|results| results.receipts.into_iter().for_each(accept)))
+        Ok(results.map(|results| {
+            for (cell, receipt) in results.receipts {
+                self.parts.accept(cell, receipt);
+            }
+            self.parts
+                .note_recorded(results.recorded.into_iter().flatten());
+        }))
     }
 
     /// The job's stages, before those that have been decided are loaded.

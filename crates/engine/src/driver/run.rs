@@ -6,6 +6,7 @@ mod outbound;
 mod reads;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use doubting::Doubting;
 use event_loop::EventLoop;
@@ -53,6 +54,8 @@ pub(super) struct Run<'a> {
 pub(super) struct RunResults {
     pub summaries: BTreeMap<u32, Summary>,
     pub receipts: BTreeMap<u32, Receipt>,
+    /// The cells whose receipts are only in the workers' records.
+    pub recorded: Vec<Range<u32>>,
     pub inspected: BTreeMap<u32, Inspection>,
     pub commit: Option<Finding>,
 }
@@ -63,6 +66,7 @@ impl RunResults {
         self.summaries
             .extend(cells.zip(report.summaries.iter().cloned()));
         self.receipts.extend(crate::commit::receipts(report));
+        self.recorded.extend(report.recorded.iter().cloned());
         self.inspected.extend(report.inspected.iter().cloned());
         self.commit = report.commit.clone().or(self.commit.take());
     }

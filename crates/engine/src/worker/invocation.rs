@@ -176,6 +176,10 @@ impl Invocation {
             )
             .await;
         }
+        let keeps_receipts = self.task.lease.as_ref().is_some_and(|it| it.keeps_receipts);
+        if keeps_receipts && holder.as_ref().is_some_and(LeaseHolder::is_closed) {
+            self.report().slim();
+        }
         self.remove_late_writes(holder.as_ref()).await;
     }
 

@@ -7,6 +7,7 @@ use skysort_core::budget::Budget;
 use skysort_core::commit::{CommitTask, Finding, InspectTask};
 use skysort_core::formats::manifest::{KEY_BYTES, Manifest};
 use skysort_core::formats::session::AttemptEntry;
+use skysort_core::platform::Platform;
 use skysort_core::step::{Kind, Span, Step};
 use skysort_core::task::{Stop, Work};
 
@@ -57,13 +58,16 @@ impl Committer<'_> {
                 true => self.delegate(crc32).await?,
                 false => None,
             };
-            let tally = match (delegated, crc32) {
+            let tally = match delegated {
                 // A worker may lack receipts that the driver has.
-                (None | Some(Finding::Unread(_)), None) => self.parts.tally().await?,
-                (None | Some(Finding::Unread(_)), Some(crc32)) => {
-                    self.parts.publish(crc32, fresh.take()).await?
+                None | Some(Finding::Unread(_)) => {
+                    self.load_recorded_receipts().await;
+                    match crc32 {
+                        None => self.parts.tally().await?,
+                        Some(crc32) => self.parts.publish(crc32, fresh.take()).await?,
+                    }
                 }
-                (Some(finding), _) => finding.into(),
+                Some(finding) => finding.into(),
             };
             let is_sound = matches!(tally.finding, Finding::Sound { .. });
             let (count, published) = (self.parts.expected.parts, crc32.is_some());
@@ -100,6 +104,12 @@ impl Committer<'_> {
         }
         self.parts.doubt(remade);
         Ok(())
+    }
+
+    /// Adds the receipts that this driver's workers have left out of their replies.
+    pub(super) async fn load_recorded_receipts(&mut self) {
+        let records = self.ledger.record_names(has_receipts(self.passes));
+        self.parts.load_recorded(&records, RECORDS_AT_ONCE).await;
     }
 
     /// Has each part read that has no receipt, because its worker was killed or overtaken before it
@@ -175,13 +185,9 @@ impl Committer<'_> {
     }
 
     fn is_worth_delegating(&self) -> bool {
-        let count = f64::from(self.parts.expected.parts);
         let platform = &self.fleet.platform;
-        let driver_s = count * LISTED_PART_BYTES / platform.driver_bytes_per_s;
-        let worker_s =
-            count * (LISTED_PART_BYTES + RECEIPT_TRAFFIC_BYTES) / platform.link_bytes_per_s;
         // A worker would not compare the parts with the manifest's entries.
-        driver_s > worker_s + DELEGATION_S
+        is_sooner_on_a_worker(platform, self.parts.expected.parts)
             && self.ledger.has_free_slot()
             && self.tally_bytes() <= platform.memory_bytes
             && self.parts.listed.is_none()
@@ -245,6 +251,14 @@ impl Committer<'_> {
         };
         self.client.run(self.fleet, run, self.ledger).await
     }
+}
+
+/// Whether a worker's link saves enough time to leave it the tally of so many `parts`.
+pub(in crate::driver) fn is_sooner_on_a_worker(platform: &Platform, parts: u32) -> bool {
+    let count = f64::from(parts);
+    let driver_s = count * LISTED_PART_BYTES / platform.driver_bytes_per_s;
+    let worker_s = count * (LISTED_PART_BYTES + RECEIPT_TRAFFIC_BYTES) / platform.link_bytes_per_s;
+    driver_s > worker_s + DELEGATION_S
 }
 
 /// Whether the record of an attempt can hold receipts, in a job of so many `passes`.

@@ -21,6 +21,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, sleep, timeout_at};
 use super::reads::Reads;
 use super::{Outbound, Run, RunResults};
 use crate::commit::RECORD_PATIENCE;
+use crate::driver::committing::is_sooner_on_a_worker;
 use crate::driver::lease::PERIOD;
 use crate::driver::ledger::{Ledger, Recorder};
 use crate::driver::queue::Queue;
@@ -338,7 +339,10 @@ impl<'a, 'l> EventLoop<'a, 'l> {
         let step = &self.scheduler.steps()[span.step];
         let (memory_bytes, spare_bytes) = self.scheduler.memory_of(span.step);
         let destinations = self.destinations.range(span.cells.clone());
-        let destinations = destinations.filter(|_| step.series == Some(Series::Parts));
+        let makes_parts = step.series == Some(Series::Parts);
+        let destinations = destinations.filter(|_| makes_parts);
+        let keeps_receipts =
+            makes_parts && !replace && is_sooner_on_a_worker(&self.fleet.platform, step.cells);
         let task = Task {
             allowance: (launch.dollars).map(|it| self.scheduler.table().allowance(&launch, it)),
             reads_per_s,
@@ -356,6 +360,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
                 period: lease_period,
                 launch: Some(launch),
                 trial,
+                keeps_receipts,
             }),
         };
         let task = serde_json::to_vec(&task).expect("a task serializes");

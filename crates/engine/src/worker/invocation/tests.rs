@@ -52,6 +52,7 @@ fn task(allowance: Allowance) -> Task {
             period: 10 * SECOND,
             launch: None,
             trial: None,
+            keeps_receipts: false,
         }),
         reads_per_s: None,
         allowance: Some(allowance),
