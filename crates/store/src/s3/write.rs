@@ -18,6 +18,7 @@ use crate::{Condition, Fault, Payload, Version};
 /// A body is handed over in pieces of at most this size, so that its progress shows even on a slow
 /// link.
 const FRAME_BYTES: usize = 128 << 10;
+const CRC32: &str = "x-amz-checksum-crc32";
 
 impl S3 {
     pub(super) async fn put_object(
@@ -43,7 +44,7 @@ impl S3 {
             ("content-type", Some("application/octet-stream")),
             ("if-match", if_match),
             ("if-none-match", if_none_match),
-            ("x-amz-checksum-crc32", Some(&crc)),
+            (CRC32, Some(&crc)),
             ("x-amz-server-side-encryption", algorithm),
             ("x-amz-server-side-encryption-aws-kms-key-id", kms_key),
             (
@@ -59,6 +60,11 @@ impl S3 {
                 let (head, body) = reply.into_parts();
                 let refusal = read_refusal(&head, body).await?;
                 if refusal.code.is_empty() {
+                    // A store that keeps no checksums repeats none.
+                    if text(&head.headers, CRC32).is_some_and(|repeated| repeated != crc) {
+                        let cause = "the store has received other bytes than were sent";
+                        return Err(Fault::Unanswered(cause.to_owned()));
+                    }
                     let etag = text(&head.headers, "etag");
                     return etag.map(str::to_owned).ok_or_else(incomplete);
                 }
