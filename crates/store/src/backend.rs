@@ -108,6 +108,11 @@ pub trait Backend: Send + Sync {
         Err(no_uploads())
     }
 
+    /// The ids of some open uploads that are called `name`, and whether there are more.
+    async fn uploads(&self, _name: &str) -> Result<(Vec<String>, bool), Fault> {
+        Ok((Vec::new(), false))
+    }
+
     /// Has the store refuse each later request for this bucket, unless `account` owns it.
     fn expect_owner(&self, _account: &str) {}
 

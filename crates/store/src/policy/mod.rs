@@ -342,7 +342,8 @@ impl Policy {
         answer.unwrap_or_else(|| (Err(timed_out()), limit))
     }
 
-    async fn counted<T>(
+    /// One try, which is in the bill, and is not made if the client cannot afford it.
+    pub async fn counted<T>(
         &self,
         op: Op,
         attempt: impl Future<Output = Result<T, Fault>>,

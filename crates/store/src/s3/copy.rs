@@ -56,6 +56,27 @@ impl S3 {
         Ok(checksum::parse([copy.checksum_crc64_nvme(), None, None]))
     }
 
+    pub(super) async fn list_multipart_uploads(
+        &self,
+        name: &str,
+    ) -> Result<(Vec<String>, bool), Fault> {
+        let key = self.key(name);
+        let reply = self
+            .client
+            .list_multipart_uploads()
+            .bucket(&self.bucket.name)
+            .prefix(&key)
+            .request_payer(RequestPayer::Requester)
+            .set_expected_bucket_owner(self.owner())
+            .send()
+            .await
+            .map_err(fault("s3:ListBucketMultipartUploads"))?;
+        let own = reply.uploads().iter().filter(|it| it.key() == Some(&key));
+        let ids = Vec::from_iter(own.filter_map(|it| it.upload_id.clone()));
+        let has_more = reply.is_truncated == Some(true) && !ids.is_empty();
+        Ok((ids, has_more))
+    }
+
     pub(super) async fn abort_multipart_upload(&self, name: &str, id: &str) -> Result<(), Fault> {
         let reply = self
             .client

@@ -201,6 +201,10 @@ impl Backend for S3 {
         self.abort_multipart_upload(name, id).await
     }
 
+    async fn uploads(&self, name: &str) -> Result<(Vec<String>, bool), Fault> {
+        self.list_multipart_uploads(name).await
+    }
+
     fn expect_owner(&self, account: &str) {
         self.bucket.owner.get_or_init(|| account.to_owned());
     }
