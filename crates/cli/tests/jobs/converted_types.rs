@@ -41,7 +41,7 @@ fn numbers_and_times_that_were_kept_as_text_are_not_sorted_as_text_unasked() {
     ];
     for (text, key_type) in [
         (json(&["1.0e999", "9.5", "100.25"]), "number"),
-        (csv(&["99.1", "9.10", "10"]), "number"),
+        (csv(&["10.9", "9", "10.10"]), "number"),
         (csv(&["100", "007", "12"]), "number"),
         (csv(&["+100", "+9", "+12"]), "number"),
         (csv(&["+100000000", "-90000000", "+12000000"]), "number"),
@@ -120,9 +120,13 @@ fn refused_for_widths(text: &str, odd: &str) -> World {
 #[test]
 fn converted_ids_that_outgrew_their_padding_are_not_sorted_as_text_unasked() {
     let world = refused_for_widths(&csv(&["1000", "001", "999"]), "`001`");
+    let guess = world.run("sort one guess --by x");
+    guess.fails(1, &["--by x:number"]);
     world.run("sort one last --by x:number").ok();
     assert_eq!(ids(&world, "last"), [2, 3, 1]);
-    refused_for_widths(&csv(&["+100", "+999", "+1000"]), "`+1000`");
+    let world = refused_for_widths(&csv(&["+100", "+999", "+1000"]), "`+1000`");
+    let guess = world.run("sort one guess --by x");
+    guess.fails(1, &["--by x:number"]);
 }
 
 #[test]
@@ -293,7 +297,7 @@ fn assert_needs_a_type(world: &World, input: &str) {
 
 #[test]
 fn numbers_in_a_result_of_a_converted_result_are_not_sorted_as_text_unasked() {
-    let world = converted(&csv(&["99.1", "9.10", "10"]));
+    let world = converted(&csv(&["10.9", "9", "10.10"]));
     world.run("sort one two --by id:desc").ok();
     assert_needs_a_type(&world, "two");
 }

@@ -193,3 +193,54 @@ fn a_lone_file_is_not_said_to_disagree_with_others() {
     let sort = world.run("sort in.csv out --by x --to parquet --workers 4");
     sort.fails(1, &["in.csv: `x` was taken for doubles", "--by x:number"]);
 }
+
+/// Nine files of `usual` values of `x`, and one of `odd` values that is sampled or not.
+fn with_odd_file(usual: &[&str], odd: &[&str], is_sampled: bool) -> World {
+    let csv = |id: u8, values: &[&str]| {
+        let rows = values.iter().map(|value| format!("{id},{value}\n"));
+        format!("id,x\n{}", String::from_iter(rows))
+    };
+    let (usual, odd) = (csv(2, usual), csv(1, odd));
+    if !is_sampled {
+        return unsampled("a", odd.as_bytes(), &usual);
+    }
+    let world = unsampled("a", usual.as_bytes(), &usual);
+    world.put("in/0/a", odd.as_bytes());
+    world
+}
+
+#[test]
+fn the_type_of_a_key_does_not_depend_on_which_file_is_sampled() {
+    for (usual, odd, stored) in [
+        ("9.1", "9.0999999999999996", "Float64"),
+        ("10", "1.0000000000000001e-30", "Float64"),
+        ("10.5", "1.00000000000000001", "Decimal128(38, 18)"),
+        ("1152921504606850000.0", "1152921504606846976", "Decimal128(38, 0)"),
+        ("4.9", "4.10", "Utf8"),
+    ] {
+        for is_sampled in [true, false] {
+            let world = with_odd_file(&[usual], &[odd], is_sampled);
+            world.run("sort in out --by x,id --to parquet").ok();
+            world.run("verify out --input in").ok();
+            assert_eq!(type_of(&world, "out", "x"), stored, "{odd}");
+            assert_eq!(ids(&world, "out"), [1, 2, 2, 2, 2, 2, 2, 2, 2, 2]);
+        }
+    }
+}
+
+#[test]
+fn a_key_with_a_long_double_is_refused_at_a_late_value_that_doubles_do_not_keep() {
+    let long = "0.10000000000000001";
+    for (usual, odd) in [
+        (&[long][..], &["0.100000000000000005"][..]),
+        (&[long, "4.1"], &["4.10"]),
+        (&["5"], &["007", long]),
+        (&["5"], &[long, "9007199254740993"]),
+    ] {
+        let world = with_odd_file(usual, odd, false);
+        let sort = world.run("sort in out --by x --to parquet");
+        sort.fails(1, &["--by x:number", "x=double"]);
+        world.run("sort in told --by x:number --to parquet").ok();
+        world.run("verify told --input in").ok();
+    }
+}

@@ -195,9 +195,13 @@ pub struct Guesses {
     /// The names of the keys whose types were guessed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub key_types: Vec<String>,
-    /// Those of them that are sorted as doubles, and so must be stored as doubles.
+    /// Those of them that may be of doubles. One that is printed with more than its shortest digits is
+    /// sorted as that double, and its key must then be stored as doubles.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub doubles: Vec<String>,
+    /// Those of the `doubles` whose sample has such a one, so that any split can name a misfit.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub rounded: Vec<String>,
     /// Those of them that are booleans, and are stored as booleans.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub booleans: Vec<String>,

@@ -68,9 +68,13 @@ impl<'a> Value<'a> {
                 let time = given::timestamp(ColumnType::TimestampMicros, text);
                 (time.map(|time| key::instant(time.nanoseconds, key.descending, out))).is_some()
             }
-            (Self::Untyped(text) | Self::String(text), Rule::Double | Rule::GuessedDouble)
-                if !value::is_short(text) =>
+            (Self::Untyped(text), Rule::GuessedDouble)
+                if let Some(double) = value::long_double(text.trim_ascii()) =>
             {
+                key::float(double, key.descending, out);
+                true
+            }
+            (Self::Untyped(text) | Self::String(text), Rule::Double) if !value::is_short(text) => {
                 let double = value::double(text.trim_ascii());
                 (double.map(|double| key::float(double, key.descending, out))).is_some()
             }
@@ -79,7 +83,8 @@ impl<'a> Value<'a> {
                 (bit.map(|bit| boolean_as_text(bit == 1, key.descending, out))).is_some()
             }
             (Self::Untyped(text), Rule::GuessedBoolean) => {
-                (value::boolean(text).map(|it| boolean_as_text(it, key.descending, out))).is_some()
+                let value = value::boolean(text.trim_ascii());
+                (value.map(|it| boolean_as_text(it, key.descending, out))).is_some()
             }
             (Self::Untyped(text) | Self::String(text), _) => key::value(key, text, out),
         }
@@ -96,7 +101,7 @@ enum Rule {
     Micros,
     /// Its column is of doubles, which likewise keep no spelling.
     Double,
-    /// Both [`Double`](Self::Double) and [`NoStrings`](Self::NoStrings).
+    /// As [`NoStrings`](Self::NoStrings), and a [long double](value::long_double) is sorted as that double.
     GuessedDouble,
     /// Its column was given the type of booleans, which keep no spelling.
     Boolean,

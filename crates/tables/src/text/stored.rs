@@ -9,6 +9,7 @@ use super::head::Head;
 use super::keys::Value;
 use super::scanner::Record;
 use crate::parquet::folders::Typed;
+use crate::types::fractions::Fractions;
 use crate::types::{Type, Types, value};
 use crate::{Error, Listing};
 
@@ -18,8 +19,9 @@ struct Stored {
     /// The types that could store them all.
     types: Types,
     has_values: bool,
-    /// Whether one has [another key](value::is_other_spelling) than its double.
-    has_other_spelling: bool,
+    fractions: Fractions,
+    /// Whether one is a [long double](value::long_double) in other than its shortest digits.
+    has_rounded: bool,
 }
 
 impl Stored {
@@ -29,14 +31,19 @@ impl Stored {
             self.types = value.fitting(self.types);
             return;
         };
-        self.types = self.types.fitting_double(text);
-        self.has_other_spelling = self.has_other_spelling
-            || self.types.has(Type::Double) && value::is_other_spelling(text);
+        let text = text.trim_ascii();
+        self.types = self.types.fitting_among(text, &mut self.fractions);
+        if self.types.has(Type::Double) && value::is_other_spelling(text) {
+            match value::long_double(text) {
+                Some(_) => self.has_rounded = true,
+                None => self.types = self.types.without(Type::Double),
+            }
+        }
     }
 }
 
-/// Notes the keys of `table` that its `heads` show to be booleans, or doubles that are not all in their
-/// shortest digits. A key that the user gave a type is sorted as it is written.
+/// Notes the keys of `table` that its `heads` show to be booleans, or that doubles would keep so far.
+/// A key that the user gave a type is sorted as it is written.
 pub fn guess_stored_keys(
     table: &mut Table,
     listing: &Listing,
@@ -48,7 +55,8 @@ pub fn guess_stored_keys(
     let unseen = Stored {
         types: Types::OF_COLUMN,
         has_values: false,
-        has_other_spelling: false,
+        fractions: Fractions::default(),
+        has_rounded: false,
     };
     let mut all = vec![unseen; table.keys.len()];
     for head in heads {
@@ -73,9 +81,14 @@ pub fn guess_stored_keys(
         }
         let guesses = &mut table.guesses;
         match stored.types.best() {
-            _ if !stored.has_values || !guesses.key_types.contains(&key.name) => {}
-            Type::Boolean => guesses.booleans.push(key.name.clone()),
-            Type::Double if stored.has_other_spelling => guesses.doubles.push(key.name.clone()),
+            _ if !guesses.key_types.contains(&key.name) => {}
+            Type::Boolean if stored.has_values => guesses.booleans.push(key.name.clone()),
+            _ if stored.types.has(Type::Double) && key.key_type == KeyType::Number => {
+                guesses.doubles.push(key.name.clone());
+                guesses
+                    .rounded
+                    .extend(stored.has_rounded.then(|| key.name.clone()));
+            }
             _ => {}
         }
     }

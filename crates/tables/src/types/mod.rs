@@ -4,6 +4,7 @@
 //! the first that is left is the column's. Sets from different workers are intersected, so the
 //! answer does not depend on how the input is divided.
 
+pub mod fractions;
 pub mod given;
 pub mod lookalike;
 pub mod value;
@@ -18,6 +19,7 @@ use self::Type::{
     Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed, Text,
     Unsigned, UtcMicros, UtcNanos,
 };
+use self::fractions::Fractions;
 use self::value::Printed;
 
 /// What a value can be. Manifests store sets of these, so their numbers are fixed.
@@ -61,7 +63,7 @@ const STORED: [Type; 11] = [
 /// A set of types, and of the ways in which a column of fractions may be written and stored.
 ///
 /// No number keeps the versions `4.1` and `4.10` apart, so short fractions must all be padded with
-/// zeros to the same number of places, if at all. No double keeps the two sides of a
+/// zeros to the same number of places, if at all, unless [they are all known](Fractions). No double keeps the two sides of a
 /// [tie](value::Tie) apart, so all ties must go one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Types(u64);
@@ -193,6 +195,25 @@ impl Types {
     /// Those of these that fit a field that is `written` so. Text always does.
     #[inline]
     pub fn fitting(self, written: &[u8]) -> Self {
+        self.fitting_padded(written, paddings)
+    }
+
+    /// As [`fitting`](Self::fitting), in a column whose other `fractions` are known. It joins those.
+    /// Spaces around it only align the column.
+    #[inline]
+    pub fn fitting_among(self, written: &[u8], fractions: &mut Fractions) -> Self {
+        let fits = self.fitting_padded(written.trim_ascii(), |number| {
+            if number.may_be_code() {
+                return Self::NONE;
+            }
+            fractions.add(number);
+            Self::PADDINGS
+        });
+        fractions.kept_by(fits)
+    }
+
+    #[inline]
+    fn fitting_padded(self, written: &[u8], paddings: impl FnOnce(&Printed<'_>) -> Self) -> Self {
         let mut fits = self.fitting_string(written);
         if self.meets(Self::BARE) {
             fits = fits | self.fitting_bare(written, paddings);
@@ -201,16 +222,6 @@ impl Types {
             fits = fits | Self::when(Numeral, key::number(written, false, &mut Vec::new()));
         }
         self.shared_with(fits)
-    }
-
-    /// Those of these that fit a field that is `written` so in a column that is known to be of
-    /// doubles. There `4.1` and `4.10` are one number, but `007` may still be a code.
-    pub fn fitting_double(self, written: &[u8]) -> Self {
-        let any = |number: &Printed<'_>| match number.may_be_code() {
-            true => Self::NONE,
-            false => Self::PADDINGS,
-        };
-        self.shared_with(self.fitting_bare(written, any) | Self::TEXT)
     }
 
     /// Those of these that fit a JSON string with this `text`, which is never a number.
@@ -229,7 +240,7 @@ impl Types {
     }
 
     #[inline]
-    fn fitting_bare(self, written: &[u8], paddings: impl Fn(&Printed<'_>) -> Self) -> Self {
+    fn fitting_bare(self, written: &[u8], paddings: impl FnOnce(&Printed<'_>) -> Self) -> Self {
         if let Some(value) = value::integer(written) {
             let digits = written.len() - usize::from(value < 0);
             return Self::when(Signed, i64::try_from(value).is_ok())
@@ -274,12 +285,9 @@ impl Types {
 #[inline]
 fn paddings(number: &Printed<'_>) -> Types {
     let fraction = number.fraction;
-    let is_whole = || fraction.iter().all(|&digit| digit == b'0');
     match fraction {
         _ if number.may_be_code() => Types::NONE,
-        _ if fraction.len() > VERSION_PLACES || number.has_exponent() || is_whole() => {
-            Types::PADDINGS
-        }
+        _ if !number.has_short_fraction() => Types::PADDINGS,
         [.., b'0'] => Types::padded_to(fraction.len()),
         _ => Types::padded_within(fraction.len()),
     }

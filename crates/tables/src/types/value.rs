@@ -3,6 +3,8 @@
 pub use skysort_core::table::key::split_digits;
 use skysort_core::table::key::{self, Timestamp};
 
+use super::VERSION_PLACES;
+
 pub const DAY_NANOS: i128 = 86_400_000_000_000;
 
 /// The microseconds of `time`, unless it has finer digits.
@@ -82,6 +84,21 @@ impl<'a> Printed<'a> {
         self.exponent.is_some()
     }
 
+    /// Whether its fraction could be the part of a version, and is not just zeros.
+    #[inline]
+    pub fn has_short_fraction(&self) -> bool {
+        let is_short = self.fraction.len() <= VERSION_PLACES && !self.has_exponent();
+        is_short && self.fraction.iter().any(|&digit| digit != b'0')
+    }
+
+    /// The integer that its digits make without their point, unless that is too large.
+    #[inline]
+    pub fn significand(&self) -> Option<u64> {
+        (self.whole.iter().chain(self.fraction)).try_fold(0u64, |sum, digit| {
+            sum.checked_mul(10)?.checked_add((digit - b'0').into())
+        })
+    }
+
     /// Whether it is like `12E3`. Programs write an exponent with a sign, or after a fraction.
     pub fn may_be_code(&self) -> bool {
         self.has_exponent()
@@ -103,8 +120,12 @@ impl<'a> Printed<'a> {
     /// Whether a double [`keeps`] it.
     #[inline]
     pub fn fits_double(&self) -> bool {
-        let is_kept = |value| self.is_near(value) == Some(true) || keeps(value, self.written);
-        is_short(self.written) || double(self.written).is_some_and(is_kept)
+        is_short(self.written) || double(self.written).is_some_and(|it| self.is_kept_by(it))
+    }
+
+    #[inline]
+    fn is_kept_by(&self, value: f64) -> bool {
+        self.is_near(value) == Some(true) || keeps(value, self.written)
     }
 
     /// Whether it is a fraction within less than half a unit in its last place of `value`, if 128 bits
@@ -114,9 +135,7 @@ impl<'a> Printed<'a> {
         const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
         let places = self.fraction.len() as i32 - self.exponent.unwrap_or(0).clamp(-999, 999);
         let places = u32::try_from(places).ok().filter(|&places| places > 0)?;
-        let digits = (self.whole.iter().chain(self.fraction)).try_fold(0u64, |sum, digit| {
-            sum.checked_mul(10)?.checked_add((digit - b'0').into())
-        })?;
+        let digits = self.significand()?;
         // A normal double is `mantissa` / 2^`halvings`. Times 10^`places`, it is `scaled` / `unit`.
         let bits = value.abs().to_bits();
         let mantissa = bits & ((1 << FRACTION_BITS) - 1) | 1 << FRACTION_BITS;
@@ -133,7 +152,11 @@ fn unsigned(written: &[u8]) -> &[u8] {
 
 /// Whether `written` is a usual name of NaN or infinity.
 pub fn is_named_double(written: &[u8]) -> bool {
-    matches!(unsigned(written), b"inf" | b"Infinity" | b"nan") || written == b"NaN"
+    let may_have_minus = matches!(
+        unsigned(written),
+        b"inf" | b"Inf" | b"INF" | b"Infinity" | b"nan" | b"NAN"
+    );
+    may_have_minus || matches!(written, b"NaN" | b"+Inf")
 }
 
 /// Whether a glance shows that the `written` number is the shortest spelling of its double.
@@ -171,6 +194,19 @@ fn is_same_number(a: &[u8], b: &[u8]) -> bool {
 #[inline]
 pub fn is_other_spelling(written: &[u8]) -> bool {
     !is_short(written) && double(written).is_some_and(|value| !is_shortest(value, written))
+}
+
+/// The double that keeps the `written` number, if that is long and more than digits, as `%.17g` prints
+/// one. A key that [may be of doubles](skysort_core::table::Guesses::doubles) is then sorted as that.
+#[inline]
+pub fn long_double(written: &[u8]) -> Option<f64> {
+    if is_short(written) {
+        return None;
+    }
+    let number = Printed::parse(written)?;
+    let is_digits = number.fraction.is_empty() && !number.has_exponent();
+    let value = (!is_digits && !number.may_be_code()).then(|| double(written))?;
+    value.filter(|&value| number.is_kept_by(value))
 }
 
 /// Which of its two shortest decimals a double that lies halfway between them is written as.

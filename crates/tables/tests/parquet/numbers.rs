@@ -105,3 +105,39 @@ fn a_key_of_booleans_is_stored_as_booleans_in_any_spelling() {
     );
     assert!(footer(&result).row_group(0).sorting_columns().is_some());
 }
+
+#[test]
+fn amounts_are_doubles_unless_one_has_two_spellings_or_there_are_too_many_to_tell() {
+    let type_of = |count: usize, last: &str| {
+        let padded = (0..count).map(|whole| format!("{whole}.50"));
+        let values = Vec::from_iter(padded.chain([last.to_owned()]));
+        let result = read(&JOB.sort("k", &files(&values, false)).unwrap());
+        result["v"].data_type().clone()
+    };
+    assert_eq!(type_of(499, "3.1"), DataType::Float64);
+    assert_eq!(type_of(499, "3.5"), DataType::Utf8);
+    assert_eq!(type_of(500, "3.1"), DataType::Utf8);
+    assert_eq!(type_of(500, "3.15"), DataType::Float64);
+}
+
+#[test]
+fn spaces_that_align_a_column_are_no_part_of_its_values() {
+    for (values, expected) in [
+        (["  9.0999999999999996", " 20.5"], "9.1 20.5"),
+        (["  7", " 12 "], "7 12"),
+        ([" false", "  True"], "false true"),
+        (
+            [" 1.00000000000000001", " 2"],
+            "1.000000000000000010 2.000000000000000000",
+        ),
+    ] {
+        for by in ["k", "v"] {
+            let result = read(
+                &JOB.sort(by, &files(&values.map(str::to_owned), false))
+                    .unwrap(),
+            );
+            let rows = json_lines(&result).replace("{\"k\":1,\"v\":", "");
+            assert_eq!(rows.replace("}\n", " ").trim_end(), expected);
+        }
+    }
+}

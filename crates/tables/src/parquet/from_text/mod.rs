@@ -25,6 +25,9 @@ use crate::types::Types;
 /// Each leaf costs a writer memory whether or not it has values.
 const MAX_LEAVES: usize = 10_000;
 
+/// What a key has, if it is not known which of its values doubles do not keep.
+const OTHER_NUMBERS: &str = "other numbers";
+
 /// The columns that the result of `table` has before any record is seen.
 pub(super) fn least_fields(table: &Table) -> Fields {
     let names = match &table.dialect {
@@ -78,9 +81,8 @@ pub(super) fn schema(fields: &Fields) -> Result<Schema> {
 /// Refuses `fields` if a key of `table` that is sorted as doubles cannot be stored as those.
 pub(super) fn check_doubles(table: &Table, fields: &Fields) -> Result<()> {
     for (name, shape) in &fields.0 {
-        if table.guesses.doubles.contains(name) && !shape.may_be_double() {
-            let what = "numbers that are written in two ways";
-            return Err(Fault::Refused(no_doubles(table, name, what)));
+        if shape.is_wrongly_rounded() {
+            return Err(Fault::Refused(no_doubles(table, name, OTHER_NUMBERS)));
         }
     }
     Ok(())

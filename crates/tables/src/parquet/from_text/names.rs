@@ -52,9 +52,9 @@ impl Fields {
 
 fn settle(shape: &mut Shape) {
     match shape {
-        Shape::Null | Shape::Scalar(_) | Shape::Given(..) => {}
         Shape::List(element) => settle(element),
         Shape::Struct(fields) if fields.has_twins() => *shape = Shape::JSON,
         Shape::Struct(fields) => fields.0.iter_mut().for_each(|(_, shape)| settle(shape)),
+        _ => {}
     }
 }

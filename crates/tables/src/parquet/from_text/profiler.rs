@@ -6,7 +6,10 @@ use skysort_core::table::{ColumnType, Format, KeyType, Profile, Table, is_same_n
 
 use super::causes::Causes;
 use super::shape::{Breadth, Fields, MAX_STRUCT_FIELDS, Shape, position};
-use super::{MAX_LEAVES, add_named, least_fields, no_common_unit, no_doubles, too_many_columns};
+use super::{
+    MAX_LEAVES, OTHER_NUMBERS, add_named, least_fields, no_common_unit, no_doubles,
+    too_many_columns,
+};
 use crate::parquet::profile::Seen;
 use crate::text::csv::Syntax;
 use crate::text::fault::excerpt;
@@ -78,20 +81,22 @@ impl Profiler {
         &mut self,
         values: impl Iterator<Item = Cow<'a, [u8]>>,
     ) -> Result<(), String> {
-        for ((name, shape), written) in self.fields.0.iter_mut().zip(values) {
+        let own_columns = self.fields.0.len().saturating_sub(self.table.folders.len());
+        for (index, ((name, shape), written)) in self.fields.0.iter_mut().zip(values).enumerate() {
             match (shape.breadth(), &mut *shape) {
                 _ if written.is_empty() => {}
-                (Breadth::Text, _) => {}
+                (Breadth::Text, _) if !self.table.guesses.doubles.contains(name) => {}
                 (_, Shape::Given(given, types)) => {
                     observe_given(&self.table, name, *given, types, &written)?;
                 }
                 (was, _) => {
-                    shape.narrow(|types| match self.table.guesses.doubles.contains(name) {
-                        true => types.fitting_double(&written),
-                        false => types.fitting(&written),
-                    });
-                    keep_order_of_key(&self.table, name, shape, &written)?;
-                    if shape.breadth() == Breadth::Text {
+                    // A folder's values get the type that they would have beside Parquet files.
+                    match index < own_columns {
+                        true => shape.add_field(&written),
+                        false => shape.narrow(|types| types.fitting(&written)),
+                    }
+                    keep_order_of_key(&self.table, name, shape, written.trim_ascii())?;
+                    if was != Breadth::Text && shape.breadth() == Breadth::Text {
                         self.causes.note(name, &written, was);
                     }
                 }
@@ -184,17 +189,28 @@ fn keep_order_of_key(
     shape: &mut Shape,
     written: &[u8],
 ) -> Result<(), String> {
-    if table.guesses.doubles.iter().any(|it| it == name) {
-        if !shape.may_be_double() {
-            return Err(no_doubles(table, name, &excerpt(written)));
-        }
-    } else if matches!(shape, Shape::Scalar(types) if types.has(Type::Double))
-        && table.keys.iter().any(|key| key.name == name)
-        && value::is_other_spelling(written)
-    {
-        shape.narrow(|types| types.without(Type::Double));
+    if table.guesses.rounded.iter().any(|it| it == name) {
+        shape.round();
     }
-    Ok(())
+    let is_long_key = || table.keys.iter().any(|key| key.name == name) && !value::is_short(written);
+    if is_long_key() {
+        let is_guessed = table.guesses.doubles.iter().any(|it| it == name);
+        match is_guessed && value::long_double(written).is_some() {
+            true if matches!(shape, Shape::Rounded(_)) => {}
+            true if value::is_other_spelling(written) => shape.round(),
+            false if shape.may_be_double() && value::is_other_spelling(written) => {
+                shape.narrow(|types| types.without(Type::Double));
+            }
+            _ => {}
+        }
+    }
+    if !shape.is_wrongly_rounded() {
+        return Ok(());
+    }
+    Err(match value::long_double(written) {
+        Some(_) => no_doubles(table, name, OTHER_NUMBERS),
+        None => no_doubles(table, name, &excerpt(written)),
+    })
 }
 
 /// The fault of a record with `what` in it.

@@ -76,12 +76,14 @@ impl Scalar {
         match (self.stored_as, self.given) {
             (Text | Json, _) => leaf.put_bytes(written, out),
             (Decimal, _) => {
-                Printed::parse(written)?;
+                Printed::parse(written.trim_ascii())?;
                 let (precision, scale) = (DECIMAL_DIGITS, self.scale);
                 let digits = given::number(ColumnType::Decimal { precision, scale }, written)?;
                 leaf.put_bytes(&digits.to_be_bytes(), out);
             }
-            (_, None | Some(ColumnType::Timestamp)) => leaf.put_number(self.bits(written)?, out),
+            (_, None | Some(ColumnType::Timestamp)) => {
+                leaf.put_number(self.bits(written.trim_ascii())?, out)
+            }
             (_, Some(given)) => {
                 if given == ColumnType::TimestampMicros {
                     self.time(written)?;

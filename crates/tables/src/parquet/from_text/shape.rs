@@ -10,6 +10,7 @@ use skysort_core::table::ColumnType;
 
 use super::scalar::Scalar;
 use crate::types::Type::Double;
+use crate::types::fractions::Fractions;
 use crate::types::{Types, given};
 
 /// A nested object with more names than this is a map, whose keys are data. DuckDB draws the same
@@ -27,6 +28,10 @@ pub(in crate::parquet) enum Shape {
     Null,
     /// Values that all fit these types.
     Scalar(Types),
+    /// Fields that all fit these types, and those of them that may yet turn out to be versions.
+    Fractions(Types, Fractions),
+    /// Those of a key that has a value which was sorted as its double, and not as it is written.
+    Rounded(Box<Shape>),
     /// Values of the type that the user gave, which all fit these ways to store it.
     Given(ColumnType, Types),
     List(Box<Shape>),
@@ -77,8 +82,66 @@ impl Shape {
     }
 
     /// Whether doubles keep all its values, and keep them apart.
+    #[inline]
     pub(super) fn may_be_double(&self) -> bool {
-        *self == Self::Null || matches!(self, Self::Scalar(types) if types.has(Double))
+        match self {
+            Self::Null => true,
+            Self::Scalar(types) | Self::Fractions(types, _) => types.has(Double),
+            Self::Rounded(shape) => shape.may_be_double(),
+            _ => false,
+        }
+    }
+
+    /// Whether it has a value that was sorted as its double, and one that doubles do not keep.
+    #[inline]
+    pub(super) fn is_wrongly_rounded(&self) -> bool {
+        matches!(self, Self::Rounded(shape) if !shape.may_be_double())
+    }
+
+    /// Notes that one of its values was sorted as its double.
+    pub(super) fn round(&mut self) {
+        if !matches!(self, Self::Rounded(_)) {
+            *self = Self::Rounded(Box::new(std::mem::take(self)));
+        }
+    }
+
+    /// Takes in a field that is `written` so.
+    #[inline]
+    pub(super) fn add_field(&mut self, written: &[u8]) {
+        match self {
+            Self::Rounded(shape) => shape.add_field(written),
+            Self::Fractions(types, fractions) => {
+                *types = types.fitting_among(written, fractions);
+                self.forget_fractions_of_text();
+            }
+            _ => {
+                let mut fractions = Fractions::default();
+                self.narrow(|types| types.fitting_among(written, &mut fractions));
+                if !fractions.is_empty() {
+                    self.add_fractions(fractions);
+                }
+            }
+        }
+    }
+
+    /// Adds the `more` fractions of values that its types already fit.
+    fn add_fractions(&mut self, more: Fractions) {
+        match self {
+            Self::Scalar(types) => *self = Self::Fractions(*types, more),
+            Self::Fractions(types, fractions) => {
+                fractions.merge(more);
+                *types = fractions.kept_by(*types);
+            }
+            _ => {}
+        }
+        self.forget_fractions_of_text();
+    }
+
+    #[inline]
+    fn forget_fractions_of_text(&mut self) {
+        if matches!(self, Self::Fractions(Types::TEXT, _)) {
+            *self = Self::Scalar(Types::TEXT);
+        }
     }
 
     /// Becomes a single value of those `types` that it was so far, of which `narrow` may drop more.
@@ -86,6 +149,11 @@ impl Shape {
     pub(super) fn narrow(&mut self, narrow: impl FnOnce(Types) -> Types) {
         match self {
             Self::Scalar(types) | Self::Given(_, types) => *types = narrow(*types),
+            Self::Fractions(types, _) => {
+                *types = narrow(*types);
+                self.forget_fractions_of_text();
+            }
+            Self::Rounded(shape) => shape.narrow(narrow),
             Self::Null => *self = Self::Scalar(narrow(Types::OF_COLUMN)),
             Self::List(_) | Self::Struct(_) => *self = Self::JSON,
         }
@@ -95,6 +163,15 @@ impl Shape {
         match (&mut *self, other) {
             (_, Self::Null) => {}
             (Self::Null, other) => *self = other,
+            (_, Self::Rounded(other)) => {
+                self.merge(*other);
+                self.round();
+            }
+            (Self::Rounded(shape), other) => shape.merge(other),
+            (_, Self::Fractions(more, fractions)) => {
+                self.narrow(|types| types.shared_with(more));
+                self.add_fractions(fractions);
+            }
             (_, Self::Given(_, more)) => self.narrow(|types| types & more),
             (_, Self::Scalar(more)) => self.narrow(|types| types.shared_with(more)),
             (Self::List(element), Self::List(other)) => element.merge(*other),
@@ -110,9 +187,9 @@ impl Shape {
 
     fn leaf_count(&self) -> usize {
         match self {
-            Self::Null | Self::Scalar(_) | Self::Given(..) => 1,
             Self::List(element) => element.leaf_count(),
             Self::Struct(fields) => fields.leaf_count().max(1),
+            _ => 1,
         }
     }
 
@@ -121,7 +198,8 @@ impl Shape {
         let json = Scalar::new(Types::NONE, None);
         match *self {
             Self::Null => Some(Scalar::new(Types::TEXT, None)),
-            Self::Scalar(types) => Some(Scalar::new(types, None)),
+            Self::Scalar(types) | Self::Fractions(types, _) => Some(Scalar::new(types, None)),
+            Self::Rounded(ref shape) => shape.scalar(),
             Self::Given(given, types) => Some(Scalar::new(types, Some(given))),
             // Parquet has no struct without fields.
             Self::Struct(ref fields) if fields.0.is_empty() => Some(json),
