@@ -24,13 +24,13 @@ pub struct FolderColumn {
 }
 
 impl FolderColumn {
-    /// Whether `other` takes the same values from the same folders. Releases differ in how a profile
-    /// describes those.
+    /// Whether `other` was asked to take its values from the same folders. Releases differ in how a
+    /// profile describes those, and in whether `NULL` is a null.
     pub(super) fn reads_as(&self, other: &Self) -> bool {
-        let profile = self.profile.clone();
         *self
             == Self {
-                profile,
+                profile: self.profile.clone(),
+                has_null_word: self.has_null_word,
                 ..other.clone()
             }
     }
@@ -81,5 +81,23 @@ impl Table {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_took_the_folder_null_for_a_word_is_still_the_same_sort() {
+        let column = |name: &str, has_null_word| FolderColumn {
+            name: name.to_owned(),
+            profile: Profile::default(),
+            is_literal: false,
+            is_early: false,
+            has_null_word,
+        };
+        assert!(column("shop", false).reads_as(&column("shop", true)));
+        assert!(!column("shop", false).reads_as(&column("city", false)));
     }
 }
