@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 
-use skysort_core::ENGINE_VERSION;
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::legacy::request::tells_guesses;
 use skysort_core::spec::{JobSpec, Order};
@@ -45,7 +44,7 @@ pub fn explanation(status: &Status) -> Option<String> {
             Some(format!("its driver was last heard from {silence} ago"))
         }
         (State::Publishing, ..) => Some(
-            "it has committed, but its manifest is not stored, or a file must be made again"
+            "its work is done, but its manifest is not stored, or a file must be made again"
                 .to_owned(),
         ),
         (_, Some(Outcome::Failed(failure)), _) => Some(human::printable(&failure.error)),
@@ -90,7 +89,7 @@ impl NextStep {
         }
         let (purpose, is_afresh) = match status.state {
             State::Running | State::Committed => return None,
-            State::Abandoned if status.job.engine != ENGINE_VERSION => (
+            State::Abandoned if !status.job.is_runnable() => (
                 "Only the version that began it can resume it. To start afresh",
                 true,
             ),
@@ -115,7 +114,7 @@ impl NextStep {
             _ => recorded.is_none().then(|| doubt.to_owned()),
         });
         let engine = &status.job.engine;
-        let mending = (status.state == State::Publishing && engine != ENGINE_VERSION)
+        let mending = (status.state == State::Publishing && !status.job.is_runnable())
             .then(|| format!("If a file must be made again, only skysort {engine} can do that."));
         let caution = [mending, caution].into_iter().flatten();
         let caution = caution.reduce(|first, second| format!("{first} {second}"));

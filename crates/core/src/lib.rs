@@ -11,6 +11,7 @@
 //! - [`scheduler`] decides which cells run when, as [`task::Task`]s.
 //! - [`queue`] lets several jobs take turns at one quota.
 //! - [`attempts`] is the one table of all invocations, and so the bill.
+//! - [`lifecycle`] tells a job's state from its records, and what each command may then do.
 //! - [`formats`] and [`names`] say what lies in the store, and where.
 
 pub mod allowance;
@@ -24,6 +25,7 @@ pub mod form;
 pub mod formats;
 pub mod group;
 pub mod input;
+pub mod lifecycle;
 pub mod measured;
 pub mod names;
 pub mod plan;

@@ -3,15 +3,17 @@
 //! Someone may empty OUTPUT under a job, and start another there that has the same generation. So
 //! no record is taken for a job's own by its name alone.
 
+pub(crate) mod legacy;
+
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
-use skysort_core::ENGINE_VERSION;
 use skysort_core::commit::Etags;
 use skysort_core::formats::job::{Decision, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::formats::session::Session;
-use skysort_core::names::{Generation, JobId, MANIFEST, RECORDS, Series};
+use skysort_core::lifecycle::{Listing, Record};
+use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Series};
 
 use crate::commit::{check_manifest, read_if_sound};
 use crate::store::{END, Rereads, Store, StoreError, optional};
@@ -74,16 +76,6 @@ async fn stored_bytes(
     Ok(None)
 }
 
-/// What is in the place of a job's record.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Record {
-    Own,
-    /// OUTPUT has been emptied, or else its result is being moved, or kept without its records.
-    Missing,
-    /// That of another job, which has begun after OUTPUT was emptied.
-    Foreign,
-}
-
 /// What is in the place of the record of `job`.
 pub(crate) async fn record(store: &Store, generation: Generation, job: JobId) -> Result<Record> {
     let name = generation.job();
@@ -122,20 +114,26 @@ pub(crate) async fn checked_etags(
     read_if_sound(store, &generation.sweep(job)).await
 }
 
-/// Whether a manifest lists parts of `job`.
-pub(crate) async fn is_published(store: &Store, job: JobId) -> Result<bool> {
-    let text = manifest_bytes(store).await?;
-    Ok(text.is_some_and(|text| names_parts(&text, job)))
-}
-
-/// Whether one does, or cannot be read. No part of `job` may then be deleted.
-pub(crate) async fn may_be_published(store: &Store, job: JobId) -> Result<bool> {
-    let text = manifest_bytes(store).await?;
-    Ok(text.is_some_and(|text| names_parts(&text, job) || Manifest::decode(&text).is_err()))
-}
-
-fn names_parts(manifest: &[u8], job: JobId) -> bool {
-    String::from_utf8_lossy(manifest).contains(&Series::Parts.prefix(job))
+/// What the manifest has to do with `job`, or with any job, and the manifest itself if it is sound.
+pub(crate) async fn listing(
+    store: &Store,
+    job: Option<JobId>,
+) -> Result<(Listing, Option<Manifest>)> {
+    let Some(bytes) = stored_bytes(store, MANIFEST, |it| Manifest::decode(it).is_ok()).await?
+    else {
+        return Ok((Listing::Other, None));
+    };
+    let (text, crc32) = (String::from_utf8_lossy(&bytes), crc32fast::hash(&bytes));
+    let prefix = job.map_or(PART.to_owned(), |job| Series::Parts.prefix(job));
+    let is_anothers = |it: &Manifest| it.job.zip(job).is_some_and(|(named, job)| named != job);
+    let manifest = Manifest::decode(&bytes).ok();
+    let listing = match &manifest {
+        _ if text.contains(&prefix) => Listing::Own(crc32),
+        Some(sound) if !sound.files.is_empty() || is_anothers(sound) => Listing::Other,
+        None if text.contains(PART) => Listing::Garbled,
+        _ => Listing::Nameless(crc32),
+    };
+    Ok((listing, manifest))
 }
 
 /// The manifest, whichever job's it is.
@@ -161,7 +159,7 @@ pub(crate) async fn trusted_manifest(store: &Store, folder: &str) -> Result<Mani
             return Ok(manifest);
         }
         if last.is_none()
-            && let Some(crc32) = committed_crc32(store, folder, &manifest).await?
+            && let Some(crc32) = legacy::committed_crc32(store, folder, &manifest).await?
         {
             return manifest_with(store, &name, crc32).await;
         }
@@ -182,47 +180,13 @@ async fn is_left_over(store: &Store, folder: &str, manifest: &Manifest) -> Resul
         };
         let name = format!("{folder}{}", generation.job());
         let job = store.fetch(&name, 0..END, unseal).await?;
-        Ok(!may_have_empty_result(store, folder, generation, &job, manifest).await?)
+        Ok(!legacy::is_result_of(store, folder, generation, &job, manifest).await?)
     };
     match look.await {
         Err(error @ StoreError::Unavailable(_)) => Err(error),
         // A result needs no records.
         found => Ok(found.unwrap_or(false)),
     }
-}
-
-/// Whether the `manifest` in `folder`, which lists no files, may be that of `job`.
-pub(crate) async fn may_have_empty_result(
-    store: &Store,
-    folder: &str,
-    generation: Generation,
-    job: &Job,
-    manifest: &Manifest,
-) -> Result<bool> {
-    if manifest.job.is_some() || job.engine == ENGINE_VERSION {
-        return Ok(manifest.job == Some(job.id));
-    }
-    if job.bytes() == 0 || job.form.table().is_none() {
-        return Ok(job.bytes() == 0);
-    }
-    // A table can have bytes and no rows. Versions before 0.5.0 left no mark.
-    let mark = format!("{folder}{}", generation.sweep(job.id));
-    if job.engine != "0.5.0" || store.head(&mark).await?.is_some() {
-        return Ok(true);
-    }
-    for name in [generation.outcome(), generation.spare_outcome(job.id)] {
-        if let Some(found) = decision(store, &format!("{folder}{name}")).await?
-            && found.is_of(job.id)
-            && let Outcome::Committed { manifest_crc32 } = found.outcome
-        {
-            let name = format!("{folder}{MANIFEST}");
-            return match manifest_with(store, &name, manifest_crc32).await {
-                Err(StoreError::Damaged(..)) => Ok(false),
-                own => own.map(|_| true),
-            };
-        }
-    }
-    was_seen_published(store, folder, generation, job.id).await
 }
 
 /// Whether a driver has noted that it saw the manifest of `job` stored in `folder`.
@@ -232,6 +196,17 @@ pub(crate) async fn was_seen_published(
     generation: Generation,
     job: JobId,
 ) -> Result<bool> {
+    let has_seen =
+        |it: Session| it.committed_s.is_some() && it.files.is_some_and(|it| it.job == job);
+    Ok(sessions(store, folder, generation).await?.any(has_seen))
+}
+
+/// The sessions of `generation` in `folder` that can be read.
+pub(crate) async fn sessions(
+    store: &Store,
+    folder: &str,
+    generation: Generation,
+) -> Result<impl Iterator<Item = Session> + use<>> {
     let prefix = format!("{folder}{}", generation.sessions());
     let mut files = store.list(&prefix).await?;
     // The names of their pages have one more dot.
@@ -240,10 +215,10 @@ pub(crate) async fn was_seen_published(
     let read = files
         .iter()
         .map(|it| read_if_sound::<Session>(store, &it.path));
-    let sessions = try_join_all(Vec::from_iter(read)).await?;
-    let has_seen =
-        |it: Session| it.committed_s.is_some() && it.files.is_some_and(|it| it.job == job);
-    Ok(sessions.into_iter().flatten().any(has_seen))
+    Ok(try_join_all(Vec::from_iter(read))
+        .await?
+        .into_iter()
+        .flatten())
 }
 
 /// The manifest called `name`, which must have `crc32`.
@@ -255,40 +230,9 @@ pub(crate) async fn manifest_with(store: &Store, name: &str, crc32: u32) -> Resu
     store.fetch(name, 0..END, parse).await
 }
 
-/// The CRC that the job of `manifest` has committed to, if its records are in `folder` to say. A
-/// version that sealed no manifest had one name for an outcome.
-async fn committed_crc32(store: &Store, folder: &str, manifest: &Manifest) -> Result<Option<u32>> {
-    let look = async {
-        let Some(generation) = latest_generation(store, folder).await? else {
-            return Ok(None);
-        };
-        let [job, outcome] =
-            [generation.job(), generation.outcome()].map(|it| format!("{folder}{it}"));
-        let job: Job = store.fetch(&job, 0..END, unseal).await?;
-        let first = manifest.files.first();
-        match first.and_then(|file| JobId::of_part(&file.path)) {
-            Some((id, _)) if id == job.id => {
-                let own = decision(store, &outcome).await?.filter(|it| it.is_of(id));
-                Ok(own.map(|it| it.outcome))
-            }
-            _ => Ok(None),
-        }
-    };
-    match look.await {
-        Ok(Some(Outcome::Committed { manifest_crc32 })) => Ok(Some(manifest_crc32)),
-        Err(error @ StoreError::Unavailable(_)) => Err(error),
-        _ => Ok(None),
-    }
-}
-
 /// That of the last job that was begun in `folder`.
 pub(crate) async fn latest_generation(store: &Store, folder: &str) -> Result<Option<Generation>> {
     let records = store.list(&format!("{folder}{RECORDS}")).await?;
     let names = records.iter().filter_map(|it| it.path.strip_prefix(folder));
     Ok(names.filter_map(Generation::of_job).max())
-}
-
-/// The manifest as it is stored. Even one that is damaged shows whose parts it lists.
-pub(crate) async fn manifest_bytes(store: &Store) -> Result<Option<Vec<u8>>> {
-    stored_bytes(store, MANIFEST, |it| Manifest::decode(it).is_ok()).await
 }

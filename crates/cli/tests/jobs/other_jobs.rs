@@ -3,6 +3,7 @@
 
 use aws_sdk_s3::types::{BucketVersioningStatus, VersioningConfiguration};
 use rustix::process::Signal;
+use skysort_core::formats::Protocol;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::sealed::{seal, unseal};
 
@@ -342,7 +343,7 @@ fn as_of_the_version_before(world: &World) -> Vec<u8> {
     world.put("out/_job/000001.outcome.json", &outcome);
     world.edit("out/_job/000001.job.json", |record| {
         let mut job: Job = unseal(record).unwrap();
-        job.engine = "0.5.0".to_owned();
+        (job.engine, job.protocol) = ("0.5.0".to_owned(), Protocol(5));
         *record = seal(&job);
     });
     world.put("out/_manifest.json", &manifest);

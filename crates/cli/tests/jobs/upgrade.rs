@@ -5,6 +5,7 @@
 use std::fs;
 
 use serde_json::Value;
+use skysort_core::formats::Protocol;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::table::{Format, Quote};
@@ -12,8 +13,8 @@ use skysort_core::table::{Format, Quote};
 use crate::evidence::delete_all;
 use crate::world::{DATA, World, fixture};
 
-/// They wrote records of formats 1 to 4.
-const VERSIONS: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
+/// They had the protocols 1 to 6.
+const VERSIONS: [&str; 6] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
 
 /// A cloud with the fixtures' input in `in/` and `job` in `out/`, and the input's records sorted.
 fn world_with(version: &str, job: &str) -> (World, Vec<u8>) {
@@ -63,7 +64,13 @@ fn every_command_takes_a_committed_result() {
         );
         world.run("cancel @out/").fails(1, &["too late"]);
         world.run("clean @out/").ok();
-        assert_eq!(world.snapshot(), before);
+        // A result that had no mark gets one, and its clean-up a session.
+        let mut after = world.snapshot();
+        if VERSIONS[..4].contains(&version) {
+            let is_new = |name: &String| name.contains(".sweep-") || name.contains(".session-");
+            after.retain(|name, _| before.contains_key(name) || !is_new(name));
+        }
+        assert_eq!(after, before);
 
         world.run("sort @out/ @again/").ok();
         world.assert_result("again", &expected);
@@ -146,6 +153,63 @@ fn an_unfinished_job_is_resumed_only_by_its_own_version() {
 }
 
 #[test]
+fn each_release_is_told_by_its_protocol() {
+    for (version, protocol) in VERSIONS.into_iter().zip(1..) {
+        let record = fixture(&format!("{version}/committed/_job/000001.job.json"));
+        let job: Job = unseal(&fs::read(record).unwrap()).unwrap();
+        assert_eq!(job.protocol, Protocol(protocol));
+    }
+}
+
+/// Its mark is what says that it has been checked, whichever version asks.
+#[test]
+fn a_result_of_0_6_0_that_has_lost_a_part_before_its_mark_is_unfinished() {
+    let (world, _) = world_with("0.6.0", "committed");
+    delete_all(&world, &[".sweep-", "-00000001.dat"]);
+    let status = world.run("status @out/ --json").ok().json();
+    assert_eq!(status["state"], "unfinished");
+}
+
+#[test]
+fn an_empty_result_opens_and_merges() {
+    let world = World::cloud("");
+    world.put_fixture("0.6.0/empty", "out");
+    world.put_fixture("0.6.0/csv", "rows");
+    delete_all(&world, &["out/_job/000001.s", "out/_job/000001.outcome"]);
+    assert_eq!(world.run("cat @out/").ok().out, b"id,name\n");
+    let status = world.run("status @out/ --json").ok().json();
+    assert_eq!(status["state"], "committed");
+    world.run("sort @out/ @rows/ @both/ --by id").ok();
+    assert_eq!(world.manifest("both").records, 4);
+}
+
+#[test]
+fn a_job_of_a_later_protocol_is_only_looked_at() {
+    let (world, _) = world_with("0.6.0", "unfinished");
+    world.edit("out/_job/000001.job.json", |bytes| {
+        let (engine, protocol) = ("9.0.0".to_owned(), Protocol(Protocol::CURRENT.0 + 1));
+        *bytes = seal(&Job {
+            engine,
+            protocol,
+            ..unseal(bytes).unwrap()
+        });
+    });
+    let before = world.snapshot();
+    world.run("status @out/").ok();
+    for line in [
+        "cancel @out/",
+        "clean @out/",
+        "sort @in/ @out/",
+        "sort @in/ @out/ --restart",
+    ] {
+        world
+            .run(line)
+            .fails(1, &["skysort 9.0.0", "could misread"]);
+        assert_eq!(world.snapshot(), before);
+    }
+}
+
+#[test]
 fn status_gives_the_figures_that_the_jobs_own_version_gave() {
     for job in ["committed", "unfinished"] {
         let (world, _) = world_with("0.2.0", job);
@@ -174,7 +238,7 @@ fn status_gives_the_figures_that_the_jobs_own_version_gave() {
 
 #[test]
 fn a_compressed_result_opens_and_merges() {
-    for version in ["0.3.0", "0.4.0", "0.5.0"] {
+    for version in &VERSIONS[2..] {
         let (world, expected) = world_with(version, "zstd");
         assert!(world.run("cat @out/").ok().out == expected);
         world.run("verify @out/ --input @in/").ok();
@@ -204,6 +268,9 @@ fn a_table_opens_and_merges() {
         ("0.5.0/csv", csv),
         ("0.5.0/parquet", json),
         ("0.5.0/folders", folders),
+        ("0.6.0/csv", csv),
+        ("0.6.0/parquet", json),
+        ("0.6.0/folders", folders),
     ] {
         let world = World::cloud("");
         let cat = |name| String::from_utf8(world.run(&format!("cat @{name}/")).ok().out).unwrap();

@@ -3,9 +3,11 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::Damage;
+use super::legacy::StoredFailure;
 use super::legacy::request::EarlierRequest;
 use super::session::{Asked, Request, Session};
+use super::{Damage, Protocol};
+use crate::ENGINE_VERSION;
 use crate::budget::Budget;
 use crate::commit::Renamed;
 use crate::cost::Usage;
@@ -24,8 +26,11 @@ use crate::spec::JobSpec;
 pub struct Job {
     /// Part of the name of everything that the job writes.
     pub id: JobId,
-    /// The [`ENGINE_VERSION`](crate::ENGINE_VERSION) that may work on it.
+    /// The [`ENGINE_VERSION`] that may work on it.
     pub engine: String,
+    /// What its records mean. If it is not stored, it is that of `engine`.
+    #[serde(default)]
+    pub protocol: Protocol,
     /// When it was started, in Unix seconds.
     pub started_at: f64,
     /// The folder that the paths of `files` are relative to.
@@ -113,23 +118,6 @@ pub enum Cause {
     Damage,
 }
 
-/// Before 0.3.0 a failure had no cause, and only its first words told the two apart.
-#[derive(Deserialize)]
-struct StoredFailure {
-    cause: Option<Cause>,
-    error: String,
-}
-
-impl From<StoredFailure> for Failure {
-    fn from(StoredFailure { cause, error }: StoredFailure) -> Self {
-        let cause = cause.unwrap_or(match error.starts_with("the proof failed") {
-            true => Cause::Damage,
-            false => Cause::Input,
-        });
-        Self { cause, error }
-    }
-}
-
 impl Outcome {
     /// The outcome of a job that has failed.
     pub fn failed(cause: Cause, error: impl ToString) -> Self {
@@ -139,6 +127,11 @@ impl Outcome {
 }
 
 impl Job {
+    /// Whether this program would make the same cells for it, and keep its records by the same rules.
+    pub fn is_runnable(&self) -> bool {
+        self.protocol == Protocol::CURRENT && self.engine == ENGINE_VERSION
+    }
+
     /// Bytes of input.
     pub fn bytes(&self) -> u64 {
         self.files.bytes()
@@ -210,7 +203,10 @@ impl Job {
 // its check.
 impl<'de> Deserialize<'de> for Job {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let job = Self::deserialize(deserializer)?;
+        let mut job = Self::deserialize(deserializer)?;
+        if job.protocol == Protocol::default() {
+            job.protocol = Protocol::of_release(&job.engine);
+        }
         job.check().map(|()| job).map_err(serde::de::Error::custom)
     }
 }

@@ -1,3 +1,67 @@
-//! What earlier releases stored otherwise, and how it is read.
+//! What earlier releases stored otherwise, and how it is read. No other module compares versions.
+//!
+//! | protocol | release | what it added |
+//! | --- | --- | --- |
+//! | 1 | 0.1 | |
+//! | 2 | 0.2 | stages, and a part's cell and CRC in its label |
+//! | 3 | 0.3 | a failure's cause, and sessions as rows of the table of attempts |
+//! | 4 | 0.4 | a job's OUTPUT and request, an outcome's job, the manifest's checksum, and an ending for temporary files |
+//! | 5 | 0.5 | the mark of a clean-up, and the CRC of each plain part |
+//! | 6 | 0.6 | the job of a manifest that lists no files |
+//! | 7 | | the protocol itself, a job's spec, editions of parts, and that a job with all its parts is never given up |
+//!
+//! A field that an earlier protocol lacks has a default where it is declared.
 
 pub mod request;
+pub(super) mod session;
+
+use serde::Deserialize;
+
+use super::Protocol;
+use super::job::{Cause, Failure};
+
+impl Protocol {
+    /// That of a job whose record names only the release that began it, its `engine`.
+    pub(super) fn of_release(engine: &str) -> Self {
+        let minor = engine.split('.').nth(1).and_then(|it| it.parse().ok());
+        Self(minor.unwrap_or(1).clamp(1, 6))
+    }
+
+    /// Whether its temporary files look like those of rsync, and so are deleted only with its parts.
+    pub fn has_unmarked_temporaries(self) -> bool {
+        self < Self(4)
+    }
+
+    /// Whether a result that has passed its last check has a record that says so.
+    pub fn leaves_mark(self) -> bool {
+        self >= Self(5)
+    }
+
+    /// Whether a manifest that lists no files names its job.
+    pub fn names_empty_result(self) -> bool {
+        self >= Self(6)
+    }
+}
+
+/// The file that was being written as `name`, if that is an unmarked temporary.
+pub fn temporary_of(name: &str) -> Option<&str> {
+    let (file, random) = name.strip_prefix('.')?.rsplit_once('.')?;
+    (random.len() == 6 && random.bytes().all(|it| it.is_ascii_alphanumeric())).then_some(file)
+}
+
+/// Before protocol 3 a failure had no cause, and only its first words told the two apart.
+#[derive(Deserialize)]
+pub(super) struct StoredFailure {
+    cause: Option<Cause>,
+    error: String,
+}
+
+impl From<StoredFailure> for Failure {
+    fn from(StoredFailure { cause, error }: StoredFailure) -> Self {
+        let cause = cause.unwrap_or(match error.starts_with("the proof failed") {
+            true => Cause::Damage,
+            false => Cause::Input,
+        });
+        Self { cause, error }
+    }
+}

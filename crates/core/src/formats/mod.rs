@@ -14,6 +14,8 @@ pub mod packed_block;
 pub mod sealed;
 pub mod session;
 
+use serde::{Deserialize, Serialize};
+
 /// The version of intermediates. Format 2 ties each frame to its place, and a run's blocks to its
 /// reading of the input.
 pub const FORMAT: u8 = 2;
@@ -21,6 +23,16 @@ pub const FORMAT: u8 = 2;
 /// Format 3 stores sessions as rows of the table of attempts. Format 4 added fields that have
 /// defaults.
 pub const RECORD_FORMAT: u8 = 4;
+
+/// The version of what a job's records mean, and of the rules by which they are written and deleted.
+/// It rises with those rules, and not with each release. [`legacy`] lists the earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Protocol(pub u32);
+
+impl Protocol {
+    /// That of the jobs that this program begins.
+    pub const CURRENT: Self = Self(7);
+}
 
 /// Stored bytes that are not what was written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

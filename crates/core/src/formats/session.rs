@@ -4,8 +4,6 @@
 //! A driver rewrites its [`Session`] every few seconds. To keep that write small, it moves
 //! finished attempts into [`AttemptPage`]s, which are written once.
 
-mod migration;
-
 use std::time::Duration;
 
 use serde::de::Error;
@@ -471,7 +469,7 @@ impl<'de> Deserialize<'de> for Session {
     /// Reads a session of any format.
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut stored = serde_json::Map::deserialize(deserializer)?;
-        migration::upgrade(&mut stored).map_err(D::Error::custom)?;
+        super::legacy::session::upgrade(&mut stored).map_err(D::Error::custom)?;
         Self::deserialize(serde_json::Value::Object(stored)).map_err(D::Error::custom)
     }
 }

@@ -62,6 +62,7 @@ pub fn job() -> Job {
         scratch: Default::default(),
         id: JobId(*b"golden"),
         engine: "0.1.0".into(),
+        protocol: skysort_core::formats::Protocol(1),
         started_at: 1_800_000_000.5,
         input: "s3://bucket/in/".into(),
         output: None,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::input::Waivers;
-use skysort_core::names::MANIFEST;
+use skysort_core::lifecycle::{Command, State};
 use skysort_core::scheduler::PassProgress;
 use tokio::time::sleep;
 
@@ -18,7 +18,6 @@ use super::committing::{Committer, Ending};
 use super::lease::{Lease, PERIOD};
 use super::ledger::Ledger;
 use super::opening::OpenJob;
-use super::output::needs_workers;
 use super::sessions::{Purpose, Sessions};
 use super::{Client, Event};
 use crate::error::Result;
@@ -139,38 +138,25 @@ impl Client {
 }
 
 impl OpenJob {
-    /// How the job has ended, if nothing is left to do for it. A commit calls for workers, if this
-    /// driver `may_work`, until one of the `sessions` has begun its clean-up, and while it has no manifest.
+    /// How the job has ended, if nothing is left to do for it.
     pub(super) async fn ending(
         &self,
         may_work: bool,
         sessions: &Sessions,
     ) -> Result<Option<Ending>> {
-        let Some(outcome) = self.stored.outcome.clone() else {
-            return Ok(None);
-        };
-        let Outcome::Committed { manifest_crc32 } = outcome else {
-            return Ok(Some(Ending::given_up(outcome)));
-        };
-        // A session says so before the mark is stored, which is what `clean` and `status` go by.
-        let is_unfinished =
-            may_work && !(sessions.have_committed() && self.output.is_swept(&self.stored).await?);
-        if is_unfinished && !self.output.is_clean(self.stored.job()?.id).await? {
-            return Ok(None);
-        }
-        match self.output.result(&self.stored, manifest_crc32).await {
-            Ok(whole) => {
-                self.output.note_unread(&whole);
-                Ok(Some(Ending::committed(manifest_crc32, whole)))
+        let was_checked = sessions.have_committed();
+        let mut errand = self.output.errand(&self.stored, 0);
+        let verdict = errand.run(Command::Resume {
+            may_work,
+            was_checked,
+        });
+        Ok(match (verdict.await?, errand.whole) {
+            ((State::Committed, Some(Outcome::Committed { manifest_crc32 })), Some(whole)) => {
+                Some(Ending::committed(manifest_crc32, whole))
             }
-            Err(error) if needs_workers(&error) && may_work => {
-                match is_unfinished || self.output.store.head(MANIFEST).await?.is_none() {
-                    true => Ok(None),
-                    false => Err(error),
-                }
-            }
-            Err(error) => Err(error),
-        }
+            ((State::Cancelled | State::Failed, outcome), _) => outcome.map(Ending::given_up),
+            _ => None,
+        })
     }
 }
 

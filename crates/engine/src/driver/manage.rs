@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use serde::Serialize;
-use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::Session;
 use skysort_core::input::{Files, InputFile};
+use skysort_core::lifecycle::Command;
+pub use skysort_core::lifecycle::State;
 use skysort_core::names::Generation;
 use skysort_core::scheduler::{self, PassProgress};
 use tokio::time::timeout;
@@ -18,9 +19,10 @@ use super::Client;
 use super::output::{Output, StoredJob, load};
 use super::sessions::{Purpose, Sessions};
 use super::stages::Stages;
+use super::sweeping::Sweep;
 use super::verify::committed;
 use crate::commit::RECORD_PATIENCE;
-use crate::error::{ErrorKind, Remedy, Result};
+use crate::error::Result;
 use crate::store::Location;
 
 /// Listing this many cells takes under a second at 20 Mbit/s. For a job with more, `status` gives
@@ -33,25 +35,6 @@ const FIRST_FILES: usize = 100;
 pub struct JobHandle<'a> {
     client: &'a Client,
     location: Location,
-}
-
-/// Where a job stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    /// A driver is at work on it.
-    Running,
-    /// No driver is. The same sort resumes it.
-    Abandoned,
-    /// It has committed or has all its parts, but its manifest or one of its files is not stored, and
-    /// no driver is at work.
-    Publishing,
-    /// Its manifest is stored.
-    Committed,
-    /// Someone cancelled it.
-    Cancelled,
-    /// It can never succeed.
-    Failed,
 }
 
 /// A job, as the store has it.
@@ -110,26 +93,14 @@ impl JobHandle<'_> {
             let job = stored.job()?;
             let mut sessions = Sessions::new(&output.store, stored.generation, job.id);
             let reader = self.client.new_session_id();
-            let table = async { Ok(sessions.table(reader, Purpose::Look).await?) };
+            let table = async { Result::<_>::Ok(sessions.table(reader, Purpose::Look).await?) };
             let first_files = first_files(output, job).map(Ok);
-            let (mut table, manifest, first_files) =
-                tokio::try_join!(table, result(output, stored), first_files)?;
+            let (mut table, first_files) = tokio::try_join!(table, first_files)?;
             table.set_first_usage(job.first_usage);
             let silence = sessions.silence();
-            let loss = match stored.is_committed() && manifest.is_none() {
-                true => output.loss(stored).await?,
-                false => None,
-            };
-            let outcome = loss.or_else(|| stored.outcome.clone());
-            let state = match outcome {
-                Some(Outcome::Cancelled) => State::Cancelled,
-                Some(Outcome::Failed { .. }) => State::Failed,
-                _ if manifest.is_some() => State::Committed,
-                _ if silence.is_some_and(|silence| silence < sessions.lapse()) => State::Running,
-                Some(Outcome::Committed { .. }) => State::Publishing,
-                None if output.is_complete(stored).await? => State::Publishing,
-                None => State::Abandoned,
-            };
+            let is_led = silence.is_some_and(|silence| silence < sessions.lapse());
+            let mut errand = output.errand(stored, reader);
+            let (state, outcome) = errand.run(Command::Status { is_led }).await?;
             let sessions = sessions.with_rows(&table);
             let (passes, held_bytes) = progress(output, stored, &sessions, table.passes()).await?;
             Ok(Status {
@@ -141,7 +112,7 @@ impl JobHandle<'_> {
                 silence,
                 workers: table.running(),
                 outcome,
-                manifest,
+                manifest: errand.manifest.filter(|_| state == State::Committed),
                 sessions,
                 bill: table.bill(),
             })
@@ -161,17 +132,10 @@ impl JobHandle<'_> {
     /// Ends the job for good, unless it has ended, and cleans up. Returns the outcome that stands.
     pub async fn cancel(&self) -> Result<Outcome> {
         self.with_latest(async |output, stored| {
-            let outcome = output.cancel(stored).await?;
-            output
-                .abandon(stored, &outcome, self.client.new_session_id())
-                .await?;
-            if stored.is_committed()
-                && let Some(loss) = output.loss(stored).await?
-                && result(output, stored).await?.is_none()
-            {
-                return Ok(loss);
-            }
-            Ok(outcome)
+            let mut errand = output.errand(stored, self.client.new_session_id());
+            let (_, outcome) = errand.run(Command::Cancel).await?;
+            errand.sweep.into_iter().for_each(Sweep::note_leftovers);
+            Ok(outcome.expect("a job that is not ended is an error"))
         })
         .await
     }
@@ -186,22 +150,10 @@ impl JobHandle<'_> {
                     true => latest.clone(),
                     false => output.generation(generation).await?,
                 };
-                let outcome = match &stored.outcome {
-                    Some(outcome) => outcome,
-                    // A job is started only once the one before has ended.
-                    None if generation < latest.generation => &Outcome::Cancelled,
-                    None => {
-                        output.check_cancellable(&stored).await?;
-                        let url = output.url();
-                        return Err(ErrorKind::Output
-                            .error(format!(
-                                "the job at {url} has not ended and needs its files"
-                            ))
-                            .with_remedy(Remedy::FinishOrCancel(url)));
-                    }
-                };
-                let swept = output.of(&stored).finish(&stored, outcome, writer).await?;
-                deleted.push(swept.all());
+                let (output, is_followed) = (output.of(&stored), generation < latest.generation);
+                let mut errand = output.errand(&stored, writer);
+                errand.run(Command::Clean { is_followed }).await?;
+                deleted.extend(errand.sweep.map(Sweep::all));
             }
             deleted.push(output.delete_scraps().await);
             if latest.is_committed() {
@@ -226,27 +178,6 @@ impl JobHandle<'_> {
             work(&output.of(&stored), &stored).await
         };
         self.client.interruptible(work).await
-    }
-}
-
-/// The job's manifest, unless that is yet to be stored, or lists a part that is yet to be made again.
-pub(super) async fn result(output: &Output, stored: &StoredJob) -> Result<Option<Manifest>> {
-    let Some(Outcome::Committed { manifest_crc32 }) = stored.outcome else {
-        return Ok(None);
-    };
-    let job = stored.job()?;
-    let manifest = output.published(job.id, manifest_crc32).await?;
-    // Earlier versions left no mark, but intermediates also go by expiring.
-    let is_older = job.engine != ENGINE_VERSION;
-    if manifest.is_none()
-        || output.is_swept(stored).await?
-        || is_older && output.is_clean(job.id).await?
-    {
-        return Ok(manifest);
-    }
-    match output.whole(stored, manifest_crc32).await {
-        Err(error) if error.kind() == ErrorKind::Damaged => Ok(None),
-        whole => Ok(whole?.map(|whole| whole.manifest)),
     }
 }
 

@@ -3,8 +3,8 @@
 //!
 //! - [`input`] finds and checks what is to be sorted, and [`opening`] finds or starts its job.
 //! - [`committing`] sees that job to its end, through [`stages`] that [`run`] gives to workers.
-//! - [`output`] holds the records that decide what a job is and how it ended, and [`ending`] acts
-//!   on them.
+//! - [`output`] holds the records that say what a job is and how it ended. [`observing`] reads them for
+//!   the core's state machine, and [`ending`] and [`sweeping`] do what that decides.
 //! - [`leading`] lets one driver at a time do that, by a [`lease`], and [`queue`] lets jobs take turns.
 //! - [`ledger`] holds a command's table of attempts, and [`sessions`] replays other drivers' into it.
 //! - [`sort`], [`generate`], [`verify`], [`cat`], [`files`], [`jobs`] and [`manage`] are the commands.
@@ -23,6 +23,7 @@ mod leading;
 mod lease;
 mod ledger;
 mod manage;
+mod observing;
 mod opening;
 mod output;
 mod probe;
@@ -32,6 +33,7 @@ mod run;
 mod sessions;
 mod sort;
 mod stages;
+mod sweeping;
 mod verify;
 mod workflow;
 

@@ -2,9 +2,11 @@
 
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::{Bill, InputReads, Prices};
+use skysort_core::formats::Protocol;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::Request;
 use skysort_core::input::{self, Files, Input, Survey};
+use skysort_core::lifecycle::{Command, State};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast, Problem};
@@ -18,7 +20,8 @@ use super::lease::LAPSE;
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
 use super::queue::Queue;
-use super::{Client, Fleet, SortRequest, check_disk, manage};
+use super::sweeping::Sweep;
+use super::{Client, Fleet, SortRequest, check_disk};
 use crate::error::{ErrorKind, Remedy, Result};
 
 /// A quota below this slows large jobs enough to mention.
@@ -87,13 +90,13 @@ impl Client {
             fleet
         );
         let listing = listing?;
-        let latest = latest?;
+        let mut latest = latest?;
         let (mut fleet, queue) = fleet?;
         let mut ledger = Ledger::new(self, started, &access, &fleet.platform);
         ledger.queue = queue;
-        let is_resumed = match &latest {
-            Some(latest) if request.options.restart && !latest.is_committed() => {
-                output.of(latest).is_complete(latest).await?
+        let is_resumed = match &mut latest {
+            Some(latest) if request.options.restart => {
+                !self.make_way(&output, latest, true).await?
             }
             _ => true,
         };
@@ -180,19 +183,10 @@ impl Client {
             return Ok(None);
         };
         let (output, job) = (access.output().of(&stored), stored.job()?);
-        let is_own = job.engine == ENGINE_VERSION;
         let has_same_inputs = |it: &Request| it.asked.selection().0 == request.spec.source.inputs;
-        let is_meant =
-            request.options.restart || is_own && job.request.as_ref().is_some_and(has_same_inputs);
-        if !is_meant {
-            return Ok(None);
-        }
-        // A job that has cleaned up is finished. So is one that had begun to, and so had stored its
-        // manifest, if that has been moved away since.
-        let is_swept = output.is_swept(&stored).await?;
-        if is_swept && (output.manifest_file().await?.is_none() || output.is_clean(job.id).await?)
-            || (!is_own || is_swept) && manage::result(&output, &stored).await?.is_some()
-        {
+        let is_same = job.is_runnable() && job.request.as_ref().is_some_and(has_same_inputs);
+        let is_meant = request.options.restart || is_same;
+        if !is_meant || output.run(&stored, Command::Mend).await?.0 == State::Committed {
             return Ok(None);
         }
         let fleet = self.fleet(&access).await?;
@@ -252,10 +246,14 @@ impl Client {
         };
         let offered = job.id;
         open.output.check_store(&job).await?;
-        let previous = open.previous.clone();
-        open.stored = match self.end_previous(open).await? {
-            Some(committed) => committed,
-            None => {
+        let mut previous = open.previous.take();
+        let is_free = match &mut previous {
+            Some(previous) => self.make_way(&open.output, previous, false).await?,
+            None => true,
+        };
+        open.stored = match &previous {
+            Some(previous) if !is_free => previous.clone(),
+            _ => {
                 // What one pass reads is deleted only once the next has written it all.
                 check_disk(
                     &request.output,
@@ -276,25 +274,19 @@ impl Client {
         open.check_same(request, input)
     }
 
-    /// Cancels the job that a new one follows, and returns it if it has a result after all.
-    async fn end_previous(&self, open: &mut OpenJob) -> Result<Option<StoredJob>> {
-        let Some(mut previous) = open.previous.take() else {
-            return Ok(None);
-        };
-        let output = open.output.of(&previous);
-        if output.is_complete(&previous).await? {
-            return Ok(Some(previous));
-        }
-        let outcome = output.cancel(&previous).await?;
-        previous.outcome = Some(outcome.clone());
-        if previous.is_committed() {
-            return Ok(Some(previous));
-        }
-        output.check_replaceable(&previous, &outcome).await?;
-        output
-            .abandon(&previous, &outcome, self.new_session_id())
-            .await?;
-        Ok(None)
+    /// Ends the `previous` job, unless this `is_preview`, and says whether a new one may follow it.
+    async fn make_way(
+        &self,
+        output: &Output,
+        previous: &mut StoredJob,
+        is_preview: bool,
+    ) -> Result<bool> {
+        let output = output.of(previous);
+        let mut errand = output.errand(previous, self.new_session_id());
+        let (state, outcome) = errand.run(Command::Restart { is_preview }).await?;
+        errand.sweep.into_iter().for_each(Sweep::note_leftovers);
+        previous.outcome = outcome;
+        Ok(!matches!(state, State::Publishing | State::Committed))
     }
 
     /// Whether the account's quota allows fewer workers than are wanted.
@@ -322,6 +314,7 @@ impl Client {
         let mut job = Job {
             id: self.new_job_id(),
             engine: ENGINE_VERSION.to_owned(),
+            protocol: Protocol::CURRENT,
             started_at: self.unix_time(),
             input: input.survey.folder.clone(),
             output: None,
@@ -371,18 +364,6 @@ impl FoundInput {
 }
 
 impl OpenJob {
-    /// Fails where [`Client::begin`] would for the sake of the job before, and writes nothing.
-    pub async fn check_previous(&self) -> Result<()> {
-        let Some(previous) = &self.previous else {
-            return Ok(());
-        };
-        let output = self.output.of(previous);
-        match &previous.outcome {
-            Some(outcome) => output.check_replaceable(previous, outcome).await,
-            None => output.check_cancellable(previous).await,
-        }
-    }
-
     /// Fails unless the job is the sort that was requested.
     fn check_same(&self, request: &SortRequest, input: &FoundInput) -> Result<()> {
         let job = self.stored.job()?;

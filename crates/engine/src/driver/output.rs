@@ -7,18 +7,20 @@ mod result;
 
 use futures::future::try_join_all;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use skysort_core::commit::Renamed;
-use skysort_core::formats::job::{Cause, Decision, Job, Outcome};
+use skysort_core::formats::Protocol;
+use skysort_core::formats::job::{Decision, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::sealed::{seal, unseal};
-use skysort_core::formats::session::{JobFiles, Session};
+use skysort_core::formats::session::JobFiles;
 use skysort_core::input::{InputFile, is_list};
+use skysort_core::lifecycle::Action::Observe;
+use skysort_core::lifecycle::{Command, Question};
 use skysort_core::names::{Generation, JobId, MANIFEST, PART, RECORDS, Scratch, Series, WORK};
 use skysort_core::step::{Kind, Step, StepId};
 
-pub(super) use self::parts::StoredParts;
-pub(super) use self::result::{Whole, needs_workers, remade};
+pub(super) use self::result::{Whole, remade};
+use super::observing::recorded;
 use super::stages::Stages;
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::fate;
@@ -65,8 +67,9 @@ impl StoredJob {
         matches!(self.outcome, Some(Outcome::Committed { .. }))
     }
 
-    fn owns(&self, decision: &Decision) -> bool {
-        self.id().is_none_or(|job| decision.is_of(job))
+    /// That of its record, or if that cannot be read, this program's own.
+    pub fn protocol(&self) -> Protocol {
+        (self.record.as_ref()).map_or(Protocol::CURRENT, |job| job.protocol)
     }
 
     /// Its record, for a command that cannot do without.
@@ -122,9 +125,9 @@ impl Output {
     }
 
     pub async fn generation(&self, generation: Generation) -> Result<StoredJob> {
-        let name = generation.job();
-        let first = generation.outcome();
-        let (record, first) = tokio::join!(self.read(&name), fate::decision(&self.store, &first));
+        let (name, first) = (generation.job(), generation.outcome());
+        let record = self.store.fetch(&name, 0..END, unseal);
+        let (record, first) = tokio::join!(record, fate::decision(&self.store, &first));
         let mut stored = match record {
             Ok(job) => StoredJob::new(generation, job),
             Err(error @ (StoreError::Damaged(..) | StoreError::Missing(_))) => StoredJob {
@@ -135,13 +138,14 @@ impl Output {
             },
             Err(error) => return Err(error.into()),
         };
-        stored.outcome = match first {
-            Ok(Some(first)) if !stored.owns(&first) => self.outcome(&stored).await?,
-            first => {
-                let recorded = first.map(|first| first.map(|it| it.outcome));
-                self.judge(recorded, &stored).await?
-            }
-        };
+        let mut errand = self.errand(&stored, 0);
+        match (first, stored.id()) {
+            (Ok(Some(first)), Some(job)) if !first.is_of(job) => {}
+            (first, _) => errand
+                .known
+                .push((Observe(Question::Outcome), recorded(first)?)),
+        }
+        (_, stored.outcome) = errand.run(Command::Look).await?;
         Ok(stored)
     }
 
@@ -154,30 +158,6 @@ impl Output {
             return Ok(StoredJob::new(generation, job));
         }
         self.generation(generation).await
-    }
-
-    /// How the job has ended, if it has.
-    pub async fn outcome(&self, stored: &StoredJob) -> Result<Option<Outcome>> {
-        let recorded = match stored.id() {
-            Some(job) => fate::outcome(&self.store, stored.generation, job).await,
-            None => (fate::decision(&self.store, &stored.generation.outcome()).await)
-                .map(|first| first.map(|it| it.outcome)),
-        };
-        self.judge(recorded, stored).await
-    }
-
-    /// Offers an `outcome` other than a commit, and returns the one that stands.
-    pub async fn end(&self, stored: &StoredJob, outcome: Outcome) -> Result<Outcome> {
-        let standing = match tokio::try_join!(self.confirm(stored), self.outcome(stored))? {
-            ((), Some(standing)) => standing,
-            ((), None) => self.decide(stored, outcome, &Renamed::new()).await?,
-        };
-        // The write may have been held up until the job had committed, and its records and its
-        // manifest had been moved away.
-        if !matches!(standing, Outcome::Committed { .. }) {
-            self.confirm(stored).await?;
-        }
-        Ok(standing)
     }
 
     /// Offers `outcome` for a job that has just been [confirmed](Self::confirm), and returns the
@@ -330,41 +310,6 @@ impl Output {
             .concat())
     }
 
-    /// A job with a manifest has committed, whatever has become of the record of its outcome.
-    async fn judge(
-        &self,
-        recorded: Result<Option<Outcome>, StoreError>,
-        stored: &StoredJob,
-    ) -> Result<Option<Outcome>> {
-        let may_be_any = !matches!(recorded, Ok(Some(_)));
-        let recorded = match recorded {
-            Ok(Some(outcome @ Outcome::Committed { .. })) => return Ok(Some(outcome)),
-            Err(damage @ StoreError::Damaged(..)) => Some(Outcome::failed(Cause::Damage, damage)),
-            recorded => recorded?,
-        };
-        let Some(bytes) = fate::manifest_bytes(&self.store).await? else {
-            return Ok(recorded);
-        };
-        let prefix = (stored.id()).map_or(PART.to_owned(), |job| Series::Parts.prefix(job));
-        let text = String::from_utf8_lossy(&bytes);
-        if !text.contains(&prefix) {
-            if !may_be_any || text.contains(PART) {
-                return Ok(recorded);
-            }
-            // One that names no parts is that of whichever job OUTPUT holds, if it can be.
-            self.confirm(stored).await?;
-            if let Ok(job) = &stored.record
-                && let Ok(manifest) = Manifest::decode(&bytes)
-                && !fate::may_have_empty_result(&self.store, "", stored.generation, job, &manifest)
-                    .await?
-            {
-                return Ok(recorded);
-            }
-        }
-        let manifest_crc32 = crc32fast::hash(&bytes);
-        Ok(Some(Outcome::Committed { manifest_crc32 }))
-    }
-
     /// Where the files are of a job whose record is damaged: as a session says, or the record's
     /// label.
     async fn recover_files(&self, generation: Generation) -> Result<Option<JobFiles>> {
@@ -383,19 +328,8 @@ impl Output {
 
     /// The job that each driver of `generation` says it has worked on.
     pub async fn files_in_sessions(&self, generation: Generation) -> Result<Vec<JobFiles>> {
-        let mut files = Vec::new();
-        for file in self.store.list(&generation.sessions()).await? {
-            match self.read::<Session>(&file.path).await {
-                Ok(session) => files.extend(session.files),
-                Err(StoreError::Damaged(..) | StoreError::Missing(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(files)
-    }
-
-    async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T, StoreError> {
-        self.store.fetch(name, 0..END, unseal).await
+        let sessions = fate::sessions(&self.store, "", generation).await?;
+        Ok(sessions.filter_map(|it| it.files).collect())
     }
 
     /// Whether this write made the record. If not, an earlier try of it may have.

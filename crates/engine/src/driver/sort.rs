@@ -6,10 +6,12 @@ use serde::Serialize;
 use skysort_core::ENGINE_VERSION;
 use skysort_core::cost::Bill;
 use skysort_core::form::Form;
+use skysort_core::formats::Protocol;
 use skysort_core::formats::job::{Cause, Failure, Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::formats::session::{Asked, Request};
 use skysort_core::input::{Input, Share};
+use skysort_core::lifecycle::Command;
 use skysort_core::names::MANIFEST;
 use skysort_core::plan::Plan;
 use skysort_core::planner::{self, Forecast};
@@ -23,6 +25,7 @@ use super::committing::Ending;
 use super::ledger::Ledger;
 use super::opening::{Estimate, FoundInput, Intent, OpenJob, with_retrieval};
 use super::sessions::{Purpose, Sessions};
+use super::sweeping::Sweep;
 use super::{Client, Event, SortOptions, SortRequest};
 use crate::error::{ErrorKind, Remedy, Result};
 
@@ -80,7 +83,6 @@ impl Client {
         let (open, input, ledger) = self
             .interruptible(self.open(request, Intent::Preview))
             .await?;
-        self.interruptible(open.check_previous()).await?;
         let job = open.stored.job()?;
         if !open.is_new {
             let state = match open.stored.outcome {
@@ -167,8 +169,7 @@ impl Client {
             )),
             // This version can neither make the part nor replace the job, as it was asked to.
             Err(error)
-                if error.kind() == ErrorKind::Damaged
-                    && open.stored.job()?.engine != ENGINE_VERSION =>
+                if error.kind() == ErrorKind::Damaged && !open.stored.job()?.is_runnable() =>
             {
                 let error = open.output.past_mending(&error);
                 (self.interruptible(open.output.record_loss(&open.stored, &error))).await?;
@@ -231,10 +232,8 @@ impl Client {
             }
         };
         let delete = async |records: &[String]| {
-            output
-                .clean(&open.stored, &outcome, etags, records)
-                .await?
-                .all()
+            let sweep = output.sweep(&open.stored, outcome.clone(), etags, records);
+            sweep.await?.map_or(Ok(0), Sweep::all)
         };
         let clean = async {
             if ledger.recorder.has_job() {
@@ -247,12 +246,13 @@ impl Client {
                     }
                 };
                 tokio::join!(ledger.clean_up(delete), leave).0
-            } else if job.engine == ENGINE_VERSION && job.scratch.count > 0 {
+            } else if job.scratch.count > 0 {
                 // The job has been cleaned up, and late writes expire from scratch buckets.
                 Ok(0)
             } else {
-                let swept = output.sweep(&open.stored, &outcome, etags, self.new_session_id());
-                swept.await?.all()
+                let sweep =
+                    output.clean_up(&open.stored, outcome.clone(), etags, self.new_session_id());
+                sweep.await?.map_or(Ok(0), Sweep::all)
             }
         };
         let (manifest, cleaned) =
@@ -262,9 +262,11 @@ impl Client {
                 error.with_remedy(Remedy::Clean(output.url())),
             ));
         }
+        // The advice to restart would be of no use, if that would be refused.
+        let (mut ended, restart) = (open.stored.clone(), Command::Restart { is_preview: true });
+        ended.outcome = Some(outcome.clone());
         if let Outcome::Failed(_) = outcome
-            && let Err(error) =
-                (self.interruptible(output.check_replaceable(&open.stored, &outcome))).await
+            && let Err(error) = self.interruptible(output.run(&ended, restart)).await
             && error.is_final()
         {
             return Err(error);
@@ -314,11 +316,6 @@ impl Client {
         let resumable = check_resumable(job, platform);
         let ending = match (open.ending(resumable.is_ok(), &sessions).await?, resumable) {
             (Some(ending), _) if sessions.have_cleaned() => return Ok(ending),
-            // The job's own version could not read this one's session.
-            (Some(ending), _) if job.engine != ENGINE_VERSION => {
-                ledger.replay(&mut sessions, Purpose::Look).await?;
-                return Ok(ending);
-            }
             (None, Err(error)) => return Err(error),
             (ending, _) => ending,
         };
@@ -362,9 +359,11 @@ impl Client {
 }
 
 fn check_resumable(job: &Job, platform: &Platform) -> Result<()> {
-    let error = if job.engine != ENGINE_VERSION {
+    let error = if !job.is_runnable() {
+        let (Protocol(then), Protocol(now)) = (job.protocol, Protocol::CURRENT);
         ErrorKind::Output.error(format!(
-            "the job was started by skysort {}, and only that version can resume it; this is {ENGINE_VERSION}",
+            "the job was started by skysort {} (protocol {then}), and only that version can resume it; \
+             this is {ENGINE_VERSION} (protocol {now})",
             job.engine
         ))
     } else if job.plan.most_memory_bytes() > platform.memory_bytes {

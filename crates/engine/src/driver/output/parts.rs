@@ -1,29 +1,21 @@
-//! Whether a job's parts are all there, which is the evidence of a result that needs no record.
+//! What a job holds in the store. Its parts are the evidence of a result that needs no record.
 
 use std::collections::BTreeMap;
 
 use skysort_core::formats::manifest::Expected;
-use skysort_core::names::Series;
+use skysort_core::lifecycle::Parts;
+use skysort_core::names::{JobId, Series};
 
 use super::{Output, StoredJob};
 use crate::driver::stages::Stages;
 use crate::error::Result;
 use crate::store::StoreError;
 
-/// How many of a job's parts are in the store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StoredParts {
-    None,
-    /// One is shown to be missing.
-    Some,
-    /// None is. A job with no records may have none.
-    All,
-}
-
 impl Output {
-    pub async fn parts(&self, stored: &StoredJob) -> Result<StoredParts> {
+    /// How many of its parts are there. Only what its records can show to be missing counts as that.
+    pub async fn parts(&self, stored: &StoredJob) -> Result<Parts> {
         let Some(id) = stored.id() else {
-            return Ok(StoredParts::None);
+            return Ok(Parts::None);
         };
         let list = async |series: Series| {
             let objects = self.store.objects(&series.prefix(id)).await?.into_iter();
@@ -32,21 +24,21 @@ impl Output {
         };
         let mut sizes = list(Series::Parts).await?;
         let (unless_shown, if_shown) = match sizes.is_empty() {
-            true => (StoredParts::None, StoredParts::None),
-            false => (StoredParts::All, StoredParts::Some),
+            true => (Parts::None, Parts::None),
+            false => (Parts::All, Parts::Some),
         };
         let Ok(job) = stored.job() else {
             return Ok(unless_shown);
         };
         let is_plain = Expected::new(job, 0, None).is_plain();
         if job.bytes() == 0 || is_plain && sizes.values().sum::<u64>() >= job.bytes() {
-            return Ok(StoredParts::All);
+            return Ok(Parts::All);
         }
         if !is_plain {
             sizes.extend(list(Series::Blanks).await?);
         }
         if sizes.is_empty() {
-            return Ok(StoredParts::None);
+            return Ok(Parts::None);
         }
         let mut stages = Stages::new(&self.store, stored.generation, job, 0);
         let count = match stages.load().await {
@@ -56,11 +48,26 @@ impl Output {
             }
         };
         Ok(match count {
-            Some(count) if (0..count).all(|cell| sizes.contains_key(&cell)) => StoredParts::All,
+            Some(count) if (0..count).all(|cell| sizes.contains_key(&cell)) => Parts::All,
             _ if is_plain => if_shown,
             // Blanks go with the intermediates, and then a gap in the numbers shows nothing.
             Some(_) if !self.is_clean(id).await? => if_shown,
             _ => unless_shown,
         })
+    }
+
+    /// The bytes that the job's intermediates and parts take in the store.
+    pub async fn held_bytes(&self, job: JobId) -> Result<u64> {
+        let (work, parts) = (job.work_folder(), Series::Parts.prefix(job));
+        let sizes = tokio::try_join!(
+            self.store.stored_bytes(&work),
+            self.store.stored_bytes(&parts)
+        )?;
+        Ok(sizes.0 + sizes.1)
+    }
+
+    /// Whether nothing is left of the job's intermediates.
+    pub async fn is_clean(&self, job: JobId) -> Result<bool> {
+        Ok(self.store.objects(&job.work_folder()).await?.is_empty())
     }
 }

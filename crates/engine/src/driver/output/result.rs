@@ -189,7 +189,7 @@ impl Output {
                 self.confirm_or_withdraw(stored).await?;
                 Err(match finding {
                     Finding::Unread(cells) => self.unread(stored, cells.len()),
-                    Finding::Damaged { error, .. } if job.engine != ENGINE_VERSION => {
+                    Finding::Damaged { error, .. } if !job.is_runnable() => {
                         ErrorKind::Damaged.error(format!(
                             "the job at {} has committed, but {error}; the same sort makes it again, \
                              but only with skysort {}, which began the job",
@@ -271,6 +271,6 @@ pub fn remade(table: &Table) -> BTreeSet<u32> {
 }
 
 /// Whether `error`, from a check of a committed job's parts, is one that workers could get past.
-pub fn needs_workers(error: &Error) -> bool {
+fn needs_workers(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Limit)
 }

@@ -13,6 +13,7 @@ use skysort_core::commit::Renamed;
 use skysort_core::formats::job::{Decision, Outcome};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::AttemptPage;
+use skysort_core::lifecycle::{Listing, Record};
 use skysort_core::names::{Generation, JobId, WORK, first_edition};
 use skysort_core::task::Stop;
 use skysort_core::tuning::renewal_pause;
@@ -149,12 +150,12 @@ impl Invocation {
         let (decision, record) = futures::join!(self.decision(generation), record);
         let (outcome, renamed) = decision.map(|it| (it.outcome, it.renamed)).unzip();
         let (is_committed, is_given_up) = match (outcome, record) {
-            (None, None | Some(fate::Record::Own)) => return self.leave_last_figures(holder).await,
+            (None, None | Some(Record::Own)) => return self.leave_last_figures(holder).await,
             // A result that is being moved has no records either, so their absence condemns no part.
-            (None, Some(record)) => (false, record == fate::Record::Foreign),
+            (None, Some(record)) => (false, record == Record::Foreign),
             (Some(Outcome::Committed { .. }), _) => (true, false),
             // Nor does a cancel that has come too late, and found the place of the outcome free.
-            (Some(_), record) => (false, record.is_some_and(|it| it != fate::Record::Missing)),
+            (Some(_), record) => (false, record.is_some_and(|it| it != Record::Missing)),
         };
         if !(is_committed && context.is_committed) {
             self.report().stop = Some(Stop::Ended);
@@ -174,8 +175,8 @@ impl Invocation {
             }
             true
         } else {
-            let is_published = fate::may_be_published(store, context.job);
-            has_parts && !(is_given_up && matches!(is_published.await, Ok(false)))
+            let listing = fate::listing(store, Some(context.job));
+            has_parts && !(is_given_up && matches!(listing.await, Ok((Listing::Other, _))))
         };
         let mut late = Vec::from_iter(holder.map(|holder| holder.name().to_owned()));
         late.append(&mut self.written());

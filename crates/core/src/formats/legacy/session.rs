@@ -10,11 +10,11 @@
 use serde::Deserialize;
 use serde_json::{Map, Result, Value, json};
 
-use super::Reason;
 use crate::cost::{Requests, Usage};
+use crate::formats::session::Reason;
 
 /// Rewrites a stored `session` of any format as one of today's.
-pub(super) fn upgrade(session: &mut Map<String, Value>) -> Result<()> {
+pub fn upgrade(session: &mut Map<String, Value>) -> Result<()> {
     let Some(total) = session.remove("usage") else {
         return Ok(());
     };
@@ -73,8 +73,8 @@ fn divide(session: &mut Map<String, Value>, total: Usage) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::Session;
     use super::*;
+    use crate::formats::session::Session;
 
     fn usage(get: u64, put: u64, invocations: u64, gb_seconds: f64) -> Value {
         let requests = json!({"get": get, "put": put, "list": 4, "delete": 0});
