@@ -408,6 +408,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Cell and run sizes](cell-and-run-sizes.md)
 - [Checking what was read of the input](checking-the-input.md)
 - [Checking the parts around the commit](checking-the-parts.md)
+- [CI in minutes, not an hour](ci-in-minutes.md)
 - [A repair is a new edition, and a result is its receipts](editions-of-a-part.md)
 - [Choosing the files of an input](choosing-files.md)
 - [Two codecs, and test data that does not flatter them](codecs.md)

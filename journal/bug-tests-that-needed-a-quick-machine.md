@@ -30,7 +30,7 @@ The first wait for workers also waited for those of a cloud that had been restar
 
 **What is left.**
 
-- A plain `cargo test` on a starved machine can still fail a test of the bill.
+- A plain `cargo test` on a starved machine can still fail a test of the bill. Since then, [the other tests give way to these](ci-in-minutes.md), and CI no longer runs them by themselves.
 - A test gives up on a command after 180 s. `evidence::a_part_that_the_store_keeps_damaged…` took longer in 4 of 13 runs, and `memory::a_run_of_long_keys…` in one. Each takes about 30 s when few tests run beside it.
 - In a run by another developer at a load of 200, `commit::a_worker_tallies…` passed the 180 s too, and the job with `--patience 2s` in `queue::a_job_waits_its_turn…` failed. The latter test is unchanged.
 - The changed tests were not run against a product with their fixes taken out.
