@@ -30,7 +30,11 @@ impl Stores {
     /// as `patience`.
     pub fn connect(config: &SdkConfig, tuning: Tuning, patience: Duration, notify: Notify) -> Self {
         let service = s3::Service::new(config, tuning);
-        Self::real(Some(service), patience, notify)
+        let link = service.link();
+        let stores = Self::real(Some(service), patience, notify);
+        stores.policy.meter.watch(link.clone());
+        stores.side_policy.meter.watch(link);
+        stores
     }
 
     /// For folders on this machine only.
@@ -130,6 +134,14 @@ impl Stores {
     /// The bytes moved so far, and the time lost to the store.
     pub fn traffic(&self) -> Traffic {
         self.policy.meter.traffic()
+    }
+
+    /// The bytes that have been read, and those that have arrived to be read. Where many streams share
+    /// a slow link, a TLS record takes seconds to become whole, and only this shows the link's speed.
+    pub fn downloaded_bytes(&self) -> u64 {
+        let read_aside = self.side_policy.meter.traffic().read_bytes;
+        let arrived = self.policy.meter.arrived_bytes().saturating_sub(read_aside);
+        arrived.max(self.traffic().read_bytes)
     }
 
     /// The object and the cause, if a request has been failing for some seconds and still is.

@@ -200,6 +200,11 @@ impl Invocation {
     fn snapshot(&self, has_ended: bool) -> Report {
         let report = self.report().clone();
         let traffic = self.stores.traffic();
+        // A running worker is judged by its link, and one that has ended is billed for what it read.
+        let downloaded_bytes = match has_ended {
+            true => traffic.read_bytes,
+            false => self.stores.downloaded_bytes(),
+        };
         let is_cut_short = self.is_spent() && !self.is_complete();
         let stop = report.stop.or(is_cut_short.then_some(Stop::Yield));
         Report {
@@ -218,7 +223,7 @@ impl Invocation {
             refused_writes: traffic.refused_writes,
             held_up: traffic.held_up,
             troubled: traffic.troubled,
-            read_bytes: report.read_bytes + traffic.read_bytes,
+            read_bytes: report.read_bytes + downloaded_bytes,
             written_bytes: traffic.written_bytes,
             usage: self.stores.usage(),
             ..report

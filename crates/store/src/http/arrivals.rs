@@ -26,14 +26,28 @@ use super::dns::Resolver;
 #[derive(Clone, Debug, Default)]
 pub struct Arrivals {
     connection: Arc<AtomicU64>,
-    client: Arc<AtomicU64>,
+    client: Link,
+}
+
+/// The bytes that have arrived for all the connections of one client. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Link(Arc<AtomicU64>);
+
+impl Link {
+    pub fn add(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn arrived_bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Arrivals {
     /// So many more bytes have arrived.
     pub fn add(&self, bytes: u64) {
         self.connection.fetch_add(bytes, Relaxed);
-        self.client.fetch_add(bytes, Relaxed);
+        self.client.add(bytes);
     }
 
     /// The bytes of this connection.
@@ -43,7 +57,7 @@ impl Arrivals {
 
     /// The bytes of all its client's connections.
     pub fn on_client(&self) -> u64 {
-        self.client.load(Relaxed)
+        self.client.arrived_bytes()
     }
 }
 
@@ -89,7 +103,7 @@ impl Awaited {
 #[derive(Clone, Debug)]
 pub(super) struct Sockets {
     tcp: HttpConnector<Resolver>,
-    client: Arc<AtomicU64>,
+    client: Link,
 }
 
 /// A socket that counts its arrivals.
@@ -99,9 +113,8 @@ pub(super) struct Socket {
     arrivals: Arrivals,
 }
 
-impl From<HttpConnector<Resolver>> for Sockets {
-    fn from(tcp: HttpConnector<Resolver>) -> Self {
-        let client = Arc::default();
+impl Sockets {
+    pub fn new(tcp: HttpConnector<Resolver>, client: Link) -> Self {
         Self { tcp, client }
     }
 }

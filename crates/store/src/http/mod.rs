@@ -20,7 +20,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use arrivals::Arrivals;
-pub(crate) use arrivals::Awaited;
+use arrivals::Sockets;
+pub(crate) use arrivals::{Awaited, Link};
 use aws_smithy_runtime_api::client::http::{
     self as smithy, HttpConnectorFuture, HttpConnectorSettings,
 };
@@ -61,6 +62,7 @@ pub struct Tuning {
 #[derive(Clone, Debug)]
 pub struct Client {
     pool: legacy::Client<Connector, SdkBody>,
+    link: Link,
     /// Set when requests may share one HTTP/2 connection.
     turnstile: Option<Arc<Turnstile>>,
     /// How long a response's head may take. The SDK's credential providers set this.
@@ -77,8 +79,9 @@ impl Client {
         if let Some(bytes) = tuning.read_buffer_bytes {
             builder.http1_max_buf_size(bytes.max(MIN_READ_BUFFER_BYTES));
         }
+        let link = Link::default();
         let connector = Connector {
-            tcp: tcp.into(),
+            tcp: Sockets::new(tcp, link.clone()),
             tls: Tls {
                 ca_bundle,
                 offer_http2: false,
@@ -86,6 +89,7 @@ impl Client {
         };
         Self {
             pool: builder.build(connector),
+            link,
             turnstile: None,
             timeout: None,
         }
@@ -97,11 +101,12 @@ impl Client {
         tcp.set_keepalive(Some(KEEP_ALIVE_INTERVAL));
         tcp.set_keepalive_interval(Some(KEEP_ALIVE_INTERVAL));
         tcp.set_keepalive_retries(Some(KEEP_ALIVE_PROBES));
+        let link = Link::default();
         let pool = pool_builder()
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(2 * PING_INTERVAL)
             .build(Connector {
-                tcp: tcp.into(),
+                tcp: Sockets::new(tcp, link.clone()),
                 tls: Tls {
                     ca_bundle,
                     offer_http2: true,
@@ -109,9 +114,15 @@ impl Client {
             });
         Self {
             pool,
+            link,
             turnstile: Some(Arc::default()),
             timeout: None,
         }
+    }
+
+    /// The count of what arrives on its connections.
+    pub(crate) fn link(&self) -> Link {
+        self.link.clone()
     }
 
     /// Sends `request`. The response has the [`Arrivals`] of its connection as an extension.

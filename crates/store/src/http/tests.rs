@@ -259,7 +259,7 @@ async fn is_sent_despite(kind: u8, stream: u8, payload: &[u8]) -> bool {
     };
     let mut client = Client::multiplexed(None);
     client.pool = pool_builder().http2_only(true).build(Connector {
-        tcp: tcp_connector(Resolver::system()).into(),
+        tcp: Sockets::new(tcp_connector(Resolver::system()), Link::default()),
         tls: Tls {
             ca_bundle: None,
             offer_http2: true,

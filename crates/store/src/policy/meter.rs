@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::{Op, lock};
 use crate::Fault;
+use crate::http::Link;
 
 /// A client's traffic so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,6 +35,8 @@ type Affords = dyn Fn(Requests, u64) -> bool + Send + Sync;
 pub(crate) struct Meter {
     counts: Mutex<Counts>,
     affords: OnceLock<Box<Affords>>,
+    /// Set if the requests go over a network.
+    link: OnceLock<Link>,
     /// Told of each try as it starts.
     started: Notify,
 }
@@ -83,6 +86,15 @@ impl Meter {
     /// The last failure of the oldest request that is in trouble.
     pub fn trouble(&self) -> Option<String> {
         lock(&self.counts).troubles.values().next().cloned()
+    }
+
+    pub fn watch(&self, link: Link) {
+        assert!(self.link.set(link).is_ok(), "a client has one link");
+    }
+
+    /// What has arrived on the client's sockets, whether or not it can be read yet.
+    pub fn arrived_bytes(&self) -> u64 {
+        self.link.get().map_or(0, Link::arrived_bytes)
     }
 
     pub fn add_read(&self, bytes: u64) {

@@ -8,6 +8,7 @@ use futures::future::{join_all, try_join_all};
 use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
+use crate::http::Link;
 use crate::scripted::{FOR_EVER, Fate, PATIENCE, SECOND, Scripted};
 use crate::{Condition, Fault, Payload, Store, StoreError, Written};
 
@@ -342,4 +343,17 @@ async fn reads_are_not_hedged_or_given_up_once_their_lateness_is_usual() {
         .unwrap();
     // The first three hedges come before anything is known.
     assert_eq!(stores.usage().requests.get, 61 + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_has_arrived_counts_as_downloaded_unless_it_was_read_aside() {
+    let (stores, store) = Scripted::new([], Fate::Served).client(0);
+    let link = Link::default();
+    stores.policy.meter.watch(link.clone());
+    read(&store, 10).await.unwrap();
+    assert_eq!(stores.downloaded_bytes(), 10);
+    link.add(4000);
+    assert_eq!(stores.downloaded_bytes(), 4000);
+    read(&store.aside(), 100).await.unwrap();
+    assert_eq!(stores.downloaded_bytes(), 3900);
 }

@@ -26,12 +26,12 @@ use http::{HeaderMap, Method, Request, Response};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 
-use super::S3;
 use super::fault::{Refusal, in_transit};
+use super::{S3, Service};
 use crate::aws::xml;
 use crate::aws::{self, CachedCredentials, SdkConfig};
 use crate::describe;
-use crate::http::Client;
+use crate::http::{Client, Link};
 use crate::{Body, Fault};
 
 const USER_AGENT: &str = concat!("skysort/", env!("CARGO_PKG_VERSION"));
@@ -59,6 +59,13 @@ pub(super) struct Address {
 pub(super) struct Frames {
     body: Incoming,
     held: Bytes,
+}
+
+impl Service {
+    /// The count of what arrives from the endpoint.
+    pub fn link(&self) -> Link {
+        self.sender.http.link()
+    }
 }
 
 impl Sender {
