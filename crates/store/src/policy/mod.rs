@@ -31,7 +31,7 @@ use pacer::Pacer;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 pub(super) use silence::within;
-use silence::{SilenceLimit, listen};
+use silence::{SilenceLimit, is_crowded, listen};
 use tokio::time::Instant;
 pub(super) use upload::Upload;
 use window::{Turn, Window};
@@ -50,6 +50,8 @@ const DOWNLOAD_SILENCE: Duration = Duration::from_millis(300);
 const ANSWER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is given up when it has taken this many times as long as a hedge waits.
 const GIVE_UP_FACTOR: u32 = 10;
+/// It may be silent for this many such limits, while it may only be waiting for its share of the link.
+const CROWDED_LIMITS: u32 = 4;
 /// A home is doubted only after this many times the silence that calls for a second try.
 const SILENCES: u32 = 4;
 /// A bulk delete is given this much more before it is hedged. It is a guess, on the slow side.
@@ -268,7 +270,9 @@ impl Policy {
         let awaited = Awaited::default();
         let mut race = pin!(awaited.watch(race));
         let mut took = Duration::ZERO;
+        let mut silent_limits = 0;
         loop {
+            let arrived_before = self.meter.arrived_bytes();
             if let Some((result, more)) = within(limit, &mut race).await {
                 return (result, took + more);
             }
@@ -276,7 +280,13 @@ impl Policy {
             // An answer that is on its way would only be begun again, and so would one that other
             // reads have since shown to be no later than is usual.
             let is_usual = op == Op::Get && took < self.hedging.delay();
-            if took + limit > self.time_limit() || !(awaited.has_moved() || is_usual) {
+            let has_moved = awaited.has_moved();
+            silent_limits = if has_moved { 0 } else { silent_limits + 1 };
+            let awaits_its_share = op == Op::Get
+                && silent_limits < CROWDED_LIMITS
+                && is_crowded(self.meter.arrived_bytes() - arrived_before);
+            let is_on_its_way = has_moved || is_usual || awaits_its_share;
+            if took + limit > self.time_limit() || !is_on_its_way {
                 return (Err(timed_out()), took);
             }
         }

@@ -16,6 +16,17 @@ const HALF_LIFE: Duration = Duration::from_secs(10);
 /// them.
 pub(super) const TICKS: u32 = 8;
 
+/// The most that TLS sends as one record.
+const RECORD_BYTES: u64 = 16 << 10;
+/// About the most streams that a merge opens on a slow link.
+const MOST_STREAMS: u64 = 256;
+
+/// Whether a link that has carried `bytes` while one of its connections was silent was busy, and yet
+/// too slow to give each connection a turn. Less than a record is only the answers to small requests.
+pub(super) fn is_crowded(bytes: u64) -> bool {
+    (RECORD_BYTES..MOST_STREAMS * RECORD_BYTES).contains(&bytes)
+}
+
 /// Waits for `future`, and says about how long that took, unless it takes longer than `limit`.
 ///
 /// Only time in which the process could listen counts. The wait is a series of short sleeps, so

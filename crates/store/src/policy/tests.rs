@@ -357,3 +357,37 @@ async fn what_has_arrived_counts_as_downloaded_unless_it_was_read_aside() {
     read(&store.aside(), 100).await.unwrap();
     assert_eq!(stores.downloaded_bytes(), 3900);
 }
+
+/// How long a read takes, whose first try and its hedge meet `fate`, while the client's other sockets
+/// receive `bytes_per_s`.
+async fn read_beside(fate: Fate, bytes_per_s: u64) -> Duration {
+    let (stores, store) = Scripted::new([Fate::Served, fate, fate], Fate::Served).client(0);
+    let link = Link::default();
+    stores.policy.meter.watch(link.clone());
+    tokio::spawn(async move {
+        loop {
+            sleep(SECOND / 10).await;
+            link.add(bytes_per_s / 10);
+        }
+    });
+    read(&store, 1).await.unwrap();
+    let (result, took) = timed(read(&store, 1)).await;
+    result.unwrap();
+    took
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_keeps_its_place_on_a_crowded_link_but_not_for_ever() {
+    let late = read_beside(Fate::AnswersAfter(5 * SECOND), 128 << 10).await;
+    assert_eq!(late.as_secs(), 5);
+    let dead = read_beside(Fate::AnswersAfter(FOR_EVER), 128 << 10).await;
+    assert_eq!(dead.as_secs(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_read_is_given_up_as_soon_on_a_fast_link_as_on_an_idle_one() {
+    for bytes_per_s in [0, 1000, 10 << 20] {
+        let took = read_beside(Fate::AnswersAfter(FOR_EVER), bytes_per_s).await;
+        assert_eq!(took.as_secs(), 2, "{bytes_per_s}");
+    }
+}
