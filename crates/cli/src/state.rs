@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use skysort_core::formats::job::Outcome;
 use skysort_core::formats::legacy::request::tells_guesses;
+use skysort_core::formats::session::Request;
 use skysort_core::spec::{JobSpec, Order};
 use skysort_core::table::Format;
 use skysort_engine::{Location, State, Status};
@@ -77,11 +78,7 @@ impl NextStep {
     pub fn of(status: &Status, output: &Location) -> Option<Self> {
         let last = status.sessions.last();
         let recorded = status.job.last_request(&status.sessions);
-        let mut words = sort_words(&status.job.spec(recorded, &output.to_string()));
-        if let Some(request) = recorded {
-            words.extend(flags("--function", &request.function));
-            words.extend(flags("--workers", request.workers));
-        }
+        let mut words = sort_words(&status.job.spec(recorded, &output.to_string()), recorded);
         let limits = last.and_then(|session| session.limits);
         let is_local = !output.is_s3() || limits.is_some_and(|limits| !limits.on_lambda);
         if output.is_s3() && is_local {
@@ -126,8 +123,8 @@ impl NextStep {
     }
 }
 
-/// The `sort` that asks for `spec`.
-fn sort_words(spec: &JobSpec) -> Vec<String> {
+/// The `sort` that asks for `spec`, on the workers of `request`.
+fn sort_words(spec: &JobSpec, request: Option<&Request>) -> Vec<String> {
     let JobSpec {
         source,
         transform,
@@ -138,6 +135,11 @@ fn sort_words(spec: &JobSpec) -> Vec<String> {
     words.extend(source.inputs.iter().chain([&sink.output]).cloned());
     words.extend(flags("--include", &source.filter.include));
     words.extend(flags("--exclude", &source.filter.exclude));
+    words.extend(flags(
+        "--function",
+        request.and_then(|it| it.function.as_ref()),
+    ));
+    words.extend(flags("--workers", request.and_then(|it| it.workers)));
     let keys = Vec::from_iter(order.by.iter().map(ToString::to_string));
     words.extend(flags("--by", (!keys.is_empty()).then(|| keys.join(","))));
     words.extend(flags("--record-size", source.record_size));

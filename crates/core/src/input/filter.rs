@@ -8,6 +8,7 @@ use super::{Glob, Refusal};
 /// Which files under an INPUT count, by their paths relative to it. As in the AWS CLI, `*` matches
 /// `/` too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Filter {
     /// A file must match one of these, if there are any.
     pub include: Vec<Glob>,
