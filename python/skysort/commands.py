@@ -45,6 +45,11 @@ def sort(
     return Plan(figures) if dry_run else Sorted(output, figures, **options)
 
 
+def resume(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sorted:
+    """Goes on with the job in `output`, by what its records say."""
+    return Sorted(output, run_for_json("resume", [output], options, progress), **options)
+
+
 def gen(output: Path, *, size: str | int, progress: OnProgress = print_progress, **options: object) -> Sweep:
     """Makes test data."""
     return Sweep(run_for_json("gen", [output], {**options, "size": size}, progress))

@@ -21,15 +21,31 @@ const ACCESS_FLAGS: [(&str, &str); 3] = [
 pub struct Adviser<'a> {
     /// The arguments of the subcommand.
     arguments: &'a ArgMatches,
+    /// Whether that is `resume`, which has few of the options of `sort`.
+    is_resume: bool,
 }
 
 impl<'a> Adviser<'a> {
-    pub fn new(arguments: &'a ArgMatches) -> Self {
-        Self { arguments }
+    pub fn new(command: &str, arguments: &'a ArgMatches) -> Self {
+        let is_resume = command == "resume";
+        Self {
+            arguments,
+            is_resume,
+        }
     }
 
     /// The error's message, followed by its remedies.
     pub fn explain(&self, error: &Error) -> String {
+        let advised = self.with_remedies(error);
+        let is_option_of_sort = |it: &Remedy| matches!(it, Remedy::Restart | Remedy::KeyType);
+        if !self.is_resume || !error.remedies().iter().any(is_option_of_sort) {
+            return advised;
+        }
+        let status = self.command(&["status", self.output().unwrap_or("OUTPUT")]);
+        format!("{advised}, in the `sort` command that {status} gives")
+    }
+
+    fn with_remedies(&self, error: &Error) -> String {
         let remedies: Vec<_> = error.remedies().iter().map(|it| self.word(it)).collect();
         match (error.kind(), error.remedies()) {
             (_, []) => error.to_string(),
@@ -217,7 +233,7 @@ mod tests {
     /// The advice to `line` for an error with `remedy`, and on how to resume.
     fn advise(line: &str, remedy: Remedy) -> (String, String) {
         let matches = Cli::command().get_matches_from(shlex::split(line).unwrap());
-        let adviser = Adviser::new(matches.subcommand().unwrap().1);
+        let adviser = Adviser::new("sort", matches.subcommand().unwrap().1);
         let error = ErrorKind::Setup.error("no").with_remedy(remedy);
         (adviser.explain(&error), adviser.resumption(&error))
     }

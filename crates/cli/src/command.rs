@@ -5,8 +5,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
-    cat, demo, deploy, files, generate, job, jobs, local_cloud, repeats, report, simulate, sort,
-    status, verify,
+    cat, demo, deploy, files, generate, job, jobs, local_cloud, repeats, report, resume, simulate,
+    sort, status, verify,
 };
 
 const EXAMPLES: &str = "\
@@ -38,6 +38,8 @@ enum Command {
     Demo(demo::Demo),
     /// Sort INPUT into OUTPUT, or resume doing so
     Sort(sort::Sort),
+    /// Go on with the job in OUTPUT, from any machine
+    Resume(resume::Resume),
     /// Make test data
     Gen(generate::Generate),
     /// Read a result again, and check its order, count and checksum
@@ -97,6 +99,7 @@ impl Cli {
         match self.command {
             Command::Demo(demo) => block_on(demo.run()),
             Command::Sort(sort) => block_on(sort.run(adviser)),
+            Command::Resume(resume) => block_on(resume.run(adviser)),
             Command::Gen(generate) => block_on(generate.run()),
             Command::Verify(verify) => block_on(verify.run()),
             Command::Cat(cat) => block_on(cat.run()),

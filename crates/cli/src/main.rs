@@ -25,6 +25,7 @@ mod log;
 mod progress;
 mod repeats;
 mod report;
+mod resume;
 mod side_files;
 mod simulate;
 mod sort;
@@ -49,8 +50,8 @@ fn main() -> ExitCode {
     };
     let parsed = matches.and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
     let (cli, matches) = parsed.unwrap_or_else(|error| exit::refuse(&repeats::with_advice(error)));
-    let (_, arguments) = matches.subcommand().expect("a subcommand is required");
-    let adviser = Adviser::new(arguments);
+    let (command, arguments) = matches.subcommand().expect("a subcommand is required");
+    let adviser = Adviser::new(command, arguments);
     let checked = side_files::check(arguments).map_err(anyhow::Error::from);
     let ran = checked.and_then(|()| cli.run(&adviser));
     match ran.and_then(|()| console::check()) {

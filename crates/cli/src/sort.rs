@@ -8,7 +8,7 @@ use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
 use skysort_core::records::{Checksum, Totals};
 use skysort_core::spec::JobSpec;
 use skysort_core::table::{Column, Format, Table};
-use skysort_engine::{ErrorKind, Location, Preview, SortOptions, Sorted};
+use skysort_engine::{Error, ErrorKind, Location, Preview, SortOptions, Sorted};
 
 use crate::advice::Adviser;
 use crate::exit::Unfinished;
@@ -112,26 +112,42 @@ impl Sort {
         let display = Display::new(Work::Sort, &output);
         let client = self.access.client(self.workers, display.clone())?;
         if self.dry_run {
-            let preview = client.assuming_deployment().preview(&spec, options).await?;
+            let preview = client.preview(&spec, options).await?;
             print_preview(&output, &preview, display.saw_assumption(), self.json);
             return Ok(());
         }
-        let result = display.during(client.sort(&spec, options)).await;
-        if let Some(error) = display.leftovers() {
-            progress::note(&format!(
-                "temporary files are left: {}",
-                adviser.explain(&error)
-            ));
-        }
-        match result {
-            Ok(sorted) => print_sorted(&output, &sorted, self.json),
-            Err(error) if error.is_resumable() && display.saw_plan() => {
-                return Err(Unfinished(error).into());
-            }
-            Err(error) => return Err(error.into()),
-        }
-        Ok(())
+        watch(
+            client.sort(&spec, options),
+            &display,
+            adviser,
+            &output,
+            self.json,
+        )
+        .await
     }
+}
+
+/// Shows the progress of the `job` in `output`, and then its result.
+pub async fn watch(
+    job: impl Future<Output = Result<Sorted, Error>>,
+    display: &Display,
+    adviser: &Adviser<'_>,
+    output: &Location,
+    json: bool,
+) -> anyhow::Result<()> {
+    let result = display.during(job).await;
+    if let Some(error) = display.leftovers() {
+        let cause = adviser.explain(&error);
+        progress::note(&format!("temporary files are left: {cause}"));
+    }
+    match result {
+        Ok(sorted) => print_sorted(output, &sorted, json),
+        Err(error) if error.is_resumable() && display.saw_plan() => {
+            return Err(Unfinished(error).into());
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(())
 }
 
 fn print_sorted(output: &Location, sorted: &Sorted, json: bool) {

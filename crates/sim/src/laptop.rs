@@ -158,7 +158,7 @@ impl Environment for Laptop {
     }
 
     /// The driver learns the function's settings and the quota, and guesses the rest.
-    async fn fleet(&self, _: &Location) -> Result<Fleet> {
+    async fn fleet(&self, _: &Location, _: &Settings) -> Result<Fleet> {
         sleep(self.machine.round_trip).await;
         let conditions = self.machine.world().conditions();
         let function = &conditions.functions;

@@ -12,7 +12,7 @@ use crate::budget::Budget;
 use crate::commit::Renamed;
 use crate::cost::Usage;
 use crate::form::Form;
-use crate::input::{Files, Input};
+use crate::input::{Files, Input, Sampled};
 use crate::names::{JobId, Scratch};
 use crate::plan::{MergePass, Plan};
 use crate::planner::MAX_PASSES;
@@ -52,6 +52,9 @@ pub struct Job {
     /// How its records are read and written.
     #[serde(flatten)]
     pub form: Form,
+    /// What the sample of its input showed, so that a resume can forecast it with no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sampled: Option<Sampled>,
     /// The buckets that its intermediates are spread over.
     #[serde(default)]
     pub scratch: Scratch,

@@ -123,6 +123,12 @@ pub struct Request {
     pub asked: Asked,
     /// The function, if one was named.
     pub function: Option<String>,
+    /// Whether the workers were to be local processes, even for data in S3.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub local: bool,
+    /// The most memory that each was to have.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub memory_bytes: Option<u64>,
     /// The most that the job was to cost.
     pub max_dollars: Option<f64>,
     /// The most workers that were to run at once.

@@ -55,7 +55,7 @@ pub use roster::{Roster, Share};
 pub use sequence::MAX_TASK_WEIGHT;
 use serde::{Deserialize, Serialize};
 pub use splits::{Input, Selection, Splits};
-pub use survey::{Finding, Sample, Survey, SurveyTask};
+pub use survey::{Finding, Sample, Sampled, Survey, SurveyTask};
 pub use table_log::{
     HUDI_PARTITION, LOG_FOLDERS, TableLogs, check_hive_neighbours, check_hive_targets,
     is_log_folder, may_be_hudis, sure_hive_folder,

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Files, Filter, Refusal, Share, Skipped, StoredList};
+use super::{Files, Filter, Refusal, Share, Skipped};
 use crate::form::Form;
 use crate::formats::compression::Compressor;
 use crate::formats::frame::Codec;
@@ -26,8 +26,8 @@ pub struct SurveyTask {
     pub layout: Layout,
     /// What the user says of them, if they are a table.
     pub table: Option<table::Request>,
-    /// The list that an existing job has pinned, to compare with.
-    pub pinned: Option<StoredList>,
+    /// The files that an existing job has pinned, to compare with.
+    pub pinned: Option<Files>,
     /// Whether to store the list under the job's OUTPUT. Nothing else is ever written.
     pub keep: bool,
 }
@@ -79,6 +79,24 @@ pub struct Sample {
     pub packing: Option<Packing>,
     /// The share of the input that crosses the workers' links twice, for want of a CRC.
     pub reread_share: f64,
+}
+
+/// What a forecast needs to know of a [`Sample`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sampled {
+    /// How well it compresses.
+    pub ratios: Ratios,
+    /// Its [`reread_share`](Sample::reread_share).
+    pub reread_share: f64,
+}
+
+impl Default for Sampled {
+    fn default() -> Self {
+        Self {
+            ratios: Ratios::NONE,
+            reread_share: 0.0,
+        }
+    }
 }
 
 /// A model that was learnt from a sample, and how well it packs that.
@@ -174,7 +192,15 @@ impl Sample {
         }
     }
 
-    /// What the planner needs to know of it.
+    /// What a forecast needs to know of it.
+    pub fn sampled(&self) -> Sampled {
+        Sampled {
+            ratios: self.ratios(),
+            reread_share: self.reread_share,
+        }
+    }
+
+    /// How well it compresses.
     pub fn ratios(&self) -> Ratios {
         let packing = self.packing.as_ref();
         Ratios {

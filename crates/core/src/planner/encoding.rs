@@ -9,7 +9,7 @@ use crate::table::{Compression, Format, Table};
 const TEXT_RATIO: f64 = 4.2;
 
 /// How many times smaller each codec makes blocks of records.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Ratios {
     /// Under LZ4.
     pub lz4: f64,

@@ -76,6 +76,7 @@ pub fn job() -> Job {
         skipped: vec!["_notes".into()],
         form: Default::default(),
         model: None,
+        sampled: None,
         plan: Plan {
             ties: Default::default(),
             speeds: Vec::new(),

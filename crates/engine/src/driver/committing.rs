@@ -27,6 +27,7 @@ use tokio::time::Instant;
 
 use self::tallying::DOWNLOAD_BYTES;
 pub(super) use self::tallying::is_sooner_on_a_worker;
+use super::input::{Comparison, Surveying};
 use super::ledger::Ledger;
 use super::opening::OpenJob;
 use super::output::{Output, StoredJob, Whole, load, not_empty};
@@ -86,6 +87,8 @@ pub(super) struct Committer<'a> {
     lacks_earlier_receipts: bool,
     job: &'a Job,
     waivers: Waivers,
+    /// The input, until a worker has compared it, if this command has not.
+    comparison: Option<&'a Comparison>,
     ledger: &'a mut Ledger,
     parts: Parts,
     /// How many passes the job has, which its stages can make more than its plan says.
@@ -156,6 +159,7 @@ impl<'a> Committer<'a> {
             stored: &open.stored,
             job,
             waivers,
+            comparison: open.comparison.as_ref(),
             ledger,
             parts,
             passes: job.plan.passes(),
@@ -199,7 +203,11 @@ impl<'a> Committer<'a> {
     }
 
     async fn work(&mut self, start: Start) -> Result<Phase> {
-        match self.run_stages(start, false).await? {
+        let ran = match self.compare_input().await? {
+            Ok(()) => self.run_stages(start, false).await?,
+            stopped => stopped,
+        };
+        match ran {
             Ok(()) => Ok(Phase::Decide),
             Err(Stop::Abort(error)) => match self.output.is_complete(self.stored).await? {
                 true => Err(ErrorKind::Input.error(error)),
@@ -213,6 +221,24 @@ impl<'a> Committer<'a> {
             }
             Err(stop) => Err(stop.into()),
         }
+    }
+
+    /// Has a worker compare the input with the job's, once. It is an attempt like any other, so it
+    /// waits for a slot, keeps to the cost limit and is in the bill.
+    async fn compare_input(&mut self) -> Result<Result<(), Stop>> {
+        let Some(comparison) = self.comparison.take() else {
+            return Ok(Ok(()));
+        };
+        let (mut workflow, steps) = (comparison.workflow(&self.job.files), Surveying::steps());
+        let run = Run {
+            memory_bytes: self.fleet.platform.memory_bytes,
+            ..self.run_of(&steps, &mut workflow)
+        };
+        if let Err(stop) = self.client.run(self.fleet, run, self.ledger).await? {
+            return Ok(Err(stop));
+        }
+        let judged = comparison.judge(workflow, &self.output.store, &self.job.files);
+        judged.await.map(Ok)
     }
 
     async fn decide(&mut self) -> Result<Phase> {

@@ -36,8 +36,8 @@ pub trait Environment: Send + Sync {
         notify: Notify,
     ) -> Result<Stores>;
 
-    /// Workers that can reach `location`.
-    async fn fleet(&self, location: &Location) -> Result<Fleet>;
+    /// Workers that can reach `location`, of the kind that `settings` name.
+    async fn fleet(&self, location: &Location, settings: &Settings) -> Result<Fleet>;
 
     /// The time of day. It dates records, and no result depends on it.
     fn now(&self) -> SystemTime;
@@ -113,12 +113,12 @@ impl Environment for Host {
         })
     }
 
-    async fn fleet(&self, location: &Location) -> Result<Fleet> {
-        let function = self.settings.function.as_deref();
-        if location.is_s3() && !self.settings.local {
+    async fn fleet(&self, location: &Location, settings: &Settings) -> Result<Fleet> {
+        let function = settings.function.as_deref();
+        if location.is_s3() && !settings.local {
             let function = function.unwrap_or(DEFAULT_FUNCTION);
             let config = self.config().await?;
-            let (lambda, platform) = Lambda::open(config, function, self.settings.patience).await?;
+            let (lambda, platform) = Lambda::open(config, function, settings.patience).await?;
             return Ok(Fleet {
                 scratch: lambda.scratch(),
                 invoker: Arc::new(lambda),
@@ -133,7 +133,7 @@ impl Environment for Host {
             true => Some(self.config().await?),
             false => None,
         };
-        let (processes, platform) = Processes::new(&self.settings, config)?;
+        let (processes, platform) = Processes::new(settings, config)?;
         let invoker = Arc::new(processes);
         Ok(Fleet {
             invoker,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use skysort_core::form::Form;
 use skysort_core::formats::manifest::Manifest;
 use skysort_core::input::{
-    Files, Finding, InputFile, Refusal, StoredList, Survey, SurveyTask, Waivers, listed_parts,
+    Files, Finding, InputFile, Refusal, Survey, SurveyTask, Waivers, listed_parts,
 };
 use skysort_core::records::Layout;
 use skysort_core::report::Report;
@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::ledger::Ledger;
 use super::run::Run;
 use super::workflow::Workflow;
-use super::{Client, Fleet};
+use super::{Client, Fleet, SortRequest};
 use crate::error::{Error, ErrorKind, Remedy, Result};
 use crate::store::{Location, Store, Stores};
 use crate::worker::list::{Capacity, Examined, Inputs, SurveyError};
@@ -103,7 +103,7 @@ impl Listing {
     }
 
     /// What to tell a worker, unless the driver has the answer already.
-    fn task(&self, pinned: Option<&StoredList>, keep: bool) -> Option<SurveyTask> {
+    fn task(&self, pinned: Option<&Files>, keep: bool) -> Option<SurveyTask> {
         self.examined.is_none().then(|| SurveyTask {
             inputs: self
                 .inputs
@@ -140,8 +140,7 @@ impl Client {
             // These were few until now, or the job is of an earlier version and they may not fit in
             // a task.
             Some(Files::Inline(_)) => None,
-            Some(Files::Stored(list)) => listing.task(Some(list), keep),
-            None => listing.task(None, keep),
+            Some(Files::Stored(_)) | None => listing.task(pinned, keep),
         };
         if let Some(task) = task
             && let Some(survey) = self
@@ -166,7 +165,7 @@ impl Client {
         ledger: &mut Ledger,
     ) -> Result<(String, Files)> {
         if let Some(Files::Stored(list)) = pinned
-            && let Some(task) = listing.task(Some(list), false)
+            && let Some(task) = listing.task(pinned, false)
             && output.head(&list.name).await?.is_some()
             && let Some(survey) = self
                 .delegate(&mut listing, task, output, fleet, ledger)
@@ -242,34 +241,83 @@ impl Client {
         fleet: &Fleet,
         ledger: &mut Ledger,
     ) -> Result<Option<Survey>> {
-        let mut workflow = Surveying {
-            task,
-            finding: None,
-        };
-        let steps = [Step::new(Kind::List, 1, 1)];
+        let (mut workflow, steps) = (Surveying::new(task), Surveying::steps());
         let run = Run {
             waivers: listing.waivers,
             ..self.new_run(fleet, output, Form::default(), &steps, &mut workflow)
         };
         self.run_once(fleet, run, ledger).await?;
-        match workflow.finding {
+        let survey = workflow.survey()?;
+        if survey.is_none() {
+            self.notice("the input has more files than a worker has memory to list, so they are listed from here".to_owned());
+        }
+        Ok(survey)
+    }
+}
+
+/// The input of a job that is resumed, for a worker to compare with the files that the job has pinned.
+pub(super) struct Comparison(Listing);
+
+impl Comparison {
+    pub fn new(stores: &Stores, request: &SortRequest) -> Self {
+        Self(Listing {
+            stores: stores.clone(),
+            inputs: request.inputs.clone(),
+            layout: request.layout,
+            waivers: request.spec.waivers(),
+            examined: None,
+        })
+    }
+
+    /// The work of comparing with `pinned`. It also restores a stored list that has been lost.
+    pub fn workflow(&self, pinned: &Files) -> Surveying {
+        let task = self.0.task(Some(pinned), true);
+        Surveying::new(task.expect("nothing has been examined"))
+    }
+
+    /// Fails unless that work, which is `done`, has found the input of the job in `output` as `pinned`.
+    pub async fn judge(&self, done: Surveying, output: &Store, pinned: &Files) -> Result<()> {
+        let survey = match done.survey()? {
+            Some(survey) => survey,
+            None => (self.0.examine_all().await?.pin(output, Some(pinned), true)).await?,
+        };
+        let Some(difference) = survey.difference else {
+            return Ok(());
+        };
+        let url = output.url("");
+        let facts = format!("the input is not as the job at {url} found it: {difference}");
+        Err(ErrorKind::Input.error(facts).with_remedy(Remedy::Restart))
+    }
+}
+
+/// The one step of a survey by a worker.
+pub(super) struct Surveying {
+    task: SurveyTask,
+    finding: Option<Finding>,
+}
+
+impl Surveying {
+    fn new(task: SurveyTask) -> Self {
+        let finding = None;
+        Self { task, finding }
+    }
+
+    pub fn steps() -> [Step; 1] {
+        [Step::new(Kind::List, 1, 1)]
+    }
+
+    /// What the worker has found, or nothing if the files were too many for it.
+    fn survey(self) -> Result<Option<Survey>> {
+        match self.finding {
             Some(Finding::Sound(survey)) => Ok(Some(*survey)),
             Some(Finding::Refused(refusal)) => Err(refusal.into()),
-            Some(Finding::TooMany) => {
-                self.notice("the input has more files than a worker has memory to list, so they are listed from here".to_owned());
-                Ok(None)
-            }
+            Some(Finding::TooMany) => Ok(None),
             None => {
                 Err(ErrorKind::Worker
                     .error("the worker that listed the input did not report on it"))
             }
         }
     }
-}
-
-struct Surveying {
-    task: SurveyTask,
-    finding: Option<Finding>,
 }
 
 impl Workflow for Surveying {

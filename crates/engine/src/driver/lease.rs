@@ -174,7 +174,7 @@ mod tests {
             Ok(Stores::local(patience, notify))
         }
 
-        async fn fleet(&self, _: &Location) -> Result<Fleet> {
+        async fn fleet(&self, _: &Location, _: &crate::Settings) -> Result<Fleet> {
             unreachable!("a lease needs no workers")
         }
 

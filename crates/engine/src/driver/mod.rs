@@ -7,7 +7,7 @@
 //!   the core's state machine, and [`ending`] and [`sweeping`] do what that decides.
 //! - [`leading`] lets one driver at a time do that, by a [`lease`], and [`queue`] lets jobs take turns.
 //! - [`ledger`] holds a command's table of attempts, and [`sessions`] replays other drivers' into it.
-//! - [`sort`], [`generate`], [`verify`], [`cat`], [`files`], [`jobs`] and [`manage`] are the commands.
+//! - [`sort`], [`resume`], [`generate`], [`verify`], [`cat`], [`files`], [`jobs`] and [`manage`] are the commands.
 
 mod assumed;
 mod cat;
@@ -29,6 +29,7 @@ mod output;
 mod probe;
 mod queue;
 mod request;
+mod resume;
 mod run;
 mod sessions;
 mod sort;
@@ -193,13 +194,14 @@ pub enum Check {
 }
 
 /// Runs commands.
+#[derive(Clone)]
 pub struct Client {
     settings: Settings,
     environment: Arc<dyn Environment>,
     observer: Arc<dyn Fn(Event) + Send + Sync>,
     interrupt: CancellationToken,
     /// The memory of the function that it last looked up. Zero if its workers are processes.
-    function_bytes: AtomicU64,
+    function_bytes: Arc<AtomicU64>,
     /// Whether the default deployment stands in for a function that cannot be used.
     assumes_deployment: bool,
 }
@@ -232,7 +234,7 @@ impl Client {
             settings,
             observer: Arc::new(observer),
             interrupt,
-            function_bytes: AtomicU64::new(0),
+            function_bytes: Arc::default(),
             assumes_deployment: false,
         }
     }
@@ -241,15 +243,6 @@ impl Client {
     pub fn with_environment(self, environment: Arc<dyn Environment>) -> Self {
         Self {
             environment,
-            ..self
-        }
-    }
-
-    /// The same client, for a [`preview`](Self::preview) that needs no deployment. If the function is
-    /// missing or forbidden, it assumes the default one, and reports [`Event::Assumed`].
-    pub fn assuming_deployment(self) -> Self {
-        Self {
-            assumes_deployment: true,
             ..self
         }
     }
@@ -308,7 +301,7 @@ impl Client {
     async fn fleet(&self, access: &Access) -> Result<Fleet> {
         let settings = &self.settings;
         let may_assume = self.assumes_deployment && access.location.is_s3() && !settings.local;
-        let mut fleet = match self.environment.fleet(&access.location).await {
+        let mut fleet = match self.environment.fleet(&access.location, settings).await {
             Err(cause) if may_assume && cause.kind() == ErrorKind::Setup => {
                 let fleet = assumed::fleet(settings.workers);
                 let platform = Box::new(fleet.platform);

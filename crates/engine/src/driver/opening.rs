@@ -5,7 +5,7 @@ use skysort_core::cost::{Bill, InputReads, Prices};
 use skysort_core::formats::Protocol;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::Request;
-use skysort_core::input::{self, Files, Input, Survey};
+use skysort_core::input::{self, Files, Input, Share, Survey};
 use skysort_core::lifecycle::{Command, State};
 use skysort_core::names::{Generation, JobId};
 use skysort_core::plan::Plan;
@@ -15,7 +15,7 @@ use skysort_core::records::Model;
 use tokio::time::Instant;
 
 use super::clock::Clock;
-use super::input::{Listing, Pinning};
+use super::input::{Comparison, Listing, Pinning};
 use super::lease::LAPSE;
 use super::ledger::{FORECAST_MARGIN, Ledger};
 use super::output::{Output, StoredJob, is_harmless, not_empty};
@@ -42,6 +42,8 @@ pub(super) struct OpenJob {
     pub is_new: bool,
     /// The job that a new one follows.
     previous: Option<StoredJob>,
+    /// The input, if this command has not seen it, and so a worker must.
+    pub comparison: Option<Comparison>,
 }
 
 /// What a command has found out about its input.
@@ -50,6 +52,15 @@ pub(super) struct FoundInput {
     /// The job whose files the survey says how it differs from.
     was_compared_with: Option<JobId>,
     pub problem: Problem,
+}
+
+/// What a job is forecast and introduced by.
+pub(super) struct Outline {
+    pub problem: Problem,
+    /// The files and bytes of each INPUT, if this command has listed them.
+    pub shares: Vec<Share>,
+    /// The keys of a few records, if it has read any.
+    pub keys: Vec<Vec<u8>>,
 }
 
 /// What a job is opened for.
@@ -119,17 +130,11 @@ impl Client {
         };
         let survey = self.survey(listing, pinning, &fleet, &mut ledger).await?;
         self.announce_skipped(&survey);
+        let (files, sample) = (Input::from(&survey.files), &survey.sample);
         let problem = Problem {
-            ratios: survey.sample.ratios(),
-            reread_share: survey.sample.reread_share,
-            prefer: request.options.prefer,
             workers: self.settings.workers,
-            passes: request.options.passes,
-            file_bytes: request.spec.sink.file_bytes,
-            ties: request.spec.order.ties,
-            ..Problem::new(survey.sample.layout, &Input::from(&survey.files))
-        }
-        .in_form(&request.form(&survey.sample));
+            ..request.problem(&files, sample.sampled(), &request.form(sample))
+        };
         let input = FoundInput {
             survey,
             was_compared_with: same_job.map(|job| job.id),
@@ -163,6 +168,7 @@ impl Client {
             stored,
             is_new,
             previous,
+            comparison: None,
         };
         if let Err(error) = open.check_same(request, &input) {
             return Err(Box::pin(open.output.reconsider(&open.stored, error)).await);
@@ -191,14 +197,7 @@ impl Client {
         }
         let fleet = self.fleet(&access).await?;
         let ledger = Ledger::new(self, started, &access, &fleet.platform);
-        let open = OpenJob {
-            fleet,
-            output,
-            stored,
-            is_new: false,
-            previous: None,
-        };
-        Ok(Some((open, ledger)))
+        Ok(Some((OpenJob::existing(fleet, output, stored), ledger)))
     }
 
     /// Whether a worker that surveyed the many files of the `resumed` job would be one too many: that
@@ -323,6 +322,7 @@ impl Client {
             files: input.survey.files.clone(),
             skipped: input.survey.skipped.names.clone(),
             form: request.form(&input.survey.sample),
+            sampled: Some(input.survey.sample.sampled()),
             scratch: fleet.scratch.clone(),
             model: input.model_for(&plan),
             plan,
@@ -344,6 +344,14 @@ impl Client {
 }
 
 impl FoundInput {
+    pub fn outline(&self) -> Outline {
+        Outline {
+            problem: self.problem,
+            shares: self.survey.shares.clone(),
+            keys: self.survey.sample.keys.clone(),
+        }
+    }
+
     /// The model that a job with this `plan` must store.
     fn model_for(&self, plan: &Plan) -> Option<Model> {
         let packing = self.survey.sample.packing.as_ref().filter(|_| plan.packs());
@@ -364,6 +372,18 @@ impl FoundInput {
 }
 
 impl OpenJob {
+    /// The job that is `stored` in `output`.
+    pub fn existing(fleet: Fleet, output: Output, stored: StoredJob) -> Self {
+        Self {
+            fleet,
+            output,
+            stored,
+            is_new: false,
+            previous: None,
+            comparison: None,
+        }
+    }
+
     /// Fails unless the job is the sort that was requested.
     fn check_same(&self, request: &SortRequest, input: &FoundInput) -> Result<()> {
         let job = self.stored.job()?;
@@ -439,7 +459,7 @@ pub(super) fn with_retrieval(prices: Prices, job: &Job) -> Prices {
 
 /// The latest job in `output`. If there is none, it must be empty. If that job has not committed,
 /// it must hold no manifest, and for a `restart` nothing else that is not its jobs' either.
-async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
+pub(super) async fn occupant(output: &Output, restart: bool) -> Result<Option<StoredJob>> {
     // In this order, the files of a job that another driver starts meanwhile are not taken for a
     // stranger's.
     let Some(file) = output.store.find(|file| !is_harmless(file)).await? else {

@@ -1,8 +1,8 @@
 //! A command to sort: a [`JobSpec`] that has been checked, and the options of this one run.
 
 use skysort_core::form::Form;
-use skysort_core::input::{Sample, hidden_input};
-use skysort_core::planner::Prefer;
+use skysort_core::input::{Input, Sample, Sampled, hidden_input};
+use skysort_core::planner::{Prefer, Problem};
 use skysort_core::records::Layout;
 use skysort_core::spec::JobSpec;
 
@@ -67,6 +67,20 @@ impl SortRequest {
             output,
             layout,
         })
+    }
+
+    /// The sort of `input` as the planner takes it, given what was `sampled` of its records in `form`.
+    pub fn problem(&self, input: &Input, sampled: Sampled, form: &Form) -> Problem {
+        Problem {
+            ratios: sampled.ratios,
+            reread_share: sampled.reread_share,
+            prefer: self.options.prefer,
+            passes: self.options.passes,
+            file_bytes: self.spec.sink.file_bytes,
+            ties: self.spec.order.ties,
+            ..Problem::new(form.layout(), input)
+        }
+        .in_form(form)
     }
 
     /// How the records are read and written, given a `sample` of them.

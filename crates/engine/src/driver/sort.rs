@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use super::committing::Ending;
 use super::ledger::Ledger;
-use super::opening::{Estimate, FoundInput, Intent, OpenJob, with_retrieval};
+use super::opening::{Estimate, Intent, OpenJob, Outline, with_retrieval};
 use super::sessions::{Purpose, Sessions};
 use super::sweeping::Sweep;
 use super::{Client, Event, SortOptions, SortRequest};
@@ -77,11 +77,16 @@ pub struct Sorted {
 }
 
 impl Client {
-    /// Plans a sort, and writes nothing.
+    /// Plans a sort, and writes nothing. If the function is missing or forbidden, it assumes the
+    /// default deployment, and reports [`Event::Assumed`].
     pub async fn preview(&self, spec: &JobSpec, options: SortOptions) -> Result<Preview> {
         let request = &SortRequest::new(spec, options)?;
+        let client = Self {
+            assumes_deployment: true,
+            ..self.clone()
+        };
         let (open, input, ledger) = self
-            .interruptible(self.open(request, Intent::Preview))
+            .interruptible(client.open(request, Intent::Preview))
             .await?;
         let job = open.stored.job()?;
         if !open.is_new {
@@ -134,8 +139,19 @@ impl Client {
         };
         self.interruptible(self.begin(&mut open, request, &input, &mut ledger))
             .await?;
+        Box::pin(self.see_through(&mut open, request, &input.outline(), ledger)).await
+    }
+
+    /// Sees a job that has begun to its end, and closes this command's `ledger`.
+    pub(super) async fn see_through(
+        &self,
+        open: &mut OpenJob,
+        request: &SortRequest,
+        outline: &Outline,
+        mut ledger: Ledger,
+    ) -> Result<Sorted> {
         let sorted = self
-            .conclude(&mut open, request, Some(&input), &mut ledger)
+            .conclude(open, request, Some(outline), &mut ledger)
             .await;
         if let (Err(error), Some(job)) = (&sorted, open.stored.id())
             && matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::CostLimit)
@@ -180,17 +196,17 @@ impl Client {
         Ok(())
     }
 
-    /// Brings the job to its end, and cleans up after it. One that has committed needs no `input`.
+    /// Brings the job to its end, and cleans up after it. One that has committed needs no `outline`.
     async fn conclude(
         &self,
         open: &mut OpenJob,
         request: &SortRequest,
-        input: Option<&FoundInput>,
+        outline: Option<&Outline>,
         ledger: &mut Ledger,
     ) -> Result<Sorted> {
         let already = open.stored.outcome.is_some();
         let ending = self
-            .interruptible(self.work(open, request, input, ledger))
+            .interruptible(self.work(open, request, outline, ledger))
             .await;
         let (output, job) = (&open.output, open.stored.job()?);
         if ending.as_ref().is_err_and(|it| *it == output.removed()) {
@@ -301,7 +317,7 @@ impl Client {
         &self,
         open: &mut OpenJob,
         request: &SortRequest,
-        input: Option<&FoundInput>,
+        outline: Option<&Outline>,
         ledger: &mut Ledger,
     ) -> Result<Ending> {
         let OpenJob { output, stored, .. } = &*open;
@@ -319,9 +335,9 @@ impl Client {
             (None, Err(error)) => return Err(error),
             (ending, _) => ending,
         };
-        let estimate = input.map(|it| Estimate::new(job, &it.problem, platform, ledger.prices()));
+        let estimate = outline.map(|it| Estimate::new(job, &it.problem, platform, ledger.prices()));
         let dollars = estimate.as_ref().map_or(0.0, |it| it.bill.dollars());
-        if let Some((input, Estimate { forecast, bill })) = input.zip(estimate)
+        if let Some((outline, Estimate { forecast, bill })) = outline.zip(estimate)
             && stored.outcome.is_none()
         {
             let plan = job.plan.clone();
@@ -329,9 +345,9 @@ impl Client {
                 plan,
                 forecast,
                 bill,
-                shares: input.survey.shares.clone(),
+                shares: outline.shares.clone(),
                 form: job.form.clone(),
-                keys: input.survey.sample.keys.clone(),
+                keys: outline.keys.clone(),
             });
         }
         ledger.set_prices(with_retrieval(ledger.prices(), job));
@@ -352,6 +368,8 @@ impl Client {
         Request {
             asked: Asked::Spec { spec },
             function: self.settings.function.clone(),
+            local: self.settings.local,
+            memory_bytes: self.settings.memory_bytes,
             max_dollars: request.options.max_dollars,
             workers: self.settings.workers,
         }

@@ -11,7 +11,7 @@ use skysort_core::commit::Destination;
 use skysort_core::names::Series;
 use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::scheduler::{Action, Assignment, Config, Limit, Reply, Scheduler, TICK, Ticket};
-use skysort_core::step::{Kind, PassOutlook, Span, Step, StepId};
+use skysort_core::step::{PassOutlook, Span, Step, StepId};
 use skysort_core::task::{Context, Lease, Stop, Task, Work};
 use skysort_core::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
 use tokio::sync::oneshot;
@@ -97,16 +97,11 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             spare_bytes: 0,
             patience_s: patience.as_secs_f64().min(WORKER_PATIENCE_S),
         };
-        // The input is listed before there is a job to keep records in.
-        let precedes_job = run
-            .steps
-            .iter()
-            .any(|step| matches!(step.kind, Kind::List | Kind::Probe));
         let config = Config {
             workers: run.workers,
             patience,
             outwaits_quota: client.settings.outwaits_quota,
-            has_records: ledger.recorder.has_job() && !precedes_job,
+            has_records: ledger.recorder.has_job(),
             memory_bytes: run.memory_bytes,
             keeps_sources: !run.output.is_local(),
         };

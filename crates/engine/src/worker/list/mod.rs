@@ -65,8 +65,7 @@ pub async fn run(invocation: &Invocation, task: &SurveyTask, outbox: Outbox) -> 
         let Some(examined) = examined.await? else {
             return Ok(Finding::TooMany);
         };
-        let pinned = task.pinned.clone().map(Files::Stored);
-        let survey = examined.pin(&invocation.output, pinned.as_ref(), task.keep);
+        let survey = examined.pin(&invocation.output, task.pinned.as_ref(), task.keep);
         Ok(Finding::Sound(Box::new(survey.await?)))
     };
     let mut surveyed = survey().await;
