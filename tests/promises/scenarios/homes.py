@@ -13,7 +13,7 @@ from ..gate import Exchange
 from ..job import Job, Run, ending, leftovers
 from ..processes import wait_until
 from ..record import Command
-from ..steps import before_commit, reaches, stop_at
+from ..steps import before_commit, cancel_in_time, reaches, stop_at
 from ..stores import Bucket
 from ..trial import Trial, scenario
 from .store import MILD_MIX
@@ -164,7 +164,7 @@ def resume_without_a_bucket(trial: Trial) -> None:
 def cancel_without_a_bucket(trial: Trial) -> None:
     """It may fail for what it cannot delete, but it must end the job, tidy the rest and name the bucket."""
     job, heal = _stopped_without_a_bucket(trial)
-    cancel = job.run("cancel")
+    cancel = cancel_in_time(trial, job)
     _has_state(job, "cancelled")
     _only_the_lost_bucket_is_untidy(trial, job, cancel)
     heal()
