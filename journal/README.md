@@ -465,6 +465,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Stopping a worker that nobody needs](stopping-a-worker.md)
 - [Stragglers](stragglers.md)
 - [How summaries reach the commit](summaries-and-the-commit.md)
+- [One state machine for a job](one-state-machine.md)
 - [Judging tables from outside](tables-from-outside.md)
 - [Proving where a record starts](text-boundaries.md)
 - [Scanners for CSV and JSON, and the level of gzip](text-scanners.md)

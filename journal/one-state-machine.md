@@ -1,0 +1,50 @@
+# One state machine for a job
+
+## The problem
+
+Nine files each asked the store their own questions about a job, and 50 of the journal's bugs were in them. A decision could be tested only by building its store with real processes.
+They also took "another release" to mean "an old one": a result of 0.6.0 that had lost a part before its mark would have been called committed by the next release.
+
+## Options
+
+| shape of `decide` | verdict |
+| --- | --- |
+| Read every fact first, then decide once | Reasoned, not built. It lists all parts and intermediates for each command, and has no place for a second read. |
+| A struct of optional facts, each replaced when read again | Reasoned, not built. A later reading changes turns that were taken already, so a command could loop. |
+| A log of actions and what came of them, replayed from its start | Chosen. The earliest matching entry answers, so each pass takes the same turns. `look_again` hides the entries that have been used, which makes a second read one line. |
+
+The protocol is a number in the job's record. Records without one get that of their release, 1 to 6. A job of a later protocol is never changed.
+The release is still compared, but only to ask whether this program would make the same cells.
+
+## How it was checked
+
+- The core runs 13 commands on each of 55,296 combinations of records, and then on every sequence of answers, in under a second (measured).
+- Old and new logic were compared as two builds, 82a192f9 and the state machine on top of it, and not inside one process. The example `aftermath` cut 2,000 histories short, harmed their records and gave five commands a copy each (simulated).
+
+| of 10,000 commands | count |
+| --- | --- |
+| found other keys under the two builds, since the order of requests moves the random draws | 915 |
+| same answer, and the same count of each kind of object | 9,025 |
+| named another of several damaged stages | 38 |
+| differed only in whether a new intermediate was left | 5 |
+| differed otherwise | 17 |
+| deleted a part of a result, under either | 0 |
+
+Those 17 are in seven histories. In each, one build reports a damaged record that the other reads, so the harm seems to have differed: the checksum covers only keys. That was reasoned, and not run again.
+
+## What it cost
+
+| lines | at 73652c9e | just before | after |
+| --- | --- | --- | --- |
+| `fate`, `ending`, `opening`, `manage`, `output`, `sort`, `leading`, `late` and the command line's `state` | 3,287 | 3,006 | 2,620 |
+| the state machine, and the files that took other code from those | 0 | 533 | 1,545 |
+| together | 3,287 | 3,539 | 4,165 |
+
+The aim was fewer lines, and it was missed. I guessed that the nine files repeated each other. They mostly did not: each branch guarded a race of its own, and all are kept.
+Naming every question, fact and action takes 160 lines, and each now has an arm where it is decided and one where it is done.
+
+## What failed
+
+- Reading the outcome after the job's record, and not beside it, was followed by a failure of the simulated test of a prompt resume. The two are read together again.
+- With the parts listed before a cancel, the simulated test of cancelled jobs' bills found one at 0.86 of the truth, against a limit of 0.9. It passes under the state machine, whose reads take other times.
+  Nothing in the estimate has changed, so that miss can still happen at other moments.
