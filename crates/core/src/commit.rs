@@ -119,6 +119,11 @@ pub struct CommitTask {
     pub expected: Expected,
     /// The attempt records that hold the parts' receipts, by their names in the attempts' folder.
     pub records: Vec<String>,
+    /// The cells whose parts other workers are reading meanwhile. The tally goes by their labels, and
+    /// leaves no receipts for them.
+    pub unread: Vec<u32>,
+    /// The receipts of the cells that were `unread` at the tally before.
+    pub receipts: Vec<(u32, Receipt)>,
     /// The later editions that the driver has chosen.
     pub renamed: Renamed,
     /// The CRC-32 of the manifest that the job has committed to, which is then stored too.

@@ -244,6 +244,19 @@ impl Parts {
         self.receipts.contains_key(&cell) || self.recorded.contains(&cell)
     }
 
+    /// The receipts of `cells` that are at hand.
+    pub fn receipts_of(&self, cells: &[u32]) -> Vec<(u32, Receipt)> {
+        let receipt = |cell: &u32| Some((*cell, self.receipts.get(cell)?.clone()));
+        cells.iter().filter_map(receipt).collect()
+    }
+
+    /// Drops the receipts of `cells`.
+    fn forget(&mut self, cells: &[u32]) {
+        for cell in cells {
+            self.receipts.remove(cell);
+        }
+    }
+
     /// How many receipts are at hand.
     pub fn count_receipts(&self) -> usize {
         self.receipts.len()

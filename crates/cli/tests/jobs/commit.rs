@@ -1,8 +1,12 @@
 //! Parts and records that are lost or changed around the commit. Success still means a whole
 //! result, and nothing deletes one.
 
+use aws_sdk_s3::types::ChecksumAlgorithm;
 use serde_json::Value;
+use skysort_core::formats::sealed::{seal, unseal};
+use skysort_core::report::Report;
 
+use crate::read_back::store_again;
 use crate::world::{SMALL_CELLS, World, until};
 
 type Harm = fn(&World, &[String]);
@@ -127,6 +131,44 @@ fn a_worker_tallies_and_publishes_a_result_of_many_parts() {
     assert!(names.len() < 20, "{names:?}");
     world.assert_result("out", &expected);
     world.assert_tidy();
+}
+
+/// The tally takes a part with no receipt by its label, so only the reading beside it can show damage.
+#[test]
+fn a_tally_counts_only_if_the_parts_that_are_read_beside_it_are_sound() {
+    for is_damaged in [false, true] {
+        let limits = "--reads-per-second 50000 --writes-per-second 50000";
+        let mut world = World::cloud(limits);
+        let expected = world.input(30_000);
+        let line = "sort @in/ @out/ --passes 2 --file-size 1kB";
+        world.run_until_upload(line, "/receipts");
+        world.restart_cloud_with(limits);
+        let parts = world.names("out/part-");
+        let unread = |cell: &u32| *cell < 300;
+        for record in world.names("/attempts/") {
+            world.edit(&record, |bytes| {
+                let mut report: Report = unseal(bytes).unwrap();
+                report.receipts.retain(|(cell, _)| !unread(cell));
+                report.inspected.clear();
+                *bytes = seal(&report);
+            });
+        }
+        if is_damaged {
+            let faults = "--corrupt-object 100% --damage-keys part-";
+            store_again(&world, &parts[7], faults, ChecksumAlgorithm::Crc32);
+        }
+        let before = world.invocations().len();
+        world.run_to_rest(line).ok();
+        world.assert_result("out", &expected);
+        world.assert_tidy();
+
+        let invocations = world.invocations().split_off(before).into_iter();
+        let tasks = invocations.map(|it| it["request"]["work"]["commit"].clone());
+        let tallies = Vec::from_iter(tasks.filter(|it| it.is_object() && it["publish"].is_null()));
+        assert!(tallies.iter().any(|it| it["unread"][7] == 7));
+        let is_repeated = tallies.iter().any(|it| it["unread"][7] != 7);
+        assert_eq!(is_repeated, is_damaged);
+    }
 }
 
 /// Workers of 32 MiB are too small for the tally, so there the driver fetches the receipts after all.

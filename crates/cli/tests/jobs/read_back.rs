@@ -21,7 +21,7 @@ fn sort() -> String {
 }
 
 /// Stores `part` again with its bytes and its label, and with `faults`.
-fn store_again(world: &World, part: &str, faults: &str, checksum: ChecksumAlgorithm) {
+pub fn store_again(world: &World, part: &str, faults: &str, checksum: ChecksumAlgorithm) {
     let sound = world.get(part);
     let (s3, runtime) = world.s3();
     let head = s3.head_object().bucket("bucket").key(part).send();

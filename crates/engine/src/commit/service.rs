@@ -65,6 +65,7 @@ fn finish(invocation: &Invocation, outbox: &Outbox) -> std::result::Result<(), S
 async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     let mut parts = Parts::new(store, task.expected.clone());
     parts.fix_editions(task.renamed.clone());
+    parts.add_receipts(task.receipts.clone());
     let gather = async {
         if task.publish.is_none() || !parts.load_receipts().await? {
             let records = &task.records;
@@ -73,6 +74,7 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
         Ok(())
     };
     let (listed, ()) = futures::try_join!(list(store, &task.expected), gather)?;
+    parts.forget(&task.unread);
     let lacks_receipts = parts.receipts.len() < task.expected.parts as usize;
     if lacks_receipts && store.head(MANIFEST).await?.is_some() {
         return Ok(None);
@@ -84,6 +86,8 @@ async fn perform(store: &Store, task: &CommitTask) -> Result<Option<Finding>> {
     if let Some(crc32) = task.publish {
         return Ok(Some(parts.publish(crc32, Some(manifest)).await?.finding));
     }
+    // A driver takes a receipt to mean that the part has been read back.
+    parts.forget(&task.unread);
     // Any sound tally's receipts will do: a part that has been made again since is inspected.
     let payload = seal(&parts.receipts).into();
     store

@@ -95,6 +95,8 @@ pub(super) struct Committer<'a> {
     passes: usize,
     /// About how large a part is at most, once the stages are known.
     part_bytes: u64,
+    /// The cells whose parts were read while a worker tallied.
+    read_aside: Vec<u32>,
     /// How many times parts have been made again.
     repairs: u32,
 }
@@ -166,6 +168,7 @@ impl<'a> Committer<'a> {
             is_new: open.is_new,
             lacks_earlier_receipts: !open.is_new,
             part_bytes: 0,
+            read_aside: Vec::new(),
             repairs: 0,
         })
     }

@@ -34,6 +34,8 @@ const DELEGATION_S: f64 = 0.4;
 pub(super) const DOWNLOAD_BYTES: u64 = 64 << 10;
 /// The most parts that a driver looks at, or that one worker reads and reports on.
 const MOST_INSPECTED: usize = 256;
+/// A worker tallies while up to this many parts are being read. Their receipts must then fit a task.
+const MOST_READ_ASIDE: usize = 2000;
 /// A worker is not started for less reading than this. Each is one more that can freeze or be lost
 /// at the very end of the job.
 const LEAST_INSPECTING_S: f64 = 2.0;
@@ -50,7 +52,8 @@ impl Committer<'_> {
         let (crc32, fresh) = publish.unzip();
         let (mut fresh, mut rounds) = (fresh.flatten(), 0);
         loop {
-            if let Some(finding) = self.read_unread().await? {
+            let may_tally = rounds == 0 && crc32.is_none();
+            if let Some(finding) = self.read_unread(may_tally).await? {
                 return Ok(finding.into());
             }
             let is_delegated = rounds == 0 && self.is_worth_delegating();
@@ -113,8 +116,9 @@ impl Committer<'_> {
     }
 
     /// Has each part read that has no receipt, because its worker was killed or overtaken before it
-    /// could give one. Gives nothing if they then all have one.
-    async fn read_unread(&mut self) -> Result<Option<Finding>> {
+    /// could give one. Gives nothing if they then all have one, unless it `may_tally` them meanwhile, and
+    /// that has found them sound.
+    async fn read_unread(&mut self, may_tally: bool) -> Result<Option<Finding>> {
         // The tally reads those of a local folder, which has no CRCs.
         if self.output.store.is_local() || self.parts.unread().is_empty() {
             return Ok(None);
@@ -131,9 +135,31 @@ impl Committer<'_> {
             }
         }
         let (mut unread, mut inspected) = (self.parts.unread(), BTreeMap::new());
+        let is_few = (1..=MOST_READ_ASIDE).contains(&unread.len());
+        if may_tally && is_few && self.is_worth_delegating() {
+            tracing::info!(
+                parts = unread.len(),
+                "workers read the parts that have no receipt, beside the tally"
+            );
+            let tally = self.commit_task(None, unread.clone());
+            let editions = self.parts.editions.clone();
+            let results = unless_given_up(self.inspect_on_workers(&unread, Some(tally)).await?)?;
+            let RunResults {
+                inspected, commit, ..
+            } = results.unwrap_or_default();
+            if let Some(damaged) = self.parts.take_in(inspected) {
+                return Ok(Some(damaged));
+            }
+            self.read_aside = unread;
+            unread = self.parts.unread();
+            let is_as_tallied = unread.is_empty() && editions == self.parts.editions;
+            if is_as_tallied && matches!(commit, Some(Finding::Sound { .. })) {
+                return Ok(commit);
+            }
+        }
         while let parts @ 1.. = unread.len() {
             tracing::info!(parts, "workers read the parts that have no receipt");
-            match self.inspect_on_workers(&unread).await? {
+            match self.inspect_on_workers(&unread, None).await? {
                 Err(Stop::Ended) => return Ok(Some(Finding::Unread(unread))),
                 results => inspected.append(&mut results?.inspected),
             }
@@ -146,7 +172,12 @@ impl Committer<'_> {
         Ok(self.parts.take_in(inspected))
     }
 
-    async fn inspect_on_workers(&mut self, cells: &[u32]) -> Result<Result<RunResults, Stop>> {
+    /// Has the parts of `cells` read, and any `tally` made at the same time.
+    async fn inspect_on_workers(
+        &mut self,
+        cells: &[u32],
+        tally: Option<CommitTask>,
+    ) -> Result<Result<RunResults, Stop>> {
         let platform = &self.fleet.platform;
         let parts_in = |seconds: f64| {
             (platform.link_bytes_per_s * seconds / self.part_bytes.max(1) as f64) as usize
@@ -172,16 +203,21 @@ impl Committer<'_> {
             true => self.tally_bytes().min(platform.memory_bytes),
             false => 0,
         };
+        let mut steps = vec![self.after_the_passes(step, memory_bytes)];
+        steps.extend(tally.as_ref().map(|task| self.tally_step(task)));
         let work = |span: &Span| {
-            Work::Inspect(InspectTask {
-                expected: expected.clone(),
-                cells: shares[span.cells.start as usize].to_vec(),
-                editions: editions.clone(),
-                is_listed,
-            })
+            match tally.as_ref().filter(|_| span.step > 0) {
+                Some(task) => Work::Commit(task.clone()),
+                None => Work::Inspect(InspectTask {
+                    expected: expected.clone(),
+                    cells: shares[span.cells.start as usize].to_vec(),
+                    editions: editions.clone(),
+                    is_listed,
+                }),
+            }
             .lightened()
         };
-        self.run_check(step, memory_bytes, true, work).await
+        self.run_check(&steps, true, work).await
     }
 
     fn is_worth_delegating(&self) -> bool {
@@ -206,50 +242,69 @@ impl Committer<'_> {
 
     /// What a worker finds, unless it takes the job to be over, or workers keep failing at it.
     async fn delegate(&mut self, publish: Option<u32>) -> Result<Option<Finding>> {
-        let task = CommitTask {
-            expected: self.parts.expected.clone(),
-            records: self.ledger.record_names(has_receipts(self.passes)),
-            renamed: self.parts.editions.renamed.clone(),
-            publish,
-        };
-        let bytes = f64::from(task.expected.parts) * LISTED_PART_BYTES;
-        let step = Step {
-            opens: task.records.len().max(1) as u32,
-            ..Step::new(Kind::Tally, 1, bytes as u64)
-        };
+        let task = self.commit_task(publish, Vec::new());
         let work = |_: &Span| Work::Commit(task.clone()).lightened();
-        let results = match self
-            .run_check(step, self.tally_bytes(), false, work)
-            .await?
-        {
-            Err(Stop::Ended | Stop::Retry(_) | Stop::Yield) => return Ok(None),
-            results => results?,
+        let ran = self
+            .run_check(&[self.tally_step(&task)], false, work)
+            .await?;
+        let Some(results) = unless_given_up(ran)? else {
+            return Ok(None);
         };
         let silent =
             || ErrorKind::Worker.error("the worker that tallied the result did not report on it");
         results.commit.map(Some).ok_or_else(silent)
     }
 
-    /// Runs `step` after the last pass, on that pass's warm workers if they have `memory_bytes`.
-    async fn run_check(
-        &mut self,
-        step: Step,
-        memory_bytes: u64,
-        reads_parts: bool,
-        mut work: impl Fn(&Span) -> Work + Send,
-    ) -> Result<Result<RunResults, Stop>> {
+    fn commit_task(&self, publish: Option<u32>, unread: Vec<u32>) -> CommitTask {
+        CommitTask {
+            expected: self.parts.expected.clone(),
+            records: self.ledger.record_names(has_receipts(self.passes)),
+            unread,
+            receipts: self.parts.receipts_of(&self.read_aside),
+            renamed: self.parts.editions.renamed.clone(),
+            publish,
+        }
+    }
+
+    fn tally_step(&self, task: &CommitTask) -> Step {
+        let bytes = f64::from(task.expected.parts) * LISTED_PART_BYTES;
+        let step = Step {
+            opens: task.records.len().max(1) as u32,
+            ..Step::new(Kind::Tally, 1, bytes as u64)
+        };
+        self.after_the_passes(step, self.tally_bytes())
+    }
+
+    /// `step`, for the last pass's warm workers if they have `memory_bytes`.
+    fn after_the_passes(&self, step: Step, memory_bytes: u64) -> Step {
         let pass = self.passes - 1;
-        let steps = [Step {
+        Step {
             pass: pass as u8,
             memory_bytes: Some(self.job.plan.memory_of(pass).max(memory_bytes)),
             ..step
-        }];
+        }
+    }
+
+    async fn run_check(
+        &mut self,
+        steps: &[Step],
+        reads_parts: bool,
+        mut work: impl Fn(&Span) -> Work + Send,
+    ) -> Result<Result<RunResults, Stop>> {
         let run = Run {
             is_committed: true,
             reads_parts,
-            ..self.run_of(&steps, &mut work)
+            ..self.run_of(steps, &mut work)
         };
         self.client.run(self.fleet, run, self.ledger).await
+    }
+}
+
+/// The `results` of a run with a tally, unless a worker took the job to be over, or workers kept failing.
+fn unless_given_up(results: Result<RunResults, Stop>) -> Result<Option<RunResults>, Stop> {
+    match results {
+        Err(Stop::Ended | Stop::Retry(_) | Stop::Yield) => Ok(None),
+        results => results.map(Some),
     }
 }
 
