@@ -4,7 +4,7 @@
 //! every piece of advice can be copied into a shell and works there.
 
 use clap::ArgMatches;
-use skysort_core::planner::SUGGESTED_SCRATCH_BUCKETS;
+use skysort_engine::plan::SUGGESTED_SCRATCH_BUCKETS;
 use skysort_engine::{Error, ErrorKind, Remedy};
 
 const MIB: u64 = 1 << 20;

@@ -5,7 +5,7 @@ mod key;
 use std::io::BufWriter;
 
 use clap::Args;
-use skysort_core::formats::manifest::Manifest;
+use skysort_engine::result::Manifest;
 use skysort_engine::{Error, ErrorKind, KeyBounds};
 
 use crate::job::Job;

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::sync::LazyLock;
 
 use serde::Serialize;
-use skysort_core::formats::session::Limit;
 use skysort_engine::ErrorKind;
+use skysort_engine::job::Limit;
 
 /// The flag is looked for before the command line is parsed, because that can fail.
 static IS_ASKED_FOR: LazyLock<bool> = LazyLock::new(|| {

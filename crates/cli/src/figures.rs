@@ -4,14 +4,10 @@ use std::fmt;
 
 use indicatif::HumanCount;
 use serde::Serialize;
-use skysort_core::cost::{self, Usage};
-use skysort_core::form::Form;
-use skysort_core::formats::frame::Codec;
-use skysort_core::plan::Plan;
-use skysort_core::planner::Encoding;
-use skysort_core::records::Totals;
-use skysort_core::scheduler::PassProgress;
-use skysort_core::table::{Key, KeyType, Table, key};
+use skysort_engine::cost::{self, Usage};
+use skysort_engine::plan::{Codec, Encoding, PassProgress, Plan};
+use skysort_engine::result::{Form, Key, Table, Totals, key};
+use skysort_engine::spec::KeyType;
 
 use crate::human;
 

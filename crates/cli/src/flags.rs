@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
-use skysort_core::input::{Filter, Glob};
-use skysort_core::planner::{MAX_PASSES, Prefer};
-use skysort_core::records::Fixed;
-use skysort_core::records::{Keys, Layout};
-use skysort_core::spec::{Conflict, JobSpec};
+use skysort_engine::plan::{MAX_PASSES, Prefer};
+use skysort_engine::result::{Fixed, Layout};
+use skysort_engine::spec::{Conflict, Filter, Glob, JobSpec, Keys};
+use skysort_engine::units::{parse_rate, parse_size, parse_time};
 use skysort_engine::{Client, Error, ErrorKind, Settings, aws};
-use skysort_units::{parse_rate, parse_size, parse_time};
 
 pub use self::table::{FormatName, TableFlags, compression};
 use crate::interrupt;

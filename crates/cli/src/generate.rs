@@ -1,10 +1,9 @@
 //! `skysort gen`.
 
 use clap::{Args, ValueHint};
-use skysort_core::records::Keys;
-use skysort_core::table::{Compression, Format};
+use skysort_engine::spec::{Compression, Format, Keys};
+use skysort_engine::units::parse_size;
 use skysort_engine::{Content, Error, ErrorKind, GenerateRequest, Location};
-use skysort_units::parse_size;
 
 use crate::figures::{self, Bill};
 use crate::flags::{self, AccessFlags, FormatName, LayoutFlags, WorkerFlags, parse_positive_size};

@@ -1,6 +1,6 @@
 //! How much an unfinished job keeps in the store.
 
-use skysort_core::scheduler::PassProgress;
+use skysort_engine::plan::PassProgress;
 
 use crate::human;
 

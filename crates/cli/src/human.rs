@@ -3,9 +3,9 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::HumanCount;
-use skysort_core::input::Share;
-use skysort_units::digits;
-pub use skysort_units::{bytes, memory};
+use skysort_engine::job::Share;
+use skysort_engine::units::digits;
+pub use skysort_engine::units::{bytes, memory};
 
 /// A speed: `75 MB/s`.
 pub fn rate(moved_bytes: u64, seconds: f64) -> String {

@@ -1,7 +1,7 @@
 //! The arguments that name a job, and the commands that need no others: `cancel` and `clean`.
 
 use clap::{Args, ValueHint};
-use skysort_core::formats::job::Outcome;
+use skysort_engine::job::Outcome;
 use skysort_engine::{Client, ErrorKind, Location};
 
 use crate::flags::{AccessFlags, WorkerFlags};

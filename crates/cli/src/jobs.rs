@@ -2,7 +2,7 @@
 
 use clap::Args;
 use serde::Serialize;
-use skysort_core::names::JobId;
+use skysort_engine::job::JobId;
 use skysort_engine::{Listed, Location, Standing};
 
 use crate::flags::{AccessFlags, WorkerFlags};

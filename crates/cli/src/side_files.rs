@@ -8,11 +8,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use clap::ArgMatches;
-use skysort_core::formats::job::Job;
-use skysort_core::formats::sealed::unseal;
-use skysort_core::formats::session::Session;
-use skysort_core::input::{Files, Filter, Glob, InputFile, is_hidden, is_part};
-use skysort_core::names::{Generation, MANIFEST, RECORDS, WORK};
+use skysort_engine::job::{
+    Files, Generation, InputFile, Job, RECORDS, Session, WORK, is_hidden, is_part, unseal,
+};
+use skysort_engine::result::MANIFEST;
+use skysort_engine::spec::{Filter, Glob};
 use skysort_engine::{Error, ErrorKind, Location};
 use walkdir::WalkDir;
 

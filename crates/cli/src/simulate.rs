@@ -4,12 +4,9 @@ use std::path::PathBuf;
 
 use clap::{Args, value_parser};
 use serde::Serialize;
-use skysort_core::cost::{InputReads, Prices};
-use skysort_core::plan::Plan;
-use skysort_core::planner::Prefer;
-use skysort_core::records::Keys;
-use skysort_core::scheduler::Tuning;
-use skysort_core::table::{Compression, Format};
+use skysort_engine::cost::{InputReads, Prices};
+use skysort_engine::plan::{Plan, Prefer, Tuning};
+use skysort_engine::spec::{Compression, Format, Keys};
 use skysort_engine::{Error, ErrorKind};
 use skysort_local_cloud::Conditions;
 use skysort_sim::{Arrival, Clicks, PassFigures, Scenario};
@@ -220,7 +217,7 @@ fn parse_arrival(text: &str) -> Result<Arrival, String> {
         (text.split_once('@')).ok_or("expected a size and a time, such as 100GB@30s")?;
     Ok(Arrival {
         bytes: parse_positive_size(size)?,
-        at: skysort_units::parse_time(time)?,
+        at: skysort_engine::units::parse_time(time)?,
     })
 }
 

@@ -2,12 +2,10 @@
 
 use clap::{Args, ValueHint};
 use serde::Serialize;
-use skysort_core::input::Share;
-use skysort_core::plan::Plan;
-use skysort_core::planner::{Prefer, SUGGESTED_SCRATCH_BUCKETS};
-use skysort_core::records::{Checksum, Totals};
-use skysort_core::spec::JobSpec;
-use skysort_core::table::{Column, Format, Table};
+use skysort_engine::job::Share;
+use skysort_engine::plan::{Plan, Prefer, SUGGESTED_SCRATCH_BUCKETS};
+use skysort_engine::result::{Checksum, Column, Table, Totals};
+use skysort_engine::spec::{Format, JobSpec};
 use skysort_engine::{Error, ErrorKind, Location, Preview, SortOptions, Sorted};
 
 use crate::advice::Adviser;

@@ -2,11 +2,8 @@
 
 use std::fmt::Display;
 
-use skysort_core::formats::job::Outcome;
-use skysort_core::formats::legacy::request::tells_guesses;
-use skysort_core::formats::session::Request;
-use skysort_core::spec::{JobSpec, Order};
-use skysort_core::table::Format;
+use skysort_engine::job::{Outcome, Request, tells_guesses};
+use skysort_engine::spec::{Format, JobSpec, Order};
 use skysort_engine::{Location, State, Status};
 
 use crate::human;

@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 
 use clap::Args;
 use serde::Serialize;
-use skysort_core::formats::job::Outcome;
-use skysort_core::formats::manifest::Manifest;
-use skysort_core::names::JobId;
-use skysort_core::plan::Plan;
-use skysort_core::records::Checksum;
+use skysort_engine::job::{JobId, Outcome};
+use skysort_engine::plan::Plan;
+use skysort_engine::result::{Checksum, Manifest};
 use skysort_engine::{Error, ErrorKind, Location, State};
 
 use crate::advice::Adviser;

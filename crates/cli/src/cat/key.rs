@@ -1,7 +1,7 @@
 //! Reading a key that the user has typed.
 
-use skysort_core::formats::manifest::Manifest;
-use skysort_core::table::{Column, Key, KeyType, key};
+use skysort_engine::result::{Column, Key, Manifest, key};
+use skysort_engine::spec::KeyType;
 
 /// The bytes that the keys of the result start with, if they are the one that is `written`.
 pub fn encode(manifest: &Manifest, written: &str) -> Result<Vec<u8>, String> {
@@ -24,7 +24,7 @@ fn of_values(manifest: &Manifest, values: &[Option<String>]) -> Result<Vec<u8>, 
         (Some(table), _) => {
             // Up to 0.3.0 the manifest's own list calls an enum binary.
             let profile = manifest.profile.as_ref();
-            let schema = profile.and_then(|it| skysort_tables::columns(table, it).ok());
+            let schema = profile.and_then(|it| skysort_engine::result::columns(table, it).ok());
             of_table(
                 &table.keys,
                 schema.as_ref().unwrap_or(&manifest.schema),

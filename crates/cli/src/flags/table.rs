@@ -4,8 +4,9 @@ use std::num::NonZeroU32;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
-use skysort_core::spec::{JobSpec, SourceFormat};
-use skysort_core::table::{Compression, Format, GivenType, KeyRequest, Quote, Separator};
+use skysort_engine::spec::{
+    Compression, Format, GivenType, JobSpec, KeyRequest, Quote, Separator, SourceFormat,
+};
 
 /// A value of `--format`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -11,9 +11,8 @@ pub mod samples;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-pub use skysort_core::attempts::{Incident, Setback};
-use skysort_core::attempts::{quantile, setbacks};
-use skysort_core::formats::session::{AttemptEntry, Session};
+use skysort_engine::job::{AttemptEntry, Session, quantile, setbacks};
+pub use skysort_engine::job::{Incident, Setback};
 
 pub use self::pass::{Bottleneck, Diagnosis, Pass};
 

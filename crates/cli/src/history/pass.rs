@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use skysort_core::formats::session::Limit;
-use skysort_core::formats::session::{AttemptEntry, Fate, Limits};
-use skysort_core::step::Kind;
+use skysort_engine::job::{AttemptEntry, Fate, Limit, Limits};
+use skysort_engine::plan::Kind;
 
 use super::resources::{
     BRIEF_S, Processors, SATURATED, floor_s, serial_bytes, store_wait_s, total, working_s,
@@ -213,7 +212,7 @@ fn finish_times(invocations: &[&Invocation]) -> Vec<f64> {
 
 #[cfg(test)]
 mod tests {
-    use skysort_core::formats::session::{Hold, Session};
+    use skysort_engine::job::{Hold, Session};
 
     use super::super::samples::{CELL_BYTES, attempt, session};
     use super::*;

@@ -1,6 +1,6 @@
 //! What invocations used of their links, their processors and the store, in seconds.
 
-use skysort_core::formats::session::{AttemptEntry, Limits};
+use skysort_engine::job::{AttemptEntry, Limits};
 
 use super::{History, Invocation};
 

@@ -1,9 +1,8 @@
 //! Made-up sessions, for tests.
 
-use skysort_core::cost::Requests;
-use skysort_core::formats::session::Reason;
-use skysort_core::formats::session::{AttemptEntry, Fate, Limits, Session};
-use skysort_core::step::Kind;
+use skysort_engine::cost::Requests;
+use skysort_engine::job::{AttemptEntry, Fate, Limits, Reason, Session};
+use skysort_engine::plan::Kind;
 
 /// A link moves one cell in 2 s.
 pub const CELL_BYTES: u64 = 2_000_000;

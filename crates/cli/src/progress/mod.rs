@@ -6,8 +6,8 @@ mod pace;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use indicatif::{MultiProgress, ProgressBar, ProgressDrawTarget, ProgressStyle};
-use skysort_core::formats::session::Limit;
-use skysort_core::scheduler::PassProgress;
+use skysort_engine::job::Limit;
+use skysort_engine::plan::PassProgress;
 use skysort_engine::{Check, Error, Event, Location, Progress};
 
 use self::pace::Pace;
@@ -77,7 +77,7 @@ impl Display {
                 note(&format!(
                     "{cause}. So this plan assumes what `skysort deploy` makes by default, {} of \
                      memory and {}, and a quota of {}",
-                    skysort_units::memory(platform.memory_bytes),
+                    skysort_engine::units::memory(platform.memory_bytes),
                     human::count(platform.scratch_buckets, "scratch bucket"),
                     human::count(platform.concurrency, "worker"),
                 ));
@@ -290,7 +290,7 @@ fn waiting(ahead: &[String]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use skysort_core::scheduler::PassProgress;
+    use skysort_engine::plan::PassProgress;
 
     use super::*;
 

@@ -87,7 +87,7 @@ impl Stretch {
 
 #[cfg(test)]
 mod tests {
-    use skysort_core::scheduler::PassProgress;
+    use skysort_engine::plan::PassProgress;
 
     use super::*;
 

@@ -2,7 +2,7 @@
 
 use indicatif::HumanCount;
 use maud::{Markup, html};
-use skysort_core::cost::Bill;
+use skysort_engine::cost::Bill;
 
 use crate::human;
 

@@ -2,8 +2,8 @@
 
 use indicatif::HumanCount;
 use maud::{Markup, html};
-use skysort_core::formats::manifest::File;
-use skysort_core::formats::session::AttemptEntry;
+use skysort_engine::job::AttemptEntry;
+use skysort_engine::result::File;
 
 use super::plot::{Axis, Plot, legend};
 use crate::history::History;

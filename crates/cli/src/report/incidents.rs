@@ -1,8 +1,8 @@
 //! The table of the incidents that cost most.
 
 use maud::{Markup, html};
-use skysort_core::formats::session::{AttemptEntry, Reason};
-use skysort_core::step::Kind;
+use skysort_engine::job::{AttemptEntry, Reason};
+use skysort_engine::plan::Kind;
 
 use crate::history::{History, Incident, Invocation, Setback};
 use crate::human;

@@ -1,8 +1,7 @@
 //! The report's page, from top to bottom.
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use skysort_core::formats::job::Job;
-use skysort_core::input::InputFile;
+use skysort_engine::job::{InputFile, Job};
 use skysort_engine::{Location, State, Status};
 
 use super::{bill, charts, incidents, stages, timeline};

@@ -6,7 +6,7 @@
 use std::fmt::Write;
 
 use maud::{Markup, html};
-use skysort_units::digits;
+use skysort_engine::units::digits;
 
 /// Shapes are drawn in a square with sides of this length.
 const SIDE: f64 = 10_000.0;

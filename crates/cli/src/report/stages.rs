@@ -118,7 +118,7 @@ fn facts(pass: &Pass, on_s3: bool) -> String {
         facts += ".";
     }
     if on_s3 && pass.refused_share > 0.0 {
-        let percent = skysort_units::digits(100.0 * pass.refused_share, 1).max(0.1);
+        let percent = skysort_engine::units::digits(100.0 * pass.refused_share, 1).max(0.1);
         facts += &format!(" The store refused {percent}% of their requests.");
     }
     facts

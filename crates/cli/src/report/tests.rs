@@ -1,7 +1,7 @@
 //! The page's sections, drawn for made-up sessions. `tests/jobs/report.rs` checks whole pages
 //! against the stand-in's logs, and `tests/browser` at the repository's root how they look.
 
-use skysort_core::formats::session::{AttemptEntry, Fate};
+use skysort_engine::job::{AttemptEntry, Fate};
 
 use super::{charts, incidents, stages, timeline};
 use crate::history::samples::{attempt, session};
