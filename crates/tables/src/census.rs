@@ -11,8 +11,6 @@ use crate::types::lookalike::{Figure, Look, look};
 
 /// A value is judged by so many of its first bytes.
 const JUDGED_BYTES: usize = 80;
-/// A longer value stands for no null.
-const WORD_BYTES: usize = 24;
 
 /// Counts the values of one table's keys.
 #[derive(Default)]
@@ -73,7 +71,8 @@ fn add(census: &mut Census, value: &[u8]) -> bool {
     match look(text) {
         Look::Placeholder => false,
         Look::Text => {
-            let is_word = || text.len() <= WORD_BYTES && !text.iter().any(u8::is_ascii_digit);
+            // A code such as `A12` stands for no null, though `see note 1` may.
+            let is_word = || text.contains(&b' ') || !text.iter().any(u8::is_ascii_digit);
             match census.has_few_words() && is_word() {
                 true => census.add_word(text.iter().copied().fold(Hash::NEW, Hash::with).get()),
                 false => census.add_other(),

@@ -18,7 +18,7 @@ pub struct Census {
     pub units: Spread,
     /// How many values are no figures.
     others: u64,
-    /// How many of those are short and have no digit, as long as there are few such words.
+    /// How many of those are words or remarks, as long as there are few different ones.
     words: u64,
     /// A bit for each of those words, which its hash chooses.
     word_bits: u64,
@@ -104,7 +104,7 @@ impl Census {
         self.word_bits.count_ones() < MANY_WORDS
     }
 
-    /// Adds a short value that has no digit, and has this `hash`.
+    /// Adds a word or a remark that has this `hash`.
     #[inline]
     pub fn add_word(&mut self, hash: u32) {
         self.others += 1;

@@ -91,6 +91,8 @@ const FORMS: &[(Look, &str)] = &[
     // Addresses of IPv4 and phone numbers could pass for numbers in groups.
     (Text, r"\d{1,3}(?:\.\d{1,3}){3}|(?:\+\d{1,3}|0\d*)(?: \d+)+"),
     (Orderly(Number), r"<BOUND>?<AMOUNT>\+?|\d\d?<TO>\d\d?"),
+    // With a footnote's mark, as a rating, in feet and inches, or as a latitude or a longitude.
+    (Orderly(Number), r"<AMOUNT>\*+|<N> out of <N>|\d' ?\d\d?(?:\x22|'')|<N>° ?[NSEW]"),
     (Orderly(Code), r"\d{5,}[BGKLMTVW]"),
     (Disorderly(Number), r"<MINUS><_>*<AMOUNT>|<AMOUNT>-|\(<AMOUNT>\)|<MONEY><_>*(?:<MINUS><N>|\(<N>\))"),
     // With an exponent, or in digits of full width.

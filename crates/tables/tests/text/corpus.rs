@@ -73,6 +73,12 @@ pub const TEXT: &[(&str, &[&str])] = &[
 pub const MISLEADING: &[(&str, &[&str])] = &[
     ("numbers and a word", &["{1-999}", "{guest|unknown|free}"]),
     ("numbers and a remark", &["{1-999}", "{1-999}", "{1-999}", "see note {1-9}"]),
+    ("prices and a long remark", &["${1-999}", "Price available on request only", "Price available on request only", "Ask at the desk on the ground floor"]),
+    ("durations and a remark with a digit", &["{1-30} days", "see note 1", "see note 1", "see note 2"]),
+    ("ratings", &["{1-10} out of 10"]),
+    ("feet and inches", &["{4-6}'{0-11}\""]),
+    ("numbers with a footnote's mark", &["{1-999}*"]),
+    ("latitudes", &["{1-89}.{0-9}°N"]),
     ("thousands", &["{1-999},{000-999}", "{1-999}"]),
     ("decimal comma", &["{1-999},{00-99}", "{1-99}.{000-999},{00-99}"]),
     ("lakhs", &["{1-99},{00-99},{000-999}"]),
