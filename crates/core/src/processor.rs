@@ -24,6 +24,12 @@ pub const UNPACK_S: f64 = 0.6;
 /// To write a result in zstd, whether it is text or fixed-width records.
 pub const WRITE_ZSTD_S: f64 = 2.0;
 
+/// To read a file of the result back and check it, with its crossing of the link.
+pub const READ_BACK_S: f64 = 1.6;
+/// For the work by which a processor's speed is measured: to compress clicks with zstd. It is fitted
+/// so that the other figures add up to what real workers took (journal/measuring-a-deployment.md).
+pub const GAUGE_S: f64 = 2.5;
+
 /// The seconds to find one row's end and make its key.
 const ROW_S: f64 = 150e-9;
 /// To parse text, apart from its rows.

@@ -2,7 +2,7 @@
 
 use super::encoding::Encoding;
 use crate::platform::Platform;
-use crate::processor::{FINISH_S, MERGE_S, SORT_S, TRANSFER_S};
+use crate::processor::{FINISH_S, MERGE_S, READ_BACK_S, SORT_S, TRANSFER_S};
 
 /// The share of its processor time that a worker is planned to use. One that needs all of it lets
 /// its link go idle at every hiccup, and Lambda's processors are not those that were measured.
@@ -63,7 +63,8 @@ impl Flow {
             true => (self.reading_s() + SORT_S - FINISH_S).max(FINISH_S + self.to.encode_s),
             false => MERGE_S + self.to.encode_s,
         };
-        let seconds = (self.processor_s() / platform.processors(self.memory_bytes)).max(serial_s);
+        let seconds =
+            (self.processor_s(platform) / platform.processors(self.memory_bytes)).max(serial_s);
         let computing = PROCESSOR_LOAD * 1e9 * platform.processor_speed / seconds;
         let link = platform.link(self.memory_bytes);
         let read_back_share = f64::from(self.reads_back(platform)) / self.to.ratio;
@@ -92,17 +93,20 @@ impl Flow {
     /// next run's download leaves of the processor, but at least half.
     pub fn finishing_s(self, platform: &Platform, bytes: f64) -> f64 {
         let finishing_s = (FINISH_S + self.to.encode_s) / platform.processor_speed;
-        let streaming_s = self.processor_s() / platform.processor_speed - finishing_s;
+        let streaming_s = self.processor_s(platform) / platform.processor_speed - finishing_s;
         let processors = platform.processors(self.memory_bytes);
         let left = processors - streaming_s * self.speed(platform).making / 1e9;
         bytes / 1e9 * finishing_s / left.max(processors / 2.0).min(1.0)
     }
 
     /// All the processor seconds for a GB of records.
-    fn processor_s(self) -> f64 {
+    fn processor_s(self, platform: &Platform) -> f64 {
         let kernel_s = if self.sorts { SORT_S } else { MERGE_S };
         let transfer_s = TRANSFER_S * (self.source_share() + 1.0 / self.to.ratio);
-        self.reading_s() + kernel_s + self.to.encode_s + transfer_s
+        // The guessed speeds are the simulator's, whose workers spend nothing on reading back.
+        let counts_read_back = self.reads_back(platform) && platform.measured.is_some();
+        let read_back_s = f64::from(counts_read_back) * READ_BACK_S / self.to.ratio;
+        self.reading_s() + kernel_s + self.to.encode_s + transfer_s + read_back_s
     }
 
     /// The processor seconds to bring a GB of records into the form in which they are merged.

@@ -334,8 +334,12 @@ fn plans_follow_the_measured_links_and_processors() {
             Forecast::new(&problem, &platform, &plan).seconds,
         )
     };
-    let under = |change: fn(&mut Size)| planned(lambda().with_measured(&measured(change)));
-    let (memory, seconds) = planned(lambda());
+    let guessed = Platform {
+        reads_back: false,
+        ..lambda()
+    };
+    let under = |change: fn(&mut Size)| planned(guessed.with_measured(&measured(change)));
+    let (memory, seconds) = planned(guessed);
     let (same_memory, same_seconds) = under(|_| ());
     assert!(same_memory == memory && (same_seconds / seconds - 1.0).abs() < 0.001);
 

@@ -8,7 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 use skysort_core::formats::compression::Compressor;
 use skysort_core::formats::frame::Codec;
 use skysort_core::platform::PROCESSOR_BYTES;
-use skysort_core::processor::blocks_s;
+use skysort_core::processor::GAUGE_S;
 use skysort_core::records::{Generator, Keys, Layout};
 
 /// Clicks are compressed in blocks as an intermediate's are, from more than a core's cache holds.
@@ -60,7 +60,7 @@ fn compress(time: Duration) -> Processor {
     let cpu_s = (thread_time() - cpu_before).as_secs_f64().max(1e-6);
     Processor {
         share: cpu_s / started.elapsed().as_secs_f64(),
-        speed: blocks_s(CODEC).0 * bytes as f64 / 1e9 / cpu_s,
+        speed: GAUGE_S * bytes as f64 / 1e9 / cpu_s,
     }
 }
 
