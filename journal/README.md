@@ -473,5 +473,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [A bill that does not depend on replies](the-bill.md)
 - [What broke with 2,000 live workers](two-thousand-workers.md)
 - [A split that outlasts its workers](undivided-splits.md)
+- [Measuring a deployment](measuring-a-deployment.md)
+- [Where the clients disagreed with AWS's documents](what-aws-documents-say.md)
 - [The worker's processor time](worker-processor-time.md)
 - [A fixed-width result in zstd](zstd-result.md)

@@ -7,7 +7,7 @@ Each function runs the `skysort` program's command of the same name, and takes i
 is `--max-cost 20`. `skysort COMMAND --help` lists them.
 """
 
-from .commands import cancel, clean, deploy, gen, jobs, report, resume, simulate, sort, status, undeploy, verify
+from .commands import cancel, clean, deploy, doctor, gen, jobs, report, resume, simulate, sort, status, undeploy, verify
 from .errors import (
     CancelledError,
     CostLimitError,
@@ -50,6 +50,7 @@ __all__ = [
     "cancel",
     "clean",
     "deploy",
+    "doctor",
     "gen",
     "jobs",
     "report",

@@ -90,6 +90,11 @@ def deploy(**options: object) -> str:
     return run("deploy", [], options).decode()
 
 
+def doctor(**options: object) -> Json:
+    """Tries a deployment's permissions, and measures its workers. Raises `SetupError` if sorts lack anything."""
+    return run_for_json("doctor", [], options)
+
+
 def undeploy(**options: object) -> str:
     """Removes the function, its role and its scratch buckets. Returns what the program says."""
     return run("undeploy", [], options).decode()

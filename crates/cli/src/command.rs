@@ -5,8 +5,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::advice::Adviser;
 use crate::log::{Clock, LogFlags};
 use crate::{
-    cat, demo, deploy, files, generate, job, jobs, local_cloud, repeats, report, resume, simulate,
-    sort, status, verify,
+    cat, demo, deploy, doctor, files, generate, job, jobs, local_cloud, repeats, report, resume,
+    simulate, sort, status, verify,
 };
 
 const EXAMPLES: &str = "\
@@ -62,6 +62,8 @@ enum Command {
     Clean(job::Job),
     /// Create or update the Lambda function and its role
     Deploy(deploy::Deploy),
+    /// Check a deployment's permissions, and measure its workers for the planner
+    Doctor(doctor::Doctor),
     /// Remove the Lambda function and its role; no data is touched
     Undeploy(deploy::Target),
     /// Serve a stand-in for S3 and Lambda, with their limits and faults
@@ -110,6 +112,7 @@ impl Cli {
             Command::Cancel(job) => block_on(job.cancel()),
             Command::Clean(job) => block_on(job.clean()),
             Command::Deploy(arguments) => block_on(deploy::deploy(arguments)),
+            Command::Doctor(doctor) => block_on(doctor.run()),
             Command::Undeploy(target) => block_on(deploy::undeploy(target)),
             Command::LocalCloud(options) => block_on(local_cloud::run(*options)),
             Command::Simulate(simulate) => simulate.run(),

@@ -19,9 +19,15 @@ pub const INTERRUPTED: u8 = 130;
 #[error(transparent)]
 pub struct Unfinished(pub Error);
 
+/// An error of a command that has printed its JSON all the same.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct AfterFigures(pub Error);
+
 /// Says what went wrong and what to do about it, and gives the exit code.
 pub fn fail(failure: anyhow::Error, adviser: &Adviser) -> ExitCode {
     let unfinished = failure.is::<Unfinished>();
+    let wants_json = adviser.is_set("json") && !failure.is::<AfterFigures>();
     let error = typed(failure);
     let message = adviser.explain(&error);
     tracing::error!(kind = ?error.kind(), "{message}");
@@ -33,7 +39,7 @@ pub fn fail(failure: anyhow::Error, adviser: &Adviser) -> ExitCode {
     } else {
         print_words(&error, &message, unfinished, adviser);
     }
-    if adviser.is_set("json") {
+    if wants_json {
         print_json(error.kind(), &message, resumable);
     }
     match error.kind() {
@@ -80,6 +86,7 @@ fn typed(failure: anyhow::Error) -> Error {
     failure
         .downcast()
         .map(|Unfinished(error)| error)
+        .or_else(|other| other.downcast().map(|AfterFigures(error)| error))
         .or_else(anyhow::Error::downcast)
         .or_else(|other| other.downcast::<ConfigError>().map(Error::from))
         .or_else(|other| other.downcast().map(deploy::typed))

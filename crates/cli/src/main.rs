@@ -8,6 +8,7 @@ mod cat;
 mod command;
 mod demo;
 mod deploy;
+mod doctor;
 mod events;
 mod exit;
 mod figures;

@@ -16,7 +16,7 @@ use futures::{StreamExt, stream};
 pub use permissions::{Check, Who};
 use permissions::{Place, Role};
 use skysort_core::cost::{Bill, InputReads, Prices, Usage};
-use skysort_core::measured::Measured;
+pub use skysort_core::measured::{Link, Measured, Size};
 use skysort_core::names::WORK;
 use skysort_core::platform::Platform;
 use skysort_core::report::Report;
@@ -67,15 +67,6 @@ pub struct Diagnosis {
     pub is_kept: bool,
     /// What finding out has cost.
     pub bill: Bill,
-}
-
-impl Diagnosis {
-    /// Whether nothing failed that a sort needs.
-    pub fn is_healthy(&self) -> bool {
-        self.checks
-            .iter()
-            .all(|it| it.has_passed() || !it.is_needed)
-    }
 }
 
 /// Examines a deployment, unless `interrupt` is cancelled first. It deletes what it has stored.

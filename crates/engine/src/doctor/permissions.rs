@@ -92,6 +92,11 @@ impl Check {
     pub fn has_passed(&self) -> bool {
         self.problem.is_none()
     }
+
+    /// Whether it failed, and sorts cannot do without it.
+    pub fn stops_sorts(&self) -> bool {
+        self.is_needed && !self.has_passed()
+    }
 }
 
 impl Place {
