@@ -286,6 +286,10 @@ fn whatever_changes_meanwhile_each_step_for_good_follows_a_second_look() {
             "{action:?} after {facts:?}"
         );
         if *action == Action::DeleteParts {
+            // A failure that may stand for an unreadable outcome must be borne out by its record.
+            let is_outcome = |it: &Fact| matches!(it, Fact::Outcome(_));
+            let was_in_doubt = facts.log.iter().any(|(_, fact)| is_outcome(fact));
+            assert!(!was_in_doubt || fresh.iter().any(is_outcome), "{facts:?}");
             assert!(matches!(
                 fresh[0],
                 Fact::Record(Record::Own | Record::Foreign)
