@@ -62,7 +62,8 @@ User time of a whole local sort of 3 million rows, in ns a row, in three alterna
 ## The mark on guessed strings
 
 It is in the manifest, as `guesses.strings`. A conversion's own follow from its profile, so those of earlier releases have it too. A note in each footer would survive a copy under another name,
-but would change the bytes of every converted file (reasoned, not built). A result that 0.6.0 made from a converted one has no mark.
+but would change the bytes of every converted file (reasoned, not built). A result that 0.6.0 made from Parquet does not say which of its strings were guesses, so all are held to the rule but those it was sorted by.
+That can ask for `:text` where another writer had declared the string. The other way sorted converted numbers as text in silence.
 
 ## Wrong guesses
 

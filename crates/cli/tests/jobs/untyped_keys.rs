@@ -137,3 +137,23 @@ fn a_string_that_a_conversion_guessed_stays_a_guess_and_a_declared_one_is_text()
     world.run("sort other.parquet out --by x").ok();
     assert!(cat(&world, "out").starts_with("{\"id\":3,"));
 }
+
+#[test]
+fn any_string_of_a_result_that_does_not_name_its_guesses_may_be_one() {
+    let world = world_with(&[("0", "id,x\n1,n/a\n2,9\n3,10\n")]);
+    world.run("sort 0 1 --by id --to parquet").ok();
+    world.run("sort 1 2 --by id:desc").ok();
+    // This is how 0.6.0 wrote it.
+    let mut manifest = world.manifest("2");
+    *manifest.form.table_mut().unwrap().guesses = Default::default();
+    for file in &manifest.files {
+        let bytes = world.get(&format!("2/{}", file.path));
+        world.put(&format!("old/{}", file.path), &bytes);
+    }
+    world.put("old/_manifest.json", &manifest.encode());
+
+    world.run("sort old 3 --by x").fails(1, &["--by x:text"]);
+    world.run("sort old 4 --by id").ok();
+    world.run("sort 4 5 --by x").fails(1, &["--by x:text"]);
+    world.run("sort old 6 --by x:text").ok();
+}

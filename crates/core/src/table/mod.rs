@@ -215,6 +215,9 @@ pub struct Guesses {
     /// type for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub strings: Vec<String>,
+    /// Whether those are all such columns. A release that did not say may have passed any on.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_strings: bool,
     /// Whether fields are taken to have no quoting only because the sample showed none.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_quoting: bool,

@@ -36,17 +36,20 @@ pub(crate) fn guess_strings(
         }
     }
     table.guesses.strings = strings;
+    table.guesses.has_all_strings = true;
     Ok(())
 }
 
 /// The columns of the result `earlier` that are strings by a guess of its own or of an earlier job.
+/// If it does not tell, they are all the strings that it was neither sorted by nor given a type for.
 fn guessed_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
     let table = &earlier.table;
-    if table.format == Format::Parquet {
-        let folders = table.folder_values.iter();
-        let folders = folders.filter(|it| !it.strings.is_empty());
-        let names = folders.map(|it| &it.name).chain(&table.guesses.strings);
-        return Ok(names.cloned().collect());
+    let folders = table.folder_values.iter();
+    let folders = folders.filter(|it| !it.strings.is_empty());
+    let mut known = Vec::from_iter(folders.map(|it| it.name.clone()));
+    if table.guesses.has_all_strings {
+        known.extend(table.guesses.strings.iter().cloned());
+        return Ok(known);
     }
     let is_told_key = |name: &String| {
         let is_text = |key: &Key| key.name == *name && key.key_type == KeyType::Text;
@@ -57,7 +60,11 @@ fn guessed_strings(earlier: &Earlier) -> Result<Vec<String>, Error> {
         .filter(|it| it.column_type == "Utf8")
         .map(|it| it.name);
     let is_guess = |name: &String| table.given_type(name).is_none() && !is_told_key(name);
-    Ok(names.filter(is_guess).collect())
+    let mut strings = Vec::from_iter(names.filter(is_guess));
+    if table.format == Format::Parquet {
+        strings.extend(known);
+    }
+    Ok(strings)
 }
 
 /// Refuses to take the key of `table` at `index` for text, if `earlier` was sorted by it otherwise.
