@@ -15,6 +15,7 @@ use crate::Error;
 /// IAM's limit for all of a role's inline policies. White space is not counted.
 const MAX_POLICY_CHARACTERS: usize = 10_240;
 const READ_ACTIONS: [&str; 2] = ["s3:GetObject", "s3:GetObjectAttributes"];
+const ABORT: &str = "s3:AbortMultipartUpload";
 const DELETE_VERSION: &str = "s3:DeleteObjectVersion";
 const WRITE_ACTIONS: [&str; 2] = ["s3:PutObject", "s3:DeleteObject"];
 /// The ids of the statements that are read back.
@@ -235,7 +236,7 @@ impl Access {
         add(
             "DeleteVersionsOfIntermediates",
             "Allow",
-            &[DELETE_VERSION],
+            &[DELETE_VERSION, ABORT],
             work.collect(),
         );
         let change = [&WRITE_ACTIONS[..], &[DELETE_VERSION]].concat();
@@ -254,7 +255,7 @@ impl Access {
             statements.push(json!({
                 "Sid": "UseScratchBuckets",
                 "Effect": "Allow",
-                "Action": ["s3:ListBucket", "s3:GetObject", "s3:PutObject", "s3:DeleteObject"],
+                "Action": ["s3:ListBucket", "s3:GetObject", "s3:PutObject", "s3:DeleteObject", ABORT],
                 "Resource": [bucket_arn(&format!("{}-*", grant.scratch.prefix))],
                 "Condition": {"StringEquals": {"s3:ResourceAccount": grant.account}},
             }));

@@ -9,11 +9,11 @@ use aws_config::retry::RetryConfig;
 use aws_sdk_s3::Client;
 use aws_sdk_s3::error::ProvideErrorMetadata;
 use aws_sdk_s3::types::{
-    BucketLifecycleConfiguration, BucketVersioningStatus, CreateBucketConfiguration, Delete,
-    ExpirationStatus, LifecycleExpiration, LifecycleRule, LifecycleRuleFilter,
-    NoncurrentVersionExpiration, ObjectIdentifier, PublicAccessBlockConfiguration,
-    ServerSideEncryption, ServerSideEncryptionConfiguration, ServerSideEncryptionRule, Tag,
-    Tagging, VersioningConfiguration,
+    AbortIncompleteMultipartUpload, BucketLifecycleConfiguration, BucketVersioningStatus,
+    CreateBucketConfiguration, Delete, ExpirationStatus, LifecycleExpiration, LifecycleRule,
+    LifecycleRuleFilter, NoncurrentVersionExpiration, ObjectIdentifier,
+    PublicAccessBlockConfiguration, ServerSideEncryption, ServerSideEncryptionConfiguration,
+    ServerSideEncryptionRule, Tag, Tagging, VersioningConfiguration,
 };
 use futures::future::join_all;
 use sha2::{Digest, Sha256};
@@ -183,6 +183,7 @@ impl Buckets {
             rule.status == ExpirationStatus::Enabled
                 && rule.expiration().and_then(|it| it.days) == Some(EXPIRY_DAYS)
                 && rule.noncurrent_version_expiration.is_some()
+                && rule.abort_incomplete_multipart_upload.is_some()
         };
         let is_expiring = match lifecycle {
             Ok(lifecycle) => lifecycle.rules().iter().any(expires),
@@ -463,6 +464,12 @@ pub(crate) fn expiry_rule() -> LifecycleRule {
         .noncurrent_version_expiration(
             NoncurrentVersionExpiration::builder()
                 .noncurrent_days(1)
+                .build(),
+        )
+        // A worker's upload lasts no longer than the worker.
+        .abort_incomplete_multipart_upload(
+            AbortIncompleteMultipartUpload::builder()
+                .days_after_initiation(1)
                 .build(),
         )
         .expiration(LifecycleExpiration::builder().days(EXPIRY_DAYS).build());

@@ -199,11 +199,13 @@ fn public_access_block() -> Value {
 fn lifecycle() -> Value {
     let rule = buckets::expiry_rule();
     let noncurrent = rule.noncurrent_version_expiration();
+    let abort = rule.abort_incomplete_multipart_upload();
     json!({"Rules": [{
         "Id": rule.id,
         "Status": rule.status.as_str(),
         "ExpirationInDays": rule.expiration().and_then(|it| it.days),
         "NoncurrentVersionExpiration": {"NoncurrentDays": noncurrent.and_then(|it| it.noncurrent_days)},
+        "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": abort.and_then(|it| it.days_after_initiation)},
     }]})
 }
 
