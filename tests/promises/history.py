@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from .record import Json, Record
 
-READS = ("get", "head", "get-attributes", "list", "list-versions", "GET", "HEAD")
+READS = ("get", "head", "get-attributes", "list", "list-versions", "list-multipart", "GET", "HEAD")
 PART = re.compile(r"/part-[^/]*\.(dat(\.zst)?|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
 CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
 #: The intermediates that only some jobs have.

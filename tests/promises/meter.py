@@ -8,6 +8,8 @@ GB_SECOND = {"x86_64": 0.0000166667, "arm64": 0.0000133334}
 INVOCATION = 0.20 / 1e6
 READ = 0.0004 / 1e3
 WRITE = 0.005 / 1e3
+#: The requests that have that price.
+WRITES = ("put", "list", "list-versions", "create-multipart", "copy-part", "list-multipart", "post")
 #: For each storage class of the input: the fee for a GiB that is retrieved, and the price of a read.
 RETRIEVAL = {"STANDARD": (0.0, READ), "STANDARD_IA": (0.01, 0.001 / 1e3), "GLACIER_IR": (0.03, 0.01 / 1e3)}
 
@@ -39,7 +41,7 @@ def metered(history: History, until: float, with_stalled: bool = False) -> dict[
         stalled += (entry for entry in drivers if any(it["began"] <= entry["began"] <= it["at"] for it in stalls))
         served += (request for request in stalled if request["began"] < until and not request["status"])
     reads = [request for request in served if request["op"] in ("get", "head", "get-attributes")]
-    writes = [request for request in served if request["op"] in ("put", "list", "list-versions")]
+    writes = [request for request in served if request["op"] in WRITES]
 
     per_gib, per_read = RETRIEVAL[record.tariff.storage_class]
     retrievals = [request for request in history.input_reads() if request["began"] < until]

@@ -10,6 +10,11 @@ pub const READS_AT_ONCE: usize = 64;
 pub const READ_LEAD: Duration = Duration::from_millis(150);
 /// More than one, so that the wait for an acknowledgement does not leave the link idle.
 pub const UPLOADS_AT_ONCE: usize = 3;
+/// How many of a worker's parts are checked at once. Its link stays full while a copy goes at an
+/// eighth of the link's speed.
+pub const CHECKS_AT_ONCE: usize = 8;
+/// A smaller part is read back, and not copied. That is as quick, for a twelfth of the fee.
+pub const LEAST_COPIED_BYTES: u64 = 1 << 20;
 /// A worker is paid while it waits for the store, so it gives up before the driver does.
 pub const WORKER_PATIENCE_S: f64 = 75.0;
 /// The share of its time after which a worker stops, so as to report before it is killed.

@@ -43,7 +43,8 @@ impl Store {
         self.delete_where(prefix, |_| true).await
     }
 
-    /// Likewise, but only those whose name `is_chosen`.
+    /// Likewise, but only those whose name `is_chosen`. If `prefix` is the job's folder of
+    /// intermediates, the uploads that are open in it are aborted too.
     pub async fn delete_where(
         &self,
         prefix: &str,
@@ -59,10 +60,20 @@ impl Store {
             let count = names.len() as u64;
             self.delete_from(stripe, names).await.map(|()| count)
         };
-        let listings = self.list_stripes(&query, |_| false).await?;
-        let deleted = join_all(Vec::from_iter(listings.into_iter().map(delete))).await;
-        self.tidy(prefix).await?;
-        deleted.into_iter().sum()
+        let objects = async {
+            let listings = self.list_stripes(&query, |_| false).await?;
+            let deleted = join_all(Vec::from_iter(listings.into_iter().map(delete))).await;
+            self.tidy(prefix).await?;
+            deleted.into_iter().sum()
+        };
+        let uploads = async {
+            match self.stripes.work.as_deref() == Some(prefix) {
+                true => self.abort_all_copies().await,
+                false => Ok(()),
+            }
+        };
+        let (deleted, aborted): (Result<u64>, _) = futures::join!(objects, uploads);
+        deleted.and_then(|count| aborted.map(|()| count))
     }
 
     /// Deletes the versions that remain under `prefixes` once their objects are gone, if their name
@@ -236,7 +247,7 @@ impl Store {
         Ok(())
     }
 
-    fn deletion_backoff<'a>(&'a self, first: &'a str) -> Backoff<'a> {
+    pub(super) fn deletion_backoff<'a>(&'a self, first: &'a str) -> Backoff<'a> {
         Backoff::new(self.policy()).doubting(self.deletion_doubt(first))
     }
 

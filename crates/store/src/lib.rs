@@ -7,6 +7,7 @@
 
 pub mod aws;
 mod backend;
+mod copier;
 mod copies;
 mod deletion;
 mod files;
@@ -27,6 +28,7 @@ mod stores;
 mod stripes;
 
 pub use backend::{Backend, Body, Download, END, Fault, ReadBody};
+pub use copier::Copier;
 pub use copies::{Copies, PartCopy};
 pub use files::TEMPORARY;
 pub use folder::Store;

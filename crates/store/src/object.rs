@@ -115,6 +115,9 @@ pub struct Payload {
     pub chunks: Vec<Bytes>,
     /// Of all the chunks, for the store to check.
     pub crc32: u32,
+    /// Their CRC-64/NVME, if a [copy](super::Copier) is to check them. It is never sent, so only a
+    /// store that has read the bytes can give it.
+    pub crc64: Option<u64>,
     /// A short text to keep with the object.
     pub label: Option<String>,
     /// Whether it must outlast a power cut. Only a local folder can save time when it need not.
@@ -148,6 +151,7 @@ impl Payload {
         Self {
             chunks,
             crc32,
+            crc64: None,
             label: None,
             durable: true,
             abandon: CancellationToken::new(),

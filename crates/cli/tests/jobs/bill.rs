@@ -77,7 +77,7 @@ impl Meter {
             (
                 "writes",
                 figure("/requests/put") + figure("/requests/list"),
-                count(&["put", "list"]),
+                count(&["put", "list", "create-multipart", "copy-part", "list-multipart"]),
             ),
         ];
         let is_close =

@@ -8,7 +8,8 @@ use skysort_core::formats::blocks::BlockEncoder;
 use skysort_core::formats::frame::Codec;
 use skysort_core::formats::index::Index;
 use skysort_core::formats::packed_block::PackedBlock;
-use skysort_core::input::Intake;
+use skysort_core::input::crc::Hasher;
+use skysort_core::input::{CrcKind, Intake};
 use skysort_core::plan::Blocks;
 use skysort_core::records::{Block, Layout, Merger, Packed, Point, Summary};
 use skysort_core::task::Stop;
@@ -25,7 +26,7 @@ pub(super) fn write_plain(
     mut fill: impl FnMut(&mut [u8]) -> Result<usize, Stop>,
 ) -> Result<Cell, Stop> {
     let mut chunks = Vec::new();
-    let mut crc = crc32fast::Hasher::new();
+    let mut crcs = Crcs::new();
     let mut summary = Summary::default();
     loop {
         let mut page = next_page(pool, chunks.len())?;
@@ -34,7 +35,7 @@ pub(super) fn write_plain(
             filled => page.advance(filled),
         }
         summary.absorb(&layout, page.as_ref());
-        crc.update(page.as_ref());
+        crcs.update(page.as_ref());
         chunks.push(Bytes::from_owner(page));
     }
     if chunks.is_empty() {
@@ -42,7 +43,7 @@ pub(super) fn write_plain(
             "a cell has no records, which its plan rules out".to_owned(),
         ));
     }
-    let payload = Payload::new(chunks, crc.finalize());
+    let payload = crcs.into_payload(chunks);
     let summary = summary.of_plain_file(payload.bytes(), payload.crc32);
     Ok(labelled(number, summary, payload))
 }
@@ -55,6 +56,27 @@ pub(super) fn labelled(number: u32, summary: Summary, mut payload: Payload) -> C
         number,
         object: Some(payload),
         summary: Some(summary),
+    }
+}
+
+/// The checksums of a file: one to send with it, and one to compare with the store's copy.
+struct Crcs(crc32fast::Hasher, Hasher);
+
+impl Crcs {
+    fn new() -> Self {
+        Self(crc32fast::Hasher::new(), Hasher::new(CrcKind::Crc64Nvme))
+    }
+
+    fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+        self.1.update(bytes);
+    }
+
+    fn into_payload(self, chunks: Vec<Bytes>) -> Payload {
+        Payload {
+            crc64: Some(self.1.crc()),
+            ..Payload::new(chunks, self.0.finalize())
+        }
     }
 }
 
@@ -86,9 +108,11 @@ impl PageWriter {
 
     /// The object that is just these bytes.
     pub fn into_payload(self) -> Payload {
-        let mut crc = crc32fast::Hasher::new();
-        self.pages.iter().for_each(|page| crc.update(page.as_ref()));
-        Payload::new(self.into_chunks().collect(), crc.finalize())
+        let mut crcs = Crcs::new();
+        self.pages
+            .iter()
+            .for_each(|page| crcs.update(page.as_ref()));
+        crcs.into_payload(self.into_chunks().collect())
     }
 
     fn into_chunks(self) -> impl Iterator<Item = Bytes> {

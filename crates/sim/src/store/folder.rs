@@ -287,6 +287,14 @@ impl Backend for Folder {
         request.acknowledge().await?;
         Ok(failed.into_iter().cloned().collect())
     }
+
+    async fn uploads(&self, name: &str) -> Result<(Vec<String>, bool), Fault> {
+        let request = self.request(name);
+        request.admit(Op::List).await?;
+        sleep(request.delay()).await;
+        request.reply(0).await;
+        Ok((Vec::new(), false))
+    }
 }
 
 /// A request that has been sent whole takes effect even if its client then dies or is frozen.

@@ -1,15 +1,18 @@
 //! Storing what an invocation makes.
 
+mod checks;
+
 use futures::{StreamExt, stream};
 use skysort_core::commit::{CheckedFile, Destination};
 use skysort_core::facts::SplitFacts;
 use skysort_core::names::{JobId, Series, next_edition};
 use skysort_core::records::Summary;
 use skysort_core::task::Stop;
-use skysort_core::tuning::UPLOADS_AT_ONCE;
+use skysort_core::tuning::{LEAST_COPIED_BYTES, UPLOADS_AT_ONCE};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use self::checks::{Checks, Unchecked};
 use super::Invocation;
 use crate::commit::{Kept, holds, mend, read_back};
 use crate::fate;
@@ -30,12 +33,17 @@ struct Stored {
 }
 
 impl Invocation {
-    /// Stores all that comes from `queue`, unless the invocation halts.
+    /// Stores all that comes from `queue`, unless the invocation halts, and checks the parts among it.
+    pub(super) async fn upload_all(&self, queue: mpsc::UnboundedReceiver<Upload>) {
+        (self.with_checks(async |checks| self.store_all(queue, &checks).await)).await;
+    }
+
+    /// Stores all that comes from `queue`, and adds to `checks` the parts that are left unchecked.
     ///
     /// An upload that was dropped could land after the last look at the outcome, so each one is
     /// seen to its end. The queue ends once the computing threads have, so they are gone too before
     /// the next invocation.
-    pub(super) async fn upload_all(&self, mut queue: mpsc::UnboundedReceiver<Upload>) {
+    async fn store_all(&self, mut queue: mpsc::UnboundedReceiver<Upload>, checks: &Checks) {
         // A cell's object vouches for its spills, so it waits until their uploads have ended.
         let mut spills: Vec<CancellationToken> = Vec::new();
         let start = move |upload: Upload| {
@@ -51,7 +59,7 @@ impl Invocation {
                 }
                 if !self.had_ended().await
                     && !self.halted.is_cancelled()
-                    && let Err(stop) = self.upload(upload).await
+                    && let Err(stop) = self.upload(upload, checks).await
                 {
                     self.halt(stop);
                 }
@@ -62,13 +70,73 @@ impl Invocation {
         queue.for_each_concurrent(UPLOADS_AT_ONCE, start).await;
     }
 
-    async fn upload(&self, upload: Upload) -> Result<(), Stop> {
+    async fn upload(&self, upload: Upload, checks: &Checks) -> Result<(), Stop> {
         match upload {
+            Upload::Cell(
+                Cell {
+                    number,
+                    object: Some(payload),
+                    summary: Some(summary),
+                },
+                None,
+            ) if self.is_checked_later(&summary, &payload) => {
+                self.store_unchecked(number, summary, payload, checks).await
+            }
             Upload::Cell(cell, facts) => self.store_cell(cell, facts.map(|it| *it)).await,
             Upload::Spill { cell, name, object } => {
                 tracing::trace!(cell, name, "storing a spill");
                 self.write(&name, object).await.map(drop)
             }
+        }
+    }
+
+    /// Whether a cell is a part whose check is left to the store. A repair is read back instead, while
+    /// its bytes are held, so that it can be stored again at once.
+    fn is_checked_later(&self, summary: &Summary, payload: &Payload) -> bool {
+        let task = &self.task;
+        let is_part = task.work.series() == Some(Series::Parts) && summary.totals.records > 0;
+        let is_repair = task.replace || task.context.is_committed || !task.destinations.is_empty();
+        let is_worth_copying = !self.output.is_local() && payload.bytes() >= LEAST_COPIED_BYTES;
+        is_part && !is_repair && is_worth_copying
+    }
+
+    /// Creates the part of `cell`, and frees its memory before it is checked.
+    async fn store_unchecked(
+        &self,
+        cell: u32,
+        summary: Summary,
+        mut payload: Payload,
+        checks: &Checks,
+    ) -> Result<(), Stop> {
+        let name = self.name(Series::Parts, cell);
+        let written = self.write(&name, payload.clone()).await?;
+        payload.chunks.clear();
+        let is_beaten = !matches!(written, Written::Stored { .. });
+        let part = Unchecked {
+            cell,
+            summary,
+            name,
+            payload,
+            written,
+        };
+        checks.add(part).await;
+        match is_beaten {
+            true => self.yield_if_behind(Series::Parts, cell + 1).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Reports `cell` as done, with a receipt if the name and the ETag of its part are `checked`.
+    fn note_part(&self, cell: u32, summary: Summary, checked: Option<(String, String)>) {
+        let mut report = self.report();
+        report.done.push(cell);
+        if let Some((name, etag)) = checked {
+            let file = CheckedFile {
+                name,
+                summary,
+                etag,
+            };
+            report.receipts.push((cell, file.into()));
         }
     }
 
@@ -92,22 +160,18 @@ impl Invocation {
             beaten_in = stored.is_beaten.then_some(series);
             checked = stored.checked;
         }
-        {
-            let mut report = self.report();
-            report.done.push(number);
-            if series != Some(Series::Parts) {
+        match summary {
+            Some(summary) if series == Some(Series::Parts) => {
+                self.note_part(number, summary, checked);
+            }
+            summary => {
+                let mut report = self.report();
+                report.done.push(number);
                 report.summaries.extend(summary);
-            } else if let Some((summary, (name, etag))) = summary.zip(checked) {
-                let file = CheckedFile {
-                    name,
-                    summary,
-                    etag,
-                };
-                report.receipts.push((number, file.into()));
             }
-            if let Some(facts) = facts.filter(|_| beaten_in.is_none()) {
-                report.splits.push((number, facts));
-            }
+        }
+        if let Some(facts) = facts.filter(|_| beaten_in.is_none()) {
+            self.report().splits.push((number, facts));
         }
         match beaten_in {
             Some(series) => self.yield_if_behind(series, number + 1).await,

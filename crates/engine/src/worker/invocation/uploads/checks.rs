@@ -1,0 +1,116 @@
+//! Checking the parts that an invocation has stored, beside its work and without their memory.
+//!
+//! The store copies each part, and computes a checksum of another kind than the one that it was
+//! sent. If that fits, the store holds the part whole. Anything else is settled by reading the part
+//! (`journal/the-store-checks-its-parts.md`).
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use skysort_core::records::Summary;
+use skysort_core::tuning::CHECKS_AT_ONCE;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Invocation;
+use crate::commit::{Kept, read_back};
+use crate::store::{Copier, Payload, StoreError, Written};
+use crate::worker::store_stop;
+
+/// However soon its worker needs the answer, a copy has this long before the part is read as well.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// How long a worker tries to abort its upload. The job's clean-up aborts any that stay.
+const ABORT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A part that has been stored.
+pub(super) struct Unchecked {
+    pub cell: u32,
+    pub summary: Summary,
+    pub name: String,
+    /// Its checksums and its label. The chunks have been freed.
+    pub payload: Payload,
+    pub written: Written,
+}
+
+/// Takes the parts to check. Dropping it says that no more will come.
+pub(super) struct Checks {
+    parts: mpsc::Sender<Unchecked>,
+    count: watch::Sender<usize>,
+}
+
+impl Checks {
+    /// Waits while the checks are too far behind.
+    pub async fn add(&self, part: Unchecked) {
+        self.count.send_modify(|count| *count += 1);
+        let sent = self.parts.send(part).await;
+        sent.unwrap_or_else(|_| unreachable!("the checks outlast their sender"));
+    }
+}
+
+impl Invocation {
+    /// Checks each part that `store` adds, and reports its cell as done.
+    pub(super) async fn with_checks(&self, store: impl AsyncFnOnce(Checks)) {
+        let (parts, mut queue) = mpsc::channel(1);
+        let (count, counted) = watch::channel(0);
+        let copier = Copier::new(&self.output);
+        let check = |(number, part): (usize, Unchecked)| {
+            let (mut counted, copier) = (counted.clone(), &copier);
+            // The worker waits for this check once later parts want its place, or none will come.
+            let is_awaited = async move {
+                sleep(HEAD_START).await;
+                let _ = (counted.wait_for(|&count| count > number + CHECKS_AT_ONCE)).await;
+            };
+            async move {
+                let place = (number % CHECKS_AT_ONCE) as u16 + 1;
+                let kept = Box::pin(self.check(copier, place, &part, is_awaited));
+                // A part that is left unchecked is as that of a killed worker.
+                match self.revoked.run_until_cancelled(kept).await {
+                    Some(Err(error)) => self.halt(store_stop(error)),
+                    Some(Ok(Kept::Whole(etag))) => {
+                        self.note_part(part.cell, part.summary, Some((part.name, etag)))
+                    }
+                    _ => self.note_part(part.cell, part.summary, None),
+                }
+            }
+        };
+        let queue = stream::poll_fn(|cx| queue.poll_recv(cx)).enumerate();
+        let checks = queue.for_each_concurrent(CHECKS_AT_ONCE, check);
+        futures::future::join(store(Checks { parts, count }), checks).await;
+        let _ = timeout(ABORT_PATIENCE, Box::pin(copier.close())).await;
+    }
+
+    /// What the store has kept of a part. Its copy takes this `place` in the upload. Once the answer
+    /// `is_awaited` the link has nothing better to do, and a read races the copy.
+    async fn check(
+        &self,
+        copier: &Copier,
+        place: u16,
+        part: &Unchecked,
+        is_awaited: impl Future,
+    ) -> Result<Kept, StoreError> {
+        let Unchecked { name, payload, .. } = part;
+        let has_no_copy = Notify::new();
+        let copy = async {
+            if let (Written::Stored { etag }, Some(crc64)) = (&part.written, payload.crc64)
+                && copier.crc64(place, name, etag).await == Some(crc64)
+            {
+                return Kept::Whole(etag.clone());
+            }
+            has_no_copy.notify_one();
+            std::future::pending().await
+        };
+        let read = async {
+            tokio::select! {
+                biased;
+                () = has_no_copy.notified() => {}
+                _ = is_awaited => {}
+            }
+            read_back(&self.output, name, payload, &part.written).await
+        };
+        tokio::select! {
+            biased;
+            kept = copy => Ok(kept),
+            kept = read => kept,
+        }
+    }
+}

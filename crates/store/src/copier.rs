@@ -1,0 +1,145 @@
+//! The copies by which a job's workers have the store read the parts that it holds.
+//!
+//! Each worker has an upload of its own. They all have one name, in one bucket, so that a single
+//! listing finds those that killed workers have left open.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use skysort_core::input::CrcKind;
+use tokio::sync::OnceCell;
+
+use super::policy::Op;
+use super::stripes::Stripe;
+use super::{Fault, PartCopy, Result, Store, StoreError};
+
+/// The name of a job's uploads, within its folder of intermediates.
+const NAME: &str = "copies";
+/// The id of no upload. Aborting it shows whether aborting is allowed.
+const NO_UPLOAD: &str = "none";
+const ABORTS_AT_ONCE: usize = 32;
+
+/// One worker's upload, which is opened for its first copy. Whoever has one must
+/// [`close`](Self::close) it.
+pub struct Copier {
+    store: Store,
+    id: OnceCell<String>,
+    /// Whether the store has shown that no copy will give a checksum.
+    is_useless: AtomicBool,
+}
+
+impl Copier {
+    /// For the objects of `store`, which must be a job's OUTPUT [with its scratch
+    /// buckets](Store::with_scratch).
+    pub fn new(store: &Store) -> Self {
+        Self {
+            store: store.clone(),
+            id: OnceCell::new(),
+            is_useless: AtomicBool::new(false),
+        }
+    }
+
+    /// The CRC-64/NVME that the store computes as it copies the object `name`, which must have
+    /// `etag`, over the last copy with this `number`.
+    ///
+    /// It makes one try, with no time limit, since the caller can read the object instead.
+    pub async fn crc64(&self, number: u16, name: &str, etag: &str) -> Option<u64> {
+        if self.is_useless.load(Relaxed) {
+            return None;
+        }
+        let (stripe, upload) = self.store.home_of_copies()?;
+        let source = &self.store.url(name).parse().ok()?;
+        let copy = async {
+            let id = self.id.get_or_try_init(|| self.open(stripe, &upload));
+            let part = PartCopy {
+                number,
+                source,
+                etag,
+            };
+            let copy = stripe.backend.copy_part(&upload, id.await?, part);
+            let crc = self.store.policy().counted(Op::Put, copy).await?;
+            let fresh = crc.filter(|crc| crc.kind == CrcKind::Crc64Nvme);
+            fresh.ok_or_else(|| Fault::Refused("a copy has no checksum".to_owned()))
+        };
+        let copied = copy.await.inspect_err(|fault| {
+            tracing::debug!(name, ?fault, "the store has not checked a part");
+            if let Fault::Denied(_) | Fault::Refused(_) | Fault::NoBucket = fault {
+                self.is_useless.store(true, Relaxed);
+            }
+        });
+        copied.ok().map(|crc| crc.value)
+    }
+
+    /// Opens the upload, unless it could not be aborted.
+    async fn open(&self, stripe: &Stripe, name: &str) -> Result<String, Fault> {
+        if self.is_useless.load(Relaxed) {
+            return Err(Fault::Refused("another copy has been refused".to_owned()));
+        }
+        let policy = self.store.policy();
+        let abort = stripe.backend.abort_upload(name, NO_UPLOAD);
+        match policy.counted(Op::Delete { keys: 1 }, abort).await {
+            // A store may object to the form of the id.
+            Ok(()) | Err(Fault::Refused(_)) => {}
+            Err(fault) => return Err(fault),
+        }
+        (policy.counted(Op::Put, stripe.backend.open_upload(name))).await
+    }
+
+    /// Deletes the upload with all its copies.
+    pub async fn close(self) -> Result<()> {
+        match self.id.get() {
+            Some(id) => self.store.aside().abort_copies(id).await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Store {
+    /// The bucket and the name of the job's uploads, unless it is local.
+    fn home_of_copies(&self) -> Option<(&Stripe, String)> {
+        let work = self.stripes.work.as_ref()?;
+        Some((&self.stripes.under(work)[0], format!("{work}{NAME}")))
+    }
+
+    async fn abort_copies(&self, id: &str) -> Result<()> {
+        let Some((stripe, name)) = self.home_of_copies() else {
+            return Ok(());
+        };
+        let abort = || stripe.unless_deleted(stripe.backend.abort_upload(&name, id));
+        let (backoff, op) = (self.deletion_backoff(&name), Op::Delete { keys: 1 });
+        (self
+            .policy()
+            .run_with(backoff, op, || stripe.url(&name), abort))
+        .await
+    }
+
+    /// Aborts the job's open uploads. If that is refused, the user is told.
+    pub(super) async fn abort_all_copies(&self) -> Result<()> {
+        let Some((stripe, name)) = self.home_of_copies() else {
+            return Ok(());
+        };
+        let abort_all = async {
+            loop {
+                let list = || stripe.unless_deleted(stripe.backend.uploads(&name));
+                let (backoff, url) = (self.deletion_backoff(&name), || stripe.url(&name));
+                let (ids, has_more) = self.policy().run_with(backoff, Op::List, url, list).await?;
+                let aborts = Vec::from_iter(ids.iter().map(|id| self.abort_copies(id)));
+                let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
+                aborts.try_collect::<()>().await?;
+                if !has_more {
+                    return Ok(());
+                }
+            }
+        };
+        match abort_all.await {
+            Err(StoreError::Refused(url, cause)) => {
+                self.notify(format!(
+                    "a worker that was killed may have left an upload open at {url}, which is \
+                     billed until it is aborted: {cause}"
+                ));
+                Ok(())
+            }
+            aborted => aborted,
+        }
+    }
+}
