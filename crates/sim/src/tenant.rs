@@ -15,7 +15,7 @@ use skysort_core::queue::QUEUE;
 use crate::data::Data;
 use crate::figures::Timeline;
 use crate::records::Marker;
-use crate::store::{Content, Object, Objects};
+use crate::store::{Content, Object, Objects, Uploads};
 use crate::world::World;
 
 /// The bucket of every INPUT and OUTPUT.
@@ -28,6 +28,7 @@ pub struct Tenant {
     number: u32,
     pub data: Data,
     pub objects: Mutex<Objects>,
+    pub uploads: Mutex<Uploads>,
     /// The true bill, which includes what dead workers never reported.
     pub bill: Mutex<Usage>,
     pub timeline: Mutex<Timeline>,
@@ -93,6 +94,7 @@ impl Tenant {
             number,
             data: Data::new(&world.scenario, bytes),
             objects: Mutex::default(),
+            uploads: Mutex::default(),
             bill: Mutex::default(),
             timeline: Mutex::default(),
             shapes: Mutex::default(),

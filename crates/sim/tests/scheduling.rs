@@ -27,8 +27,7 @@ fn repeats(figures: &Figures) -> u64 {
 fn links_stay_busy_and_nothing_is_copied_although_their_speed_is_not_known() {
     for passes in [2, 3] {
         let figures = run(passes, "");
-        // The result is read back, which takes the links as long as one more pass.
-        let floor_s = f64::from(passes + 1) * 1e10 / 32.0 / f64::from(10 << 20);
+        let floor_s = f64::from(passes) * 1e10 / 32.0 / f64::from(10 << 20);
         assert!(
             (floor_s..1.2 * floor_s).contains(&figures.seconds),
             "{passes} passes: {}",

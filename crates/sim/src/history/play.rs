@@ -104,6 +104,9 @@ impl<'a> Play<'a> {
         if let Some(key) = keys.find(is_litter) {
             self.fail(format!("the clean-up left objects behind: {key}"));
         }
+        if let Some(key) = self.tenant.uploads.lock().open.values().next() {
+            self.fail(format!("the clean-up left an upload open: {key}"));
+        }
     }
 
     /// All the promises that were broken.

@@ -11,12 +11,13 @@ use skysort_core::input::CrcKind;
 use skysort_core::names::PART;
 use skysort_engine::Location;
 use skysort_engine::store::{
-    self, Backend, Condition, Crc, Download, Fault, Head, Page, Payload, Progress, Query,
+    self, Backend, Condition, Crc, Download, Fault, Head, Page, PartCopy, Payload, Progress, Query,
 };
 
 use super::body::Delivery;
 use super::objects::{Content, Object};
 use super::request::{Op, Request};
+use super::uploads;
 use crate::machine::Machine;
 use crate::records::{Marker, PROBE};
 use crate::tenant::Event;
@@ -289,16 +290,31 @@ impl Backend for Folder {
     }
 
     async fn uploads(&self, name: &str) -> Result<(Vec<String>, bool), Fault> {
-        let request = self.request(name);
-        request.admit(Op::List).await?;
-        sleep(request.delay()).await;
-        request.reply(0).await;
-        Ok((Vec::new(), false))
+        uploads::list(self.request(name)).await
+    }
+
+    async fn open_upload(&self, name: &str) -> Result<String, Fault> {
+        uploads::open(self.request(name)).await
+    }
+
+    async fn copy_part(
+        &self,
+        name: &str,
+        id: &str,
+        part: PartCopy<'_>,
+    ) -> Result<Option<Crc>, Fault> {
+        uploads::copy(self.request(name), id, part).await.map(Some)
+    }
+
+    async fn abort_upload(&self, name: &str, id: &str) -> Result<(), Fault> {
+        uploads::abort(self.request(name), id).await
     }
 }
 
 /// A request that has been sent whole takes effect even if its client then dies or is frozen.
-async fn unstoppable<T: Send + 'static>(effect: impl Future<Output = T> + Send + 'static) -> T {
+pub(super) async fn unstoppable<T: Send + 'static>(
+    effect: impl Future<Output = T> + Send + 'static,
+) -> T {
     tokio::spawn(effect)
         .await
         .expect("the store does not panic")

@@ -7,7 +7,9 @@ mod folder;
 mod limits;
 mod objects;
 mod request;
+mod uploads;
 
 pub use folder::Folder;
 pub use limits::RateLimits;
 pub use objects::{Content, Object, Objects, etag_version};
+pub use uploads::Uploads;

@@ -250,6 +250,7 @@ impl Worker<'_> {
             let mut payload = records::payload(stored_bytes, flaws, memory);
             let summary = self.summary(number, bytes, flaws);
             let summary = summary.of_plain_file(payload.bytes(), payload.crc32);
+            payload.crc64 = Some(payload.crc32.into());
             payload.label = Some(Label::new(summary.clone(), number, payload.crc32).to_string());
             return Cell {
                 number,

@@ -1,0 +1,91 @@
+//! Multipart uploads, into which the store copies objects to give their checksums.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skysort_core::input::CrcKind;
+use skysort_engine::store::{Crc, Fault, PartCopy};
+
+use super::folder::unstoppable;
+use super::request::{Op, Request};
+use crate::time::sleep;
+
+/// The most uploads in a page of a listing.
+const PAGE_UPLOADS: usize = 1000;
+/// The XML for one of them. Assumed.
+const LISTED_UPLOAD_BYTES: u64 = 600;
+
+/// A tenant's open uploads.
+#[derive(Default)]
+pub struct Uploads {
+    /// The key of each, by its id.
+    pub open: BTreeMap<String, String>,
+    opened: u64,
+}
+
+/// Opens an upload with the key of `request`, and returns its id.
+pub(super) async fn open(request: Request) -> Result<String, Fault> {
+    request.admit(Op::Put).await?;
+    let id = {
+        let mut uploads = request.machine.tenant.uploads.lock();
+        uploads.opened += 1;
+        let id = uploads.opened.to_string();
+        uploads.open.insert(id.clone(), request.key.clone());
+        id
+    };
+    sleep(request.delay()).await;
+    request.acknowledge().await.map(|()| id)
+}
+
+/// Copies an object into the upload `id`. Its CRC-32 stands for the CRC-64 of the bytes that were sent.
+pub(super) async fn copy(request: Request, id: &str, part: PartCopy<'_>) -> Result<Crc, Fault> {
+    request.admit(Op::Put).await?;
+    sleep(request.delay()).await;
+    let machine = &request.machine;
+    let key = part.source.to_string().replacen("s3://", "", 1);
+    let stored = machine.tenant.objects_at(&key).get(&key).cloned();
+    let source = stored.or_else(|| machine.lost_later.lock().remove(&key));
+    let is_open = machine.tenant.uploads.lock().open.contains_key(id);
+    let source = match source.filter(|_| is_open) {
+        None => Err(Fault::Missing),
+        Some(source) if !source.has_etag(part.etag) => Err(Fault::Condition),
+        Some(source) => {
+            let rate = machine.world().conditions().copy_rate;
+            sleep(Duration::from_secs_f64(source.bytes as f64 / rate)).await;
+            Ok(source)
+        }
+    };
+    request.acknowledge().await?;
+    source.map(|source| Crc {
+        kind: CrcKind::Crc64Nvme,
+        value: u64::from(source.crc32.unwrap_or_default()) ^ u64::from(source.is_corrupt),
+    })
+}
+
+pub(super) async fn abort(request: Request, id: &str) -> Result<(), Fault> {
+    let (request, id) = (Arc::new(request), id.to_owned());
+    request.admit(Op::Delete { keys: 1 }).await?;
+    let sent = request.clone();
+    let abort = async move {
+        sleep(sent.delay()).await;
+        sent.machine.tenant.uploads.lock().open.remove(&id);
+    };
+    unstoppable(abort).await;
+    request.acknowledge().await
+}
+
+/// The ids of a page of the uploads with the key of `request`, and whether there are more.
+pub(super) async fn list(request: Request) -> Result<(Vec<String>, bool), Fault> {
+    request.admit(Op::List).await?;
+    sleep(request.delay()).await;
+    let mut ids = {
+        let uploads = request.machine.tenant.uploads.lock();
+        let named = uploads.open.iter().filter(|(_, key)| **key == request.key);
+        Vec::from_iter(named.map(|(id, _)| id.clone()))
+    };
+    let has_more = ids.len() > PAGE_UPLOADS;
+    ids.truncate(PAGE_UPLOADS);
+    request.reply(LISTED_UPLOAD_BYTES * ids.len() as u64).await;
+    Ok((ids, has_more))
+}
