@@ -33,6 +33,8 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
         "slow-connections": ("", "--stream-rate 4MiB --round-trip 5ms"),
         "uniform-mission": ("", MISSION_FAULTS),
         "clickstream-mission": (DATA["clickstream"], MISSION_FAULTS),
+        "hot-mission": (DATA["hot"], MISSION_FAULTS),
+        "hot-mission-slow-copies": (DATA["hot"], f"{MISSION_FAULTS} --copy-rate 20MB"),
     }
     table: dict[str, Callable[[Skysort, int], Json]] = {}
     for passes in (2, 3):

@@ -27,6 +27,7 @@ def sort(skysort: Skysort, seed: int, gigabytes: float, passes: int, data: str, 
     return {
         "seconds": job["seconds"],
         "of_floor": job["seconds"] / (passes * gigabytes * PASS_S_PER_GB),
+        "cents": 100 * job["dollars"],
         "requests": sum(job["requests"].values()),
         "invocations": job["invocations"],
         "cpu_s_per_gb": sum(invocation["cpu_seconds"] for invocation in invocations) / gigabytes,

@@ -122,3 +122,14 @@ def test_the_files_that_are_sorted_are_those_that_minio_lists(skysort, minio, bu
     listed = s3.list_objects_v2(Bucket=bucket, Prefix="raw/")["KeyCount"]
     done = skysort(minio, "sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", "--local", "--json")
     assert json.loads(done.stdout.splitlines()[-1])["records"] == 100 * listed
+
+
+def test_parts_that_are_worth_copying_are_checked_and_no_upload_stays_open(skysort, minio, bucket):
+    """MinIO refuses a copy into an upload that has a checksum algorithm, so the parts are read back."""
+    s3 = client("s3", minio)
+    expected = upload_records(s3, bucket, ["raw/a", "raw/b"], 40_000)
+    options = ["--record-size", 100, "--local", "--workers", 2, "--passes", 2, "--file-size", "2MB"]
+    done = skysort(minio, "sort", f"s3://{bucket}/raw/", f"s3://{bucket}/out/", *options)
+    assert_result(s3, bucket, "out/", expected)
+    assert "upload" not in done.stderr
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)

@@ -26,3 +26,4 @@ def test_input_that_was_uploaded_in_parts(skysort, moto, checksum_type):
     skysort(moto, "sort", "s3://data/raw/", "s3://data/out/", *options)
     assert_result(s3, "data", "out/", b"".join(sorted(records, key=lambda record: record[:KEY_BYTES])))
     skysort(moto, "verify", "s3://data/out/", "--input", "s3://data/raw/", "--local")
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket="data")
