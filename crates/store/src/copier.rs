@@ -3,7 +3,7 @@
 //! Each worker has an upload of its own. They all have one name, in one bucket, so that a single
 //! listing finds those that killed workers have left open.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::input::CrcKind;
@@ -26,6 +26,8 @@ pub struct Copier {
     id: OnceCell<String>,
     /// Whether the store has shown that no copy will give a checksum.
     is_useless: AtomicBool,
+    /// How many of the client's writes the store had refused when a copy was last asked for.
+    refused_writes: AtomicU64,
 }
 
 impl Copier {
@@ -36,15 +38,19 @@ impl Copier {
             store: store.clone(),
             id: OnceCell::new(),
             is_useless: AtomicBool::new(false),
+            refused_writes: AtomicU64::new(0),
         }
     }
 
     /// The CRC-64/NVME that the store computes as it copies the object `name`, which must have
     /// `etag`, over the last copy with this `number`.
     ///
-    /// It makes one try, with no time limit, since the caller can read the object instead.
+    /// It makes one try, with no time limit, since the caller can read the object instead. It makes
+    /// none if the store has just refused a write, since a copy counts as one.
     pub async fn crc64(&self, number: u16, name: &str, etag: &str) -> Option<u64> {
-        if self.is_useless.load(Relaxed) {
+        let refused_writes = self.store.stores.traffic().refused_writes;
+        let is_throttled = self.refused_writes.swap(refused_writes, Relaxed) < refused_writes;
+        if is_throttled || self.is_useless.load(Relaxed) {
             return None;
         }
         let (stripe, upload) = self.store.home_of_copies()?;
