@@ -289,9 +289,14 @@ impl Table {
             // It goes on to read its first cell.
             false => course.seconds / f64::from(so_far.cells + 1),
         };
+        // One that has outlasted its peers is slow, and will not have ended before that write.
+        let seconds = match self.age_s(attempt) > course.seconds {
+            true => seconds,
+            false => seconds.min(course.seconds),
+        };
         let (mut entry, chance) = match attempt.is_silent() {
             true => (so_far, self.chance_frozen(attempt)),
-            false => (course.extend(&so_far, seconds.min(course.seconds)), 1.0),
+            false => (course.extend(&so_far, seconds), 1.0),
         };
         if attempt.launch.keeps_record {
             // Until it learns that it is stopped, it also starts to upload any next cell.
