@@ -2,6 +2,7 @@
 
 use crate::cost::Architecture;
 use crate::measured::{Link, Measured, Size};
+use crate::tuning::CHECKS_AT_ONCE;
 
 /// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
 const WORKERS_PER_SPARE: u32 = 100;
@@ -92,14 +93,16 @@ pub struct Platform {
     pub least_cell_bytes: u64,
     /// Whether workers read back each file of the result that they store.
     pub reads_back: bool,
+    /// Or else how fast the store makes the copy that checks such a file, if it does.
+    pub copy_bytes_per_s: Option<f64>,
 }
 
 impl Platform {
     /// Lambda and a cold S3 bucket, for a function with these settings.
     ///
     /// The descriptors, the scale-up and the request rates are published by AWS. The link and the
-    /// latency were measured by others (arXiv 2501.07771). The time to invoke and the driver's link
-    /// are assumed.
+    /// latency were measured by others (arXiv 2501.07771). The time to invoke, the driver's link
+    /// and the speed of a copy are assumed.
     pub fn lambda(concurrency: u32, memory_bytes: u64, timeout_s: f64) -> Self {
         Self {
             concurrency,
@@ -124,7 +127,8 @@ impl Platform {
             writes_per_s: 3500.0,
             leniency: 1.0,
             least_cell_bytes: 256 << 10,
-            reads_back: true,
+            reads_back: false,
+            copy_bytes_per_s: Some(80e6),
         }
     }
 
@@ -150,7 +154,7 @@ impl Platform {
             reads_per_s: 1e6,
             writes_per_s: 1e4,
             least_cell_bytes: 32 << 20,
-            reads_back: false,
+            copy_bytes_per_s: None,
             ..Self::processes(concurrency, memory_bytes)
         }
     }
@@ -190,8 +194,12 @@ impl Platform {
                 ..size
             }
         };
+        let keeps_up = |copy: &f64| copy * CHECKS_AT_ONCE as f64 >= link_bytes_per_s;
+        let copy_bytes_per_s = measured.copy_bytes_per_s.filter(keeps_up);
         Self {
             link_bytes_per_s,
+            reads_back: copy_bytes_per_s.is_none(),
+            copy_bytes_per_s,
             processor_speed: largest.processor_speed,
             measured: Some(std::array::from_fn(relative)),
             ..self

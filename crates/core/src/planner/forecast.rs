@@ -252,7 +252,9 @@ impl Model<'_> {
         let (cutters, cutter_reads) = pass.cutters;
         usage.invocations += (spans.count + cutters) as u64;
         usage.requests.get += (spans.reads + pass.read_backs + cutters * cutter_reads) as u64;
-        usage.requests.put += (spans.writes + cutters * CUTTER_WRITES) as u64;
+        // Each span opens an upload for its copies.
+        let copies = pass.copies + spans.count.min(pass.copies);
+        usage.requests.put += (spans.writes + copies + cutters * CUTTER_WRITES) as u64;
         usage.requests.delete += intermediates as u64;
         let busy_s =
             pass.cells * pass.cell_s * spans.copies + spans.count * (pass.overhead_s + spans.lag_s);

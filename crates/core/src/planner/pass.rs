@@ -8,7 +8,7 @@ use crate::budget::Budget;
 use crate::formats::digest::Digest;
 use crate::plan::Plan;
 use crate::platform::Platform;
-use crate::tuning::READS_AT_ONCE;
+use crate::tuning::{LEAST_COPIED_BYTES, READS_AT_ONCE};
 
 /// The requests that any invocation makes one after another.
 const REQUESTS_IN_A_ROW: f64 = 3.0;
@@ -39,6 +39,8 @@ pub(super) struct Pass {
     pub reads: f64,
     /// Those of its own objects, which it reads back.
     pub read_backs: f64,
+    /// Those that it has the store copy instead.
+    pub copies: f64,
     /// The rates of the buckets that it reads from, and writes to.
     pub reads_per_s: f64,
     pub writes_per_s: f64,
@@ -139,7 +141,9 @@ impl Terms<'_> {
             .max(finishing_s + uploading_s - filling_s(stored_bytes));
         let link_s = run_bytes / speed.uploading.min(speed.carrying);
         let run_s = (making_s + wait_s.max(0.0)).max(link_s);
-        let alone_s = making_s + finishing_s + uploading_s + run_bytes / speed.checking;
+        let copying_s = self.copying_s(flow, run_bytes);
+        let checking_s = copying_s.unwrap_or(run_bytes / speed.checking);
+        let alone_s = making_s + finishing_s + uploading_s + checking_s;
         Pass {
             sorts: true,
             billed_bytes: platform.billed_bytes(plan.memory_bytes),
@@ -151,7 +155,8 @@ impl Terms<'_> {
             overhead_s: invocation_s(platform, 1.0, 0.0) + aligning_s + (alone_s - run_s).max(0.0),
             opens: 1.0,
             reads,
-            read_backs: runs * f64::from(flow.reads_back(platform)),
+            read_backs: runs * f64::from(self.is_checked(flow) && copying_s.is_none()),
+            copies: runs * f64::from(copying_s.is_some()),
             reads_per_s: platform.reads_per_s,
             writes_per_s: self.writes_per_s(0),
             preparing_s: 0.0,
@@ -173,7 +178,9 @@ impl Terms<'_> {
         let overread_bytes = opens * merge.blocks.bytes as f64 / flow.from.ratio;
         let overread_s = overread_bytes / platform.link(flow.memory_bytes).download;
         // A span's first cell is made before anything is uploaded, and its last is uploaded alone.
+        let copying_s = self.copying_s(flow, cell_bytes);
         let alone_s = cell_bytes / speed.alone() - cell_bytes / speed.steady();
+        let alone_s = alone_s + copying_s.unwrap_or(0.0);
         Pass {
             sorts: false,
             billed_bytes: platform.billed_bytes(flow.memory_bytes),
@@ -186,12 +193,28 @@ impl Terms<'_> {
             opens,
             // A merged source is many objects, and each is opened as a stream runs into it.
             reads: if before.sorts { 0.0 } else { before.objects },
-            read_backs: cells * f64::from(flow.reads_back(platform)),
+            read_backs: cells * f64::from(self.is_checked(flow) && copying_s.is_none()),
+            copies: cells * f64::from(copying_s.is_some()),
             reads_per_s: platform.intermediate_reads_per_s(),
             writes_per_s: self.writes_per_s(number),
             preparing_s: self.gathering_s(before) + cutting.seconds(),
             cutters: cutting.invocations(),
         }
+    }
+
+    /// Whether what `flow` stores is checked, by a read or by a copy.
+    fn is_checked(&self, flow: Flow) -> bool {
+        flow.reads_back(self.platform) || flow.is_last && self.platform.copy_bytes_per_s.is_some()
+    }
+
+    /// How long a worker waits for the copy of a last part with `record_bytes`, if such parts are
+    /// copied. A read races it.
+    fn copying_s(&self, flow: Flow, record_bytes: f64) -> Option<f64> {
+        let bytes = record_bytes / flow.to.ratio;
+        let is_copied = flow.is_last && bytes >= LEAST_COPIED_BYTES as f64;
+        let copy = self.platform.copy_bytes_per_s.filter(|_| is_copied)?;
+        let link = self.platform.link(flow.memory_bytes);
+        Some(bytes / copy.max(link.one_download.min(link.download)))
     }
 
     /// The time for a stage's record, or for the digest of one of the `before` pass's groups.
