@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use crate::cost::Requests;
 use crate::formats::session::{AttemptEntry, Launch};
+use crate::names::Series;
 use crate::step::Kind;
+use crate::tuning::LEAST_COPIED_BYTES;
 
 /// Beyond this many peers, the medians are taken again only after as many more.
 const FEW: usize = 64;
@@ -33,7 +35,8 @@ pub(super) struct Norm {
     cell_read_bytes: f64,
     /// Most reads are openings, of which there are as many for one cell as for several.
     gets: f64,
-    /// The writes that are not of cells.
+    cells: f64,
+    /// The writes that are not of cells. The copies that check parts are among them.
     other_puts: f64,
 }
 
@@ -66,17 +69,22 @@ impl Peers {
     /// The course of `launch`: as its peers went, or if it has none, as the scheduler expected.
     pub fn course(&self, launch: &Launch) -> Course {
         let cells = f64::from(launch.cells);
+        let is_copied =
+            launch.series == Some(Series::Parts) && launch.cell_bytes >= LEAST_COPIED_BYTES;
+        let copies = |cells: f64| cells * f64::from(is_copied);
         match self.norm(launch.kind, launch.pass) {
             Some(norm) => Course {
                 seconds: norm.storing_s(launch.cells),
                 gets: norm.gets,
-                puts: norm.other_puts + cells,
+                puts: (norm.other_puts - copies(norm.cells)).max(0.0) + cells + copies(cells),
                 read_bytes: norm.cell_read_bytes * cells,
             },
             None => Course {
                 seconds: launch.usual_s.into(),
                 gets: launch.opens.into(),
-                puts: launch.series.map_or(0.0, |_| cells + RECORD_PUTS),
+                puts: launch
+                    .series
+                    .map_or(0.0, |_| cells + copies(cells) + RECORD_PUTS),
                 read_bytes: launch.cell_bytes as f64 * cells,
             },
         }
@@ -92,6 +100,7 @@ impl Norm {
             cell_bytes: entry.record_bytes as f64 / cells,
             cell_read_bytes: entry.read_bytes as f64 / cells,
             gets: entry.requests.get as f64,
+            cells,
             other_puts: entry.requests.put as f64 - cells,
         }
     }
@@ -105,6 +114,7 @@ impl Norm {
             cell_bytes: median(|it| it.cell_bytes),
             cell_read_bytes: median(|it| it.cell_read_bytes),
             gets: median(|it| it.gets),
+            cells: median(|it| it.cells),
             other_puts: median(|it| it.other_puts),
         }
     }
