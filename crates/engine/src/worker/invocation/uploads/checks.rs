@@ -4,13 +4,16 @@
 //! sent. If that fits, the store holds the part whole. Anything else is settled by reading the part
 //! (`journal/the-store-checks-its-parts.md`).
 
+use std::collections::VecDeque;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use skysort_core::records::Summary;
 use skysort_core::tuning::CHECKS_AT_ONCE;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Invocation;
 use crate::commit::{Kept, read_back};
@@ -34,15 +37,23 @@ pub(super) struct Unchecked {
 
 /// Takes the parts to check. Dropping it says that no more will come.
 pub(super) struct Checks {
-    parts: mpsc::Sender<Unchecked>,
-    count: watch::Sender<usize>,
+    /// Each comes with a token that is cancelled once the worker waits for its check.
+    parts: mpsc::Sender<(Unchecked, CancellationToken)>,
+    /// Those of the latest parts. Nobody waits for them until later parts want their places, or none
+    /// will come.
+    latest: Mutex<VecDeque<DropGuard>>,
 }
 
 impl Checks {
     /// Waits while the checks are too far behind.
     pub async fn add(&self, part: Unchecked) {
-        self.count.send_modify(|count| *count += 1);
-        let sent = self.parts.send(part).await;
+        let awaited = CancellationToken::new();
+        {
+            let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+            latest.push_front(awaited.clone().drop_guard());
+            latest.truncate(CHECKS_AT_ONCE);
+        }
+        let sent = self.parts.send((part, awaited)).await;
         sent.unwrap_or_else(|_| unreachable!("the checks outlast their sender"));
     }
 }
@@ -51,16 +62,14 @@ impl Invocation {
     /// Checks each part that `store` adds, and reports its cell as done.
     pub(super) async fn with_checks(&self, store: impl AsyncFnOnce(Checks)) {
         let (parts, mut queue) = mpsc::channel(1);
-        let (count, counted) = watch::channel(0);
         let copier = Copier::new(&self.output);
-        let check = |(number, part): (usize, Unchecked)| {
-            let (mut counted, copier) = (counted.clone(), &copier);
-            // The worker waits for this check once later parts want its place, or none will come.
-            let is_awaited = async move {
-                sleep(HEAD_START).await;
-                let _ = (counted.wait_for(|&count| count > number + CHECKS_AT_ONCE)).await;
-            };
+        let check = |(number, (part, awaited)): (usize, (Unchecked, CancellationToken))| {
+            let copier = &copier;
             async move {
+                let is_awaited = async {
+                    sleep(HEAD_START).await;
+                    awaited.cancelled().await;
+                };
                 let place = (number % CHECKS_AT_ONCE) as u16 + 1;
                 let kept = Box::pin(self.check(copier, place, &part, is_awaited));
                 // A part that is left unchecked is as that of a killed worker.
@@ -75,7 +84,8 @@ impl Invocation {
         };
         let queue = stream::poll_fn(|cx| queue.poll_recv(cx)).enumerate();
         let checks = queue.for_each_concurrent(CHECKS_AT_ONCE, check);
-        futures::future::join(store(Checks { parts, count }), checks).await;
+        let latest = Mutex::default();
+        futures::future::join(store(Checks { parts, latest }), checks).await;
         let _ = timeout(ABORT_PATIENCE, Box::pin(copier.close())).await;
     }
 
