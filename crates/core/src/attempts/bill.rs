@@ -199,7 +199,17 @@ impl Table {
             let dollars = self.price(session, &entry).dollars();
             dollars.min(attempt.launch.dollars.unwrap_or(dollars))
         };
-        self.booked_dollars() + self.billable().map(when_stopped).sum::<f64>() > limit
+        let workers = self.billable().map(when_stopped).sum::<f64>();
+        self.booked_dollars() + workers + self.driver_dollars_to_stop() > limit
+    }
+
+    /// What this driver spends, at its pace so far, until its workers have stopped.
+    fn driver_dollars_to_stop(&self) -> f64 {
+        let pauses = self.billable().map(|(_, it)| it.renewal_pause());
+        let stopping = 2 * pauses.max().unwrap_or_default();
+        let (usage, input) = self.accounts[&self.session].unlisted;
+        let share = stopping.as_secs_f64() / self.now.max(stopping).as_secs_f64().max(1.0);
+        self.prices().bill(usage, input).dollars() * share
     }
 
     /// The part of the limit that is neither spent nor promised to a running worker.
