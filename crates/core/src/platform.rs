@@ -2,7 +2,7 @@
 
 use crate::cost::Architecture;
 use crate::measured::{Link, Measured, Size};
-use crate::tuning::CHECKS_AT_ONCE;
+use crate::tuning::{CHECKS_AT_ONCE, LEAST_COPIED_BYTES};
 
 /// One worker in this many is kept spare. Twice and half as many were slower (journal/planner.md).
 const WORKERS_PER_SPARE: u32 = 100;
@@ -239,6 +239,11 @@ impl Platform {
             processor_bytes,
             ..self
         }
+    }
+
+    /// Whether the store's copy checks a part of `bytes`.
+    pub fn copies(&self, bytes: f64) -> bool {
+        self.copy_bytes_per_s.is_some() && bytes >= LEAST_COPIED_BYTES as f64
     }
 
     /// How many reads of intermediates the store serves.

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::cost::Requests;
 use crate::formats::session::{AttemptEntry, Launch};
-use crate::names::Series;
 use crate::step::Kind;
-use crate::tuning::LEAST_COPIED_BYTES;
 
 /// Beyond this many peers, the medians are taken again only after as many more.
 const FEW: usize = 64;
@@ -69,14 +67,14 @@ impl Peers {
     /// The course of `launch`: as its peers went, or if it has none, as the scheduler expected.
     pub fn course(&self, launch: &Launch) -> Course {
         let cells = f64::from(launch.cells);
-        let is_copied =
-            launch.series == Some(Series::Parts) && launch.cell_bytes >= LEAST_COPIED_BYTES;
-        let copies = |cells: f64| cells * f64::from(is_copied);
+        let copies = |cells: f64| cells * f64::from(launch.has_copies);
         match self.norm(launch.kind, launch.pass) {
             Some(norm) => Course {
                 seconds: norm.storing_s(launch.cells),
                 gets: norm.gets,
-                puts: (norm.other_puts - copies(norm.cells)).max(0.0) + cells + copies(cells),
+                puts: norm.other_puts - copies(norm.cells).min(norm.other_puts)
+                    + cells
+                    + copies(cells),
                 read_bytes: norm.cell_read_bytes * cells,
             },
             None => Course {

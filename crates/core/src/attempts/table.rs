@@ -260,7 +260,8 @@ impl Table {
     /// Takes in that `missing` cells of the closed row `ticket` are not in the store. A worker that
     /// died did not write those, nor its last record, however long it ran.
     pub(crate) fn correct_for_missing(&mut self, ticket: Ticket, launch: &Launch, missing: u32) {
-        let most_puts = (self.peers.course(launch).puts - f64::from(missing) - 1.0).round() as u64;
+        let unmade_puts = f64::from(missing) * (1.0 + f64::from(launch.has_copies));
+        let most_puts = (self.peers.course(launch).puts - unmade_puts - 1.0).round() as u64;
         if let Some(entry) = self.closed.get(&ticket)
             && entry.estimated
             && missing > 0

@@ -36,6 +36,7 @@ pub fn launch(ticket: u64, cells: u32) -> Launch {
         cell_bytes: CELL_BYTES,
         opens: 24,
         usual_s: 10.0,
+        has_copies: false,
         dollars: None,
     }
 }
@@ -191,6 +192,21 @@ fn estimates_are_not_made_from_estimates() {
         ..finished(0.0, 12.0)
     });
     assert!(peers.norm(Kind::Merge, 1).is_none());
+}
+
+#[test]
+fn a_dead_worker_is_billed_for_the_copies_of_the_parts_that_it_has_stored() {
+    let launch = Launch {
+        has_copies: true,
+        ..launch(0, 40)
+    };
+    let mut table = table(0);
+    let ticket = start(&mut table, launch);
+    stay_awake_until(&mut table, 15);
+    die(&mut table, 0);
+    assert_eq!(table.bill().usage.requests.put, 82);
+    table.correct_for_missing(ticket, &launch, 35);
+    assert_eq!(table.bill().usage.requests.put, 11);
 }
 
 #[test]

@@ -251,6 +251,9 @@ pub struct Launch {
     /// How long the scheduler expected it to take.
     #[serde(default)]
     pub usual_s: f32,
+    /// Whether it is expected to have the store copy each of its cells, which is billed as a write.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_copies: bool,
     /// The most that it may cost, if that is limited.
     #[serde(default, skip_serializing_if = "is_default")]
     pub dollars: Option<f64>,

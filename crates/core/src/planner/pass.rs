@@ -8,7 +8,7 @@ use crate::budget::Budget;
 use crate::formats::digest::Digest;
 use crate::plan::Plan;
 use crate::platform::Platform;
-use crate::tuning::{LEAST_COPIED_BYTES, READS_AT_ONCE};
+use crate::tuning::READS_AT_ONCE;
 
 /// The requests that any invocation makes one after another.
 const REQUESTS_IN_A_ROW: f64 = 3.0;
@@ -211,7 +211,7 @@ impl Terms<'_> {
     /// copied. A read races it.
     fn copying_s(&self, flow: Flow, record_bytes: f64) -> Option<f64> {
         let bytes = record_bytes / flow.to.ratio;
-        let is_copied = flow.is_last && bytes >= LEAST_COPIED_BYTES as f64;
+        let is_copied = flow.is_last && self.platform.copies(bytes);
         let copy = self.platform.copy_bytes_per_s.filter(|_| is_copied)?;
         let link = self.platform.link(flow.memory_bytes);
         Some(bytes / copy.max(link.one_download.min(link.download)))

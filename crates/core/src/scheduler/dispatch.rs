@@ -9,6 +9,7 @@ use super::sizing::Inputs;
 use super::{Action, Assignment, Scheduler};
 use crate::attempts::{Demand, Role};
 use crate::formats::session::{Launch, Reason};
+use crate::names::Series;
 use crate::step::{Span, Step, StepId};
 use crate::tuning::LEASE_PERIOD;
 
@@ -80,6 +81,8 @@ impl Scheduler<'_> {
             cell_bytes: step.cell_bytes,
             opens: step.opens,
             usual_s: usual.as_secs_f32(),
+            has_copies: step.series == Some(Series::Parts)
+                && self.platform.copies(step.cell_bytes as f64),
             dollars: None,
         }
     }

@@ -92,6 +92,7 @@ impl Scheduler<'_> {
             series: None,
             cell_bytes: 1,
             usual_s: PROBE_TIME.as_secs_f32(),
+            has_copies: false,
             ..self.launch(ticket.number, &span, reason)
         };
         debug!(%ticket, "probing for replies");

@@ -318,7 +318,7 @@ fn measured(change: impl Fn(&mut Size)) -> Measured {
     Measured {
         architecture: platform.architecture,
         sizes: platform.memory_choices().map(size).collect(),
-        copy_bytes_per_s: None,
+        copy_bytes_per_s: platform.copy_bytes_per_s,
     }
 }
 

@@ -114,6 +114,7 @@ pub fn session() -> Session {
         cell_bytes: 0,
         opens: 0,
         usual_s: 0.0,
+        has_copies: false,
         dollars: None,
     };
     let attempt = AttemptEntry {
