@@ -194,13 +194,24 @@ impl Table {
             let seconds = self.age_s(attempt) + 2.0 * attempt.renewal_pause().as_secs_f64();
             let entry = match attempt.has_ended() || attempt.is_silent() {
                 true => self.so_far(attempt),
-                false => (self.peers.course(&attempt.launch)).extend(&attempt.entry, seconds),
+                false => self.going_on(attempt, seconds),
             };
             let dollars = self.price(session, &entry).dollars();
             dollars.min(attempt.launch.dollars.unwrap_or(dollars))
         };
         let workers = self.billable().map(when_stopped).sum::<f64>();
         self.booked_dollars() + workers + self.driver_dollars_to_stop() > limit
+    }
+
+    /// The entry of a live worker once it has run for `seconds`. It may write more than its peers do,
+    /// but hardly at less than its own pace since its first record.
+    fn going_on(&self, attempt: &Attempt, seconds: f64) -> AttemptEntry {
+        let known = &attempt.entry;
+        let mut entry = self.peers.course(&attempt.launch).extend(known, seconds);
+        let puts_per_s =
+            known.requests.put.saturating_sub(1) as f64 / f64::from(known.billed_s).max(1.0);
+        entry.requests.put = entry.requests.put.max((puts_per_s * seconds) as u64);
+        entry
     }
 
     /// What this driver spends, at its pace so far, until its workers have stopped.
