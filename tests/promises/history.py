@@ -12,6 +12,9 @@ from .record import Json, Record
 READS = ("get", "head", "get-attributes", "list", "list-versions", "list-multipart", "GET", "HEAD")
 PART = re.compile(r"/part-[^/]*\.(dat(\.zst)?|parquet|(csv|jsonl)(\.gz|\.zst)?)$")
 CELL = re.compile(rf"_work/[^/]+/(?!profiles/)[^/]+/\d+$|{PART.pattern}")
+#: The requests of the uploads into which the store copies parts. Unless one is completed, they change no object.
+COPYING = ("create-multipart", "copy-part", "abort-multipart")
+COPIES = re.compile(r"_work/[^/]+/copies$")
 #: The intermediates that only some jobs have.
 OCCASIONAL = {
     "spill": r"/runs-\d+/\d+-\d+$",
@@ -89,7 +92,7 @@ class History:
             for request in self.requests
             if request["op"] not in READS and request["op"] != "POST"
             for key in request.get("keys", [request["key"]])
-            if key
+            if key and not (request["op"] in COPYING and COPIES.search(key))
         ]
         self._attempt_writes = self.stored(ATTEMPT)
         read = (entry["key"] for sort in record.sorts for entry in sort.traffic if "last_record" in entry)
