@@ -411,6 +411,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Checking the parts around the commit](checking-the-parts.md)
 - [CI in minutes, not an hour](ci-in-minutes.md)
 - [A repair is a new edition, and a result is its receipts](editions-of-a-part.md)
+- [The store checks its parts, by copying them](the-store-checks-its-parts.md)
 - [The end of a large job: slim replies, and the tally beside the reading](the-end-of-a-job.md)
 - [Choosing the files of an input](choosing-files.md)
 - [Two codecs, and test data that does not flatter them](codecs.md)
