@@ -77,7 +77,13 @@ impl Meter {
             (
                 "writes",
                 figure("/requests/put") + figure("/requests/list"),
-                count(&["put", "list", "create-multipart", "copy-part", "list-multipart"]),
+                count(&[
+                    "put",
+                    "list",
+                    "create-multipart",
+                    "copy-part",
+                    "list-multipart",
+                ]),
             ),
         ];
         let is_close =
