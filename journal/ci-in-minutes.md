@@ -38,6 +38,22 @@ All tests together need about 4,900 s of CPU, which is 150 s of 32 cores. The bu
 
 With fewer than 16 cores the steps run one at a time, as before. A step that fails stops only those that need it, so one run shows every failure.
 
+Each step prints its wall and CPU time. This whole run rebuilt every crate of the project, at a load of 130 to 280, and took 1,553 s:
+
+| step | began, s | wall, s | CPU, s | tests |
+| --- | --- | --- | --- | --- |
+| lint | 7 | 514 | 140 | |
+| build | 0 | 622 | 1,820 | |
+| test | 622 | 931 | 2,865 | 1,612, of which 3 failed for changes that were mended next |
+| release | 0 | 1,077 | 1,222 | |
+| promises | 1,077 | 264 | 1,510 | 233 |
+| interop | 1,077 | 329 | 745 | 314 |
+| browser | 1,077 | 343 | 80 | 8 |
+| package | 1,077 | 299 | 46 | 12 |
+
+It used 8,400 s of CPU, and so had 5.4 cores on average. No test failed for want of a core. With all 32, the longest chain should be about 130 s of building and 330 s of tests,
+and 100 s more from a fresh clone (reasoned, not measured).
+
 ## Keeping the timed tests steady
 
 The stand-in runs its workers at niceness 10. So anything at the usual priority beside them had nine times their share of a core: another test's driver, a compiler,
