@@ -15,6 +15,8 @@ KEY_OPTIONS = {"key", "from", "through"}
 LISTS_WITH_COMMAS = {"by"}
 FLAGS_WITH_NO = {"header", "folder-columns"}
 """The flags that are turned off by `--no-…`, and not by leaving them out."""
+MISSING_VALUES = {"nan", "NaN", "NaT", "<NA>"}
+"""How pandas and NumPy print what they put in the place of a null."""
 
 
 def words(command: str, paths: Sequence[Path], options: Mapping[str, object]) -> list[str]:
@@ -41,6 +43,8 @@ def _flags(name: str, value: object) -> Iterator[str]:
         case Mapping():
             yield from (f"--{name}={key}={_text(it)}" for key, it in value.items())
         case list() | tuple() if name in LISTS_WITH_COMMAS:
+            if joined := [it for it in value if "," in _text(it)]:
+                raise UsageError(f"{joined[0]!r} in {name} has a comma, which separates keys; give each its own item")
             yield f"--{name}={','.join(map(_text, value))}"
         case list() | tuple():
             yield from (f"--{name}={_text(it)}" for it in value)
@@ -62,5 +66,11 @@ def _key_text(value: object) -> str | None:
             return json.dumps(value)
         case bytes():
             return f"0x{value.hex()}"
+        case str():
+            return value
+        case _ if hasattr(value, "as_py"):  # a scalar of pyarrow
+            return _key_text(value.as_py())
+        case _ if str(value) in MISSING_VALUES:
+            raise UsageError(f'the key {value} may stand for a null or for itself; pass None, or "{value}" as text')
         case _:
             return str(value)

@@ -131,6 +131,21 @@ def test_keys_may_be_pythons_own_values():
     assert (result.cat(b"\xff"), result.cat("a,")) == (b"\xff,\x00b", b"a,\x00c")
 
 
+def test_a_missing_value_is_never_sought_as_text():
+    table = pa.table({"k": ["None", "nan", None], "n": [1, 2, 3]})
+    pq.write_table(table, "in.parquet")
+    result = skysort.sort("in.parquet", "out", by="k")
+    assert [json.loads(result.cat(key))["n"] for key in [*table["k"], "nan"]] == [1, 2, 3, 2]
+    with pytest.raises(skysort.UsageError, match="pass None"):
+        result.files(float("nan"))
+
+
+def test_an_item_of_by_is_never_taken_for_two_keys():
+    write_csv("in.csv", [["a", "b", "a,b"], [1, 1, 9], [2, 2, 1]])
+    with pytest.raises(skysort.UsageError, match="comma"):
+        skysort.sort("in.csv", "out", by=["a,b"])
+
+
 def test_options_of_every_shape_reach_the_program():
     Path("in").mkdir()
     for name in ["a", "b", "c"]:
