@@ -54,8 +54,10 @@ fn nor_is_one_that_has_lost_a_part_too_if_a_later_record_tells_of_it() {
         world.run(&format!("{SORT} --file-size 25kB")).ok();
         delete_all(&world, &[MANIFEST, OUTCOME, also, "-00000001.dat"]);
         let before = world.snapshot();
-        world.run("cancel @out/").fails(1, &["its files are kept"]);
-        assert_eq!(world.snapshot(), before);
+        for line in ["cancel @out/", "clean @out/", "sort @in/a @out/ --restart"] {
+            world.run(line).fails(1, &["its files are kept"]);
+            assert_eq!(world.snapshot(), before);
+        }
     }
 }
 

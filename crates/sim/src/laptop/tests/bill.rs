@@ -575,6 +575,7 @@ fn a_resume_that_is_killed_before_its_first_write_makes_the_bill_an_estimate() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn the_bill_of_a_tiny_job_whose_driver_is_killed_is_true() {
+    let mut untrue = Vec::new();
     for killed_ms in (500..3000).step_by(25) {
         run(async {
             let job = job_of(1_000_000, 1, "--scratch-buckets 0");
@@ -589,10 +590,10 @@ fn the_bill_of_a_tiny_job_whose_driver_is_killed_is_true() {
             let share = said.usage.requests.get as f64 / used(&job).requests.get as f64;
             let is_true = (share - 1.0).abs() <= TOLERANCE;
             assert!(is_true || said.is_estimate, "{share} is called exact");
-            assert!(
-                is_true,
-                "known issue: {share} of the reads, at {killed_ms} ms"
-            );
+            if !is_true {
+                untrue.push((killed_ms, share));
+            }
         });
     }
+    assert!(untrue.is_empty(), "known issue: of the reads, {untrue:?}");
 }
