@@ -113,7 +113,7 @@ class Run:
             traffic=list(self.gate.traffic) if self.gate else [],
         )
         self.job.record.commands.append(self.command)
-        if status == 0 and self.arguments[0] == "sort" and "--dry-run" not in self.arguments:
+        if status == 0 and self.command.drives:
             self.job.snapshot("success")
         return self.command
 
@@ -173,6 +173,8 @@ class Job:
             options = self.data.options | dict(zip(self.options[::2], self.options[1::2], strict=True))
             arguments += [word for pair in options.items() if pair[0] not in extra.split() for word in pair]
             arguments += [*self.data.ties.flags, "--json"]
+        if verb == "resume":
+            arguments.append("--json")
         self.runs.append(Run(self, arguments + extra.split(), trap, rewrite))
         return self.runs[-1]
 

@@ -55,6 +55,10 @@ def _differences(claimed: Json, actual: Json, names: tuple[str, ...]) -> Iterato
             yield f"{name} is {claimed.get(name)}, not {actual[name]}"
 
 
+def _job_of_part(name: str) -> str:
+    return name.rpartition("part-")[2].split("-")[0]
+
+
 def _peek_bytes(record: Record) -> int:
     return TABLE_PEEK_BYTES if record.is_table else DRIVER_PEEK_BYTES
 
@@ -139,7 +143,7 @@ def passes_are_those_that_ran(record: Record, history: History) -> Iterator[str]
         report = json.loads(command.stdout.splitlines()[-1]) if command.exit == 0 else {}
         files = (file for snapshot in record.snapshots for file in snapshot.files)
         if "passes" in report and (part := next(files, None)):
-            folder = rf"/_work/{part.rpartition('part-')[2].split('-')[0]}/(runs|merged-\d+)-"
+            folder = rf"/_work/{_job_of_part(part)}/(runs|merged-\d+)-"
             levels = {match[1] for change in history.stored(CELL) if (match := re.search(folder, change.key))}
             if report["passes"] != len(levels) + 1:
                 yield f"--json gives {report['passes']} passes, but {len(levels) + 1} ran"
@@ -161,6 +165,29 @@ def committed_result_never_changes(record: Record, history: History) -> Iterator
         late = history.before(manifests[0].request["at"], change.request["began"])
         if change.landed and change.key in result and late and not repairs:
             yield f"{change.request['op']} of {change.key} by {change.request['worker']} after the commit"
+
+
+@rule
+def parts_are_only_created_before_the_commit(record: Record, history: History) -> Iterator[str]:
+    """A write that replaces a part could land at any later time."""
+    decided = history.earliest_write(r"\.outcome\.json$") or math.inf
+    for change in history.changes if history.complete else ():
+        replaces = change.request["op"] == "put" and change.request.get("if_match")
+        if replaces and PART.search(change.key) and history.before(change.request["began"], decided):
+            yield f"{change.request['worker']} tried to write over {change.key}"
+
+
+@rule
+def superseded_parts_are_gone_at_success(record: Record, history: History) -> Iterator[str]:
+    """People read `part-*`. Only a part that came after the manifest may wait for its worker to delete it."""
+    published = history.earliest_write(r"/_manifest\.json$") or 0.0
+    last_stored = {change.key: change.request["at"] for change in history.stored(PART)}
+    for snapshot in (it for it in record.snapshots if it.moment == "success" and history.complete):
+        listed = {record.output + path for path in snapshot.files}
+        jobs = set(map(_job_of_part, listed))
+        for key in (snapshot.objects.keys() & last_stored.keys()) - listed:
+            if _job_of_part(key) in jobs and history.before(last_stored[key], published):
+                yield f"{key} lies beside a result that does not list it"
 
 
 @rule
@@ -252,7 +279,7 @@ def one_outcome(record: Record, history: History) -> Iterator[str]:
 
     def needs_outcome(change: Change) -> bool:
         if change.deletes:
-            return bool(PART.search(change.key)) and not record.damaged
+            return bool(PART.search(change.key))
         return change.key.endswith("/_manifest.json")
 
     for change in filter(needs_outcome, history.changes if history.complete else ()):
@@ -338,7 +365,7 @@ def bill_is_true(record: Record, history: History) -> Iterator[str]:
 def cost_limit_holds(record: Record, history: History) -> Iterator[str]:
     """Whatever becomes of the drivers, a job spends no more than the highest limit that it has been given so far."""
     sorts = sorted(record.sorts if record.tariff else (), key=lambda sort: sort.start)
-    limits = itertools.accumulate((float(sort.option("--max-cost") or math.inf) for sort in sorts), max)
+    limits = itertools.accumulate((sort.limit("--max-cost") for sort in sorts), max)
     for number, limit in enumerate(limits, 1):
         spent = metered(history, sorts[number].start if number < len(sorts) else math.inf)["dollars"]
         if spent > (1 + BILL_TOLERANCE) * limit:
@@ -365,16 +392,15 @@ def workers_stay_within_the_limit(record: Record, history: History) -> Iterator[
     excesses = []
     for job, moment, _ in lives:
         drivers = [command for command in record.sorts if command.start < moment]
-        limits = [int(command.option("--workers") or 0) for command in drivers]
-        if all(limits) and any(moment < driver.end for driver in drivers):
-            limit = max(limits)
+        if any(moment < driver.end for driver in drivers):
+            limit = max(driver.limit("--workers") for driver in drivers)
             running = sum(
                 other == job and start <= moment and history.before(moment, end) for other, start, end in lives
             )
             if running > limit:
                 excesses.append((running, limit, moment - record.commands[0].start))
     if excesses:
-        yield "{} workers ran at once, where {} were allowed, at {:.2f} s".format(*max(excesses))
+        yield "{} workers ran at once, where {:.0f} were allowed, at {:.2f} s".format(*max(excesses))
 
 
 @rule

@@ -1,6 +1,7 @@
 """What is written down about one job. The judge sees this and the stand-in's logs, and nothing else."""
 
 import json
+import math
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -44,6 +45,15 @@ class Command:
 
     def option(self, name: str) -> str | None:
         return self.arguments[self.arguments.index(name) + 1] if name in self.arguments else None
+
+    @property
+    def drives(self) -> bool:
+        """Whether it works on a job until that has a result."""
+        return self.arguments[0] in ("sort", "resume") and "--dry-run" not in self.arguments
+
+    def limit(self, name: str) -> float:
+        """What it allows. A `resume` that gives no limit keeps an earlier one, and so allows nothing more."""
+        return float(self.option(name) or (0 if self.arguments[0] == "resume" else math.inf))
 
 
 @dataclass
@@ -110,7 +120,7 @@ class Record:
 
     @property
     def sorts(self) -> list[Command]:
-        return [c for c in self.commands if c.arguments[0] == "sort" and "--dry-run" not in c.arguments]
+        return [command for command in self.commands if command.drives]
 
     @property
     def is_table(self) -> bool:

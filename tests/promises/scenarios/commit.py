@@ -23,7 +23,7 @@ def _flipped(contents: bytes) -> bytes:
     return contents[:-1] + bytes([contents[-1] ^ 1])
 
 
-def _spoil_a_part(trial: Trial, job: Job, how: str) -> None:
+def spoil_a_part(trial: Trial, job: Job, how: str) -> None:
     """The file keeps its metadata, so only its size or its checksum gives it away."""
     key = trial.rng.choice(job.keys("part-"))
     sound = job.store.get(key) or b""
@@ -35,7 +35,7 @@ def part_spoiled_during_the_last_pass(trial: Trial) -> None:
     job = trial.staged_job()
     run = job.start("sort", trap=STEPS["before-outcome"]())
     reaches(job, run, "part-")
-    _spoil_a_part(trial, job, ("emptied", "flipped", "cut", "deleted")[trial.seed % 4])
+    spoil_a_part(trial, job, ("emptied", "flipped", "cut", "deleted")[trial.seed % 4])
     job.finish(run)
 
 
@@ -44,7 +44,7 @@ def part_spoiled_while_the_driver_waits(trial: Trial) -> None:
     job = trial.staged_job()
     run = job.start("sort", trap=STEPS[("before-outcome", "after-outcome", "before-manifest")[trial.seed % 3]]())
     run.trapped()
-    _spoil_a_part(trial, job, ("deleted", "emptied", "flipped")[trial.seed // 3 % 3])
+    spoil_a_part(trial, job, ("deleted", "emptied", "flipped")[trial.seed // 3 % 3])
     job.finish(run)
 
 

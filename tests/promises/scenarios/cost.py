@@ -5,7 +5,7 @@ import time
 
 from ..job import Job
 from ..processes import wait_until
-from ..steps import alter, reaches
+from ..steps import STEPS, alter, reaches
 from ..trial import Trial, scenario
 from .bill import audited_job, control_of, dollars_spent, finish_and_ask
 
@@ -98,3 +98,20 @@ def cost_limit_under_cut_replies(trial: Trial) -> None:
     if (command := run.wait()).exit:
         job.fails(command, "cost")
     _stopped_then_finished(trial, job)
+
+
+@scenario(repeats=4)
+def resume_keeps_the_cost_limit(trial: Trial) -> None:
+    """Only the first driver is told the limit. It dies before it has saved a session, or as it starts its workers.
+
+    The second can fail `bill-is-true` by a known issue: workers that were never started are billed by an estimate.
+    """
+    job = _large_job(trial, "--link 128KiB")
+    job.options += ["--worker-link", "8MiB"]
+    first = job.start("sort", _limit(job, 2), trap=STEPS[("after-job-record", "second-invoke")[trial.seed % 2]]())
+    first.trapped()
+    first.kill()
+    for _ in range(2):
+        job.fails_as(job.run("resume", "--worker-link 8MiB"), "cost_limit", resumable=True)
+    job.expect(trial.cloud.wait_for_workers(), "every worker should stop")
+    job.succeeds(job.run("status", "--json"))

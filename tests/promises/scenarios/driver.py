@@ -28,11 +28,20 @@ for _step in STEPS:
 
 @scenario(repeats=6)
 def driver_killed_at_every_step(trial: Trial) -> None:
+    _kill_at_every_step(trial, "sort")
+
+
+@scenario(repeats=4, quick_turns=())
+def resume_killed_at_every_step(trial: Trial) -> None:
+    _kill_at_every_step(trial, "resume")
+
+
+def _kill_at_every_step(trial: Trial, verb: str) -> None:
     """Each driver dies after its first step, or one step later than the last if that one changed nothing."""
     job = trial.staged_job()
     steps, known = 1, job.keys("")
     for _ in range(300):
-        run = job.start("sort", trap=Trap("after", changing, steps))
+        run = job.start(verb if job.keys(r"\.job\.json$") else "sort", trap=Trap("after", changing, steps))
         if not run.trapped():
             job.finish(run)
             return

@@ -3,8 +3,9 @@
 import signal
 import time
 
+from ..data import STANDARD
 from ..gate import Trap
-from ..job import Job, Run
+from ..job import Job, Run, ending
 from ..processes import wait_until
 from ..record import Command
 from ..steps import STEPS, before_commit, changing, lose_a_part, reaches
@@ -62,7 +63,7 @@ def cancel_and_clean_beat_the_commit(trial: Trial) -> None:
     _ended_for_good(job, run.wait())
 
 
-@scenario(repeats=4)
+@scenario(repeats=6)
 def commit_beats_the_rival(trial: Trial) -> None:
     """The rival saw an open job, and its first write is on its way when the job commits."""
     job = trial.staged_job()
@@ -85,6 +86,27 @@ def rival_comes_after_the_last_part(trial: Trial) -> None:
         job.succeeds(job.run("sort", "--restart"))
     job.finish(run)
     job.expect(job.keys("part-") == parts, "the result should be the parts that were there")
+
+
+@scenario(repeats=12, needs="cancelled")
+def rival_races_the_last_parts(trial: Trial) -> None:
+    """Either may win, but the rival must say which did."""
+    trial.start_cloud("--link 4MiB --latency 20ms --invoke-twice 10% --pause 5% --pause-for 3s")
+    job = trial.job(trial.dataset(30, STANDARD), "--workers 4 --passes 2 --file-size 2MB")
+    run = job.start("sort")
+    reaches(job, run, "part-", count=trial.rng.randint(6, 15))
+    if trial.rng.random() < 0.5:
+        run.kill()
+    rival = job.run("sort", "--restart") if trial.seed % 2 else job.run("cancel")
+    sort, snapshot = run.wait(), job.snapshot()
+    was_cancelled = "cancelled" in snapshot.outcomes.values()
+    trial.struck["cancelled"] += was_cancelled
+    job.expect(sort.signalled or (sort.exit == 0) != was_cancelled, f"{snapshot.outcomes}, but {ending(sort)}")
+    if was_cancelled:
+        job.succeeds(rival)
+    elif not trial.seed % 2:
+        job.fails(rival, "too late|committed")
+    job.finish(job.start("sort", "--restart" if was_cancelled and not trial.seed % 2 else ""))
 
 
 @scenario(repeats=6)

@@ -65,6 +65,8 @@ FORGERIES: dict[str, Callable[[Evidence], object]] = {
     "report_is_true": lambda e: setattr(e.record.commands[-1], "stdout", "{}"),
     "passes_are_those_that_ran": lambda e: setattr(e.record.commands[-1], "stdout", '{"passes": 9}'),
     "committed_result_never_changes": lambda e: e.replay(_part(e), op="delete", status=204),
+    "parts_are_only_created_before_the_commit": lambda e: _part(e).update(if_match="damaged"),
+    "superseded_parts_are_gone_at_success": lambda e: e.record.snapshots[1].files.popitem(),
     "only_output_is_touched": lambda e: e.replay(e.request("get", "/in/"), op="put", status=200),
     "input_is_pinned": lambda e: e.request("get", "/in/").pop("if_match"),
     "objects_are_written_once": lambda e: e.replay(_part(e), status=200),

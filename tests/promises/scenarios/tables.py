@@ -23,6 +23,8 @@ from . import (  # noqa: F401
     local,
     patience,
     races,
+    repairs,
+    resume,
     sanity,
     store,
     usage,

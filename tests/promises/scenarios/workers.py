@@ -56,13 +56,13 @@ def freeze_workers(trial: Trial, job: Job, pattern: str) -> list[int]:
     run = job.start("sort")
     reaches(job, run, pattern)
     frozen = trial.cloud.workers()
-    _signal(frozen, signal.SIGSTOP)
+    signal_workers(frozen, signal.SIGSTOP)
     job.record.frozen += frozen
     run.kill()
     return frozen
 
 
-def _signal(pids: list[int], number: signal.Signals) -> None:
+def signal_workers(pids: list[int], number: signal.Signals) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
@@ -81,7 +81,7 @@ def zombies_wake_after_the_end(trial: Trial) -> None:
     else:
         job.succeeds(job.run("sort", "--restart" if ending == "restart" else ""))
     already = len(trial.cloud.requests())
-    _signal(frozen, signal.SIGCONT)
+    signal_workers(frozen, signal.SIGCONT)
     job.settle()
     trial.struck["late-write"] += sum(r["op"] == "put" and bool(r["worker"]) for r in trial.cloud.requests()[already:])
 
