@@ -9,3 +9,4 @@
 - **Wrong guess:** That the busy machine had starved the test. Thirty runs at once on two cores all passed, in under 8 s.
 - **Tests:** `running_out_of_memory_again_and_again_is_not_taken_for_bad_luck` in the scheduler, which failed without the fix. The job test allowed the sizes to climb once for the pass and once for each repair.
   The reading of parts is a run of its own too, which the test had never seen end, so it now allows one climb for each such reading in the driver's log.
+- **Rerun (measured, on a busy machine):** The job test passed 1,400 runs of 1,400.
