@@ -104,6 +104,19 @@ async fn a_write_that_is_answered_with_200_and_an_error_has_not_succeeded() {
     assert!(matches!(result, Err(Fault::Unanswered(_))));
 }
 
+#[tokio::test]
+async fn a_write_whose_reply_gives_another_crc_has_not_succeeded() {
+    for (header, is_stored) in [
+        ("x-amz-checksum-crc32: AAAAAA==\r\n", true),
+        ("x-amz-checksum-crc32: AAAAAQ==\r\n", false),
+        ("", true),
+    ] {
+        let (folder, _) = serve(vec![(200, header, String::new())]).await;
+        let result = folder.put("a", &Vec::new().into(), &Condition::Any).await;
+        assert_eq!(result.is_ok(), is_stored, "{header}");
+    }
+}
+
 /// A folder whose answers are every proper start of `body`, and then all of it.
 async fn cutting(status: u16, body: &str) -> S3 {
     let starts = (1..=body.len()).map(|end| (status, "", body[..end].to_owned()));
