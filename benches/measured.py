@@ -57,7 +57,7 @@ def benchmarks(gigabytes: float = 10) -> dict[str, Callable[[Skysort, int], Json
         "duckdb": files.against_duckdb,
         "cat-small": partial(download.against_boto3, size="200MB", file_size="1MB"),
         "cat-large": partial(download.against_boto3, size="2GB", file_size="64MB"),
-        "sweeps": links.sweeps,
+        "gen_and_verify": links.gen_and_verify,
         "10MB-files": partial(files.sort, gigabytes=0.01, data="", limits=""),
         "100MB-cloud": links.small,
     }

@@ -6,7 +6,7 @@ With no names it runs every table. --write puts whole tables, and the plot, into
     benches/simulated.py --list
     benches/simulated.py --seeds 2 exchange calm 10TB-clicks
 
-The sweep of random jobs runs only if it is named. It needs the example `sweep` of skysort-sim to have been built.
+The lottery of random jobs runs only if it is named. It needs the example `lottery` of skysort-sim to have been built.
 """
 
 import argparse
@@ -23,7 +23,7 @@ from simulation.tables import TABLES
 
 DOCS = Path(__file__).parent.parent / "docs"
 SEEDS = 10
-SWEEP_JOBS = 500
+LOTTERY_JOBS = 500
 
 
 def rewrite(tables: dict[str, str]) -> None:
@@ -37,10 +37,10 @@ def rewrite(tables: dict[str, str]) -> None:
     page.write_text(marked.sub(replace, page.read_text()))
 
 
-def sweep(program: Path, simulator: Simulator, at_once: int) -> str:
-    """Runs the sweep of random jobs, prints those that are late, and returns its summary."""
+def lottery(program: Path, simulator: Simulator, at_once: int) -> str:
+    """Runs the lottery of random jobs, prints those that are late, and returns its summary."""
     env = simulator.skysort.env | {"RAYON_NUM_THREADS": str(at_once)}
-    lines = subprocess.run([program, str(SWEEP_JOBS)], env=env, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    lines = subprocess.run([program, str(LOTTERY_JOBS)], env=env, stdout=subprocess.PIPE, text=True).stdout.splitlines()
     print(*lines, sep="\n")
     return "\n".join(lines[-2:])
 
@@ -60,7 +60,7 @@ def main() -> None:
         for name, table in TABLES.items():
             print(name, *(f"  {row.name:20}{row.options}" for row in table.rows), sep="\n")
         return
-    known = {"sweep", "plot", *TABLES, *(row.name for table in TABLES.values() for row in table.rows)}
+    known = {"lottery", "plot", *TABLES, *(row.name for table in TABLES.values() for row in table.rows)}
     if unknown := set(args.names) - known:
         sys.exit(f"no table or row is called {', '.join(sorted(unknown))}; see --list")
     if args.write and (args.extra or args.seeds != SEEDS):
@@ -81,8 +81,8 @@ def main() -> None:
             print(tables[name], end="\n\n", flush=True)
         if plot:
             (DOCS / "exchange.svg").write_text(plot.svg())
-    if "sweep" in names:
-        tables["sweep"] = sweep(args.binary.resolve().parent / "examples" / "sweep", simulator, args.at_once)
+    if "lottery" in names:
+        tables["lottery"] = lottery(args.binary.resolve().parent / "examples" / "lottery", simulator, args.at_once)
     if args.write:
         rewrite({name: table for name, table in tables.items() if name in names})
 

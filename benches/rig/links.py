@@ -37,7 +37,7 @@ def sort(skysort: Skysort, seed: int, gigabytes: float, passes: int, data: str, 
     }
 
 
-def sweeps(skysort: Skysort, seed: int) -> Json:
+def gen_and_verify(skysort: Skysort, seed: int) -> Json:
     """`gen` and `verify` on the workers, against the floor of one pass."""
     with skysort.cloud(f"{CLOUD} --seed {seed}") as client:
         made = client.run(f"gen s3://bench/in/ --size 10GB --seed {seed}")["seconds"]

@@ -23,13 +23,14 @@ from .errors import (
     UsageError,
     WorkerError,
 )
-from .figures import Job, Plan, Progress, Status, Sweep
+from .figures import DataFigures, Job, Plan, Progress, Status
 from .result import Result, Sorted
 
 __all__ = [
     "CancelledError",
     "CostLimitError",
     "DamagedError",
+    "DataFigures",
     "Error",
     "InputError",
     "InterruptError",
@@ -44,7 +45,6 @@ __all__ = [
     "SetupError",
     "Sorted",
     "Status",
-    "Sweep",
     "UsageError",
     "WorkerError",
     "cancel",

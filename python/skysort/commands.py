@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Literal, overload
 
 from .arguments import Path
-from .figures import Job, Json, Plan, Status, Sweep
+from .figures import DataFigures, Job, Json, Plan, Status
 from .program import OnProgress, print_progress, run, run_for_json
 from .result import Sorted
 
@@ -50,14 +50,14 @@ def resume(output: Path, *, progress: OnProgress = print_progress, **options: ob
     return Sorted(output, run_for_json("resume", [output], options, progress), **options)
 
 
-def gen(output: Path, *, size: str | int, progress: OnProgress = print_progress, **options: object) -> Sweep:
+def gen(output: Path, *, size: str | int, progress: OnProgress = print_progress, **options: object) -> DataFigures:
     """Makes test data."""
-    return Sweep(run_for_json("gen", [output], {**options, "size": size}, progress))
+    return DataFigures(run_for_json("gen", [output], {**options, "size": size}, progress))
 
 
-def verify(output: Path, *, progress: OnProgress = print_progress, **options: object) -> Sweep:
+def verify(output: Path, *, progress: OnProgress = print_progress, **options: object) -> DataFigures:
     """Reads a result again and checks it, also against its `input` if that is given."""
-    return Sweep(run_for_json("verify", [output], options, progress))
+    return DataFigures(run_for_json("verify", [output], options, progress))
 
 
 def status(output: Path, **options: object) -> Status:

@@ -35,7 +35,7 @@ class Plan(Figures):
     assumed_deployment: bool
 
 
-class Sweep(Figures):
+class DataFigures(Figures):
     """What `gen` made, or `verify` read."""
 
     files: int

@@ -39,7 +39,7 @@ pub struct Bill {
 
 /// What `gen` and `verify` print with `--json`.
 #[derive(Serialize)]
-pub struct Sweep {
+pub struct DataFigures {
     pub files: usize,
     pub bytes: u64,
     #[serde(flatten)]

@@ -69,7 +69,7 @@ impl Generate {
         let made = display.during(client.generate(&request)).await?;
         let bill = Bill::new(&made.bill, request.output.is_s3());
         if self.json {
-            figures::print_json(&figures::Sweep {
+            figures::print_json(&figures::DataFigures {
                 files: made.files as usize,
                 bytes: made.bytes,
                 totals: made.totals,

@@ -72,16 +72,16 @@ impl<'a> Row<'a> {
         let done: u64 = passes.iter().map(|it| it.done_bytes).sum();
         let total: u64 = passes.iter().map(|it| it.total_bytes).sum();
         let holding = Holding::new(job.held_bytes, passes, true);
-        // The ticket of a job that is alone can be half a minute old.
-        let workers = (job.status.as_ref()).map_or(job.ticket.need.running, |it| it.workers);
+        // The entry of a job that is alone can be half a minute old.
+        let workers = (job.status.as_ref()).map_or(job.entry.need.running, |it| it.workers);
         let (state, workers) = match job.standing {
             Standing::Running => ("running", workers),
             Standing::Waiting => ("waiting", workers),
             Standing::Abandoned => ("abandoned", 0),
         };
         Self {
-            job: job.ticket.job,
-            output: &job.ticket.output,
+            job: job.entry.job,
+            output: &job.entry.output,
             state,
             workers,
             done: (total > 0).then(|| done as f64 / total as f64),

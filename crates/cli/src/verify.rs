@@ -52,7 +52,7 @@ impl Verify {
         let manifest = &verified.manifest;
         let bill = Bill::new(&verified.bill, self.output.is_s3());
         if self.json {
-            figures::print_json(&figures::Sweep {
+            figures::print_json(&figures::DataFigures {
                 files: manifest.files.len(),
                 bytes: manifest.bytes,
                 totals: manifest.totals(),

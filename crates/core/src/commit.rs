@@ -87,12 +87,12 @@ pub struct Label {
     /// What its records add up to.
     pub summary: Summary,
     /// Ties the summary to the object. Version 0.1 did not write it.
-    pub seal: Option<Seal>,
+    pub binding: Option<Binding>,
 }
 
 /// What a [`Label`] says of the object that it belongs on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seal {
+pub struct Binding {
     /// Its cell.
     pub cell: u32,
     /// The CRC-32 of its bytes, to compare with the store's.
@@ -189,7 +189,7 @@ impl Label {
     pub fn new(summary: Summary, cell: u32, crc32: u32) -> Self {
         Self {
             summary,
-            seal: Some(Seal { cell, crc32 }),
+            binding: Some(Binding { cell, crc32 }),
         }
     }
 }
@@ -197,7 +197,7 @@ impl Label {
 impl fmt::Display for Label {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let summary = String::from(self.summary.clone());
-        let Some(Seal { cell, crc32 }) = self.seal else {
+        let Some(Binding { cell, crc32 }) = self.binding else {
             return f.write_str(&summary);
         };
         let text = format!("{summary}/{cell}/{crc32:08x}");
@@ -220,16 +220,16 @@ impl FromStr for Label {
             let is_whole = check == check_of(&fields.join("/"));
             Damage::unless(is_whole, "a label does not match its checksum")?;
         }
-        let seal = match fields[1..] {
+        let binding = match fields[1..] {
             [] => None,
-            [cell, crc32] => Some(Seal {
+            [cell, crc32] => Some(Binding {
                 cell: cell.parse().map_err(Damage::new)?,
                 crc32: u32::from_str_radix(crc32, 16).map_err(Damage::new)?,
             }),
             _ => return Err(Damage::new("a label has the wrong number of fields")),
         };
         let summary = fields[0].to_owned().try_into()?;
-        Ok(Self { summary, seal })
+        Ok(Self { summary, binding })
     }
 }
 

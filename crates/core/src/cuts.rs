@@ -10,7 +10,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use crate::formats::digest::Digest;
-use crate::formats::frame::Seal;
+use crate::formats::frame::Fingerprint;
 use crate::formats::index::Index;
 use crate::records::{Place, Point};
 
@@ -23,7 +23,7 @@ pub struct Cut {
     /// two blocks. In the point's own source it is the block that the point names.
     pub straddles: Vec<Range<Place>>,
     /// For each source, that of the blocks that it was placed among.
-    pub seals: Vec<Seal>,
+    pub fingerprints: Vec<Fingerprint>,
 }
 
 /// The indexes of consecutive objects of one source.
@@ -36,7 +36,7 @@ pub struct Window {
     /// Their indexes.
     pub indexes: Vec<Index>,
     /// That of their blocks.
-    pub seal: Seal,
+    pub fingerprint: Fingerprint,
 }
 
 /// The rank at which `cell` of `cells` starts, in a merge of `bytes`.
@@ -129,11 +129,11 @@ pub fn place(windows: &[Window], ranks: impl Iterator<Item = u64>) -> Vec<Cut> {
                 place: straddles[source].start,
             })
         });
-        let seals = windows.iter().map(|window| window.seal).collect();
+        let fingerprints = windows.iter().map(|window| window.fingerprint).collect();
         cuts.push(Cut {
             point,
             straddles,
-            seals,
+            fingerprints,
         });
     }
     cuts

@@ -1,10 +1,10 @@
 //! The queue in which the jobs of one deployment take turns at its quota.
 //!
-//! Jobs that share the quota evenly all end late. So each driver keeps a [`Ticket`] in the store,
+//! Jobs that share the quota evenly all end late. So each driver keeps a [`QueueEntry`] in the store,
 //! reads the others', and works out its own [`Turn`]. The job with the least work left goes first,
 //! and each takes the slots that those before it do not want.
 //!
-//! The queue is advice. Lambda enforces the quota, and no result depends on a ticket.
+//! The queue is advice. Lambda enforces the quota, and no result depends on an entry.
 
 use std::cmp::Ordering;
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::JobId;
 
-/// The folder of the tickets, in the first scratch bucket.
+/// The folder of the entries, in the first scratch bucket.
 pub const QUEUE: &str = "_queue/";
 
 /// A second of work left counts for as much as this many seconds of age. So a job is passed only by
@@ -21,7 +21,7 @@ const AGEING: f64 = 16.0;
 
 /// What a job's driver tells the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct QueueEntry {
     /// The job.
     pub job: JobId,
     /// Its OUTPUT.
@@ -55,13 +55,13 @@ pub struct Turn {
     pub ahead: Vec<String>,
 }
 
-impl Ticket {
-    /// The name of the ticket of `job`.
+impl QueueEntry {
+    /// The name of the entry of `job`.
     pub fn name(job: JobId) -> String {
         format!("{QUEUE}{job}.json")
     }
 
-    /// The order of the queue, on which all who read the same tickets agree.
+    /// The order of the queue, on which all who read the same entries agree.
     pub fn order(&self, other: &Self) -> Ordering {
         (self.rank().total_cmp(&other.rank())).then(self.job.0.cmp(&other.job.0))
     }
@@ -80,8 +80,8 @@ impl Ticket {
         let mut others = Vec::from_iter(others.into_iter().filter(|it| it.job != self.job));
         others.sort_by(|a, b| a.order(b));
         let ahead = &others[..others.partition_point(|it| it.order(self).is_lt())];
-        let sum = |tickets: &[&Self], count: fn(&Need) -> u32| {
-            (tickets.iter().map(|it| count(&it.need))).fold(0, u32::saturating_add)
+        let sum = |entries: &[&Self], count: fn(&Need) -> u32| {
+            (entries.iter().map(|it| count(&it.need))).fold(0, u32::saturating_add)
         };
         Turn {
             slots: quota.saturating_sub(sum(ahead, |need| need.wanted)),
@@ -100,8 +100,8 @@ mod tests {
 
     const QUOTA: u32 = 100;
 
-    fn ticket(number: u8, since: f64, work_s: f64, wanted: u32) -> Ticket {
-        Ticket {
+    fn entry(number: u8, since: f64, work_s: f64, wanted: u32) -> QueueEntry {
+        QueueEntry {
             job: JobId([number; 6]),
             output: number.to_string(),
             since,
@@ -113,56 +113,56 @@ mod tests {
         }
     }
 
-    fn slots(tickets: &[Ticket]) -> Vec<u32> {
-        (tickets.iter().map(|it| it.turn(tickets, QUOTA).slots)).collect()
+    fn slots(entries: &[QueueEntry]) -> Vec<u32> {
+        (entries.iter().map(|it| it.turn(entries, QUOTA).slots)).collect()
     }
 
     #[test]
     fn the_least_work_goes_first_and_the_next_takes_the_rest() {
-        let tickets = [
-            ticket(0, 0.0, 200.0, 100),
-            ticket(1, 1.0, 50.0, 100),
-            ticket(2, 2.0, 3.0, 30),
+        let entries = [
+            entry(0, 0.0, 200.0, 100),
+            entry(1, 1.0, 50.0, 100),
+            entry(2, 2.0, 3.0, 30),
         ];
-        assert_eq!(slots(&tickets), [0, 70, 100]);
-        assert_eq!(tickets[0].turn(&tickets, QUOTA).ahead, ["2", "1"]);
+        assert_eq!(slots(&entries), [0, 70, 100]);
+        assert_eq!(entries[0].turn(&entries, QUOTA).ahead, ["2", "1"]);
     }
 
     #[test]
     fn one_of_two_jobs_that_tie_goes_first_though_each_reads_the_other_from_json() {
-        let tickets = [0, 1].map(|number| ticket(number, 1_800_000_135.771_000_1, 1.0, QUOTA));
-        let stored = serde_json::to_vec(&tickets).unwrap();
-        let read: Vec<Ticket> = serde_json::from_slice(&stored).unwrap();
-        assert_eq!(tickets.map(|it| it.turn(&read, QUOTA).slots), [QUOTA, 0]);
+        let entries = [0, 1].map(|number| entry(number, 1_800_000_135.771_000_1, 1.0, QUOTA));
+        let stored = serde_json::to_vec(&entries).unwrap();
+        let read: Vec<QueueEntry> = serde_json::from_slice(&stored).unwrap();
+        assert_eq!(entries.map(|it| it.turn(&read, QUOTA).slots), [QUOTA, 0]);
     }
 
     #[test]
     fn jobs_of_about_one_size_go_in_the_order_of_their_arrival() {
-        let tickets = [ticket(1, 0.0, 200.0, 100), ticket(0, 0.1, 190.0, 100)];
-        assert_eq!(slots(&tickets), [100, 0]);
+        let entries = [entry(1, 0.0, 200.0, 100), entry(0, 0.1, 190.0, 100)];
+        assert_eq!(slots(&entries), [100, 0]);
     }
 
     #[test]
     fn a_job_that_has_waited_long_enough_is_passed_by_nobody() {
-        let beside = |since| slots(&[ticket(0, 0.0, 130.0, 100), ticket(1, since, 0.0, 100)]);
+        let beside = |since| slots(&[entry(0, 0.0, 130.0, 100), entry(1, since, 0.0, 100)]);
         assert_eq!(beside(1000.0), [0, 100]);
         assert_eq!(beside(32.0 * 130.0), [100, 0]);
     }
 
     #[test]
-    fn whatever_tickets_say_one_job_may_run_and_the_quota_is_not_overdrawn() {
+    fn whatever_entries_say_one_job_may_run_and_the_quota_is_not_overdrawn() {
         let mut dice = SmallRng::seed_from_u64(0);
         let times = [0.0, 1.0, 100.0, -5.0, 1e300, f64::INFINITY, f64::NAN];
         for _ in 0..2000 {
-            let tickets = Vec::from_iter((0..dice.random_range(1..6)).map(|number| {
+            let entries = Vec::from_iter((0..dice.random_range(1..6)).map(|number| {
                 let [since, work_s] = [0; 2].map(|_| times[dice.random_range(0..times.len())]);
                 let wanted = [0, 30, QUOTA, u32::MAX][dice.random_range(0..4)];
-                ticket(number, since, work_s, wanted)
+                entry(number, since, work_s, wanted)
             }));
-            let slots = slots(&tickets);
-            let used = slots.iter().zip(&tickets);
+            let slots = slots(&entries);
+            let used = slots.iter().zip(&entries);
             let used: u32 = used.map(|(slots, it)| it.need.wanted.min(*slots)).sum();
-            assert!(slots.contains(&QUOTA) && used <= QUOTA, "{tickets:?}");
+            assert!(slots.contains(&QUOTA) && used <= QUOTA, "{entries:?}");
         }
     }
 }

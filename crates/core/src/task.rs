@@ -39,7 +39,8 @@ pub struct Task {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub destinations: BTreeMap<u32, Destination>,
     /// Where the worker keeps its record, unless the command may leave none.
-    pub lease: Option<Lease>,
+    #[serde(rename = "lease")]
+    pub heartbeat: Option<Heartbeat>,
     /// How fast it may start reads, if the store is known to be busy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_per_s: Option<f64>,
@@ -53,7 +54,7 @@ pub struct Task {
 /// The record that a worker keeps of itself, which is its [`Report`](crate::report::Report).
 /// Deleting the record stops the worker when it next comes to rewrite it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Lease {
+pub struct Heartbeat {
     /// Its name under OUTPUT.
     pub name: String,
     /// How often it is rewritten.

@@ -20,7 +20,7 @@ pub const WORKER_PATIENCE_S: f64 = 75.0;
 /// The share of its time after which a worker stops, so as to report before it is killed.
 pub const TIME_USED: f64 = 0.9;
 /// The least and the most time between a worker's records. It stops that soon after a revocation.
-pub const LEASE_PERIOD: (Duration, Duration) =
+pub const HEARTBEAT_PERIOD: (Duration, Duration) =
     (Duration::from_millis(500), Duration::from_secs(10));
 /// A frozen worker cannot be told from one that has vanished, so a silent one holds its slot for
 /// this long.
@@ -29,7 +29,7 @@ pub const VANISHED: Duration = Duration::from_secs(60);
 /// How long a worker waits to rewrite its record, once it has run for `elapsed`. The `period` of
 /// its lease rests on a guess, so one that takes much longer writes less often.
 pub fn renewal_pause(period: Duration, elapsed: Duration) -> Duration {
-    period.max(elapsed / 8).min(LEASE_PERIOD.1)
+    period.max(elapsed / 8).min(HEARTBEAT_PERIOD.1)
 }
 
 /// How much a merge of `span_bytes` downloads ahead of need, and so before its first upload. Its

@@ -18,7 +18,7 @@ use crate::memo::Memo;
 use crate::plan::Change;
 use crate::role::{self, Role};
 use crate::template::Place;
-use crate::worker::Source;
+use crate::worker::WorkerOrigin;
 use crate::{Access, Error, FunctionName, Note, Plan, Policy, Request, Step, Tags, Template};
 
 /// IAM is eventually consistent and has no call that says when a change has spread.
@@ -408,7 +408,7 @@ impl Deployer {
         tagging: Option<Step>,
     ) -> Result<(), Error> {
         let architecture = deployed.as_ref().map(|function| function.architecture);
-        let given = Source::given(request)?;
+        let given = WorkerOrigin::given(request)?;
         let unchanged = deployed.as_ref().filter(|function| {
             function.settings.offer.scratch == scratch
                 && plan.role_arn.as_ref() == Some(&function.role_arn)
@@ -429,7 +429,7 @@ impl Deployer {
         }
         let worker = match given {
             Some(given) => given,
-            None => Source::find(request.architecture.or(architecture))?,
+            None => WorkerOrigin::find(request.architecture.or(architecture))?,
         };
         let published = plan.existing(self.function.published_sizes()).await?;
         if plan.is_template {
@@ -543,7 +543,7 @@ impl Deployer {
             if let Change::CreateFunction { worker, .. } | Change::UpdateCode { worker, .. } =
                 change
             {
-                *worker = Source::Ready(worker.package().await?);
+                *worker = WorkerOrigin::Ready(worker.package().await?);
             }
         }
         let mut role_arn = plan.role_arn.take().unwrap_or_default();

@@ -7,7 +7,7 @@ use aws_sdk_s3::types::ServerSideEncryptionRule;
 
 use crate::function::Settings;
 use crate::memo::Memo;
-use crate::worker::Source;
+use crate::worker::WorkerOrigin;
 use crate::{Access, Architecture, Error, Tags};
 
 /// What the user asks of a deployment. Whatever is left out stays as it is.
@@ -148,7 +148,7 @@ pub(crate) enum Change {
         name: String,
     },
     CreateFunction {
-        worker: Source,
+        worker: WorkerOrigin,
         /// The locations of a given role.
         memo: Memo,
         settings: Settings,
@@ -156,7 +156,7 @@ pub(crate) enum Change {
     },
     TagFunction(Tags),
     UpdateCode {
-        worker: Source,
+        worker: WorkerOrigin,
         settings: Settings,
     },
     /// Leaves the function at another size, until its settings are updated.

@@ -13,7 +13,7 @@ const WORKER: &str = "skysort-worker";
 
 /// Where the worker comes from.
 #[derive(Debug)]
-pub(crate) enum Source {
+pub(crate) enum WorkerOrigin {
     Ready(Package),
     /// The sources that this program was built from, which `cargo install` leaves in place.
     Build {
@@ -24,14 +24,14 @@ pub(crate) enum Source {
 
 /// The zip file that a first deploy would upload for `request`.
 pub async fn zipped_worker(request: &Request) -> Result<Vec<u8>, Error> {
-    let worker = match Source::given(request)? {
+    let worker = match WorkerOrigin::given(request)? {
         Some(given) => given,
-        None => Source::find(request.architecture)?,
+        None => WorkerOrigin::find(request.architecture)?,
     };
     Ok(worker.package().await?.zip)
 }
 
-impl Source {
+impl WorkerOrigin {
     /// The worker that `request` names, if it names one.
     pub fn given(request: &Request) -> Result<Option<Self>, Error> {
         let read = |path: &PathBuf| Package::read(path, request.architecture).map(Self::Ready);
@@ -106,7 +106,7 @@ impl Source {
     }
 }
 
-impl fmt::Display for Source {
+impl fmt::Display for WorkerOrigin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Ready(Package {
@@ -144,7 +144,7 @@ async fn build(workspace: &Path, architecture: Architecture) -> Result<Package, 
     let target_dir = workspace.join("target/worker");
     let mut cargo = Command::new("cargo");
     // Setting the flags also drops a `target-cpu=native` that Lambda's processors might not match.
-    let needs = if Source::native() == Some(architecture) {
+    let needs = if WorkerOrigin::native() == Some(architecture) {
         cargo
             .args(["build", "--target", target])
             .env("RUSTFLAGS", "-C target-feature=+crt-static");

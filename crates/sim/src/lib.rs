@@ -10,7 +10,7 @@
 //! - `data` is what is sorted: records of a fixed width, or a table.
 //! - `laptop` joins the driver to that cloud, and `worker` models the computing part of a worker.
 //! - [`simulate`] times one [`Scenario`].
-//! - [`sweep`] draws jobs and clouds from a seed, and checks that none is slow.
+//! - [`lottery`] draws jobs and clouds from a seed, and checks that none is slow.
 //! - [`history`] draws faults from a seed, and checks the promises against all that happens.
 
 mod data;
@@ -19,11 +19,11 @@ mod functions;
 pub mod history;
 mod laptop;
 mod link;
+pub mod lottery;
 mod machine;
 mod records;
 mod scenario;
 mod store;
-pub mod sweep;
 mod tenant;
 mod time;
 mod worker;

@@ -34,7 +34,7 @@ use aws_types::service_config::ServiceConfigKey;
 
 pub(crate) use self::cached::CachedCredentials;
 use self::profile::{Origin, Profiles};
-use self::source::Source;
+use self::source::CredentialSource;
 pub(crate) use self::variant::Variant;
 pub use self::variant::config_for;
 pub use self::xml::WholeXml;
@@ -170,7 +170,7 @@ pub async fn load_with(
         })?;
     let region = config.region().filter(|it| !it.as_ref().is_empty());
     region.ok_or(ConfigError::NoRegion)?;
-    let credentials = SharedCredentialsProvider::new(Source::new(first, chain, grace));
+    let credentials = SharedCredentialsProvider::new(CredentialSource::new(first, chain, grace));
     Ok(config
         .into_builder()
         .http_client(http)

@@ -4,7 +4,7 @@
 //! as far as there are any, in a bucket of its own. It is written to the first home that takes it,
 //! and read from the first that has it. Its bytes and checksums depend on its name and not on its
 //! home, so nobody need be told where it is. A copy of a run that was misread fails its
-//! [`Seal`](skysort_core::formats::frame::Seal). While all is well, only first homes are used.
+//! [`Fingerprint`](skysort_core::formats::frame::Fingerprint). While all is well, only first homes are used.
 //!
 //! A [`Doubt`] decides when a home is given up.
 

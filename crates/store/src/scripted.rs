@@ -26,7 +26,7 @@ pub enum Fate {
     /// Each byte takes this long.
     Trickles(Duration),
     /// So does each byte here, but parts of it arrive below the body all the while.
-    TricklesSealed(Duration),
+    TricklesBelowTls(Duration),
     /// Each byte of a download is one too great.
     Misread,
 }
@@ -72,7 +72,7 @@ impl Scripted {
             Fate::Served | Fate::Misread => {}
             Fate::Fails(fault) => return Err(fault()),
             Fate::AnswersAfter(time) => sleep(time).await,
-            Fate::Trickles(time) | Fate::TricklesSealed(time) => return Ok(time),
+            Fate::Trickles(time) | Fate::TricklesBelowTls(time) => return Ok(time),
         }
         Ok(Duration::ZERO)
     }
@@ -104,7 +104,7 @@ impl Backend for Scripted {
         let due = Instant::now() + gap;
         let offset = range.start + u64::from(is_misread);
         let download = Download::new(range.end, Trickle { offset, gap, due });
-        if matches!(self.rest, Fate::TricklesSealed(_)) {
+        if matches!(self.rest, Fate::TricklesBelowTls(_)) {
             let arrivals = download.arrivals.clone();
             tokio::spawn(async move {
                 loop {

@@ -3,7 +3,7 @@
 
 use aws_sdk_s3::types::ChecksumAlgorithm;
 use skysort_core::budget::Budget;
-use skysort_core::formats::frame::{Framer, HEADER_BYTES, Header, Seal};
+use skysort_core::formats::frame::{Fingerprint, Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::Index;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::unseal;
@@ -178,7 +178,7 @@ fn rewrite_run(world: &World, name: &str, intake: fn(&mut Intake), first_block: 
         intake(&mut index.intake);
         first_block(&mut blocks[0][HEADER_BYTES..]);
         framer.put(&index, run);
-        let framer = framer.sealed(Seal::of(&index.intake));
+        let framer = framer.fingerprinted(Fingerprint::of(&index.intake));
         for block in blocks {
             let (kind, payload) = (Header::parse(&block).unwrap().kind, &block[HEADER_BYTES..]);
             run.extend(framer.header(run.len() as u64, kind, payload));

@@ -168,10 +168,13 @@ fn a_part_that_is_not_its_entry_in_the_manifest_is_made_again() {
     let mut wrong = sound.clone();
     wrong[50] ^= 1;
     for text in metadata.values_mut() {
-        let Label { mut summary, seal } = text.parse().unwrap();
+        let Label {
+            mut summary,
+            binding,
+        } = text.parse().unwrap();
         let crc32 = crc32fast::hash(&wrong);
         summary.encoded.as_mut().unwrap().crc32 = crc32;
-        *text = Label::new(summary, seal.unwrap().cell, crc32).to_string();
+        *text = Label::new(summary, binding.unwrap().cell, crc32).to_string();
     }
     let put = (s3.put_object().bucket("bucket").key(&part))
         .set_metadata(Some(metadata))

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 use skysort_core::formats::blocks::BlockEncoder;
-use skysort_core::formats::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header, Seal};
+use skysort_core::formats::frame::{Codec, Fingerprint, FrameKind, Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::Index;
 use skysort_core::formats::job::Job;
 use skysort_core::formats::sealed::{seal, unseal};
@@ -101,7 +101,7 @@ fn a_run_with_a_block_of_one_and_a_half_records_is_made_again() {
         let start = HEADER_BYTES + Header::parse(bytes).unwrap().payload_bytes;
         let framer = Framer::new(name.strip_prefix("out/").unwrap());
         let index: Index = framer.take(&mut &bytes[..]).unwrap();
-        let framer = framer.sealed(Seal::of(&index.intake));
+        let framer = framer.fingerprinted(Fingerprint::of(&index.intake));
         let header = framer.header(start as u64, FrameKind::Plain, &[0; 150]);
         let frame = [&header[..], &[0; 150]].concat();
         bytes[start..start + frame.len()].copy_from_slice(&frame);

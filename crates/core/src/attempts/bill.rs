@@ -7,7 +7,7 @@
 //! rows and the allowances of the open ones never add up to more than the limit.
 
 use super::attempt::{Attempt, State, Ticket};
-use super::table::Table;
+use super::table::AttemptTable;
 use crate::allowance::Allowance;
 use crate::cost::{Bill, InputReads, Prices, Usage};
 use crate::formats::session::{AttemptEntry, Fate, Launch, Silences};
@@ -124,7 +124,7 @@ impl Silences {
     }
 }
 
-impl Table {
+impl AttemptTable {
     /// What this session pays.
     pub fn prices(&self) -> Prices {
         self.accounts[&self.session].prices

@@ -1,6 +1,6 @@
 //! The table of attempts: one row for each invocation of a job, whichever driver started it.
 //!
-//! The scheduler reads the [`Table`] and feeds it [`Event`]s. A driver stores its rows, and a
+//! The scheduler reads the [`AttemptTable`] and feeds it [`Event`]s. A driver stores its rows, and a
 //! resume, `status` and `report` replay them into a table of their own. So all of them agree on
 //! which workers may be running, and on what the job has cost.
 //!
@@ -31,4 +31,4 @@ pub(crate) use attempt::{Attempt, Demand, Role};
 pub use incidents::{Incident, Setback, setbacks};
 pub use peers::quantile;
 pub(crate) use table::LONGEST_GAP;
-pub use table::{Event, Table};
+pub use table::{AttemptTable, Event};

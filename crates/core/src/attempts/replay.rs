@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::attempt::{Attempt, CLOCK_SLACK, Role, State, Ticket, duration, reported};
-use super::table::{Event, Table};
+use super::table::{AttemptTable, Event};
 use crate::formats::session::{AttemptEntry, Fate, Launch, Running, Session, Unlisted};
 use crate::report::{Phase, Report};
 use crate::tuning::renewal_pause;
 
-impl Table {
+impl AttemptTable {
     /// The entries that have been booked since the last call, to be stored by this session.
     pub fn take_unsaved(&mut self) -> Vec<AttemptEntry> {
         let unsaved = std::mem::take(&mut self.unsaved).into_iter();

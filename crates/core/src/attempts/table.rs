@@ -43,7 +43,7 @@ pub enum Event<'a> {
 
 /// Every attempt of one job, as one command knows them.
 #[derive(Clone, Debug)]
-pub struct Table {
+pub struct AttemptTable {
     /// This command's own session.
     pub(super) session: u32,
     /// When that began.
@@ -72,7 +72,7 @@ pub struct Table {
     pub(super) peers: Peers,
 }
 
-impl Table {
+impl AttemptTable {
     /// The empty table of a `session` that begins `now`, and pays `prices` for workers that may run
     /// for `timeout`.
     pub fn new(session: u32, now: Duration, prices: Prices, timeout: Duration) -> Self {

@@ -69,8 +69,8 @@ fn report(phase: Phase, seconds: u64, cells: u32, gets: u64) -> Report {
     report
 }
 
-fn table(session: u32) -> Table {
-    Table::new(
+fn table(session: u32) -> AttemptTable {
+    AttemptTable::new(
         session,
         START,
         Prices::lambda(Architecture::X86_64),
@@ -78,7 +78,7 @@ fn table(session: u32) -> Table {
     )
 }
 
-fn start(table: &mut Table, launch: Launch) -> Ticket {
+fn start(table: &mut AttemptTable, launch: Launch) -> Ticket {
     let ticket = table.new_ticket();
     let launch = Launch {
         ticket: ticket.number,
@@ -88,12 +88,12 @@ fn start(table: &mut Table, launch: Launch) -> Ticket {
     ticket
 }
 
-fn stay_awake_until(table: &mut Table, end_s: u32) {
+fn stay_awake_until(table: &mut AttemptTable, end_s: u32) {
     (table.seconds() as u32..=end_s).for_each(|now_s| table.advance(START + now_s * SECOND));
 }
 
 /// `count` workers that have run for 4 s, and have just said so.
-fn at_work(count: u64) -> Table {
+fn at_work(count: u64) -> AttemptTable {
     let mut table = table(0);
     (0..count).for_each(|_| _ = start(&mut table, launch(0, 4)));
     stay_awake_until(&mut table, 4);
@@ -102,14 +102,14 @@ fn at_work(count: u64) -> Table {
     table
 }
 
-fn die(table: &mut Table, number: u64) {
+fn die(table: &mut AttemptTable, number: u64) {
     table.apply(
         number.into(),
         Event::Replied(&Reply::Died("killed".to_owned())),
     );
 }
 
-fn gb_seconds(table: &Table) -> f64 {
+fn gb_seconds(table: &AttemptTable) -> f64 {
     table.bill().usage.gb_seconds
 }
 
@@ -303,7 +303,11 @@ fn a_worker_whose_reply_is_lost_is_billed_for_the_mean_freeze_of_the_others() {
 }
 
 /// A new driver's table, once it has read what `old` saved `age` ago, and these `records`.
-fn replayed(old: &mut Table, age: Duration, records: &[(u64, Phase, u64, Duration)]) -> Table {
+fn replayed(
+    old: &mut AttemptTable,
+    age: Duration,
+    records: &[(u64, Phase, u64, Duration)],
+) -> AttemptTable {
     let mut session = Session::default();
     old.save(&mut session, usize::MAX);
     let entries = old.take_unsaved();

@@ -7,7 +7,7 @@ use crc32fast::Hasher;
 
 use super::Damage;
 use super::compression::{Compressor, Expander};
-use super::frame::{Codec, FrameKind, Framer, HEADER_BYTES, Header, Seal};
+use super::frame::{Codec, Fingerprint, FrameKind, Framer, HEADER_BYTES, Header};
 use super::index::Index;
 use super::packed_block::PackedBlock;
 use crate::input::Intake;
@@ -162,7 +162,8 @@ impl Body {
         self.framer.put(&self.index, &mut index_frame);
         let mut crc = Hasher::new();
         crc.update(&index_frame);
-        let framer = (self.framer).sealed(intake.as_ref().map(Seal::of).unwrap_or_default());
+        let framer =
+            (self.framer).fingerprinted(intake.as_ref().map(Fingerprint::of).unwrap_or_default());
         let mut offset = index_frame.len() as u64;
         let mut bytes = written.iter_mut().flat_map(|chunk| chunk.as_mut());
         let mut gap = 0;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::Damage;
-use super::frame::{Framer, HEADER_BYTES, Seal};
+use super::frame::{Fingerprint, Framer, HEADER_BYTES};
 use crate::cuts::Cut;
 use crate::input::Intake;
 use crate::records::{Place, Point};
@@ -17,7 +17,7 @@ pub struct CutTable {
     sources: usize,
 }
 
-/// What a row has of each source: two places and a seal.
+/// What a row has of each source: two places and a fingerprint.
 const SOURCE_WORDS: usize = 5;
 /// In place of a source's number: the cut has no point.
 const NO_POINT: u32 = u32::MAX;
@@ -41,8 +41,14 @@ impl CutTable {
         for cut in cuts {
             let source = cut.point.map_or(NO_POINT, |point| point.source);
             let mut row = source.to_le_bytes().to_vec();
-            for (Range { start, end }, seal) in cut.straddles.iter().zip(&cut.seals) {
-                let words = [start.object, start.offset, end.object, end.offset, seal.0];
+            for (Range { start, end }, fingerprint) in cut.straddles.iter().zip(&cut.fingerprints) {
+                let words = [
+                    start.object,
+                    start.offset,
+                    end.object,
+                    end.offset,
+                    fingerprint.0,
+                ];
                 row.extend(words.into_iter().flat_map(u32::to_le_bytes));
             }
             framer.put_bytes(&row, &mut shard);
@@ -65,9 +71,12 @@ impl CutTable {
             .map(|word| u32::from_le_bytes(*word))
             .collect();
         let place = |object, offset| Place { object, offset };
-        let (straddles, seals): (Vec<_>, _) = (words[1..].as_chunks::<SOURCE_WORDS>().0.iter())
-            .map(|&[a, b, c, d, seal]| (place(a, b)..place(c, d), Seal(seal)))
-            .unzip();
+        let (straddles, fingerprints): (Vec<_>, _) = (words[1..]
+            .as_chunks::<SOURCE_WORDS>()
+            .0
+            .iter())
+        .map(|&[a, b, c, d, fingerprint]| (place(a, b)..place(c, d), Fingerprint(fingerprint)))
+        .unzip();
         let point = match words[0] {
             NO_POINT => None,
             source => {
@@ -83,7 +92,7 @@ impl CutTable {
         Ok(Cut {
             point,
             straddles,
-            seals,
+            fingerprints,
         })
     }
 }

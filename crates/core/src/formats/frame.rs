@@ -7,7 +7,7 @@
 //! | 4 | length of the payload, little-endian |
 //! | 1 | [`FrameKind`] |
 //! | 1 | format version |
-//! | 4 | CRC-32 of the object's name, the six bytes above and the payload, xor the frame's offset in the object, xor its [`Seal`] |
+//! | 4 | CRC-32 of the object's name, the six bytes above and the payload, xor the frame's offset in the object, xor its [`Fingerprint`] |
 
 use crc32fast::Hasher;
 use serde::de::DeserializeOwned;
@@ -100,9 +100,9 @@ pub fn frame_bytes(value: &impl Serialize) -> usize {
 /// that misreads makes a run whose frames are all sound, and a reader may come upon that copy at any
 /// time. The blocks of other objects have the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Seal(pub u32);
+pub struct Fingerprint(pub u32);
 
-impl Seal {
+impl Fingerprint {
     /// That of the blocks of a run that was made from `intake`.
     pub fn of(intake: &Intake) -> Self {
         let bytes = postcard::to_stdvec(intake).expect("stored types serialize");
@@ -115,7 +115,7 @@ impl Seal {
 #[derive(Clone, Copy, Debug)]
 pub struct Framer {
     name_crc: u32,
-    seal: Seal,
+    fingerprint: Fingerprint,
     /// Where the bytes that frames are taken from end in the object.
     end: Option<u64>,
 }
@@ -126,15 +126,18 @@ impl Framer {
     pub fn new(name: &str) -> Self {
         Self {
             name_crc: crc32fast::hash(name.as_bytes()),
-            seal: Seal::default(),
+            fingerprint: Fingerprint::default(),
             end: None,
         }
     }
 
-    /// The same, for frames that have `seal`.
+    /// The same, for frames that have `fingerprint`.
     #[must_use]
-    pub fn sealed(self, seal: Seal) -> Self {
-        Self { seal, ..self }
+    pub fn fingerprinted(self, fingerprint: Fingerprint) -> Self {
+        Self {
+            fingerprint,
+            ..self
+        }
     }
 
     /// The same, to take frames off the front of `bytes`, which lie at `start` in the object.
@@ -183,7 +186,7 @@ impl Framer {
             UNPLACED_FORMAT => 0,
             _ => offset as u32,
         };
-        header[6..].copy_from_slice(&(crc.finalize() ^ place ^ self.seal.0).to_le_bytes());
+        header[6..].copy_from_slice(&(crc.finalize() ^ place ^ self.fingerprint.0).to_le_bytes());
         header
     }
 

@@ -14,10 +14,10 @@ use crate::records::Layout;
 
 /// The files that hold bytes, end to end. It is cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Input(Source);
+pub struct Input(FileList);
 
 #[derive(Clone, Debug)]
-enum Source {
+enum FileList {
     Inline(Arc<Sequence>),
     Stored(Arc<StoredList>),
 }
@@ -25,7 +25,7 @@ enum Source {
 impl Input {
     /// The input that `files` make, in that order.
     pub fn new(files: &[InputFile]) -> Self {
-        Self(Source::Inline(Arc::new(Sequence::new(files.to_vec()))))
+        Self(FileList::Inline(Arc::new(Sequence::new(files.to_vec()))))
     }
 
     /// How many files hold bytes.
@@ -50,12 +50,12 @@ impl Input {
     pub fn splits(&self, layout: &Layout, count: u32) -> Splits {
         let even = |count| (0..=count).map(move |number| rank(self.weight(), count, number));
         let bounds = match &self.0 {
-            Source::Inline(sequence) => {
+            FileList::Inline(sequence) => {
                 let mut bounds: Vec<_> = even(count.max(1)).collect();
                 bounds.dedup_by_key(|weight| sequence.offset(layout, *weight));
                 bounds
             }
-            Source::Stored(list) => match list.most_splits(layout).min(count.into()) {
+            FileList::Stored(list) => match list.most_splits(layout).min(count.into()) {
                 _ if self.bytes() == 0 => vec![0],
                 count => even(count.max(1) as u32).collect(),
             },
@@ -69,8 +69,8 @@ impl Input {
 
     fn extent(&self) -> Extent {
         match &self.0 {
-            Source::Inline(sequence) => sequence.extent(),
-            Source::Stored(list) => list.extent(),
+            FileList::Inline(sequence) => sequence.extent(),
+            FileList::Stored(list) => list.extent(),
         }
     }
 }
@@ -79,7 +79,7 @@ impl From<&Files> for Input {
     fn from(files: &Files) -> Self {
         match files {
             Files::Inline(files) => Self::new(files),
-            Files::Stored(list) => Self(Source::Stored(Arc::new(list.clone()))),
+            Files::Stored(list) => Self(FileList::Stored(Arc::new(list.clone()))),
         }
     }
 }
@@ -103,8 +103,10 @@ impl Splits {
     /// of the whole.
     pub fn bytes(&self, splits: Range<u32>) -> u64 {
         let offset = |split: u32| match &self.input.0 {
-            Source::Inline(sequence) => sequence.offset(&self.layout, self.bounds[split as usize]),
-            Source::Stored(_) => {
+            FileList::Inline(sequence) => {
+                sequence.offset(&self.layout, self.bounds[split as usize])
+            }
+            FileList::Stored(_) => {
                 self.layout
                     .floor(rank(self.input.bytes(), self.count().max(1), split))
             }
@@ -116,8 +118,8 @@ impl Splits {
     pub fn select(&self, folder: &str, splits: Range<u32>) -> Selection {
         let bounds = &self.bounds[splits.start as usize..=splits.end as usize];
         let chosen = match &self.input.0 {
-            Source::Inline(sequence) => Chosen::Pieces(divide(sequence, &self.layout, bounds)),
-            Source::Stored(list) => {
+            FileList::Inline(sequence) => Chosen::Pieces(divide(sequence, &self.layout, bounds)),
+            FileList::Stored(list) => {
                 let (excerpt, weight_before) = list.excerpt(bounds[0]..bounds[bounds.len() - 1]);
                 let bounds = bounds.iter().map(|bound| bound - weight_before).collect();
                 Chosen::Listed { excerpt, bounds }

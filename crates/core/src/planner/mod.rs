@@ -372,9 +372,9 @@ fn round_sizes_below(bytes: u64) -> impl Iterator<Item = u64> {
     std::iter::successors(Some(two_digits(bytes)), smaller)
 }
 
-/// How many cells of at most `most_cell_bytes` to divide one sweep over `bytes` into: how test data
+/// How many cells of at most `most_cell_bytes` to divide one reading or writing of `bytes` into: how test data
 /// is made, and input is read for `verify`.
-pub fn sweep(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
+pub fn even_cells(platform: &Platform, bytes: u64, most_cell_bytes: u64) -> u32 {
     let cell_bytes = sizing::part_bytes(platform, bytes, platform.concurrency, 0)
         .max(sizing::smallest_cell_bytes(platform));
     bytes.div_ceil(cell_bytes.min(most_cell_bytes).max(1)) as u32

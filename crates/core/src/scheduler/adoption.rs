@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 use tracing::debug;
 
 use super::{Scheduler, Ticket};
-use crate::attempts::{Demand, Role, Table};
+use crate::attempts::{AttemptTable, Demand, Role};
 use crate::step::Span;
 
 impl Scheduler<'_> {
     /// Has `change` work on the table, and adopts the rows that it opens. It must close none that
     /// were open.
-    pub fn with_table<T>(&mut self, change: impl FnOnce(&mut Table) -> T) -> T {
+    pub fn with_table<T>(&mut self, change: impl FnOnce(&mut AttemptTable) -> T) -> T {
         let (known, opened) = (self.table.open.len(), self.table.opened());
         let result = change(self.table);
         if self.table.opened() > opened {

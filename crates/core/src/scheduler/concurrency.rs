@@ -10,7 +10,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::Tuning;
-use crate::attempts::{Attempt, Table};
+use crate::attempts::{Attempt, AttemptTable};
 use crate::platform::Platform;
 use crate::queue::Turn;
 use crate::step::Step;
@@ -137,7 +137,7 @@ impl Concurrency {
 
     /// Whether the function can have another worker of the size for `step`, beside those in `table`.
     /// Invocations that it refuses would hold up the others on the driver's link.
-    pub fn has_worker(&self, now: Duration, step: &Step, table: &Table) -> bool {
+    pub fn has_worker(&self, now: Duration, step: &Step, table: &AttemptTable) -> bool {
         let size = self.size_of(step);
         let has = |running: usize| now >= self.scaled_up_at(now, size, running as u32 + 1);
         let alike = |attempt: &&Attempt| attempt.launch.memory_bytes == size;

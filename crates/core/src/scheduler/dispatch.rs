@@ -11,7 +11,7 @@ use crate::attempts::{Demand, Role};
 use crate::formats::session::{Launch, Reason};
 use crate::names::Series;
 use crate::step::{Span, Step, StepId};
-use crate::tuning::LEASE_PERIOD;
+use crate::tuning::HEARTBEAT_PERIOD;
 
 impl Scheduler<'_> {
     /// Starts the most urgent work that has a slot and that the store can take.
@@ -195,7 +195,7 @@ impl Scheduler<'_> {
         period
             .min(usual.mul_f64(self.tuning.late))
             .div_f64(served_share.powi(2))
-            .clamp(LEASE_PERIOD.0, LEASE_PERIOD.1)
+            .clamp(HEARTBEAT_PERIOD.0, HEARTBEAT_PERIOD.1)
     }
 
     fn steady_reads_per_s(&self, step: &Step) -> f64 {

@@ -31,7 +31,7 @@
 //! Five modules put them together, in the order of an attempt's life: `dispatch` starts it or
 //! `adoption` takes it over, `monitor` follows its record, `idle` gives it help when slots are free,
 //! and `recovery` deals with what it leaves undone. All that is known of it is in its row of the
-//! [`Table`]. An attempt has cells, a worker and a slot, and loses them thus:
+//! [`AttemptTable`]. An attempt has cells, a worker and a slot, and loses them thus:
 //!
 //! | verb | cells | worker | slot |
 //! | --- | --- | --- | --- |
@@ -89,7 +89,7 @@ use speeds::Speeds;
 pub use tuning::{Tuning, TuningError};
 
 pub use crate::attempts::Ticket;
-use crate::attempts::{Attempt, LONGEST_GAP, Role, Table};
+use crate::attempts::{Attempt, AttemptTable, LONGEST_GAP, Role};
 pub use crate::formats::session::{Limit, Reason};
 use crate::platform::Platform;
 use crate::step::{PassOutlook, Step, StepId};
@@ -119,7 +119,7 @@ pub struct Config {
 /// The scheduler of one job.
 #[derive(Debug)]
 pub struct Scheduler<'t> {
-    table: &'t mut Table,
+    table: &'t mut AttemptTable,
     platform: Platform,
     config: Config,
     tuning: Tuning,
@@ -155,7 +155,7 @@ impl<'t> Scheduler<'t> {
     /// Schedules `steps`, of which the cells in `stored` are already done, from the present time
     /// of `table`. The workers that are running there are adopted.
     pub fn new(
-        table: &'t mut Table,
+        table: &'t mut AttemptTable,
         steps: Vec<Step>,
         stored: impl IntoIterator<Item = (StepId, u32)>,
         platform: &Platform,
@@ -202,7 +202,7 @@ impl<'t> Scheduler<'t> {
     }
 
     /// The attempts.
-    pub fn table(&self) -> &Table {
+    pub fn table(&self) -> &AttemptTable {
         self.table
     }
 

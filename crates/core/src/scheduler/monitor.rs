@@ -14,7 +14,7 @@ use crate::attempts::{Attempt, Event, Role};
 use crate::report::{Phase, Report};
 use crate::safeguard::Safeguard;
 use crate::task::Stop;
-use crate::tuning::{LEASE_PERIOD, VANISHED};
+use crate::tuning::{HEARTBEAT_PERIOD, VANISHED};
 
 impl Scheduler<'_> {
     /// Takes in the end of an invocation.
@@ -158,10 +158,10 @@ impl Scheduler<'_> {
         let due = if attempt.has_ended() {
             self.now + self.tuning.exit
         } else if attempt.role == Role::Stray {
-            self.now + attempt.renewal_pause().max(LEASE_PERIOD.0)
+            self.now + attempt.renewal_pause().max(HEARTBEAT_PERIOD.0)
         } else if attempt.demand.opening > 0.0 {
             let age = self.now.saturating_sub(attempt.started);
-            let pause = (age / 4).min(LEASE_PERIOD.1);
+            let pause = (age / 4).min(HEARTBEAT_PERIOD.1);
             (attempt.started + self.admission.round_trip()).max(self.now + pause)
         } else {
             let renewed =

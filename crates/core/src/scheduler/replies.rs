@@ -9,11 +9,11 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::{Action, Assignment, Reason, Scheduler, Ticket, Tuning};
-use crate::attempts::{Attempt, Role, Table};
+use crate::attempts::{Attempt, AttemptTable, Role};
 use crate::formats::session::Launch;
 use crate::step::{Kind, Span};
 use crate::task::PROBE_TIME;
-use crate::tuning::{LEASE_PERIOD, VANISHED};
+use crate::tuning::{HEARTBEAT_PERIOD, VANISHED};
 
 #[derive(Debug)]
 pub(super) struct Replies {
@@ -25,7 +25,7 @@ pub(super) struct Replies {
 
 impl Replies {
     /// An earlier run may have given up on its probes, and has then waited in vain for this one.
-    pub fn new(table: &Table, tuning: &Tuning) -> Self {
+    pub fn new(table: &AttemptTable, tuning: &Tuning) -> Self {
         let probes = (table.open.values()).filter(|it| it.launch.kind == Kind::Probe);
         Self {
             first_serial: table.opened(),
@@ -104,7 +104,7 @@ impl Scheduler<'_> {
             launch,
             reason,
             replace: false,
-            lease_period: LEASE_PERIOD.1,
+            lease_period: HEARTBEAT_PERIOD.1,
             trial: None,
             reads_per_s: None,
         }))

@@ -33,7 +33,7 @@ impl Rig {
         Self::with_table(table(), cells, workers)
     }
 
-    fn with_table(table: Table, cells: u32, workers: u32) -> Self {
+    fn with_table(table: AttemptTable, cells: u32, workers: u32) -> Self {
         let table = Box::leak(Box::new(table));
         let config = Config {
             keeps_sources: false,
@@ -110,13 +110,13 @@ impl Rig {
     }
 }
 
-fn table() -> Table {
+fn table() -> AttemptTable {
     let prices = Prices::lambda(Architecture::X86_64);
-    Table::new(0, Duration::ZERO, prices, Duration::from_secs(900))
+    AttemptTable::new(0, Duration::ZERO, prices, Duration::from_secs(900))
 }
 
 /// A table in which another driver's workers are at `spans` of the merge, oldest first.
-fn inherited(spans: impl IntoIterator<Item = Range<u32>>) -> Table {
+fn inherited(spans: impl IntoIterator<Item = Range<u32>>) -> AttemptTable {
     let mut table = table();
     for (cells, number) in spans.into_iter().zip(0..) {
         let record = Report {

@@ -8,7 +8,7 @@ use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
 use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::digest::{self, Digest};
-use skysort_core::formats::frame::{FrameKind, Framer, HEADER_BYTES, Header, Seal};
+use skysort_core::formats::frame::{Fingerprint, FrameKind, Framer, HEADER_BYTES, Header};
 use skysort_core::formats::index::Index;
 use skysort_core::formats::job::{Job, Outcome};
 use skysort_core::formats::manifest::Manifest;
@@ -72,7 +72,11 @@ pub fn rechecksummed(bytes: &[u8]) -> Vec<u8> {
 fn framer_of_blocks(mut object: &[u8]) -> Framer {
     let framer = Framer::new(OBJECT_NAME);
     let index = framer.take::<Index>(&mut object);
-    framer.sealed(index.map(|it| Seal::of(&it.intake)).unwrap_or_default())
+    framer.fingerprinted(
+        index
+            .map(|it| Fingerprint::of(&it.intake))
+            .unwrap_or_default(),
+    )
 }
 
 pub fn job(bytes: &[u8]) -> Result<Job, Damage> {

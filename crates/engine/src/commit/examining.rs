@@ -186,8 +186,8 @@ impl Parts {
             false => damaged(CHANGED),
         };
         let (summary, crc32) = match (label_of(head), entry) {
-            (Some(label), _) if label.seal.is_none_or(|seal| seal.cell == cell) => {
-                (label.summary, label.seal.map(|seal| seal.crc32))
+            (Some(label), _) if label.binding.is_none_or(|binding| binding.cell == cell) => {
+                (label.summary, label.binding.map(|binding| binding.crc32))
             }
             (Some(_), _) => return Ok(damaged(CHANGED)),
             (None, Some(entry)) if is_plain => match entry.crc32 {

@@ -155,7 +155,7 @@ impl<'a> Inspector<'a> {
         }
         // An earlier version's entry of a plain file has no CRC, but the label that fits the entry has.
         let label = label_of(&head).filter(|label| file.describes(&label.summary));
-        let crc32 = file.crc32.or(label.and_then(|it| Some(it.seal?.crc32)));
+        let crc32 = file.crc32.or(label.and_then(|it| Some(it.binding?.crc32)));
         self.check(&file.path, &head, &file.summary(), crc32, proof)
             .await
     }

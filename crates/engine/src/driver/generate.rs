@@ -271,7 +271,7 @@ fn file_count(request: &GenerateRequest, platform: &Platform) -> Result<u32> {
             largest: most_bytes(1),
         }),
         Some(file_bytes) => Ok(bytes.div_ceil(file_bytes)),
-        None => Ok(planner::sweep(platform, bytes, most_bytes(2)).into()),
+        None => Ok(planner::even_cells(platform, bytes, most_bytes(2)).into()),
     };
     let files = files?.min(bytes / record_bytes);
     let too_many = || {

@@ -1,8 +1,8 @@
-//! `jobs`: the unfinished jobs of a deployment, found by their tickets.
+//! `jobs`: the unfinished jobs of a deployment, found by their entries.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use skysort_core::names::Scratch;
-use skysort_core::queue::{QUEUE, Ticket};
+use skysort_core::queue::{QUEUE, QueueEntry};
 use tokio::time::timeout;
 
 use super::{Client, State, Status, queue};
@@ -13,11 +13,11 @@ use crate::store::{Location, Object, Store, StoreError};
 /// How many jobs are looked at side by side.
 const JOBS_AT_ONCE: usize = 8;
 
-/// A job that has a ticket.
+/// A job that has an entry.
 #[derive(Clone, Debug)]
 pub struct Listed {
     /// What its driver last said. One that has lapsed wants no slots.
-    pub ticket: Ticket,
+    pub entry: QueueEntry,
     /// Where it stands.
     pub standing: Standing,
     /// What its OUTPUT says of it, unless that has been emptied or cannot be read.
@@ -60,39 +60,37 @@ impl Client {
         let mut jobs = Vec::from_iter(jobs.into_iter().flatten());
 
         let is_abandoned = |job: &Listed| job.standing == Standing::Abandoned;
-        jobs.sort_by(|a, b| {
-            (is_abandoned(a).cmp(&is_abandoned(b))).then(a.ticket.order(&b.ticket))
-        });
+        jobs.sort_by(|a, b| (is_abandoned(a).cmp(&is_abandoned(b))).then(a.entry.order(&b.entry)));
         let driven = jobs.partition_point(|job| !is_abandoned(job));
-        let tickets = Vec::from_iter(jobs[..driven].iter().map(|job| job.ticket.clone()));
+        let entries = Vec::from_iter(jobs[..driven].iter().map(|job| job.entry.clone()));
         for job in &mut jobs[..driven] {
-            if job.ticket.turn(&tickets, fleet.platform.concurrency).slots == 0 {
+            if job.entry.turn(&entries, fleet.platform.concurrency).slots == 0 {
                 job.standing = Standing::Waiting;
             }
         }
         Ok(jobs)
     }
 
-    /// The job whose ticket is `object`, unless it has ended.
+    /// The job whose entry is `object`, unless it has ended.
     async fn look_at(
         &self,
         store: &Store,
         scratch: &Scratch,
         object: Object,
     ) -> Result<Option<Listed>> {
-        let mut ticket = match queue::read(store, &object.path).await {
+        let mut entry = match queue::read(store, &object.path).await {
             Err(StoreError::Missing(_)) => return Ok(None),
             Err(error @ StoreError::Damaged(..)) => {
                 self.notice(format!("a job is left out, because {error}"));
                 return Ok(None);
             }
-            ticket => ticket?,
+            entry => entry?,
         };
         let is_newer_than = |most| object.age.is_some_and(|age| age < most);
         if !is_newer_than(queue::LAPSE) {
-            ticket.need.wanted = 0;
+            entry.need.wanted = 0;
         }
-        let status = match ticket.output.parse::<Location>() {
+        let status = match entry.output.parse::<Location>() {
             Ok(output) if output.is_s3() => match self.job(&output).status().await {
                 // If the queue is silent too, the next request would wait for as long again.
                 Err(error) if error.kind() == ErrorKind::Outage => {
@@ -105,7 +103,7 @@ impl Client {
             _ => None,
         };
         // Another job has its OUTPUT, so it can never go on.
-        if status.as_ref().is_some_and(|it| it.job.id != ticket.job) {
+        if status.as_ref().is_some_and(|it| it.job.id != entry.job) {
             return Ok(None);
         }
         let has_driver = match status.as_ref().map(|status| status.state) {
@@ -116,8 +114,8 @@ impl Client {
         let held_bytes = match &status {
             Some(status) => status.held_bytes,
             None => {
-                let work = store.with_scratch(ticket.job, scratch);
-                Some(work.stored_bytes(&ticket.job.work_folder()).await?)
+                let work = store.with_scratch(entry.job, scratch);
+                Some(work.stored_bytes(&entry.job.work_folder()).await?)
             }
         };
         Ok(Some(Listed {
@@ -125,7 +123,7 @@ impl Client {
                 true => Standing::Running,
                 false => Standing::Abandoned,
             },
-            ticket,
+            entry,
             status,
             held_bytes,
         }))

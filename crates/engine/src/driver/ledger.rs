@@ -1,11 +1,11 @@
-//! One command's [`Table`] of attempts, and the session in which it stores that.
+//! One command's [`AttemptTable`] of attempts, and the session in which it stores that.
 //!
 //! A run lends the table to its scheduler. So the two are separate fields, and what a
 //! [`Recorder`] does meanwhile takes the table as an argument.
 
 use std::time::Duration;
 
-use skysort_core::attempts::Table;
+use skysort_core::attempts::AttemptTable;
 use skysort_core::cost::{Bill, Prices, Requests, Usage};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::session::{AttemptEntry, Hold, Limit, Limits, Request, Session};
@@ -45,7 +45,7 @@ const UNSAVED_SHARE: f64 = 0.02;
 const FEWEST_UNSAVED: u32 = 4;
 
 pub(super) struct Ledger {
-    pub table: Table,
+    pub table: AttemptTable,
     pub recorder: Recorder,
     /// What `verify` is reading.
     pub check: Option<Check>,
@@ -101,7 +101,7 @@ impl Ledger {
         let clock = Clock::new(client);
         let origin = clock.now().saturating_sub(started.elapsed());
         let timeout = Duration::try_from_secs_f64(platform.timeout_s).unwrap_or(Duration::MAX);
-        let mut table = Table::new(client.new_session_id(), origin, prices, timeout);
+        let mut table = AttemptTable::new(client.new_session_id(), origin, prices, timeout);
         table.set_first(true);
         Self {
             table,
@@ -336,14 +336,14 @@ impl Recorder {
     }
 
     /// Tells `table` the time, the state of the link, and what the driver itself has used.
-    pub fn advance<'t>(&self, table: &'t mut Table) -> &'t mut Table {
+    pub fn advance<'t>(&self, table: &'t mut AttemptTable) -> &'t mut AttemptTable {
         table.advance(self.clock.now());
         table.watch_link(self.term.as_ref().map(Term::is_fresh));
         table.set_driver_usage(self.stores.usage());
         table
     }
 
-    fn bill(&self, table: &Table) -> Bill {
+    fn bill(&self, table: &AttemptTable) -> Bill {
         let mut bill = table.bill();
         bill.retrieval_dollars += self.repriced_dollars;
         bill
@@ -352,7 +352,7 @@ impl Recorder {
     /// Notes how far the `passes` have come and what holds them back, and gives that with the bill.
     pub fn progress(
         &mut self,
-        table: &mut Table,
+        table: &mut AttemptTable,
         mut passes: Vec<PassProgress>,
         limit: Option<Limit>,
     ) -> Progress {
@@ -390,7 +390,7 @@ impl Recorder {
 
     /// Starts to save the session, unless a save is still waiting for the one before it.
     /// The receiver is told if the save succeeds.
-    pub fn save(&self, table: &mut Table) -> Option<oneshot::Receiver<()>> {
+    pub fn save(&self, table: &mut AttemptTable) -> Option<oneshot::Receiver<()>> {
         let room = self.job.as_ref()?.writer.drafts.try_reserve().ok()?;
         let (pending, saved) = oneshot::channel();
         room.send(Draft {
@@ -402,7 +402,7 @@ impl Recorder {
 
     /// Under a cost limit, looks in the background for workers that `table` lacks, such as those that
     /// were run twice. Without one, it is enough to find them when the job ends.
-    pub fn look_around(&mut self, table: &mut Table) {
+    pub fn look_around(&mut self, table: &mut AttemptTable) {
         let is_limited = (self.session.request.as_ref()).is_some_and(|it| it.max_dollars.is_some());
         let buckets = self.session.files.as_ref().map_or(0, |it| it.scratch.count);
         let look_dollars = writes_dollars(table.prices(), 1 + buckets.max(1));
@@ -428,14 +428,14 @@ impl Recorder {
     }
 
     /// The error of a job that cannot go on within its cost limit.
-    pub fn cost_limit(&self, table: &Table) -> Error {
+    pub fn cost_limit(&self, table: &AttemptTable) -> Error {
         let request = self.session.request.as_ref();
         let limit = request.and_then(|it| it.max_dollars).unwrap_or_default();
         cost_limit(table.bill().dollars(), limit, self.forecast_dollars)
     }
 
     /// The session as it stands. It lists the open rows if they are `most` or fewer.
-    fn draft(&self, table: &mut Table, most: usize) -> Draft {
+    fn draft(&self, table: &mut AttemptTable, most: usize) -> Draft {
         let mut session = self.session.clone();
         self.advance(table).save(&mut session, most);
         // A save grows with the running workers, so many of them make early ones rarer.

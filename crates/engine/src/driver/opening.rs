@@ -91,9 +91,9 @@ impl Client {
         let output = access.output();
         let fleet = async {
             let fleet = self.fleet(&access).await?;
-            let tickets =
+            let entries =
                 (output.store.first_of(&fleet.scratch)).filter(|_| intent == Intent::Sort);
-            Result::<_>::Ok((fleet, tickets.map(|it| Queue::watch(it, Clock::new(self)))))
+            Result::<_>::Ok((fleet, entries.map(|it| Queue::watch(it, Clock::new(self)))))
         };
         let (listing, latest, fleet) = tokio::join!(
             Listing::read(&access.stores, inputs, layout, request.spec.waivers()),

@@ -1,10 +1,10 @@
 //! A driver's place in the [queue](skysort_core::queue) of its deployment.
 //!
-//! Tickets lie in the first scratch bucket, so a deployment without one has no queue. In each
-//! *round* a driver rewrites its ticket and reads the others'. Nothing waits for a round, and one
+//! Entries lie in the first scratch bucket, so a deployment without one has no queue. In each
+//! *round* a driver rewrites its entry and reads the others'. Nothing waits for a round, and one
 //! that fails changes nothing: what was read before lapses, and the job goes on as if it were alone.
 //!
-//! A ticket stays until its job has ended, which is how `jobs` finds the abandoned ones.
+//! An entry stays until its job has ended, which is how `jobs` finds the abandoned ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use skysort_core::formats::sealed::{seal, unseal};
 use skysort_core::names::JobId;
-use skysort_core::queue::{Need, QUEUE, Ticket, Turn};
+use skysort_core::queue::{Need, QUEUE, QueueEntry, Turn};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +23,7 @@ use crate::store::{Condition, END, Object, Store, StoreError, Written};
 
 /// The time between the rounds of a job that is alone.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
-/// The same while it leaves half the quota free and is refused no worker. Its ticket then lapses, but
+/// The same while it leaves half the quota free and is refused no worker. Its entry then lapses, but
 /// it is in nobody's way, and rounds would be a large part of a tiny job's bill.
 const RARE_PERIOD: Duration = Duration::from_secs(30);
 /// The same beside other jobs, where freed slots idle until the next job hears of them.
@@ -34,11 +34,11 @@ const PERIOD_PER_JOB: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A write that is given up so is still watched for this long, since it could yet take effect.
 const WRITE_PATIENCE: Duration = Duration::from_secs(7);
-/// How long a job that has ended waits for such writes, and then for the deletion of its ticket.
+/// How long a job that has ended waits for such writes, and then for the deletion of its entry.
 const LEAVING_PATIENCE: Duration = Duration::from_secs(13);
-/// A ticket of this age counts no more. That allows for one request that is given up.
+/// An entry of this age counts no more. That allows for one request that is given up.
 pub(super) const LAPSE: Duration = Duration::from_secs(8);
-/// A ticket of this age has no driver, even one whose rounds are rare.
+/// An entry of this age has no driver, even one whose rounds are rare.
 pub(super) const ABANDONED: Duration = RARE_PERIOD.saturating_add(LAPSE);
 
 /// Jobs that start together have not seen each other, and a long job's workers take up to 10 s to stop. So
@@ -52,31 +52,31 @@ const LONG_JOB_S: f64 = 30.0;
 pub(super) struct Queue {
     store: Store,
     clock: Clock,
-    /// This job's ticket as it was last written, once the job has joined.
-    own: Option<Ticket>,
+    /// This job's entry as it was last written, once the job has joined.
+    own: Option<QueueEntry>,
     view: View,
     round: Option<AbortOnDropHandle<View>>,
-    /// The writes of the ticket that are under way.
+    /// The writes of the entry that are under way.
     writes: Vec<AbortOnDropHandle<()>>,
-    /// When the job last began a round with its ticket.
+    /// When the job last began a round with its entry.
     last_round: Option<Duration>,
 }
 
 /// What the rounds have found.
 #[derive(Clone, Default)]
 struct View {
-    /// The ETag of this job's ticket. Writes are conditional, so that one which arrives late cannot
-    /// bring back a ticket that has been deleted.
+    /// The ETag of this job's entry. Writes are conditional, so that one which arrives late cannot
+    /// bring back an entry that has been deleted.
     etag: Option<String>,
     /// Whether a round has tried to write it.
     has_written: bool,
-    /// The other jobs' tickets, by name.
+    /// The other jobs' entries, by name.
     others: BTreeMap<String, Seen>,
 }
 
 #[derive(Clone)]
 struct Seen {
-    ticket: Ticket,
+    entry: QueueEntry,
     etag: String,
     lapses_at: Duration,
 }
@@ -99,7 +99,7 @@ impl Queue {
 
     /// Makes this the place of `job`.
     pub fn join(&mut self, job: JobId, output: String) {
-        self.own = Some(Ticket {
+        self.own = Some(QueueEntry {
             job,
             output,
             since: self.clock.now().as_secs_f64(),
@@ -108,7 +108,7 @@ impl Queue {
     }
 
     /// The job's turn at `quota`, if it has joined. If a round is due, it tells the others the job's
-    /// `need`. So a ticket is renewed only while its driver is at work.
+    /// `need`. So an entry is renewed only while its driver is at work.
     pub fn turn(&mut self, need: Need, quota: u32, is_refused: bool) -> Option<Turn> {
         let now = self.clock.now();
         if let Some(view) = take_finished(&mut self.round) {
@@ -122,16 +122,16 @@ impl Queue {
             jobs => BUSY_PERIOD + PERIOD_PER_JOB * jobs,
         };
         let is_due = self.round.is_none() && self.last_round.is_none_or(|at| now >= at + period);
-        // Between rounds the job goes by the ticket that the others see, so that all agree.
+        // Between rounds the job goes by the entry that the others see, so that all agree.
         if is_due || self.last_round.is_none() {
             own.need = need;
         }
         if is_due {
-            tracing::debug!(job = %own.job, ?need, others = self.view.others.len(), "renewing the ticket");
+            tracing::debug!(job = %own.job, ?need, others = self.view.others.len(), "renewing the entry");
             self.last_round = Some(now);
             self.start_round();
         }
-        let others = self.view.others.values().map(|it| &it.ticket);
+        let others = self.view.others.values().map(|it| &it.entry);
         let own = self.own.as_ref()?;
         let mut turn = own.turn(others, quota);
         let is_new = !self.view.has_written && now.as_secs_f64() < own.since + FIRST_ROUND_S;
@@ -141,12 +141,12 @@ impl Queue {
         Some(turn)
     }
 
-    /// Deletes the ticket of the `job`, which has ended, once no write of it is under way.
+    /// Deletes the entry of the `job`, which has ended, once no write of it is under way.
     pub async fn leave(self, job: JobId) {
         drop(self.round);
         let leave = async {
             join_all(self.writes).await;
-            self.store.delete(&[Ticket::name(job)]).await
+            self.store.delete(&[QueueEntry::name(job)]).await
         };
         let _ = timeout(LEAVING_PATIENCE, leave).await;
     }
@@ -158,10 +158,10 @@ impl Queue {
         self.round = Some(AbortOnDropHandle::new(tokio::spawn(round)));
     }
 
-    /// Gives the ETag of `ticket`, if it is stored.
-    fn start_write(&mut self, ticket: &Ticket) -> oneshot::Receiver<String> {
-        let (store, name) = (self.store.clone(), Ticket::name(ticket.job));
-        let payload = seal(ticket).into();
+    /// Gives the ETag of `entry`, if it is stored.
+    fn start_write(&mut self, entry: &QueueEntry) -> oneshot::Receiver<String> {
+        let (store, name) = (self.store.clone(), QueueEntry::name(entry.job));
+        let payload = seal(entry).into();
         let condition = (self.view.etag.clone()).map_or(Condition::Absent, Condition::Matches);
         let (stored, etag) = oneshot::channel();
         let write = async move {
@@ -176,14 +176,14 @@ impl Queue {
     }
 }
 
-/// Waits for the write of the job's `own` ticket, and brings `view` up to date.
+/// Waits for the write of the job's `own` entry, and brings `view` up to date.
 async fn round(
     store: Store,
     clock: Clock,
     own: Option<(JobId, oneshot::Receiver<String>)>,
     mut view: View,
 ) -> View {
-    let name = own.as_ref().map(|(job, _)| Ticket::name(*job));
+    let name = own.as_ref().map(|(job, _)| QueueEntry::name(*job));
     let write = async { briefly(own?.1).await };
     let look = async {
         let now = clock.now();
@@ -192,15 +192,15 @@ async fn round(
             (listed.into_iter()).partition(|it| Some(&it.path) == name.as_ref());
         let see = async |object: Object| {
             let left = LAPSE.checked_sub(object.age?)?;
-            let ticket = match view.others.get(&object.path) {
-                Some(known) if known.etag == object.etag => known.ticket.clone(),
+            let entry = match view.others.get(&object.path) {
+                Some(known) if known.etag == object.etag => known.entry.clone(),
                 known => match briefly(read(&store, &object.path)).await {
-                    Some(ticket) => ticket,
+                    Some(entry) => entry,
                     None => return Some((object.path, known?.clone())),
                 },
             };
             let seen = Seen {
-                ticket,
+                entry,
                 etag: object.etag,
                 lapses_at: now + left,
             };
@@ -221,20 +221,20 @@ async fn round(
     view
 }
 
-/// The ticket called `name`.
-pub(super) async fn read(store: &Store, name: &str) -> Result<Ticket, StoreError> {
+/// The entry called `name`.
+pub(super) async fn read(store: &Store, name: &str) -> Result<QueueEntry, StoreError> {
     store.fetch(name, 0..END, unseal).await
 }
 
-/// The OUTPUT on the ticket of `job`, if that can be read.
+/// The OUTPUT on the entry of `job`, if that can be read.
 pub(super) async fn output_of(store: &Store, job: JobId) -> Option<String> {
-    let ticket = briefly(read(store, &Ticket::name(job))).await?;
-    Some(ticket.output)
+    let entry = briefly(read(store, &QueueEntry::name(job))).await?;
+    Some(entry.output)
 }
 
-/// Deletes the ticket of a `job` that has ended. One that stays holds up nobody, and expires.
+/// Deletes the entry of a `job` that has ended. One that stays holds up nobody, and expires.
 pub(super) async fn delete(store: &Store, job: JobId) {
-    briefly(store.aside().delete(&[Ticket::name(job)])).await;
+    briefly(store.aside().delete(&[QueueEntry::name(job)])).await;
 }
 
 async fn briefly<T, E>(request: impl Future<Output = Result<T, E>>) -> Option<T> {

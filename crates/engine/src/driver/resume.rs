@@ -62,8 +62,8 @@ impl Client {
         let client = last.map_or_else(|| self.clone(), |last| self.following(last));
         let fleet = client.fleet(&access).await?;
         let mut ledger = Ledger::new(&client, started, &access, &fleet.platform);
-        let tickets = output.store.first_of(&fleet.scratch);
-        ledger.queue = tickets.map(|it| Queue::watch(it, Clock::new(self)));
+        let entries = output.store.first_of(&fleet.scratch);
+        ledger.queue = entries.map(|it| Queue::watch(it, Clock::new(self)));
         let comparison = Comparison::new(&access.stores, &request);
         let mut open = OpenJob::existing(fleet, output, stored);
         open.comparison = Some(comparison);

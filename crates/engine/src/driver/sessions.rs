@@ -1,4 +1,4 @@
-//! What a job's drivers have stored of its attempts, and replaying that into a [`Table`].
+//! What a job's drivers have stored of its attempts, and replaying that into a [`AttemptTable`].
 //!
 //! A *session* is one run of a driver. It rewrites its own record every few seconds, through a
 //! [`writer`]. What its workers have done since is in their records, and nowhere else.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
-use skysort_core::attempts::{Table, Ticket};
+use skysort_core::attempts::{AttemptTable, Ticket};
 use skysort_core::cost::{Architecture, Prices};
 use skysort_core::formats::sealed::seal;
 use skysort_core::formats::session::{AttemptEntry, AttemptPage, Leader, Session};
@@ -81,7 +81,7 @@ pub(super) struct News {
 }
 
 impl Known {
-    pub fn new(table: &Table, purpose: Purpose) -> Self {
+    pub fn new(table: &AttemptTable, purpose: Purpose) -> Self {
         let is_followed = |ticket: &Ticket| table.is_open(*ticket);
         let estimated = table.tickets(|it| it.estimated).into_iter();
         Self {
@@ -118,7 +118,7 @@ impl Sessions {
     }
 
     /// The table of a command that starts no workers, and has the name `session`.
-    pub async fn table(&mut self, session: u32, purpose: Purpose) -> Result<Table> {
+    pub async fn table(&mut self, session: u32, purpose: Purpose) -> Result<AttemptTable> {
         // These are the prices of sessions that do not say what they paid.
         let prices = match self.store.is_local() {
             true => Prices::default(),
@@ -126,7 +126,7 @@ impl Sessions {
         };
         // The store tells only ages, so any time will do that is later than they reach back.
         let now = Duration::from_secs(u32::MAX.into());
-        let mut table = Table::new(session, now, prices, Duration::MAX);
+        let mut table = AttemptTable::new(session, now, prices, Duration::MAX);
         let news = self.read(Known::new(&table, purpose)).await?;
         let mut sessions = self.stored.values();
         table.set_prices(sessions.find_map(|(it, _)| it.prices).unwrap_or(prices));
@@ -191,7 +191,7 @@ impl Sessions {
     }
 
     /// Every session, oldest first, with its rows of `table`.
-    pub fn with_rows(&self, table: &Table) -> Vec<Session> {
+    pub fn with_rows(&self, table: &AttemptTable) -> Vec<Session> {
         let starts = self.stored.values().map(|(it, _)| it.started_at);
         // This stands in for a session that is damaged, or whose driver died before it saved it.
         let unsaved = Session {
@@ -253,7 +253,7 @@ impl Sessions {
     }
 
     /// Takes `news` into `table`.
-    pub fn replay(&self, news: News, table: &mut Table) {
+    pub fn replay(&self, news: News, table: &mut AttemptTable) {
         let mut followed = BTreeSet::new();
         if news.purpose == Purpose::Run {
             followed.extend(table.open_tickets());
@@ -291,7 +291,7 @@ impl Sessions {
     /// by its record and that record's age. Such workers end with their driver.
     pub fn end_local_workers(
         &self,
-        table: &mut Table,
+        table: &mut AttemptTable,
         is_over: impl Fn(&Session, Duration) -> bool,
     ) {
         for (&id, (session, age)) in &self.stored {

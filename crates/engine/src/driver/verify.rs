@@ -136,8 +136,10 @@ impl Client {
                     concurrency: self.most_workers(&fleet.platform),
                     ..fleet.platform
                 };
-                let splits =
-                    input.splits(&layout, planner::sweep(&platform, input.weight(), 1 << 30));
+                let splits = input.splits(
+                    &layout,
+                    planner::even_cells(&platform, input.weight(), 1 << 30),
+                );
                 let scan = Scan {
                     form: manifest.form.clone(),
                     profile: manifest.profile.clone(),

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use skysort_core::cuts::{self, Window};
 use skysort_core::formats::cut_table::CutTable;
 use skysort_core::formats::digest::{Digest, Spans};
-use skysort_core::formats::frame::{Framer, Seal};
+use skysort_core::formats::frame::{Fingerprint, Framer};
 use skysort_core::formats::index::Index;
 use skysort_core::formats::sealed::unseal;
 use skysort_core::input::Intake;
@@ -83,7 +83,7 @@ async fn runs(invocation: &Invocation, group: &Group) -> Result<(Vec<Window>, In
         check_splits(invocation, &runs, &indexes).await?;
     }
     let window = |index: Index| Window {
-        seal: Seal::of(&index.intake),
+        fingerprint: Fingerprint::of(&index.intake),
         indexes: vec![index],
         ..Window::default()
     };
@@ -151,7 +151,7 @@ async fn groups(
             first_object: cells.start,
             bytes_before: digest.bytes_before(cells.start),
             indexes: source.indexes(digest, cells).await?,
-            seal: Seal::default(),
+            fingerprint: Fingerprint::default(),
         })
     };
     let needed = cuts::objects_needed(&digests, first, last);

@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::purse::{Purse, WATCH_PERIOD};
-use super::lease::{LeaseHolder, Renewal};
+use super::heartbeat::{LeaseHolder, Renewal};
 use super::outbox::{Meter, Outbox, Upload};
 use crate::commit::read_briefly;
 use crate::store::{Location, Store, Stores};
@@ -39,7 +39,7 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a worker whose work is over waits for a renewal that is under way.
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_secs(1);
 
-/// How often a worker looks whether its lease has lapsed.
+/// How often a worker looks whether its heartbeat has lapsed.
 const LEASE_TICK: Duration = Duration::from_secs(2);
 
 /// The least time from a driver's death until another takes its place.
@@ -132,7 +132,7 @@ impl Invocation {
             () = self.work_and_close(time_left, produce) => {}
             // The store has kept it from closing in good order, so it ends as if it were killed.
             () = self.watch_allowance() => {}
-            () = self.watch_lease(), if self.task.lease.is_some() => {}
+            () = self.watch_heartbeat(), if self.task.heartbeat.is_some() => {}
         }
         self.snapshot(true)
     }
@@ -142,7 +142,11 @@ impl Invocation {
         time_left: Duration,
         produce: impl AsyncFn(&Self, Outbox) -> Result<(), Stop>,
     ) {
-        let name = self.task.lease.as_ref().map(|lease| lease.name.clone());
+        let name = self
+            .task
+            .heartbeat
+            .as_ref()
+            .map(|heartbeat| heartbeat.name.clone());
         let mut holder = name.map(|name| LeaseHolder::new(self.output.clone(), name));
         let finished = CancellationToken::new();
         let work = async {
@@ -153,7 +157,7 @@ impl Invocation {
             biased;
             _ = futures::future::join3(
                 work,
-                self.keep_lease(holder.as_mut(), &finished),
+                self.keep_heartbeat(holder.as_mut(), &finished),
                 self.stand_trial(&finished),
             ) => {}
             () = self.watch(time_left) => {}
@@ -176,7 +180,11 @@ impl Invocation {
             )
             .await;
         }
-        let keeps_receipts = self.task.lease.as_ref().is_some_and(|it| it.keeps_receipts);
+        let keeps_receipts = self
+            .task
+            .heartbeat
+            .as_ref()
+            .is_some_and(|it| it.keeps_receipts);
         if keeps_receipts && holder.as_ref().is_some_and(LeaseHolder::is_closed) {
             self.report().slim();
         }
@@ -210,7 +218,11 @@ impl Invocation {
         Report {
             is_spent: is_cut_short && stop == Some(Stop::Yield),
             stop,
-            launch: self.task.lease.as_ref().and_then(|lease| lease.launch),
+            launch: self
+                .task
+                .heartbeat
+                .as_ref()
+                .and_then(|heartbeat| heartbeat.launch),
             phase: match report.opened_after {
                 _ if has_ended => Phase::Ended,
                 Some(_) => Phase::Working,
@@ -310,7 +322,7 @@ impl Invocation {
     /// Returns before the driver can take this worker to have vanished and give its slot away, and
     /// halts the work a little before that. Counting ticks leaves out any time for which it is frozen,
     /// so that it then still closes in good order.
-    async fn watch_lease(&self) {
+    async fn watch_heartbeat(&self) {
         loop {
             sleep(LEASE_TICK).await;
             let silence = LEASE_TICK * (self.silent_ticks.fetch_add(1, Relaxed) + 1);
@@ -324,13 +336,17 @@ impl Invocation {
         }
     }
 
-    /// Stores a report when the sources are open, and after each period of the lease.
-    async fn keep_lease(&self, mut holder: Option<&mut LeaseHolder>, finished: &CancellationToken) {
+    /// Stores a report when the sources are open, and after each period of the heartbeat.
+    async fn keep_heartbeat(
+        &self,
+        mut holder: Option<&mut LeaseHolder>,
+        finished: &CancellationToken,
+    ) {
         let period = self
             .task
-            .lease
+            .heartbeat
             .as_ref()
-            .map_or(Duration::MAX, |lease| lease.period);
+            .map_or(Duration::MAX, |heartbeat| heartbeat.period);
         let mut has_record = false;
         loop {
             tokio::select! {
@@ -378,7 +394,7 @@ impl Invocation {
     async fn yield_if_overlooked(&self, finished: &CancellationToken) -> bool {
         let look = async {
             let lease = self.task.context.generation?.lease();
-            let ticket = Ticket::parse(self.task.lease.as_ref()?.name.rsplit('/').next()?)?;
+            let ticket = Ticket::parse(self.task.heartbeat.as_ref()?.name.rsplit('/').next()?)?;
             let leader: Leader = read_briefly(&self.output.aside(), &lease).await?;
             Some(leader.session != ticket.session)
         };

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::invocation::Invocation;
 use super::outbox::Outbox;
 use super::split::RunTarget;
-use super::{cut, digest, memory, merge, sort, sweep, table};
+use super::{cut, digest, in_order, memory, merge, sort, table};
 use crate::aws::loan::Borrower;
 use crate::aws::{self, SdkConfig};
 use crate::doctor::worker::{Findings, Order};
@@ -244,9 +244,9 @@ pub async fn produce(invocation: &Invocation, outbox: Outbox) -> Result<(), Stop
         Work::Commit(task) => crate::commit::serve(invocation, task, outbox).await,
         Work::Inspect(task) => crate::commit::inspect(invocation, task, outbox).await,
         Work::Generate { generator, files } => {
-            sweep::generate(invocation, *generator, *files, outbox).await
+            in_order::generate(invocation, *generator, *files, outbox).await
         }
-        Work::Scan(task) => sweep::scan(invocation, task, outbox).await,
+        Work::Scan(task) => in_order::scan(invocation, task, outbox).await,
     }
 }
 

@@ -47,7 +47,7 @@ impl Call {
     /// Logs an event about its worker, if a command is to answer for that.
     fn note(&self, event: impl FnOnce(WorkerId) -> Event) {
         if let Some(command) = self.command {
-            let record = self.task.lease.as_ref().map(|lease| &lease.name);
+            let record = self.task.heartbeat.as_ref().map(|lease| &lease.name);
             self.tenant.note(|| {
                 event(WorkerId {
                     command,

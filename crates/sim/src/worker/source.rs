@@ -45,15 +45,16 @@ impl Worker<'_> {
     }
 
     /// Reads the body. One that fails its checksum is read again before it is reported. To a merger, so
-    /// does a misread run, which lacks the seal that the cuts name.
+    /// does a misread run, which lacks the fingerprint that the cuts name.
     pub async fn finish_read(&self, mut opened: Opened) -> Result<Flaws, Stop> {
         let Intermediate { series, cell, .. } = opened.object;
-        let checks_seal = matches!(self.invocation.task.work, Work::Merge(_))
+        let checks_fingerprint = matches!(self.invocation.task.work, Work::Merge(_))
             && matches!(series, Series::Runs(_));
         for reads in 1.. {
             let body = opened.reader.read_to_end().await;
             let marker = Marker::decode(&body.map_err(intermediate_stop(series, cell))?);
-            match marker.filter(|marker| !(checks_seal && marker.flaws.has(Flaws::MISREAD))) {
+            match marker.filter(|marker| !(checks_fingerprint && marker.flaws.has(Flaws::MISREAD)))
+            {
                 Some(marker) => {
                     self.inherit(marker.flaws);
                     return Ok(marker.flaws);

@@ -19,7 +19,7 @@ const NEAR_EXPIRY: Duration = Duration::from_secs(100);
 /// Hands on the credentials that [`load`](super::load) fetched as its check, so that a source that
 /// prompts does so only once, and then refreshes them.
 #[derive(Debug)]
-pub(super) struct Source {
+pub(super) struct CredentialSource {
     first: Mutex<Option<Credentials>>,
     chain: SharedCredentialsProvider,
     /// How long the chain may go on failing for a reason that could pass.
@@ -29,7 +29,7 @@ pub(super) struct Source {
     early: Mutex<Option<Range<SystemTime>>>,
 }
 
-impl Source {
+impl CredentialSource {
     pub fn new(first: Credentials, chain: SharedCredentialsProvider, patience: Duration) -> Self {
         Self {
             early: Mutex::new(early_times(&first)),
@@ -102,7 +102,7 @@ fn may_pass(error: &CredentialsError) -> bool {
     causes(error).all(|cause| matches!(cause, CredentialsError::ProviderError(_)))
 }
 
-impl ProvideCredentials for Source {
+impl ProvideCredentials for CredentialSource {
     fn provide_credentials<'a>(&'a self) -> future::ProvideCredentials<'a>
     where
         Self: 'a,
@@ -133,7 +133,7 @@ mod tests {
         let fail = move || async move { Err(CredentialsError::provider_error(kind("no"))) };
         let chain = SharedCredentialsProvider::new(provide_credentials_fn(fail));
         let first = Credentials::new("id", "secret", None, expiry, "test");
-        let source = Source::new(first, chain, Duration::from_secs(100));
+        let source = CredentialSource::new(first, chain, Duration::from_secs(100));
         let wait = async || {
             let start = Instant::now();
             source.refresh().await.unwrap_err();

@@ -184,7 +184,7 @@ async fn a_slow_link_causes_no_storm_of_reopenings() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stream_whose_records_are_arriving_is_never_reopened() {
-    let (stores, store) = Scripted::new([], Fate::TricklesSealed(7 * SECOND)).client(0);
+    let (stores, store) = Scripted::new([], Fate::TricklesBelowTls(7 * SECOND)).client(0);
     read(&store, 10).await.unwrap();
     assert_eq!(stores.usage().requests.get, 1);
 }

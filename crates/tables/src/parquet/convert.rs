@@ -3,7 +3,7 @@
 use skysort_core::records::Row;
 use skysort_core::table::{Format, Profile, Table};
 
-use super::cell::{ID_BYTES, Leaf};
+use super::datum::{ID_BYTES, Leaf};
 use super::from_text::{Shredder, check_nested_types};
 use super::keys::KeyColumn;
 use super::profile::{Seen, of_input};
@@ -11,14 +11,14 @@ use super::widen::Widener;
 use crate::Error;
 
 pub(crate) struct Converter {
-    source: Source,
+    source: Converted,
     /// The result's.
     leaves: Vec<Leaf>,
     keys: Vec<KeyColumn>,
     row: Vec<u8>,
 }
 
-enum Source {
+enum Converted {
     Text(Box<Shredder>),
     Parquet {
         /// The id of the result's schema.
@@ -36,9 +36,9 @@ impl Converter {
                 if table.format != Format::Parquet =>
             {
                 check_nested_types(table, fields).map_err(of_input)?;
-                Source::Text(Box::new(Shredder::new(table, fields, &result)))
+                Converted::Text(Box::new(Shredder::new(table, fields, &result)))
             }
-            _ => Source::Parquet {
+            _ => Converted::Parquet {
                 id: result.id,
                 widener: Box::new(Widener::new(seen.layouts()?, &result).map_err(of_input)?),
             },
@@ -55,15 +55,15 @@ impl Converter {
     pub fn convert(&mut self, payload: &[u8]) -> Result<Option<&[u8]>, Error> {
         self.row.clear();
         match &mut self.source {
-            Source::Text(shredder) => shredder
+            Converted::Text(shredder) => shredder
                 .shred(payload, &mut self.row)
                 .ok_or_else(unforeseen)?,
-            Source::Parquet { id, .. } if payload.starts_with(id) => return Ok(None),
-            Source::Parquet { widener, .. } => (widener.widen(payload, &mut self.row))
+            Converted::Parquet { id, .. } if payload.starts_with(id) => return Ok(None),
+            Converted::Parquet { widener, .. } => (widener.widen(payload, &mut self.row))
                 .ok_or_else(unforeseen)?
                 .map_err(of_input)?,
         }
-        // No key is much more than twice as large as its cell.
+        // No key is much more than twice as large as its datum.
         if self.row.len() * (1 + 3 * self.keys.len()) > Row::MAX_BYTES {
             self.check_size()?;
         }
@@ -76,14 +76,14 @@ impl Converter {
         let mut key = Vec::new();
         if self.row.len() <= Row::MAX_BYTES {
             let mut rest = &self.row[ID_BYTES..];
-            let cells: Vec<_> = self
+            let datums: Vec<_> = self
                 .leaves
                 .iter()
-                .map(|leaf| leaf.take_cell(&mut rest))
+                .map(|leaf| leaf.take_datum(&mut rest))
                 .collect();
             for column in &self.keys {
                 column
-                    .encode(cells[column.index], &mut key)
+                    .encode(datums[column.index], &mut key)
                     .map_err(of_input)?;
             }
         }

@@ -1,7 +1,7 @@
 //! The types of the columns that [folders](crate::folders) give, and adding them to Parquet rows.
 //!
 //! The values of one column are taken as a file of CSV with one field, so they get the type, and
-//! the cells, that any other text would.
+//! the datums, that any other text would.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use skysort_core::table::{
     is_same_name,
 };
 
-use super::cell::{ID_BYTES, Leaf};
+use super::datum::{ID_BYTES, Leaf};
 use super::fault::{Fault, Result};
 use super::keys::natural_type;
 use super::meaning::{Meaning, describe, logical};
@@ -50,14 +50,14 @@ fn keeps_apart(
     column: &FolderColumn,
     values: &BTreeSet<String>,
 ) -> std::result::Result<bool, Error> {
-    let (mut typed, mut cells) = (Typed::new(column)?, BTreeSet::new());
+    let (mut typed, mut datums) = (Typed::new(column)?, BTreeSet::new());
     let is_float = matches!(Meaning::of(&typed.field), Meaning::Float { .. });
     for value in values {
         // As a key, -0 is 0.
         let is_zero = is_float && value.parse() == Ok(0.0);
-        cells.insert(typed.cell(Some(if is_zero { "0" } else { value }))?);
+        datums.insert(typed.datum(Some(if is_zero { "0" } else { value }))?);
     }
-    Ok(cells.len() == values.len())
+    Ok(datums.len() == values.len())
 }
 
 /// As [`column()`], but all the values must fit a `given` type.
@@ -263,7 +263,7 @@ impl Typed {
         matches!(Meaning::of(&self.field), Meaning::Bytes | Meaning::Null)
     }
 
-    fn cell(&mut self, value: Option<&str>) -> std::result::Result<Vec<u8>, Error> {
+    fn datum(&mut self, value: Option<&str>) -> std::result::Result<Vec<u8>, Error> {
         if let Some(converter) = &mut self.converter {
             let row = converter.convert(&record(value))?;
             return Ok(row.expect("text is converted")[ID_BYTES..].to_vec());
@@ -279,9 +279,9 @@ impl Typed {
         };
         let number = number.ok_or_else(unfit)?;
         let unused = 64 - 8 * stored_bytes(&self.field).expect("numbers have a size");
-        let mut cell = Vec::new();
-        Leaf::TOP_LEVEL.put_number((number as u64) << unused >> unused, &mut cell);
-        Ok(cell)
+        let mut datum = Vec::new();
+        Leaf::TOP_LEVEL.put_number((number as u64) << unused >> unused, &mut datum);
+        Ok(datum)
     }
 }
 
@@ -335,9 +335,9 @@ impl Missing {
         ))
     }
 
-    /// The cell that each has in every row of the file at `path`.
-    pub fn cells(&mut self, path: &str) -> Result<Vec<Vec<u8>>> {
-        let cells = self.missing.iter_mut().map(|typed| {
+    /// The datum that each has in every row of the file at `path`.
+    pub fn datums(&mut self, path: &str) -> Result<Vec<Vec<u8>>> {
+        let datums = self.missing.iter_mut().map(|typed| {
             let values = Values::in_path(path)?.with_nulls(&self.columns);
             let (name, value) = (typed.field.name(), values.get(typed.field.name()));
             let is_time = natural_type(Meaning::of(&typed.field)) == Some(KeyType::Timestamp);
@@ -347,8 +347,8 @@ impl Missing {
                      would be another time. Pass --type {name}=text"
                 )));
             }
-            Ok(typed.cell(value)?)
+            Ok(typed.datum(value)?)
         });
-        cells.collect()
+        datums.collect()
     }
 }

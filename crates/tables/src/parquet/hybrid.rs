@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::cell::{number, put_varint, take_varint};
+use super::datum::{number, put_varint, take_varint};
 use super::fault::{Fault, Result};
 
 /// Values are packed in groups of this many.

@@ -5,7 +5,7 @@ use parquet::file::metadata::SortingColumn;
 use parquet::schema::types::Type;
 use skysort_core::table::{Key, KeyType, key};
 
-use super::cell::{Entry, Leaf, leading_number};
+use super::datum::{Entry, Leaf, leading_number};
 use super::fault::{Fault, Result};
 use super::meaning::{DAY_NANOS, Meaning, describe, int96_nanos, logical, sign_extended};
 use super::schema::{Schema, physical};
@@ -98,24 +98,29 @@ impl KeyColumn {
         }
     }
 
-    /// The string in the `cell` that these bytes start with, if it has one.
-    pub fn string<'a>(&self, mut cell: &'a [u8]) -> Option<&'a [u8]> {
-        match (self.meaning, self.leaf.take_entry(&mut cell)) {
+    /// The string in the `datum` that these bytes start with, if it has one.
+    pub fn string<'a>(&self, mut datum: &'a [u8]) -> Option<&'a [u8]> {
+        match (self.meaning, self.leaf.take_entry(&mut datum)) {
             (Meaning::Bytes, Entry::Value(value)) => Some(value),
             _ => None,
         }
     }
 
-    /// Appends the key of the `cell` that these bytes start with.
+    /// Appends the key of the `datum` that these bytes start with.
     #[inline]
-    pub fn encode(&self, cell: &[u8], out: &mut Vec<u8>) -> Result<()> {
+    pub fn encode(&self, datum: &[u8], out: &mut Vec<u8>) -> Result<()> {
         let descending = self.key.descending;
-        let mut rest = cell;
+        let mut rest = datum;
         let Entry::Value(value) = self.leaf.take_entry(&mut rest) else {
             key::null(out);
             return Ok(());
         };
-        let bits = || leading_number(&cell[cell.len() - rest.len() - value.len()..], value.len());
+        let bits = || {
+            leading_number(
+                &datum[datum.len() - rest.len() - value.len()..],
+                value.len(),
+            )
+        };
         match self.meaning {
             Meaning::Bytes if value.is_empty() && self.key.key_type != KeyType::Text => {
                 key::null(out)

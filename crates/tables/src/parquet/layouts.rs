@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::schema::types::TypePtr;
 
-use super::cell::ID_BYTES;
+use super::datum::ID_BYTES;
 use super::fault::{Fault, Result};
 use super::schema::Schema;
 

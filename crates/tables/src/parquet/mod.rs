@@ -1,10 +1,10 @@
 //! Parquet: reading it, writing it, and making it from text.
 //!
 //! Rows are made from Parquet's leaf columns and turned back into them, with no Arrow arrays in
-//! between. [`cell`] describes their form.
+//! between. [`datum`] describes their form.
 
-mod cell;
 mod convert;
+mod datum;
 mod fault;
 mod field_ids;
 pub(crate) mod folders;

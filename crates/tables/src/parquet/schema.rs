@@ -10,7 +10,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
-use super::cell::{ID_BYTES, Leaf, MAX_LEVEL, number_bytes};
+use super::datum::{ID_BYTES, Leaf, MAX_LEVEL, number_bytes};
 use super::fault::{Fault, Result, guarded};
 use super::notes;
 

@@ -8,7 +8,7 @@ use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::schema::types::{Type, TypePtr};
 use skysort_core::table::{ColumnType, is_same_name};
 
-use super::cell::ID_BYTES;
+use super::datum::ID_BYTES;
 use super::fault::{Fault, Result};
 use super::field_ids::{FieldIds, field_id};
 use super::layouts::Layouts;

@@ -8,7 +8,7 @@ use parquet::basic::Repetition;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use skysort_core::records::Row;
 
-use super::cell::{Entry, ID_BYTES, Leaf, number};
+use super::datum::{Entry, ID_BYTES, Leaf, number};
 use super::fault::{Fault, Result};
 use super::layouts::Layouts;
 use super::meaning::{Meaning, int96};
@@ -22,12 +22,12 @@ pub(super) struct Widener {
     layouts: HashMap<[u8; ID_BYTES], Vec<u32>, foldhash::fast::RandomState>,
     /// Those columns. One that only the wider schema has is left empty.
     columns: Vec<Column>,
-    /// For each column of the wider schema, its cells in a row that lacks it.
+    /// For each column of the wider schema, its datums in a row that lacks it.
     nulls: Vec<Vec<u8>>,
-    /// For each of those, the number that it has in the row in hand, and its first cell there.
+    /// For each of those, the number that it has in the row in hand, and its first datum there.
     found: Vec<Option<(u32, usize)>>,
-    /// Where the cells of the row in hand are.
-    cells: Vec<Range<usize>>,
+    /// Where the datums of the row in hand are.
+    datums: Vec<Range<usize>>,
 }
 
 /// One version of a top-level column.
@@ -40,10 +40,10 @@ struct Column {
     targets: Vec<Target>,
 }
 
-/// How to make one cell of the wider row.
+/// How to make one datum of the wider row.
 struct Target {
     leaf: Leaf,
-    /// The leaf whose cell it is made from. For a field that the file lacks, that is a neighbour,
+    /// The leaf whose datum it is made from. For a field that the file lacks, that is a neighbour,
     /// which shows which of the groups around them both are there, and how many times.
     source: usize,
     /// The new definition level for each old one. The last also stands for all higher ones.
@@ -102,7 +102,7 @@ impl Widener {
             }
         }
         let nulls = to.columns().iter().map(|column| {
-            // Each leaf has the level 0, and in a list, the byte that ends a cell.
+            // Each leaf has the level 0, and in a list, the byte that ends a datum.
             let (_, leaves) = alone(column)?;
             let in_lists = leaves.iter().filter(|leaf| leaf.depth > 0).count();
             Ok(vec![0; leaves.len() + in_lists])
@@ -113,7 +113,7 @@ impl Widener {
             columns,
             nulls: nulls.collect::<Result<_>>()?,
             found: vec![None; to.columns().len()],
-            cells: Vec::new(),
+            datums: Vec::new(),
         })
     }
 
@@ -121,15 +121,15 @@ impl Widener {
     /// nothing for a row of an unknown schema.
     pub fn widen(&mut self, row: &[u8], out: &mut Vec<u8>) -> Option<Result<()>> {
         let (id, mut rest) = row.split_first_chunk::<ID_BYTES>()?;
-        self.cells.clear();
+        self.datums.clear();
         self.found.fill(None);
         for &number in self.layouts.get(id)? {
             let column = &self.columns[number as usize];
-            self.found[column.place] = Some((number, self.cells.len()));
+            self.found[column.place] = Some((number, self.datums.len()));
             for leaf in &column.leaves {
                 let start = row.len() - rest.len();
-                self.cells
-                    .push(start..start + leaf.take_cell(&mut rest).len());
+                self.datums
+                    .push(start..start + leaf.take_datum(&mut rest).len());
             }
         }
         Some(self.write(row, out))
@@ -144,8 +144,8 @@ impl Widener {
             };
             let column = &self.columns[number as usize];
             for target in &column.targets {
-                let cell = &row[self.cells[first + target.source].clone()];
-                target.make(column.leaves[target.source], cell, out)?;
+                let datum = &row[self.datums[first + target.source].clone()];
+                target.make(column.leaves[target.source], datum, out)?;
                 if out.len() > Row::MAX_BYTES {
                     return Ok(());
                 }
@@ -232,10 +232,10 @@ impl Column {
 }
 
 impl Target {
-    fn make(&self, source: Leaf, mut cell: &[u8], out: &mut Vec<u8>) -> Result<()> {
-        self.put(source.take_entry(&mut cell), out)?;
-        while let Some(repetition) = source.take_repetition(&mut cell) {
-            let entry = source.take_entry(&mut cell);
+    fn make(&self, source: Leaf, mut datum: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        self.put(source.take_entry(&mut datum), out)?;
+        while let Some(repetition) = source.take_repetition(&mut datum) {
+            let entry = source.take_entry(&mut datum);
             if repetition <= self.depth {
                 out.push(repetition);
                 self.put(entry, out)?;

@@ -14,7 +14,7 @@ use super::folders::top;
 use super::keys::RowMaker;
 use super::lines;
 use super::scanner::{Record, Scanner};
-use super::source::{self, BOM, Source};
+use super::source::{self, BOM, StoredText};
 use super::window::Window;
 use crate::census::Counter;
 use crate::listing::job_of;
@@ -61,10 +61,10 @@ impl Decoder {
         rows: &mut Rows<'_>,
     ) -> Result<(), Error> {
         let (source, own) = match range.start {
-            0 => (Source::open(&mut *body, self.memory_bytes)?, None),
+            0 => (StoredText::open(&mut *body, self.memory_bytes)?, None),
             _ => {
                 let own = own_table_of(&self.table, file.as_ref())?.into_owned();
-                (Source::plain(&mut *body), Some(own))
+                (StoredText::plain(&mut *body), Some(own))
             }
         };
         match self.read(source, file.as_ref(), &range, own, counter, |row| {
@@ -93,7 +93,7 @@ impl Decoder {
     /// start, unless its `own` table is known. Then it begins with a record.
     fn read(
         &mut self,
-        mut source: Source<'_>,
+        mut source: StoredText<'_>,
         file: &dyn File,
         range: &Range<u64>,
         own: Option<Table>,
@@ -188,7 +188,7 @@ impl Decoder {
                 },
             );
             match self.read(
-                Source::plain(again),
+                StoredText::plain(again),
                 file,
                 &(0..end),
                 None,

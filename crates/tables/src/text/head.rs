@@ -12,7 +12,7 @@ use super::fault::{Stop, count_lines};
 use super::folders::own_table;
 use super::lines;
 use super::scanner::{Scanner, Visit};
-use super::source::{self, Source};
+use super::source::{self, StoredText};
 use crate::listing::job_of;
 use crate::{Error, MAX_RECORD_BYTES, Sample};
 
@@ -48,7 +48,8 @@ impl<'a> Head<'a> {
         } else {
             let mut stored = &sample.head[..];
             let (mut text, mut filled) = (vec![0; TEXT_BYTES], 0);
-            let has_ended = Source::open(&mut stored, MEMORY_BYTES)?.fill(&mut text, &mut filled);
+            let has_ended =
+                StoredText::open(&mut stored, MEMORY_BYTES)?.fill(&mut text, &mut filled);
             let has_ended = match has_ended {
                 Ok(has_ended) => has_ended && is_whole,
                 Err(_) if !is_whole && stored.is_empty() => false,

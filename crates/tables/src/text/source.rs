@@ -131,14 +131,14 @@ fn inflates(head: &[u8]) -> bool {
 }
 
 /// The text in some stored bytes.
-pub struct Source<'a> {
+pub struct StoredText<'a> {
     reader: Box<dyn Read + 'a>,
     compression: Compression,
     /// The window that a frame of zstd is taken to have, if it is refused for that.
     refused_window_bytes: u64,
 }
 
-impl<'a> Source<'a> {
+impl<'a> StoredText<'a> {
     /// The text of a whole file. Half of `memory_bytes` may go to decompressing it.
     pub fn open(mut stored: impl BufRead + 'a, memory_bytes: u64) -> io::Result<Self> {
         let mut magic = Vec::new();

@@ -2,7 +2,7 @@
 
 use super::fault::{Stop, count_lines};
 use super::scanner::MAX_REST_BYTES;
-use super::source::Source;
+use super::source::StoredText;
 
 /// The usual size. It leaves most of a core's second-level cache to the decompressor and the rows.
 const USUAL_BYTES: usize = 128 << 10;
@@ -49,7 +49,7 @@ impl Window {
     }
 
     /// Lets go of the first `bytes`, which must leave at most [`MAX_REST_BYTES`], and reads on.
-    pub fn advance(&mut self, bytes: usize, source: &mut Source<'_>) -> Result<(), Stop> {
+    pub fn advance(&mut self, bytes: usize, source: &mut StoredText<'_>) -> Result<(), Stop> {
         self.bytes_before += bytes as u64;
         self.lines_before += count_lines(&self.buffer[..bytes]);
         self.buffer.copy_within(bytes..self.filled, 0);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryFutureExt;
 use skysort_core::ENGINE_VERSION;
-use skysort_core::attempts::Table;
+use skysort_core::attempts::AttemptTable;
 use skysort_core::commit::{Etags, Finding};
 use skysort_core::formats::job::Job;
 use skysort_core::formats::manifest::{Expected, Manifest};
@@ -251,7 +251,7 @@ impl Output {
 /// The cells whose parts may have been made again, going by the attempts in `table`: as a repair, or
 /// afresh by a second run or driver. Such a part can have the ETag of the one before it, and so seem to have
 /// been read back.
-pub fn remade(table: &Table) -> BTreeSet<u32> {
+pub fn remade(table: &AttemptTable) -> BTreeSet<u32> {
     let passes = table.passes();
     let (mut begun, mut remade) = (BTreeSet::new(), BTreeSet::new());
     let mut makers = BTreeMap::new();

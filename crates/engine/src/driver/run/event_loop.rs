@@ -12,8 +12,8 @@ use skysort_core::names::Series;
 use skysort_core::report::{MAX_NOTICES, Report};
 use skysort_core::scheduler::{Action, Assignment, Config, Limit, Reply, Scheduler, TICK, Ticket};
 use skysort_core::step::{PassOutlook, Span, Step, StepId};
-use skysort_core::task::{Context, Lease, Stop, Task, Work};
-use skysort_core::tuning::{LEASE_PERIOD, VANISHED, WORKER_PATIENCE_S};
+use skysort_core::task::{Context, Heartbeat, Stop, Task, Work};
+use skysort_core::tuning::{HEARTBEAT_PERIOD, VANISHED, WORKER_PATIENCE_S};
 use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep, timeout_at};
@@ -33,7 +33,7 @@ use crate::store::DENIED;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
 /// A worker learns that it is stopped at its next record, and may then wait for the store.
-const STOPPING_TIME: Duration = LEASE_PERIOD.1.saturating_mul(2);
+const STOPPING_TIME: Duration = HEARTBEAT_PERIOD.1.saturating_mul(2);
 
 pub(super) struct EventLoop<'a, 'l> {
     client: &'a Client,
@@ -350,7 +350,7 @@ impl<'a, 'l> EventLoop<'a, 'l> {
             work,
             cells: span.cells,
             replace,
-            lease: launch.keeps_record.then(|| Lease {
+            heartbeat: launch.keeps_record.then(|| Heartbeat {
                 name: ticket.record(self.context.job),
                 period: lease_period,
                 launch: Some(launch),

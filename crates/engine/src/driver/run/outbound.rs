@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skysort_core::attempts::{Event, Table};
+use skysort_core::attempts::{AttemptTable, Event};
 use skysort_core::scheduler::{Reply, Ticket};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -24,7 +24,7 @@ pub(in crate::driver) struct Outbound {
 
 impl Outbound {
     /// Waits until each has had time to arrive, and tells `table` of those that are answered.
-    pub async fn deliver(mut self, table: &mut Table) {
+    pub async fn deliver(mut self, table: &mut AttemptTable) {
         while let Some(&last) = self.sent.values().max()
             && let Ok(Some(answer)) =
                 timeout_at(last + DELIVERY_TIME, self.answers.join_next()).await

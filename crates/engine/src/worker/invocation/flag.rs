@@ -15,14 +15,16 @@ const FLAG_PATIENCE: Duration = Duration::from_secs(2);
 impl Invocation {
     /// Stores the worker's flag, if it fails its trial before its work has `finished`.
     pub(super) async fn stand_trial(&self, finished: &CancellationToken) {
-        let lease = self.task.lease.as_ref();
-        let Some((lease, trial)) = lease.and_then(|lease| Some((lease, lease.trial?))) else {
+        let heartbeat = self.task.heartbeat.as_ref();
+        let Some((heartbeat, trial)) =
+            heartbeat.and_then(|heartbeat| Some((heartbeat, heartbeat.trial?)))
+        else {
             return;
         };
         if finished.run_until_cancelled(self.fails(trial)).await != Some(true) {
             return;
         }
-        let name = self.task.context.job.flag_of(&lease.name);
+        let name = self.task.context.job.flag_of(&heartbeat.name);
         self.note_written(name.clone());
         let flag = Payload {
             durable: false,

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::{CLOSING_PATIENCE, Invocation, LEASE_TICK};
 use crate::fate;
 use crate::store::{Condition, StoreError};
-use crate::worker::lease::LeaseHolder;
+use crate::worker::heartbeat::LeaseHolder;
 
 /// A record that is later than this leaves a gap in the bill that is worth a write to close.
 const UNBILLED_SILENCE: Duration = Duration::from_secs(5);
@@ -62,8 +62,8 @@ impl Invocation {
     /// Stores its line of the bill beside the job's sessions, if its `record` has been silent for
     /// long. A driver takes such a worker for dead, and may not see the record again.
     pub(super) async fn leave_figures(&self, record: String, silence: Duration) -> Option<()> {
-        let (context, lease) = (&self.task.context, self.task.lease.as_ref()?);
-        if silence < renewal_pause(lease.period, self.started.elapsed()) + UNBILLED_SILENCE {
+        let (context, heartbeat) = (&self.task.context, self.task.heartbeat.as_ref()?);
+        if silence < renewal_pause(heartbeat.period, self.started.elapsed()) + UNBILLED_SILENCE {
             return None;
         }
         if let Some(purse) = &self.purse {
@@ -92,9 +92,9 @@ impl Invocation {
 
     /// The same, for a worker that may be ended before it can close in good order.
     pub(super) async fn leave_figures_in_haste(&self) {
-        if let Some(lease) = &self.task.lease {
+        if let Some(heartbeat) = &self.task.heartbeat {
             let silence = LEASE_TICK * self.silent_ticks.load(Relaxed);
-            let figures = Box::pin(self.leave_figures(lease.name.clone(), silence));
+            let figures = Box::pin(self.leave_figures(heartbeat.name.clone(), silence));
             let _ = timeout(LEASE_TICK / 2, figures).await;
         }
     }

@@ -9,7 +9,7 @@ use skysort_core::formats::sealed::seal;
 use skysort_core::input::{StorageClass, Waivers};
 use skysort_core::names::{Generation, JobId, MANIFEST, Scratch, next_edition};
 use skysort_core::records::{Generator, Keys, Summary};
-use skysort_core::task::{Context, Lease, Work};
+use skysort_core::task::{Context, Heartbeat, Work};
 
 use super::*;
 use crate::store::scripted::{FOR_EVER, Fate, SECOND, Scripted};
@@ -47,7 +47,7 @@ fn task(allowance: Allowance) -> Task {
         cells: 0..CELLS,
         replace: false,
         destinations: [].into(),
-        lease: Some(Lease {
+        heartbeat: Some(Heartbeat {
             name: "record".to_owned(),
             period: 10 * SECOND,
             launch: None,
@@ -169,7 +169,7 @@ fn expected(task: &Task, parts: u32) -> Expected {
 async fn a_worker_that_cannot_read_all_its_parts_in_time_reports_on_some() {
     let mut invocation = invocation(allowance(1.0), Fate::AnswersAfter(SECOND));
     let (task, timeout) = (&mut invocation.task, 60 * SECOND);
-    (task.cells, task.lease, task.context.timeout) = (0..1, None, Some(timeout));
+    (task.cells, task.heartbeat, task.context.timeout) = (0..1, None, Some(timeout));
     task.work = Work::Inspect(InspectTask {
         expected: expected(task, 256),
         cells: (0..256).collect(),
@@ -191,7 +191,7 @@ async fn a_late_worker_removes_its_writes_only_once_the_clean_up_has_begun() {
         let job = task.context.job;
         (task.context.generation, task.context.is_committed) = (Some(generation), is_tally);
         let record = format!("{}late", job.attempts_folder());
-        task.lease.as_mut().unwrap().name = record.clone();
+        task.heartbeat.as_mut().unwrap().name = record.clone();
         let blank = Series::Blanks.name(job, 0);
         let produce = async |invocation: &Invocation, _| {
             let outcome = seal(&Outcome::Committed { manifest_crc32: 0 }).into();

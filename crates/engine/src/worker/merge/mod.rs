@@ -75,8 +75,8 @@ async fn merge(invocation: &Invocation, group: &Group, outbox: Outbox) -> Result
     for source in 0..group.fan_in() {
         let start = cuts[0].straddles[source as usize].start;
         let end = cuts[cuts.len() - 1].straddles[source as usize].end;
-        let seal = cuts[0].seals[source as usize];
-        let (download, blocks) = sources.clone().download(source, seal, start..end);
+        let fingerprint = cuts[0].fingerprints[source as usize];
+        let (download, blocks) = sources.clone().download(source, fingerprint, start..end);
         downloads.spawn(download);
         streams.push(blocks);
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use skysort_core::budget::{OPENED_AHEAD, Striping, should_open_next};
 use skysort_core::formats::blocks::{BlockDecoder, Decoded};
 use skysort_core::formats::compression::Expander;
-use skysort_core::formats::frame::{Framer, Seal};
+use skysort_core::formats::frame::{Fingerprint, Framer};
 use skysort_core::names::JobId;
 use skysort_core::records::{Block, Layout, Place};
 use skysort_core::task::{Group, Stop};
@@ -65,7 +65,7 @@ pub(super) struct Sources {
 struct Download {
     sources: Arc<Sources>,
     source: u32,
-    seal: Seal,
+    fingerprint: Fingerprint,
     /// What is left of the range.
     range: Range<Place>,
     sender: mpsc::Sender<Message>,
@@ -109,12 +109,12 @@ impl Sources {
         }
     }
 
-    /// The download of `range` of `source`, whose blocks must have `seal`. It stays one block ahead of
+    /// The download of `range` of `source`, whose blocks must have `fingerprint`. It stays one block ahead of
     /// its reader.
     pub fn download(
         self: Arc<Self>,
         source: u32,
-        seal: Seal,
+        fingerprint: Fingerprint,
         range: Range<Place>,
     ) -> (impl Future<Output = ()>, Blocks) {
         if range.is_empty() {
@@ -124,7 +124,7 @@ impl Sources {
         let download = Download {
             sources: self,
             source,
-            seal,
+            fingerprint,
             range,
             sender,
             stream: None,
@@ -204,7 +204,7 @@ impl Download {
             return Ok(());
         };
         let place = self.range.start;
-        let framer = Framer::new(name).sealed(self.seal);
+        let framer = Framer::new(name).fingerprinted(self.fingerprint);
         let Some(records) = self.sources.block(framer, &mut stream).await? else {
             self.range.start = start_of(place.object + 1);
             drop(slot);

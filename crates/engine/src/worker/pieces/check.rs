@@ -17,7 +17,7 @@ use skysort_core::input::{CrcKind, Piece, Proof, Prover};
 use tracing::debug;
 
 use super::origin::Origin;
-use super::stream::Source;
+use super::stream::Shared;
 use crate::store::{Crc, Head, Reader, Rereads, StoreError};
 
 /// What boto3 and the AWS CLI upload in, unless they are told otherwise.
@@ -118,7 +118,7 @@ enum Reference {
 
 impl Check {
     /// Nothing if the file has no checksum, and TLS guards it.
-    pub fn new(source: &Source, piece: &Piece, checksums: Checksums) -> Option<Self> {
+    pub fn new(source: &Shared, piece: &Piece, checksums: Checksums) -> Option<Self> {
         if let Some(&proof) = piece.proof.as_deref() {
             return Some(Self::of_proof(source, piece, proof, checksums));
         }
@@ -151,7 +151,7 @@ impl Check {
         })
     }
 
-    fn of_proof(source: &Source, piece: &Piece, proof: Proof, checksums: Checksums) -> Self {
+    fn of_proof(source: &Shared, piece: &Piece, proof: Proof, checksums: Checksums) -> Self {
         let kind = CrcKind::Crc32;
         let against = match (proof, checksums.crc) {
             _ if piece.range.start > 0 => Reference::FirstPiece,
@@ -179,7 +179,7 @@ impl Check {
 
     /// The piece's [residue](skysort_core::input::Evidence), or nothing if it is known to have been
     /// misread.
-    pub async fn finish(self, source: &Source, piece: &Piece) -> Result<Option<u64>, StoreError> {
+    pub async fn finish(self, source: &Shared, piece: &Piece) -> Result<Option<u64>, StoreError> {
         let read_again = |range| second_crc(source, piece, self.kind, range);
         let file_crc = match self.against {
             Reference::PieceAgain => {
@@ -216,7 +216,7 @@ impl Check {
 
 /// The CRC of the file of `piece`, if the store gives one of `kind` for each of its parts.
 async fn crc_from_parts(
-    source: &Source,
+    source: &Shared,
     piece: &Piece,
     kind: CrcKind,
 ) -> Result<Option<u64>, StoreError> {
@@ -257,7 +257,7 @@ async fn proven_crc(origin: &Origin, piece: &Piece, proof: Proof) -> Result<u64,
 
 /// The CRC of `range` to compare the first read with. If that was confirmed, so is this.
 async fn second_crc(
-    source: &Source,
+    source: &Shared,
     piece: &Piece,
     kind: CrcKind,
     range: Range<u64>,

@@ -21,7 +21,7 @@ pub(crate) use origin::Origin;
 use schedule::{Limits, Schedule};
 use skysort_core::input::{Evidence, Piece, Selection, Waivers};
 use skysort_core::task::{Stop, Work};
-use stream::{Filled, Slot, Source};
+use stream::{Filled, Shared, Slot};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -177,7 +177,7 @@ pub(super) async fn read_in_turn(
     Ok((task, chunks))
 }
 
-fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
+fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Shared>, Stop> {
     let waived = invocation.task.context.waivers;
     let waivers = match invocation.task.work {
         Work::Scan(_) => Waivers::ALL,
@@ -189,7 +189,7 @@ fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
     };
     let origin = Origin::new(&invocation.stores, folder).map_err(store_stop)?;
     let is_doubted = invocation.task.work.is_doubted();
-    Ok(Arc::new(Source::new(
+    Ok(Arc::new(Shared::new(
         origin,
         invocation.layout,
         waivers,
@@ -199,7 +199,7 @@ fn source(invocation: &Invocation, folder: &str) -> Result<Arc<Source>, Stop> {
 
 fn start(
     invocation: &Invocation,
-    source: Arc<Source>,
+    source: Arc<Shared>,
     splits: Splits,
     window_bytes: u64,
 ) -> (AbortOnDropHandle<()>, Chunks) {
@@ -244,7 +244,7 @@ fn start(
 
 /// Gives each chunk a buffer as soon as one is free, and each stream its slots in that buffer.
 async fn dispatch(
-    source: &Arc<Source>,
+    source: &Arc<Shared>,
     mut splits: Splits,
     limits: Limits,
     mut buffers: mpsc::UnboundedReceiver<BytesMut>,
@@ -307,7 +307,7 @@ async fn dispatch(
 
 /// Waits for each order in turn, and passes it on to the computing thread.
 async fn collect(
-    source: &Source,
+    source: &Shared,
     mut orders: mpsc::UnboundedReceiver<Order>,
     deliver: &mpsc::UnboundedSender<Result<Arrival, Stop>>,
 ) -> Result<(), Stop> {

@@ -34,7 +34,7 @@ const HANG_UP_BYTES: u64 = 4 << 20;
 const SHORT_BYTES: usize = 16 << 10;
 
 /// What all the streams of a download share.
-pub(super) struct Source {
+pub(super) struct Shared {
     pub origin: Origin,
     layout: Layout,
     waivers: Waivers,
@@ -63,7 +63,7 @@ pub(super) struct Filled {
     pub residue: u64,
 }
 
-impl Source {
+impl Shared {
     pub fn new(origin: Origin, layout: Layout, waivers: Waivers, is_doubted: bool) -> Self {
         Self {
             origin,
@@ -127,7 +127,7 @@ impl Source {
 
 /// Fills `slots`, which add up to the stream's piece. A failure is reported in one of them.
 pub(super) async fn serve(
-    source: Arc<Source>,
+    source: Arc<Shared>,
     stream: Stream,
     slots: mpsc::UnboundedReceiver<Slot>,
 ) {
@@ -140,7 +140,7 @@ pub(super) async fn serve(
 
 /// Waits for all its slots before it opens, and hands none on before the piece is checked.
 async fn serve_at_once(
-    source: &Source,
+    source: &Shared,
     piece: &Piece,
     mut incoming: mpsc::UnboundedReceiver<Slot>,
 ) {
@@ -158,7 +158,7 @@ async fn serve_at_once(
     }
 }
 
-async fn read_until_right(source: &Source, piece: &Piece, slots: &mut [Slot]) -> Result<u64, Stop> {
+async fn read_until_right(source: &Shared, piece: &Piece, slots: &mut [Slot]) -> Result<u64, Stop> {
     let mut rereads = Rereads::none();
     loop {
         let mut reading = Reading::open(source, piece).await?;
@@ -183,7 +183,7 @@ async fn read_until_right(source: &Source, piece: &Piece, slots: &mut [Slot]) ->
 }
 
 /// Opens at its first slot, and hands each on as soon as it is full.
-async fn serve_in_turn(source: &Source, piece: &Piece, mut slots: mpsc::UnboundedReceiver<Slot>) {
+async fn serve_in_turn(source: &Shared, piece: &Piece, mut slots: mpsc::UnboundedReceiver<Slot>) {
     let mut open = None;
     let mut bytes_left = piece.bytes();
     while let Some(Slot { mut buffer, done }) = slots.recv().await {
@@ -218,7 +218,7 @@ enum Reading<'a> {
 }
 
 impl<'a> Reading<'a> {
-    async fn open(source: &'a Source, piece: &'a Piece) -> Result<Self, Stop> {
+    async fn open(source: &'a Shared, piece: &'a Piece) -> Result<Self, Stop> {
         Ok(match piece.compressed_file() {
             Some(file) => Self::Compressed(compressed::Reading::open(source, piece, file).await?),
             None => Self::Plain(PlainReading::open(source, piece).await?),
@@ -243,7 +243,7 @@ impl<'a> Reading<'a> {
 
 /// One read of a piece of a file that is stored as it is.
 struct PlainReading<'a> {
-    source: &'a Source,
+    source: &'a Shared,
     piece: &'a Piece,
     reader: Reader,
     /// What is left of the bytes that were read first, to judge the file by.
@@ -254,7 +254,7 @@ struct PlainReading<'a> {
 }
 
 impl<'a> PlainReading<'a> {
-    async fn open(source: &'a Source, piece: &'a Piece) -> Result<Self, Stop> {
+    async fn open(source: &'a Shared, piece: &'a Piece) -> Result<Self, Stop> {
         let is_judged = piece.range.start == 0 && source.waivers.judges_heads();
         let head_bytes = if is_judged {
             piece.file_bytes.min(HEAD_BYTES as u64)

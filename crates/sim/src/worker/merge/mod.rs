@@ -41,7 +41,7 @@ struct Merge<'a> {
     group: &'a Group,
     cost: Cost,
     memory: MergeMemory,
-    sources: Vec<Source>,
+    sources: Vec<MergeSource>,
     streams: Streams,
     /// The cell that is being made.
     cell: u32,
@@ -49,7 +49,7 @@ struct Merge<'a> {
     unfinished: BTreeMap<u32, Vec<Opened>>,
 }
 
-struct Source {
+struct MergeSource {
     objects: u32,
     /// The last of them that has been opened.
     object: Option<u32>,
@@ -105,7 +105,7 @@ impl<'a> Merge<'a> {
     fn new(worker: &'a Worker<'a>, group: &'a Group) -> Self {
         let shapes = worker.machine.tenant.shapes.lock();
         let shape = |source| shapes[&group.source_object(source, 0).0];
-        let source = |source| Source {
+        let source = |source| MergeSource {
             objects: shape(source).objects,
             object: None,
         };
@@ -139,7 +139,7 @@ impl<'a> Merge<'a> {
         let from = self.position(self.boundary(cells.start));
         let to = self.position(self.boundary(cells.end));
         let fan_in = self.sources.len();
-        let first_object = |(number, source): (usize, &Source)| {
+        let first_object = |(number, source): (usize, &MergeSource)| {
             let start = from.within(number, fan_in);
             let is_drawn_on = start < to.within(number, fan_in) || start > 0.0 && start < 1.0;
             is_drawn_on.then(|| (number, source.object_at(start)))
@@ -332,7 +332,7 @@ impl<'a> Merge<'a> {
     }
 }
 
-impl Source {
+impl MergeSource {
     /// The object that holds the byte at this `share` of the source.
     fn object_at(&self, share: f64) -> u32 {
         ((share * f64::from(self.objects)) as u32).min(self.objects - 1)

@@ -6,7 +6,7 @@ use parquet::schema::types::Type as Field;
 use skysort_core::table::ColumnType;
 use skysort_core::table::key::Timestamp;
 
-use crate::parquet::cell::Leaf;
+use crate::parquet::datum::Leaf;
 use crate::types::Type::{
     self, Boolean, Date, Decimal, Double, Instant, Json, LocalMicros, LocalNanos, Numeral, Signed,
     Text, Unsigned, UtcMicros, UtcNanos,

@@ -1,4 +1,4 @@
-//! Parsing a text record into the cells of the result's leaves.
+//! Parsing a text record into the datums of the result's leaves.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use skysort_core::table::{Format, Table};
 
 use super::scalar::Scalar;
 use super::shape::{Fields, Shape, position};
-use crate::parquet::cell::{ID_BYTES, Leaf};
+use crate::parquet::datum::{ID_BYTES, Leaf};
 use crate::parquet::schema::Schema;
 use crate::text::csv::Syntax;
 use crate::text::{json, lines};
@@ -23,11 +23,11 @@ enum Records {
     /// The line, and then the values of folders.
     Lines(Vec<Flat>),
     Separated(Syntax, Vec<Flat>),
-    Json(Node, Cells),
+    Json(Node, Datums),
 }
 
-/// A cell in the making for each leaf.
-struct Cells {
+/// A datum in the making for each leaf.
+struct Datums {
     of_leaves: Vec<(Leaf, Vec<u8>)>,
     /// How many nulls they have. One `{}` can stand for a thousand.
     nulls: usize,
@@ -79,11 +79,11 @@ impl Shredder {
                         member.is_key = table.keys.iter().any(|key| key.name == *name);
                     }
                 }
-                let cells = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
+                let datums = schema.leaves().into_iter().map(|leaf| (leaf, Vec::new()));
                 Records::Json(
                     root,
-                    Cells {
-                        of_leaves: cells.collect(),
+                    Datums {
+                        of_leaves: datums.collect(),
                         nulls: 0,
                     },
                 )
@@ -114,14 +114,14 @@ impl Shredder {
                     column.put(&field.text, field.is_quoted && !column.is_key, out)
                 })
             }
-            Records::Json(root, cells) => {
-                let outcome = root.shred(record, 0, cells);
-                cells.nulls = 0;
-                for (leaf, cell) in &mut cells.of_leaves {
-                    out.extend_from_slice(cell);
+            Records::Json(root, datums) => {
+                let outcome = root.shred(record, 0, datums);
+                datums.nulls = 0;
+                for (leaf, datum) in &mut datums.of_leaves {
+                    out.extend_from_slice(datum);
                     out.extend((leaf.depth > 0).then_some(0));
-                    cell.clear();
-                    cell.shrink_to(KEPT_CELL_BYTES);
+                    datum.clear();
+                    datum.shrink_to(KEPT_CELL_BYTES);
                 }
                 outcome
             }
@@ -191,32 +191,32 @@ impl Node {
         }
     }
 
-    /// Adds the `written` value to the `cells` of its leaves. Their first entries for it have this
+    /// Adds the `written` value to the `datums` of its leaves. Their first entries for it have this
     /// `repetition` level.
-    fn shred(&mut self, written: &[u8], repetition: u8, cells: &mut Cells) -> Option<()> {
+    fn shred(&mut self, written: &[u8], repetition: u8, datums: &mut Datums) -> Option<()> {
         match (&mut self.kind, written.first()?) {
-            (_, b'n') => self.put_nulls(self.levels.defined.checked_sub(1)?, repetition, cells),
+            (_, b'n') => self.put_nulls(self.levels.defined.checked_sub(1)?, repetition, datums),
             (Kind::Scalar(scalar), &first) => {
                 let takes_any = self.is_key && scalar.stored_as == Type::Text;
                 (takes_any || scalar.suits_json(first == b'"')).then_some(())?;
-                let (leaf, cell) = &mut cells.of_leaves[self.leaves.start];
-                cell.extend((repetition > 0).then_some(repetition));
+                let (leaf, datum) = &mut datums.of_leaves[self.leaves.start];
+                datum.extend((repetition > 0).then_some(repetition));
                 let text = match first {
                     b'"' if scalar.stored_as != Type::Json => json::unescape(written),
                     _ => written.into(),
                 };
-                scalar.put(&text, *leaf, cell)?;
+                scalar.put(&text, *leaf, datum)?;
             }
             (Kind::List(element), b'[') => {
                 let mut elements = json::elements(written);
                 match elements.next() {
                     Some(first) => {
-                        element.shred(first, repetition, cells)?;
+                        element.shred(first, repetition, datums)?;
                         elements.try_for_each(|next| {
-                            element.shred(next, self.levels.depth + 1, cells)
+                            element.shred(next, self.levels.depth + 1, datums)
                         })?;
                     }
-                    None => self.put_nulls(self.levels.defined, repetition, cells),
+                    None => self.put_nulls(self.levels.defined, repetition, datums),
                 }
             }
             (Kind::Struct(members), b'{') => {
@@ -226,11 +226,11 @@ impl Node {
                     next = index + 1;
                     let (_, member) = &mut members[index];
                     (!std::mem::replace(&mut member.is_seen, true)).then_some(())?;
-                    member.shred(written, repetition, cells)
+                    member.shred(written, repetition, datums)
                 });
                 for (_, member) in members {
                     if !std::mem::take(&mut member.is_seen) {
-                        member.put_nulls(self.levels.defined, repetition, cells);
+                        member.put_nulls(self.levels.defined, repetition, datums);
                     }
                 }
                 outcome?;
@@ -241,15 +241,15 @@ impl Node {
     }
 
     /// Adds a null of this `definition` level to each of its leaves.
-    fn put_nulls(&self, definition: u8, repetition: u8, cells: &mut Cells) {
-        if cells.nulls > Row::MAX_BYTES / 2 {
+    fn put_nulls(&self, definition: u8, repetition: u8, datums: &mut Datums) {
+        if datums.nulls > Row::MAX_BYTES / 2 {
             // With their repetition levels, those so far make the row too large already.
             return;
         }
-        cells.nulls += self.leaves.len() * usize::from(repetition > 0);
-        for (_, cell) in &mut cells.of_leaves[self.leaves.clone()] {
-            cell.extend((repetition > 0).then_some(repetition));
-            cell.push(definition);
+        datums.nulls += self.leaves.len() * usize::from(repetition > 0);
+        for (_, datum) in &mut datums.of_leaves[self.leaves.clone()] {
+            datum.extend((repetition > 0).then_some(repetition));
+            datum.push(definition);
         }
     }
 }

@@ -10,7 +10,7 @@ use parquet::arrow::{
 use parquet::file::metadata::KeyValue;
 
 use super::nodes::{element, value_type};
-use crate::parquet::cell::MAX_LEVEL;
+use crate::parquet::datum::MAX_LEVEL;
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::schema::Schema;
 

@@ -1,10 +1,10 @@
-//! Turning one column chunk into cells, a batch at a time.
+//! Turning one column chunk into datums, a batch at a time.
 
 use skysort_core::records::Row;
 
 use super::page::{DataPage, Pages};
 use super::values::Pieces;
-use crate::parquet::cell::Leaf;
+use crate::parquet::datum::Leaf;
 use crate::parquet::fault::{Fault, Result};
 
 /// A batch ends at either of these, so that the batches of all columns stay in the cache.
@@ -15,8 +15,8 @@ pub(super) struct Column<'a> {
     leaf: Leaf,
     pages: Pages<'a>,
     page: Option<DataPage>,
-    /// A batch. In a list, the start of the next cell may follow it.
-    cells: Pieces,
+    /// A batch. In a list, the start of the next datum may follow it.
+    datums: Pieces,
     /// How many of the batch have been used.
     used: usize,
 }
@@ -36,46 +36,46 @@ impl<'a> Column<'a> {
             leaf,
             pages,
             page: None,
-            cells: Pieces::default(),
+            datums: Pieces::default(),
             used: 0,
         }
     }
 
-    /// How many cells are ready, which is 0 only at the end of the chunk.
+    /// How many datums are ready, which is 0 only at the end of the chunk.
     pub fn ready(&mut self) -> Result<usize> {
-        if self.used == self.cells.count() {
-            self.cells.drop_pieces();
-            self.cells.bytes.shrink_to(4 * BATCH_BYTES);
+        if self.used == self.datums.count() {
+            self.datums.drop_pieces();
+            self.datums.bytes.shrink_to(4 * BATCH_BYTES);
             self.used = 0;
             self.refill()?;
         }
-        Ok(self.cells.count() - self.used)
+        Ok(self.datums.count() - self.used)
     }
 
-    /// Uses the next `count` cells. Gives the bytes that they are in, and their bounds.
+    /// Uses the next `count` datums. Gives the bytes that they are in, and their bounds.
     pub fn take(&mut self, count: usize) -> (&[u8], &[u32]) {
         self.used += count;
         (
-            &self.cells.bytes,
-            &self.cells.bounds[self.used - count..=self.used],
+            &self.datums.bytes,
+            &self.datums.bounds[self.used - count..=self.used],
         )
     }
 
     fn refill(&mut self) -> Result<()> {
-        while self.cells.count() == 0 {
+        while self.datums.count() == 0 {
             match &mut self.page {
                 Some(page) if page.left > 0 && self.leaf.depth == 0 => {
-                    fill_flat(page, self.leaf, &self.pages.dictionary, &mut self.cells)?;
+                    fill_flat(page, self.leaf, &self.pages.dictionary, &mut self.datums)?;
                 }
                 Some(page) if page.left > 0 => {
-                    fill_lists(page, self.leaf, &self.pages.dictionary, &mut self.cells)?;
+                    fill_lists(page, self.leaf, &self.pages.dictionary, &mut self.datums)?;
                 }
                 _ => {
                     self.page = None;
                     self.page = self.pages.next()?;
                     if self.page.is_none() {
-                        if !self.cells.bytes.is_empty() {
-                            end_list(&mut self.cells);
+                        if !self.datums.bytes.is_empty() {
+                            end_list(&mut self.datums);
                         }
                         break;
                     }
@@ -90,44 +90,44 @@ fn fill_flat(
     page: &mut DataPage,
     leaf: Leaf,
     dictionary: &Pieces,
-    cells: &mut Pieces,
+    datums: &mut Pieces,
 ) -> Result<()> {
     for _ in 0..BATCH_CELLS.min(page.left as usize) {
-        copy_entry(page, leaf, dictionary, &mut cells.bytes)?;
-        cells.end_piece();
-        if cells.bytes.len() >= BATCH_BYTES {
+        copy_entry(page, leaf, dictionary, &mut datums.bytes)?;
+        datums.end_piece();
+        if datums.bytes.len() >= BATCH_BYTES {
             break;
         }
     }
-    if cells.bytes.len() > BATCH_BYTES + Row::MAX_BYTES {
+    if datums.bytes.len() > BATCH_BYTES + Row::MAX_BYTES {
         return Err(too_large());
     }
     Ok(())
 }
 
-/// A cell ends only when the next begins, which may be in a later page.
+/// A datum ends only when the next begins, which may be in a later page.
 fn fill_lists(
     page: &mut DataPage,
     leaf: Leaf,
     dictionary: &Pieces,
-    cells: &mut Pieces,
+    datums: &mut Pieces,
 ) -> Result<()> {
-    while page.left > 0 && (cells.count() == 0 || cells.bytes.len() < BATCH_BYTES) {
-        match (page.repetitions.next()?, cells.bytes.len()) {
+    while page.left > 0 && (datums.count() == 0 || datums.bytes.len() < BATCH_BYTES) {
+        match (page.repetitions.next()?, datums.bytes.len()) {
             (0, 0) => {}
-            (0, _) => end_list(cells),
+            (0, _) => end_list(datums),
             (_, bytes) if bytes > Row::MAX_BYTES => return Err(too_large()),
-            (level, 1..) if level <= leaf.depth.into() => cells.bytes.push(level as u8),
+            (level, 1..) if level <= leaf.depth.into() => datums.bytes.push(level as u8),
             _ => return Err(Fault::damaged("a repetition level is out of range")),
         }
-        copy_entry(page, leaf, dictionary, &mut cells.bytes)?;
+        copy_entry(page, leaf, dictionary, &mut datums.bytes)?;
     }
     Ok(())
 }
 
-fn end_list(cells: &mut Pieces) {
-    cells.bytes.push(0);
-    cells.end_piece();
+fn end_list(datums: &mut Pieces) {
+    datums.bytes.push(0);
+    datums.end_piece();
 }
 
 #[inline(always)]

@@ -3,7 +3,7 @@
 
 use parquet::basic::Encoding;
 
-use crate::parquet::cell::take_varint;
+use crate::parquet::datum::take_varint;
 
 /// Whether the `bytes` of a page with this `encoding` claim at most `count` values.
 pub(super) fn has_at_most(encoding: Encoding, mut bytes: &[u8], count: u32) -> bool {

@@ -5,17 +5,17 @@ use skysort_core::records::Row;
 use super::column::{Column, too_large};
 use super::footer::{Chunk, RowGroup};
 use super::page::{Allowance, Pages};
-use super::source::Source;
+use super::source::GroupBytes;
 use super::values::Pieces;
 use super::window::Window;
 use crate::Rows;
 use crate::census::Counter;
-use crate::parquet::cell::append;
+use crate::parquet::datum::append;
 use crate::parquet::fault::{Fault, Result};
 use crate::parquet::keys::KeyColumn;
 use crate::parquet::schema::Schema;
 
-/// What a column takes besides its pages: a batch of cells, and the part of a decompressor's
+/// What a column takes besides its pages: a batch of datums, and the part of a decompressor's
 /// state that is ever touched.
 const COLUMN_BYTES: u64 = 48 << 10;
 
@@ -31,7 +31,7 @@ pub(in crate::parquet) struct GroupReader<'a> {
     pub guessed: &'a [String],
     /// The file's path within the input.
     pub path: &'a str,
-    /// The cells of the schema's last columns, which the file has from its folders.
+    /// The datums of the schema's last columns, which the file has from its folders.
     pub constants: &'a [Vec<u8>],
     pub memory_bytes: u64,
 }
@@ -60,7 +60,7 @@ impl GroupReader<'_> {
     pub(super) fn read(
         &self,
         group: &RowGroup,
-        source: Source,
+        source: GroupBytes,
         count: u64,
         counter: &mut Counter,
         rows: &mut Rows<'_>,
@@ -68,9 +68,9 @@ impl GroupReader<'_> {
         let leaves = self.schema.descriptor.columns();
         let width = leaves.len() as u64;
         let source_bytes = match source {
-            Source::Held { .. } => group.range.end - group.range.start,
-            Source::Reread(_) => (group.chunks.iter())
-                .map(|chunk| Source::window_bytes(self.request_bytes(group, chunk)))
+            GroupBytes::Held { .. } => group.range.end - group.range.start,
+            GroupBytes::Reread(_) => (group.chunks.iter())
+                .map(|chunk| GroupBytes::window_bytes(self.request_bytes(group, chunk)))
                 .sum(),
         };
         let allowance = Allowance::new(
@@ -96,14 +96,14 @@ impl GroupReader<'_> {
             let mut ready = count - done;
             for (column, leaf) in columns.iter_mut().zip(leaves) {
                 let place = || format!("column `{}`, near row {row}", leaf.path().string());
-                let cells = column
+                let datums = column
                     .ready()
                     .map_err(|fault| self.explain(fault, group).at(&place()))?;
-                if (cells == 0) != (done == group.rows) {
+                if (datums == 0) != (done == group.rows) {
                     let fault = Fault::damaged("it does not have as many rows as its row group");
                     return Err(fault.at(&place()));
                 }
-                ready = ready.min(cells as u64);
+                ready = ready.min(datums as u64);
             }
             if ready == 0 {
                 return Ok(());
@@ -120,7 +120,7 @@ impl GroupReader<'_> {
         }
     }
 
-    /// Gives `rows` the next `count` rows, of which the `columns` have the cells ready.
+    /// Gives `rows` the next `count` rows, of which the `columns` have the datums ready.
     fn assemble(
         &self,
         columns: &mut [Column<'_>],
@@ -130,24 +130,24 @@ impl GroupReader<'_> {
         counter: &mut Counter,
         rows: &mut Rows<'_>,
     ) -> Result<()> {
-        let cells: Vec<_> = columns
+        let datums: Vec<_> = columns
             .iter_mut()
             .map(|column| column.take(count))
             .collect();
         let place = |index, fault: Fault| fault.at(&format!("row {}", first_row + index as u64));
-        let cell_of = |column: &KeyColumn, index: usize| match cells.get(column.index) {
+        let datum_of = |column: &KeyColumn, index: usize| match datums.get(column.index) {
             Some((bytes, bounds)) => &bytes[bounds[index] as usize..],
-            None => &self.constants[column.index - cells.len()][..],
+            None => &self.constants[column.index - datums.len()][..],
         };
         // With a loop for each step, the processor works on several rows at once.
         for (key, column) in self.keys.iter().enumerate() {
-            let is_folder = column.index >= cells.len();
+            let is_folder = column.index >= datums.len();
             let is_guess = is_folder || self.guessed.contains(&column.key.name);
             if !is_guess || !counter.counts(key) {
                 continue;
             }
             for index in 0..count {
-                if let Some(text) = column.string(cell_of(column, index)) {
+                if let Some(text) = column.string(datum_of(column, index)) {
                     counter.add(key, text);
                     counter.locate(|| format!("{}, row {}", self.path, first_row + index as u64));
                 }
@@ -156,20 +156,20 @@ impl GroupReader<'_> {
         keys.drop_pieces();
         for index in 0..count {
             for column in self.keys {
-                let cell = cell_of(column, index);
-                (column.encode(cell, &mut keys.bytes)).map_err(|fault| place(index, fault))?;
+                let datum = datum_of(column, index);
+                (column.encode(datum, &mut keys.bytes)).map_err(|fault| place(index, fault))?;
             }
             keys.end_piece();
         }
         payloads.drop_pieces();
         for index in 0..count {
             payloads.bytes.extend_from_slice(&self.schema.id);
-            for (bytes, bounds) in &cells {
+            for (bytes, bounds) in &datums {
                 let (start, end) = (bounds[index] as usize, bounds[index + 1] as usize);
                 append(&mut payloads.bytes, &bytes[start..], end - start);
             }
-            for cell in self.constants {
-                payloads.bytes.extend_from_slice(cell);
+            for datum in self.constants {
+                payloads.bytes.extend_from_slice(datum);
             }
             payloads.end_piece();
         }

@@ -9,9 +9,9 @@ use skysort_core::table::{
 
 use super::footer::{FIRST_TAIL_BYTES, Footer, footer_bytes};
 use super::group::GroupReader;
-use super::source::Source;
+use super::source::GroupBytes;
 use crate::census::Counter;
-use crate::parquet::cell::{ID_BYTES, number_bytes};
+use crate::parquet::datum::{ID_BYTES, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::folders::{self, Missing};
 use crate::parquet::keys::{KeyColumn, missing, natural_type};
@@ -65,7 +65,7 @@ struct Known<'a> {
     sample: &'a Sample,
     footer: Footer,
     schema: Schema,
-    /// The cells of the columns that it has from its folders.
+    /// The datums of the columns that it has from its folders.
     constants: Vec<Vec<u8>>,
 }
 
@@ -171,7 +171,7 @@ impl<'a> Known<'a> {
     fn add_columns(&mut self, columns: &[FolderColumn], path: &str) -> Result<()> {
         let (mut missing, schema) =
             Missing::new(columns, self.schema.clone(), &self.footer.modern)?;
-        (self.schema, self.constants) = (schema, missing.cells(path)?);
+        (self.schema, self.constants) = (schema, missing.datums(path)?);
         Ok(())
     }
 
@@ -210,7 +210,7 @@ impl<'a> Known<'a> {
         let mut sink = Rows::new(SAMPLED_BYTES as usize, &mut keep);
         match reader.read(
             group,
-            Source::Held {
+            GroupBytes::Held {
                 start: 0,
                 bytes: head.clone(),
             },
@@ -238,20 +238,20 @@ impl<'a> Known<'a> {
         };
         let groups = footer.row_groups().iter().map(|group| {
             let key_chunks = keys.iter().filter_map(|key| group.columns().get(key.index));
-            let cells: f64 = group
+            let datums: f64 = group
                 .columns()
                 .iter()
                 .chain(key_chunks)
-                .map(cell_bytes)
+                .map(datum_bytes)
                 .sum();
-            cells + group.num_rows() as f64 * (Row::HEADER_BYTES + ID_BYTES) as f64
+            datums + group.num_rows() as f64 * (Row::HEADER_BYTES + ID_BYTES) as f64
         });
         groups.sum()
     }
 }
 
-/// About how many bytes of cells `chunk` gives.
-fn cell_bytes(chunk: &ColumnChunkMetaData) -> f64 {
+/// About how many bytes of datums `chunk` gives.
+fn datum_bytes(chunk: &ColumnChunkMetaData) -> f64 {
     let (column, statistics) = (chunk.column_descr(), chunk.statistics());
     let entries = chunk.num_values() as f64;
     let values =

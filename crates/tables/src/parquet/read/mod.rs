@@ -22,7 +22,7 @@ use skysort_core::table::{FolderColumn, Key, Profile, Table};
 use self::footer::Footer;
 use self::group::GroupReader;
 pub(crate) use self::infer::{infer, wanted_tail_bytes};
-use self::source::{Source, pass, take};
+use self::source::{GroupBytes, pass, take};
 use super::fault::{Fault, Result};
 use super::folders::Missing;
 use super::keys::KeyColumn;
@@ -68,7 +68,7 @@ struct Layout {
     text: String,
     keys: Vec<KeyColumn>,
     missing: Missing,
-    /// The cells of the missing columns in the last file.
+    /// The datums of the missing columns in the last file.
     constants: Vec<Vec<u8>>,
 }
 
@@ -113,7 +113,7 @@ impl Decoder {
             let footer = Footer::read(&(String::new(), bytes.clone()), self.memory_bytes)?;
             let reader = self.reader(file.path(), &footer, self.memory_bytes - range.end)?;
             for group in &footer.groups {
-                let source = Source::Held {
+                let source = GroupBytes::Held {
                     start: 0,
                     bytes: bytes.clone(),
                 };
@@ -135,9 +135,9 @@ impl Decoder {
                 pass(body, start - position, |_| ())?;
                 let source = if reader.can_hold(group) {
                     let bytes = take(body, end - start)?;
-                    Source::Held { start, bytes }
+                    GroupBytes::Held { start, bytes }
                 } else {
-                    Source::reread(file, start..end, body)?
+                    GroupBytes::reread(file, start..end, body)?
                 };
                 reader.read(group, source, group.rows, counter, rows)?;
                 position = end;
@@ -178,7 +178,7 @@ impl Decoder {
             }
         };
         let layout = self.layout.insert(layout);
-        layout.constants = layout.missing.cells(path)?;
+        layout.constants = layout.missing.datums(path)?;
         add_schema(&mut self.schemas, &layout.text);
         Ok(GroupReader {
             schema: &layout.schema,

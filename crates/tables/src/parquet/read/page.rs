@@ -14,7 +14,7 @@ use super::footer::Chunk;
 use super::inflate::{self, inflate};
 use super::values::{Pieces, Values};
 use super::window::Window;
-use crate::parquet::cell::{Leaf, take_varint};
+use crate::parquet::datum::{Leaf, take_varint};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
 

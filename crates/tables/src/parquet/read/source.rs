@@ -27,7 +27,7 @@ const MAX_READINGS: usize = 8;
 
 /// A row group's bytes.
 #[derive(Clone)]
-pub(super) enum Source {
+pub(super) enum GroupBytes {
     Held { start: u64, bytes: Bytes },
     Reread(Arc<Reread>),
 }
@@ -42,7 +42,7 @@ pub(super) struct Reread {
 /// Some bytes of a row group that will be needed.
 pub(super) struct Request {
     pub range: Range<u64>,
-    source: Source,
+    source: GroupBytes,
     /// What is reading them already.
     reader: Option<JoinHandle<io::Result<Bytes>>>,
 }
@@ -73,7 +73,7 @@ pub(super) fn pass(
     Ok(())
 }
 
-impl Source {
+impl GroupBytes {
     /// Notes the CRCs of `range` of `file`, which is next in `body`.
     pub fn reread(
         file: &Arc<dyn File>,
@@ -130,8 +130,8 @@ impl Request {
     pub fn wait(self) -> io::Result<Bytes> {
         match (self.reader, self.source) {
             (Some(reader), _) => reader.join().expect("no reader panics"),
-            (None, Source::Reread(reread)) => reread.read(self.range),
-            (None, Source::Held { start, bytes }) => {
+            (None, GroupBytes::Reread(reread)) => reread.read(self.range),
+            (None, GroupBytes::Held { start, bytes }) => {
                 Ok(bytes
                     .slice((self.range.start - start) as usize..(self.range.end - start) as usize))
             }

@@ -2,7 +2,7 @@
 //! column chunk is up to fifteen times the stored one, which is in Thrift's compact form.
 //! The library keeps its reader of that form to itself.
 
-use crate::parquet::cell::take_varint;
+use crate::parquet::datum::take_varint;
 
 const BOOLEANS: [u8; 2] = [1, 2];
 const LIST: u8 = 9;

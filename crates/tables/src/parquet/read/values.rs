@@ -1,4 +1,4 @@
-//! The values of one page, as the entries of cells.
+//! The values of one page, as the entries of datums.
 //!
 //! Nearly all pages are plain or refer to a dictionary, and those are copied straight from the
 //! page. The library decodes the rest.
@@ -13,11 +13,11 @@ use parquet::data_type::{AsBytes, DataType};
 use parquet::errors::Result as LibraryResult;
 use parquet::schema::types::{ColumnDescriptor, Type};
 
-use crate::parquet::cell::{Leaf, append, leading_number, number_bytes};
+use crate::parquet::datum::{Leaf, append, leading_number, number_bytes};
 use crate::parquet::fault::{Fault, Result, guarded};
 use crate::parquet::hybrid;
 
-/// Entries, cells, keys or payloads, one after another.
+/// Entries, datums, keys or payloads, one after another.
 #[derive(Debug)]
 pub(super) struct Pieces {
     pub bytes: Vec<u8>,

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::{Buf, Bytes};
 use parquet::file::reader::{ChunkReader, Length};
 
-use super::source::{Request, Source};
+use super::source::{GroupBytes, Request};
 use crate::parquet::fault::Fault;
 
 /// The part of a chunk that is in hand. It holds two requests' worth at most, besides a page.
@@ -15,7 +15,7 @@ use crate::parquet::fault::Fault;
 pub(super) struct Window(Arc<Mutex<State>>);
 
 struct State {
-    source: Source,
+    source: GroupBytes,
     request_bytes: u64,
     /// What is left of the chunk.
     rest: Range<u64>,
@@ -28,7 +28,7 @@ struct State {
 }
 
 impl Window {
-    pub fn new(source: Source, chunk: Range<u64>, request_bytes: u64) -> Self {
+    pub fn new(source: GroupBytes, chunk: Range<u64>, request_bytes: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
             next: source.request(chunk.clone(), request_bytes),
             source,

@@ -24,7 +24,7 @@ use self::chunk::{Chunk, Tools};
 use self::codec::Codec;
 use self::page::Page;
 use self::sink::Sink;
-use super::cell::ID_BYTES;
+use super::datum::ID_BYTES;
 use super::keys::sorting_columns;
 use super::profile::Seen;
 use super::schema::{CREATED_BY, Schema};
@@ -57,7 +57,7 @@ pub(crate) struct Encoder<W: Write + Send> {
     file: SerializedFileWriter<Sink<W>>,
     schema: Schema,
     batch: Vec<u8>,
-    /// Where each row of the batch has its first cell.
+    /// Where each row of the batch has its first datum.
     starts: Vec<usize>,
     columns: Vec<(Page, Chunk)>,
     tools: Tools,
@@ -159,7 +159,7 @@ impl<W: Write + Send> Encoder<W> {
             .collect();
         let mut stored_bytes = 0;
         for (page, chunk) in &mut self.columns {
-            page.take_cells(&mut rows);
+            page.take_datums(&mut rows);
             if page.rows >= PAGE_ROWS || page.bytes() >= self.page_bytes {
                 chunk.add(page, &mut self.tools)?;
                 page.clear(self.page_bytes);

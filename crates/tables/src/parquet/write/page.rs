@@ -3,13 +3,13 @@
 use parquet::basic::Type as Physical;
 use parquet::schema::types::ColumnDescriptor;
 
-use crate::parquet::cell::{Entry, Leaf, append, leading_number, number_bytes};
+use crate::parquet::datum::{Entry, Leaf, append, leading_number, number_bytes};
 use crate::parquet::hybrid;
 
 /// How the values of a leaf lie in a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Width {
-    /// In this many bytes, of which a cell leaves out the high zeros. Booleans take one each.
+    /// In this many bytes, of which a datum leaves out the high zeros. Booleans take one each.
     Number(usize),
     /// In this many bytes.
     Fixed(usize),
@@ -97,8 +97,8 @@ impl Page {
         self.repetitions.len() + self.definitions.len() + self.plain.len()
     }
 
-    /// Takes the next cell of each of the `rows`.
-    pub fn take_cells(&mut self, rows: &mut [&[u8]]) {
+    /// Takes the next datum of each of the `rows`.
+    pub fn take_datums(&mut self, rows: &mut [&[u8]]) {
         match self.width {
             Width::Number(width) => self.take_with(rows, |plain, from, size| {
                 let bits = leading_number(from, size);

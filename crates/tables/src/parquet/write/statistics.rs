@@ -11,7 +11,7 @@ use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::page::{Page, with_values};
-use crate::parquet::cell::number;
+use crate::parquet::datum::number;
 use crate::parquet::meaning::{Meaning, sign_extended};
 
 /// A longer bound is cut. This leaves room for keys with long common prefixes, such as URLs.

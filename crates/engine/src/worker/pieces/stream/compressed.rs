@@ -9,14 +9,14 @@ use skysort_core::input::Piece;
 use skysort_core::task::Stop;
 use zstd::stream::raw::{Decoder, Operation};
 
-use super::{Check, Checksums, STEP_BYTES, Source};
+use super::{Check, Checksums, STEP_BYTES, Shared};
 use crate::store::{END, Reader};
 use crate::worker::input_stop;
 use crate::worker::stop::io_stop;
 
 /// One read of a piece of a compressed file.
 pub(super) struct Reading<'a> {
-    source: &'a Source,
+    source: &'a Shared,
     piece: &'a Piece,
     /// All of its file, as the store has it.
     stored: Piece,
@@ -36,7 +36,7 @@ pub(super) struct Reading<'a> {
 
 impl<'a> Reading<'a> {
     /// Reads as far as the start of `piece`, which is of the `stored` file.
-    pub async fn open(source: &'a Source, piece: &'a Piece, stored: Piece) -> Result<Self, Stop> {
+    pub async fn open(source: &'a Shared, piece: &'a Piece, stored: Piece) -> Result<Self, Stop> {
         let reader = source.origin.open(&stored, 0..END).await;
         let reader = reader.map_err(input_stop)?;
         let twin = match source.is_doubted {

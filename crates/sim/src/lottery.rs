@@ -20,7 +20,7 @@ pub const SLACK: f64 = 1.5;
 /// How many seconds it may take on top.
 pub const GRACE_S: f64 = 30.0;
 
-/// A job that the sweep draws.
+/// A job that the lottery draws.
 #[derive(Clone, Debug)]
 pub struct Case {
     bytes: u64,

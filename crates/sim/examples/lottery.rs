@@ -1,4 +1,4 @@
-//! Runs the sweep of random jobs on all cores: `sweep [COUNT [FIRST_SEED]]`.
+//! Runs the lottery of random jobs on all cores: `lottery [COUNT [FIRST_SEED]]`.
 //!
 //! Each job that fails or is late is printed with the options of `skysort simulate` that repeat it.
 
@@ -6,7 +6,7 @@ use std::num::ParseIntError;
 use std::process::ExitCode;
 
 use rayon::prelude::*;
-use skysort_sim::sweep::Case;
+use skysort_sim::lottery::Case;
 
 fn argument(number: usize, default: u64) -> Result<u64, ParseIntError> {
     std::env::args()

@@ -1,7 +1,7 @@
 //! The record that a worker keeps of itself in the store.
 //!
 //! It is how the driver sees progress, and how the end and the cost of a worker become known if
-//! its reply is lost. Each rewrite is conditional on the last, so the record is also a lease:
+//! its reply is lost. Each rewrite is conditional on the last, so it is also a switch:
 //! whoever deletes it stops the worker, which nothing else can do.
 
 use std::collections::BTreeMap;
@@ -136,7 +136,7 @@ impl LeaseHolder {
         }
     }
 
-    /// Stores the last `report`, even if the lease was revoked, since the bill needs it.
+    /// Stores the last `report`, even if the heartbeat was revoked, since the bill needs it.
     pub async fn close(&mut self, report: &Report) -> Result<(), StoreError> {
         // The worker is billed for this write too, and for the look at the outcome that follows.
         let report = &Report {

@@ -1,10 +1,10 @@
-//! The form that a row has between the passes: the id of its schema, then a cell for each leaf.
+//! The form that a row has between the passes: the id of its schema, then a datum for each leaf.
 //!
 //! A leaf is a column of Parquet's own: a path from the schema's root to a primitive value. Nesting
 //! is kept as Parquet keeps it, in definition and repetition levels, so no logical type needs code
 //! here and none can be lost.
 //!
-//! A cell is one *entry*. For a leaf inside a list it is one or more, each followed by a byte: the
+//! A datum is one *entry*. For a leaf inside a list it is one or more, each followed by a byte: the
 //! next one's repetition level, or 0 after the last. An entry starts with a varint. If that is
 //! below the leaf's highest definition level, it is the level of a null. Otherwise it is that level
 //! plus the size of the value, which follows. Numbers are little-endian, without their high zero
@@ -19,7 +19,7 @@ pub(super) const ID_BYTES: usize = 4;
 /// The highest level, so that a level is always one byte.
 pub(super) const MAX_LEVEL: i16 = 100;
 
-/// What must be known of a leaf to read or write its cells.
+/// What must be known of a leaf to read or write its datums.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Leaf {
     /// The definition level of an entry that has a value.
@@ -52,26 +52,26 @@ impl Leaf {
     /// Takes the entry that `bytes` starts with.
     #[inline(always)]
     pub fn take_entry<'a>(self, bytes: &mut &'a [u8]) -> Entry<'a> {
-        let head = take_varint(bytes).expect("a cell is whole") as usize;
+        let head = take_varint(bytes).expect("a datum is whole") as usize;
         match head.checked_sub(self.defined.into()) {
             None => Entry::Null(head as u8),
             Some(size) => Entry::Value(bytes.split_off(..size).expect("a value is whole")),
         }
     }
 
-    /// Takes what follows an entry: the next one's repetition level, unless the cell ends.
+    /// Takes what follows an entry: the next one's repetition level, unless the datum ends.
     #[inline(always)]
     pub fn take_repetition(self, bytes: &mut &[u8]) -> Option<u8> {
         if self.depth == 0 {
             return None;
         }
-        let level = *bytes.split_off_first().expect("a cell is whole");
+        let level = *bytes.split_off_first().expect("a datum is whole");
         (level > 0).then_some(level)
     }
 
-    /// Takes the cell that `bytes` starts with.
+    /// Takes the datum that `bytes` starts with.
     #[inline]
-    pub fn take_cell<'a>(self, bytes: &mut &'a [u8]) -> &'a [u8] {
+    pub fn take_datum<'a>(self, bytes: &mut &'a [u8]) -> &'a [u8] {
         let whole = *bytes;
         self.take_entry(bytes);
         while self.take_repetition(bytes).is_some() {
@@ -104,7 +104,7 @@ impl Leaf {
     }
 }
 
-/// The size of a value of a `physical` type that cells hold as a number, if it is one.
+/// The size of a value of a `physical` type that datums hold as a number, if it is one.
 pub(super) fn number_bytes(physical: Physical) -> Option<usize> {
     match physical {
         Physical::BOOLEAN => Some(1),

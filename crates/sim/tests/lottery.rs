@@ -1,13 +1,13 @@
-//! A slice of the sweep: no job fails, and none is far slower than its links or its store allow.
+//! A slice of the lottery: no job fails, and none is far slower than its links or its store allow.
 
 #[path = "common/priority.rs"]
 mod priority;
 
 use priority::give_way;
 use rayon::prelude::*;
-use skysort_sim::sweep::Case;
+use skysort_sim::lottery::Case;
 
-/// Larger jobs take too long to simulate here. The `sweep` example runs them.
+/// Larger jobs take too long to simulate here. The `lottery` example runs them.
 const LARGEST_BYTES: u64 = 50_000_000_000;
 const CASES: usize = 16;
 
