@@ -170,6 +170,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [`clean` deleted the parts of a sort that exited 0, if the record of its commit was damaged](bug-damaged-outcome-of-a-commit.md)
 - [An empty result was called damaged beside the bare record of its own job](bug-empty-manifest-names-no-job.md)
 - [A table's empty result was called damaged once its outcome and its mark were gone](bug-empty-result-needs-its-records.md)
+- [A result that had lost its records and one blank was cancelled](bug-lost-blank-gives-up-result.md)
 - [Two ended jobs could not be cleared, and nothing said why](bug-ended-jobs-that-stay.md)
 - [Records of one key could change places in a fixed-width result unnoticed](bug-equal-keys-swapped-in-a-result.md)
 - [A label with a flipped bit was believed](bug-flipped-label.md)

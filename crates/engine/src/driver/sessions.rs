@@ -156,6 +156,11 @@ impl Sessions {
         }
     }
 
+    /// Whether any other driver's session has been found.
+    pub fn are_stored(&self) -> bool {
+        !self.stored.is_empty()
+    }
+
     /// Whether another driver has seen the job's commit through to its last check.
     pub fn have_committed(&self) -> bool {
         (self.stored.values()).any(|(session, _)| session.committed_s.is_some())
