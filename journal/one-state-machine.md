@@ -47,4 +47,6 @@ Naming every question, fact and action takes 160 lines, and each now has an arm 
 
 - Reading the outcome after the job's record, and not beside it, was followed by a failure of the simulated test of a prompt resume. The two are read together again.
 - With the parts listed before a cancel, the simulated test of cancelled jobs' bills found one at 0.86 of the truth, against a limit of 0.9. It passes under the state machine, whose reads take other times.
-  Nothing in the estimate has changed, so that miss can still happen at other moments.
+  Workers that end between the outcome and the reading of their records take those away, and their estimate left out the renewals: 5 writes for a true 12.
+  It now counts them. With that reading delayed by 0 to 0.9 s, the lowest share rose from 0.83 to 0.91 (simulated). Reading the records before the outcome too would delay every cancel, and was not built.
+  A worker that does this so long after its start that it counts as silent is still billed as one that vanished.

@@ -324,7 +324,7 @@ impl AttemptTable {
             let known = &attempt.entry;
             let puts = STOPPING_PUTS + f64::from(known.done + 1 < known.cells);
             let least = known.requests.put + (puts * chance).round() as u64;
-            entry.requests.put = entry.requests.put.max(least);
+            entry.requests.put = (entry.requests.put.max(least)).max(self.unseen_puts(attempt));
         }
         // Nothing stops a worker before its sources are open.
         if entry.opened_s == 0.0 {
@@ -332,6 +332,20 @@ impl AttemptTable {
             entry.requests.get += ((gets - entry.requests.get as f64) * chance) as u64;
         }
         entry
+    }
+
+    /// The writes of a worker whose record is due but has never been seen, when its job ends. One that
+    /// ends just after the job's outcome takes its record away, however often it has renewed it.
+    fn unseen_puts(&self, attempt: &Attempt) -> u64 {
+        let course = self.peers.course(&attempt.launch);
+        let seconds = self.age_s(attempt).min(course.seconds);
+        let renewals = (seconds / attempt.renewal_pause().as_secs_f64()).floor();
+        let is_unseen = !attempt.is_heard() && !attempt.is_silent() && renewals >= 1.0;
+        if !is_unseen {
+            return 0;
+        }
+        let cells = attempt.launch.series.map_or(0, |_| attempt.launch.cells);
+        (renewals + STOPPING_PUTS + f64::from(cells) * seconds / course.seconds).ceil() as u64
     }
 
     /// The rows of finished workers whose replies nobody timed, each with the mean time for which the

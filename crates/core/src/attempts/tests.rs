@@ -246,6 +246,16 @@ fn a_copy_that_has_just_begun_when_the_job_ends_is_billed_for_its_openings() {
 }
 
 #[test]
+fn a_worker_that_has_taken_its_record_away_is_billed_for_renewing_it() {
+    let mut table = table(0);
+    start(&mut table, launch(0, 4));
+    stay_awake_until(&mut table, 10);
+    table.end_job();
+    // Its cells, its first and its last record, and one in every 2 s.
+    assert_eq!(table.bill().usage.requests.put, 4 + 2 + 5);
+}
+
+#[test]
 fn a_merger_that_dies_before_its_first_record_is_billed_for_half_of_its_openings() {
     let mut table = table(0);
     start(&mut table, launch(0, 4));
