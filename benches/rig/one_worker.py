@@ -29,8 +29,8 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
         made = client.run(f"gen s3://bench/in/ {data} {QUICKLY}")
         rig = Rig(client, memory_mib << 20, {"bytes": BLOCK_BYTES, "codec": codec})
         pieces = rig.input_pieces()
-        if packs := codec == "packed":
-            rig.learn_model(pieces[0])
+        rig.adopt_job(pieces[0])
+        packs = codec == "packed"
 
         files_in_run = int((PACKED_RUN_SHARE if packs else RUN_SHARE[keys]) * rig.memory_bytes * FAN_IN / size)
         splits = [pieces[at : at + files_in_run] for at in range(0, FAN_IN, files_in_run)]
@@ -53,9 +53,9 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
         }
         middle = group | {"target": {"series": {"merged": group["id"]}, "blocks": rig.blocks}}
         last = group | {"target": {"series": "parts", "blocks": None}}
-        rig.prepare({"cut": middle}, 1)
+        rig.prepare({"cut": {"group": middle, "spans": []}}, 1)
         _, merging = rig.invoke({"merge": middle}, cells, size)
-        rig.prepare({"digest": {"group": middle, "spans": []}}, 1)
+        rig.prepare({"digest": {"group": middle, "spans": str(cells)}}, 1)
         rig.delete(f"out/_work/{rig.job}/merged-1-0/")
         report, finishing = rig.invoke({"merge": last}, cells, size)
 
@@ -65,7 +65,8 @@ def run(skysort: Skysort, seed: int, gigabytes: float, memory_mib: int, keys: st
 
 
 def check(report: Json, checksum: str) -> None:
-    summaries = [summary.split("-") for _, summary in sorted(zip(report["done"], report["summaries"], strict=True))]
+    files = [file for _, receipt in sorted(report["receipts"]) for file in receipt]
+    summaries = [file["summary"].partition("+")[0].split("-") for file in files]
     keys = [key for summary in summaries for key in summary[2:]]
     in_order = keys == sorted(keys) and len(keys) == 2 * len(summaries)
     if not in_order or sum(int(summary[1], 16) for summary in summaries) != int(checksum, 16):
@@ -79,8 +80,8 @@ class Rig:
     blocks: Json
     job: str = "000000000000"
 
-    def learn_model(self, piece: Json) -> None:
-        """Takes on the record of a real job that packs the file of `piece`, since workers read the model there."""
+    def adopt_job(self, piece: Json) -> None:
+        """Takes on the record of a real job on the file of `piece`. Workers need it, and read the model there."""
         options = f"--passes 2 --worker-link 100KiB {QUICKLY}"
         self.client.run(f"sort s3://bench/in/{piece['path']} s3://bench/model/ {options}")
         s3 = self.service("s3")
