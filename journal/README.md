@@ -455,6 +455,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 - [Which of the scheduler's rules earn their place](scheduler-rules.md)
 - [What the code assumes of S3, Lambda and IAM](service-audit.md)
 - [Transfers that fall silent](silent-transfers.md)
+- [Many TLS streams on a slow link](crowded-links.md)
 - [The simulator](simulator.md)
 - [Why a merge on a slow link starts to upload so late](slow-streams.md)
 - [Slow workers that were never replaced](slow-workers.md)
