@@ -101,8 +101,8 @@ def spoil(trial: Trial, job: Job, keys: list[str]) -> None:
 
 
 def lose_a_part(trial: Trial, job: Job) -> None:
-    """Lets a job be given up although it had stored all its parts."""
-    alter(trial, job, job.keys("part-")[0], None)
+    """Lets a job be given up although it had stored all its parts. It lists no scratch bucket, as one may be dead."""
+    alter(trial, job, min(trial.cloud.bucket.versions(f"{job.output}part-")), None)
 
 
 def cancel_in_time(trial: Trial, job: Job) -> Command:
