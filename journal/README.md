@@ -386,6 +386,7 @@ Each page says who found the bug, how it showed, its cause, the fix, its test an
 
 - [Two known limits that break no promise](bug-one-name-or-no-queue.md)
 - [Checking the changed tests](checking-the-changed-tests.md)
+- [The new commit protocol, checked from outside](auditing-the-commit.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-fixes.md)
 - [Five limits, checked against other tools](limits-that-peers-share.md)
 - [Limits that stay](limits-that-stay.md)
