@@ -39,6 +39,17 @@ That was 33 s of the 210 s of 10 TB of clicks, and 69 s of the 295 s of random r
 
 The second row is the commit "Have the store check each part by copying it", whose simulator has no copies yet. The later rows have the planner's change too. The fees of the copies are about $0.40 in each of them.
 
+Measured on real processes: `benches/measured.py 3-hot-mission 3-hot-mission-slow-copies --together 2 --gigabytes 4`, on a quiet machine of 32 cores. That is 4 GB with a 30% key on 32 workers with 10 MiB/s,
+whose links need 36 s. The two commits ran alternately, three times each, on new data, and every result was verified. Both were built without link-time optimization.
+
+| check | seconds | cents |
+| --- | --- | --- |
+| read back, at 5c3211eb (six runs) | 56.2 to 61.2 | 1.93 to 2.19 |
+| a copy at 80 MB/s, at affb6706 | 43.5, 44.2, 44.6 | 2.03 to 2.06 |
+| a copy at 20 MB/s | 42.9, 44.3, 45.1 | 1.94 to 2.05 |
+
+The workers' time that is saved pays for the copies, and no more. A job with no check was not run. Under a load of 100 or more, single runs of either kind took from 48 to 94 s, and showed nothing.
+
 The speed of S3's copies is not published, and whether it throttles 1,200 a second is not known. `skysort doctor` measures the first.
 
 ## What it costs
