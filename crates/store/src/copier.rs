@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use skysort_core::input::CrcKind;
 use tokio::sync::OnceCell;
 
@@ -126,9 +126,18 @@ impl Store {
         };
         let abort_all = async {
             loop {
-                let list = || stripe.unless_deleted(stripe.backend.uploads(&name));
+                // This one permission may be lacking for good, which says nothing of the bucket.
+                let list = || {
+                    let listed = stripe.unless_deleted(stripe.backend.uploads(&name));
+                    let answer = listed.map(|listed| match listed {
+                        Err(Fault::Denied(cause) | Fault::Refused(cause)) => Ok(Err(cause)),
+                        listed => listed.map(Ok),
+                    });
+                    answer.boxed()
+                };
                 let (backoff, url) = (self.deletion_backoff(&name), || stripe.url(&name));
-                let (ids, has_more) = self.policy().run_with(backoff, Op::List, url, list).await?;
+                let listed = self.policy().run_with(backoff, Op::List, url, list).await?;
+                let (ids, has_more) = listed.map_err(|cause| StoreError::Refused(url(), cause))?;
                 let aborts = Vec::from_iter(ids.iter().map(|id| self.abort_copies(id)));
                 let aborts = stream::iter(aborts).buffer_unordered(ABORTS_AT_ONCE);
                 aborts.try_collect::<()>().await?;

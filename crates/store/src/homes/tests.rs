@@ -102,6 +102,10 @@ impl Backend for Folder {
         Ok(String::new())
     }
 
+    async fn uploads(&self, name: &str) -> Result<(Vec<String>, bool), Fault> {
+        self.serve(name, |_, _| Ok((Vec::new(), false))).await
+    }
+
     fn shows_progress(&self) -> bool {
         true
     }
@@ -331,5 +335,17 @@ async fn one_silent_head_in_a_storm_of_refusals_loses_no_object() {
         };
         let (head, ()) = tokio::join!(store.head(NAME), hang);
         assert!(head.unwrap().is_some(), "silent after {silent_s} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_who_may_not_list_uploads_still_cleans_up_at_once() {
+    for buckets in [0, 4] {
+        let folder = Folder::default();
+        let denial = || Fault::Denied("access is denied".to_owned());
+        folder.fail(move |url| url.ends_with("/copies").then(denial));
+        let started = Instant::now();
+        folder.client(buckets).abort_all_copies().await.unwrap();
+        assert!(started.elapsed() < SECOND);
     }
 }
