@@ -97,7 +97,10 @@ impl Invocation {
         let is_part = task.work.series() == Some(Series::Parts) && summary.totals.records > 0;
         let is_repair = task.replace || task.context.is_committed || !task.destinations.is_empty();
         let is_worth_copying = !self.output.is_local() && payload.bytes() >= LEAST_COPIED_BYTES;
-        is_part && !is_repair && is_worth_copying
+        // The driver plans and bills by its launch, which has no copies if they were measured as slow.
+        let launch = task.heartbeat.as_ref().and_then(|it| it.launch);
+        let is_planned = launch.is_none_or(|it| it.has_copies);
+        is_part && !is_repair && is_worth_copying && is_planned
     }
 
     /// Creates the part of `cell`, and frees its memory before it is checked.
