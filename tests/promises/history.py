@@ -87,12 +87,16 @@ class History:
         own = filter(self._is_products, own_requests(record, requests, tasks))
         self.requests = sorted(own, key=lambda request: request["at"])
         self.invocations = [it for it in invocations if it.get("request", {}).get("output") == record.address]
+
+        def is_own_upload(key: str) -> bool:
+            return key.startswith(record.output) and COPIES.search(key) is not None
+
         self.changes = [
             Change(key, request)
             for request in self.requests
             if request["op"] not in READS and request["op"] != "POST"
             for key in request.get("keys", [request["key"]])
-            if key and not (request["op"] in COPYING and COPIES.search(key))
+            if key and not (request["op"] in COPYING and is_own_upload(key))
         ]
         self._attempt_writes = self.stored(ATTEMPT)
         read = (entry["key"] for sort in record.sorts for entry in sort.traffic if "last_record" in entry)

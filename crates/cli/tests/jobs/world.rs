@@ -165,9 +165,11 @@ impl World {
     /// The program with the words of `line`, where `@` stands for the bucket, or for nothing on
     /// local paths. Nothing in its environment leads to an AWS account.
     ///
-    /// Records of [`DATA`] do not show their size, so a sort that has no other is given theirs.
+    /// Records of [`DATA`] do not show their size, so a sort that has no other is given theirs. The
+    /// result in `out/` has its manifest.
     pub fn command(&self, line: &str) -> Command {
-        let is_told = line.contains("--by") || line.contains("--record-size");
+        let tellings = ["--by", "--format lines", "--record-size", "sort @out/ "];
+        let is_told = tellings.iter().any(|it| line.contains(it));
         match line.starts_with("sort ") && !is_told {
             true => self.bare_command(&format!("{line} --record-size {}", DATA.record_size)),
             false => self.bare_command(line),
