@@ -125,7 +125,7 @@ impl<'a> Doctor<'a> {
             request,
             places: places.collect(),
             folder: format!("{WORK}doctor-{:08x}/", rand::random::<u32>()),
-            stores: connect(&config),
+            stores: connect(&config, STORE_PATIENCE),
             config,
             lambda,
             platform,
@@ -255,8 +255,8 @@ impl<'a> Doctor<'a> {
     }
 }
 
-fn connect(config: &SdkConfig) -> Stores {
-    Stores::connect(config, Tuning::default(), STORE_PATIENCE, Box::new(drop))
+fn connect(config: &SdkConfig, patience: Duration) -> Stores {
+    Stores::connect(config, Tuning::default(), patience, Box::new(drop))
 }
 
 /// A worker of another version takes an order for a task, and reports why it cannot do that.

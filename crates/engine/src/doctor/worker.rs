@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::link::Gauge;
 use super::permissions::{self, Check, Place, Who};
-use super::{connect, processor};
+use super::{STORE_PATIENCE, connect, processor};
 use crate::aws::SdkConfig;
 use crate::error::{ErrorKind, Result};
 use crate::store::{Store, Stores};
@@ -73,7 +73,12 @@ impl Order {
 
     /// Carries it out, on a worker with `memory_bytes`.
     pub async fn obey(&self, config: &SdkConfig, memory_bytes: u64) -> Findings {
-        let stores = connect(config);
+        let patience = match self {
+            Self::Check { .. } => STORE_PATIENCE,
+            // Uploads that were cut off go on filling the link, and can stall the next for seconds.
+            Self::Measure { .. } => self.longest(),
+        };
+        let stores = connect(config, patience);
         let mut findings = Findings::default();
         match self {
             Self::Check { places, name } => {
