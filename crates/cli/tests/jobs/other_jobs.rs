@@ -507,5 +507,5 @@ fn a_sort_that_meets_other_files_as_it_claims_their_folder_leaves_it_as_it_was()
     first.wake().fails(1, &["other files"]);
     world.run(&sort("out")).fails(1, &["other files"]);
     assert_eq!(world.names("out/"), ["out/theirs.dat"]);
-    world.run("sort @out/ @next/").ok();
+    world.run("sort @out/ @next/ --record-size 100").ok();
 }
