@@ -111,6 +111,15 @@ The `jobs` crate took 45 s of the 244 s of the tests' build, and the engine 164 
   that two jobs read, as multiples of what each must read. It left the parts out of that, although workers read them back. When only one of the jobs compressed its intermediates, it got
   2.23 against 1.41, where the truth was 1.12 against 1.06. With equal codecs its bound is unchanged.
 
+## The result
+
+Measured on 32 cores, each time beside 12 threads of fault histories for part of the run.
+
+| run | seconds | the longest chain |
+| --- | --- | --- |
+| d35a7c04, from a fresh clone, beside other builds too | 761 | the tests' build, 273 s, and the tests, 487 s |
+| c7bf1bab, with only the dependencies built | 604 | 122 s and 480 s. One test failed, for a change to the harness |
+
 ## What is left
 
 - When other programs keep every core busy, the steps run in the order of their priority, and the time is the sum again.

@@ -67,6 +67,24 @@ The shared link is within the aim of 15% in all three rounds, and the slow proce
 
 Plans are faster, and not always cheaper: the default prefers time, and buys larger workers where they help.
 
+## On an idle machine
+
+The same benchmark ran again on 32 idle cores, alternately at 5c3211eb, whose workers read parts back, and at c7bf1bab, whose store copies them. The misses above were the load's.
+
+| condition | commit | forecast after, s | seconds before | after |
+| --- | --- | --- | --- | --- |
+| growing-link | 5c3211eb | 12.3 | 47.4, 43.0, 43.6 | 11.8, 11.8, 11.8 |
+| growing-link | c7bf1bab | 11.0 to 11.1 | 29.6, 29.6, 29.8 | 10.2, 10.2, 10.2 |
+| half-speed | 5c3211eb | 18.2 | 51.2, 37.5, 36.3 | 19.5, 18.6, 18.3 |
+| half-speed | c7bf1bab | 16.1 | 24.4, 22.6, 25.2 | 15.2, 15.1, 15.1 |
+| shared-link | 5c3211eb | 26.4 | 30.6, 26.9, 26.4 | 27.1, 25.4, 26.0 |
+| shared-link | c7bf1bab | 19.9 to 20.0 | 18.4, 18.3, 18.6 | 18.7, 18.6, 18.6 |
+
+Every forecast after `doctor` is within 9%. On the shared link the measured plan is no better than the guessed one: up to 2% slower and 3% dearer. The slow growing link was not run again.
+
+One test of `doctor` failed once in three runs of CI, because a measuring worker had only the 3 s of patience that suit a check of permissions. Its upload stalled for 5 s just after sixteen others
+had been cut off, whose buffered bytes are the likely cause. It now has the measurement's own time limit.
+
 ## Not built
 
 A job does not correct its own later passes by the processor time that its sorters report. Without `doctor`, plans still assume a Zen core.
